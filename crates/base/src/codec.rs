@@ -2,6 +2,8 @@
 //!
 //! postcard is positional: the order of a record's fields and variants is part of its format.
 
+use std::cmp::Ordering;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -31,6 +33,11 @@ pub enum DecodeError {
 }
 
 impl DecodeError {
+    /// Returns the error for a record of type `R` with the format version `actual`.
+    pub fn from_unsupported_version<R: Record>(actual: u8) -> Self {
+        Self::UnsupportedVersion { record: R::NAME, expected: R::FORMAT_VERSION, actual }
+    }
+
     /// Returns the class of this error.
     pub fn get_code(&self) -> ErrorCode {
         match self {
@@ -52,16 +59,22 @@ pub trait Record: Serialize + DeserializeOwned {
         encode(&(Self::FORMAT_VERSION, self))
     }
 
-    /// Decodes the result of [`Record::to_record`].
+    /// Decodes the result of [`Record::to_record`] in this or an earlier release.
     fn from_record(bytes: &[u8]) -> Result<Self, DecodeError> {
-        match bytes.split_first() {
-            Some((&actual, _)) if actual != Self::FORMAT_VERSION => {
-                let expected = Self::FORMAT_VERSION;
-                Err(DecodeError::UnsupportedVersion { record: Self::NAME, expected, actual })
-            }
-            Some((_, body)) => decode(Self::NAME, body),
-            None => Err(DecodeError::Malformed { record: Self::NAME, reason: "no bytes".into() }),
+        let Some((&version, body)) = bytes.split_first() else {
+            return Err(DecodeError::Malformed { record: Self::NAME, reason: "no bytes".into() });
+        };
+        match version.cmp(&Self::FORMAT_VERSION) {
+            Ordering::Less => Self::decode_older_version(version, body),
+            Ordering::Equal => decode(Self::NAME, body),
+            Ordering::Greater => Err(DecodeError::from_unsupported_version::<Self>(version)),
         }
+    }
+
+    /// Decodes the bytes that an earlier release wrote after the version byte. A stored record
+    /// whose [`Record::FORMAT_VERSION`] is above 1 must override it.
+    fn decode_older_version(version: u8, _body: &[u8]) -> Result<Self, DecodeError> {
+        Err(DecodeError::from_unsupported_version::<Self>(version))
     }
 }
 
@@ -111,6 +124,25 @@ mod tests {
         let bytes = [1, 0xac, 0x02, 2, b'a', b'b'];
         assert_eq!(Sample(300, "ab".into()).to_record(), bytes);
         assert_eq!(Sample::from_record(&bytes).unwrap(), Sample(300, "ab".into()));
+    }
+
+    #[test]
+    fn older_version_is_converted() {
+        #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+        struct Successor(String);
+
+        impl Record for Successor {
+            const NAME: &'static str = "sample";
+            const FORMAT_VERSION: u8 = 2;
+
+            fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
+                decode(Self::NAME, body).map(|Sample(_, text)| Self(text))
+            }
+        }
+
+        let expected = Successor("ab".into());
+        assert_eq!(Successor::from_record(&Sample(1, "ab".into()).to_record()).unwrap(), expected);
+        assert_eq!(Successor::from_record(&expected.to_record()).unwrap(), expected);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::{Refusal, TransportError};
 
 /// The version of the framing and of the messages that it carries.
-pub const PROTOCOL_VERSION: u16 = 1;
+pub const PROTOCOL_VERSION: u16 = 2;
 
 const MAGIC: [u8; 4] = *b"ANBR";
 pub(super) const PREAMBLE_LENGTH: usize = 8;

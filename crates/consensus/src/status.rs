@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, Phase};
 use crate::session::Session;
+use crate::types::StoredMembership;
 use crate::{MemberRole, NodeId};
 
 /// What a node is doing.
@@ -107,7 +108,12 @@ impl Status {
         }
         match context.get_phase() {
             Phase::Running(session) => status.add_session(&session),
-            _ => status.recovery_reason = context.recovery_reason.lock().clone(),
+            _ => {
+                status.recovery_reason = context.recovery_reason.lock().clone();
+                if let Some(log) = context.get_log() {
+                    status.add_members(&log.get_memberships().0, |_| None);
+                }
+            }
         }
         status
     }
@@ -128,14 +134,21 @@ impl Status {
         [self.committed_index, self.applied_index, self.checkpoint_index] =
             [metrics.local_committed, metrics.last_applied, metrics.snapshot]
                 .map(|log_id| log_id.map_or(0, |log_id| log_id.index));
-        let membership = &metrics.membership_config;
+        self.add_members(&metrics.membership_config, |id| session.get_matched_index(id));
+    }
+
+    fn add_members(
+        &mut self,
+        membership: &StoredMembership,
+        get_matched_index: impl Fn(NodeId) -> Option<u64>,
+    ) {
         for (&node_id, member) in membership.nodes() {
             self.members.push(MemberStatus {
                 address: member.address.clone(),
                 node_id,
                 role: member.role,
                 is_voting: membership.voter_ids().any(|voter_id| voter_id == node_id),
-                matched_index: session.get_matched_index(node_id),
+                matched_index: get_matched_index(node_id),
             });
         }
         self.members.sort_by(|left, right| left.address.cmp(&right.address));

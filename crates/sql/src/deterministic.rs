@@ -109,6 +109,7 @@ impl DeterministicEngine {
         let (connection, query) =
             self.compile(&snapshot.schema, sql, source.map(|source| source.table))?;
         let _scope = connection.enter_scope(Scope {
+            read_set: None,
             data: Some((nodes.clone(), snapshot.clone())),
             source_rows: source.map(|source| Arc::new(source.selection.clone())),
             limits: limits.clone(),

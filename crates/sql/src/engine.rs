@@ -17,8 +17,8 @@ use crate::syntax::{
     translate_statement,
 };
 use crate::{
-    Description, Dml, ExternalFunction, ExternalTable, Outcome, QueryLimits, ResultColumn, RowSink,
-    SqlError, Statement, StatementKind, Transaction, tokenize,
+    Description, Dml, ExternalFunction, ExternalTable, Outcome, QueryLimits, ReadSet, ResultColumn,
+    RowSink, SqlError, Statement, StatementKind, Transaction, tokenize,
 };
 
 /// The number of plans above which the cache is emptied.
@@ -120,8 +120,8 @@ impl Engine {
         self.session = None;
     }
 
-    /// Runs a query or a DML statement. `parameters[0]` is the value of `$1`. On an error,
-    /// `transaction` is unchanged.
+    /// Runs a query or a DML statement. `parameters[0]` is the value of `$1`. On an error, the
+    /// rows of `transaction` are unchanged.
     pub fn execute(
         &mut self,
         transaction: &mut Transaction,
@@ -130,7 +130,8 @@ impl Engine {
         sink: &mut dyn RowSink,
     ) -> Result<Outcome, SqlError> {
         self.interrupt.0.store(false, Ordering::Relaxed);
-        let scope = self.create_scope(&transaction.snapshot, transaction.get_start_time());
+        let mut scope = self.create_scope(&transaction.snapshot, transaction.get_start_time());
+        scope.read_set = transaction.read_set.is_some().then(ReadSet::default);
         let session = open_session(&mut self.session, &self.options, &transaction.snapshot)?;
         let _scope = session.connection.enter_scope(scope);
         let plan = session.get_plan(&transaction.snapshot, statement)?;
@@ -140,13 +141,13 @@ impl Engine {
                 actual: parameters.len(),
             });
         }
-        match &plan.action {
+        let result = match &plan.action {
             PlanAction::Query(query) => {
                 sink.begin(&query.info.columns)?;
                 session
                     .connection
-                    .run(query, parameters, |row| sink.push_row(row).map(ControlFlow::Continue))?;
-                Ok(Outcome::default())
+                    .run(query, parameters, |row| sink.push_row(row).map(ControlFlow::Continue))
+                    .map(|()| Outcome::default())
             }
             PlanAction::Dml(plan) => execute_dml(
                 &session.connection,
@@ -157,7 +158,12 @@ impl Engine {
                 parameters,
                 sink,
             ),
+        };
+        let statement_reads = session.connection.get_context().lock().scope.read_set.take();
+        if let Some((read_set, added)) = transaction.read_set.as_mut().zip(statement_reads) {
+            read_set.merge(added);
         }
+        result
     }
 
     /// Checks a query or a DML statement against the schema of `snapshot`, without running it.
@@ -176,7 +182,7 @@ impl Engine {
 
     fn create_scope(&self, snapshot: &Snapshot, start_time: i64) -> Scope {
         let data = Some((self.context.nodes().clone(), snapshot.clone()));
-        Scope { data, source_rows: None, limits: self.limits.clone(), start_time }
+        Scope { data, source_rows: None, limits: self.limits.clone(), start_time, read_set: None }
     }
 }
 

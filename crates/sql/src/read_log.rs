@@ -16,7 +16,8 @@ const MAX_LOGGED_ROW_COUNT: usize = 4096;
 pub struct ReadColumns {
     /// The columns read to select the row: in `WHERE`, `FROM`, `ORDER BY` or a conflict target.
     pub filter: BTreeSet<ColumnId>,
-    /// The columns read to compute the new values.
+    /// The columns read to compute the new values, and the changed ones that an earlier statement
+    /// of the transaction had read.
     pub assignment: BTreeSet<ColumnId>,
 }
 
@@ -36,18 +37,18 @@ impl ReadColumns {
 /// The [`ReadColumns`] of each row that a DML statement matched.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadLog {
-    tables: BTreeMap<TableId, TableReads>,
+    tables: BTreeMap<TableId, TableLog>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct TableReads {
+struct TableLog {
     /// Columns that count as read for every row.
     all_rows: ReadColumns,
     /// Rows grouped by what was read, so a column set is stored once.
     groups: BTreeMap<ReadColumns, BTreeSet<Key>>,
 }
 
-impl TableReads {
+impl TableLog {
     fn is_covered(&self, columns: &ReadColumns) -> bool {
         columns.filter.is_subset(&self.all_rows.filter)
             && columns.assignment.is_subset(&self.all_rows.assignment)
@@ -106,6 +107,13 @@ impl ReadLog {
     /// Returns the columns that were read for `row`.
     pub fn get_read_columns(&self, row: &RowId) -> ReadColumns {
         self.collect_columns(row.table, |keys| keys.contains(&row.key))
+    }
+
+    /// Returns the matched rows that are recorded individually. A row can appear several times.
+    pub fn list_rows(&self) -> impl Iterator<Item = RowId> {
+        self.tables.iter().flat_map(|(&table, reads)| {
+            reads.groups.values().flatten().map(move |key| RowId { table, key: key.clone() })
+        })
     }
 
     /// Returns the columns that were read for any row of `table`.

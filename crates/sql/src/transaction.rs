@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anabranch_table::{HiddenKeyGenerator, Snapshot};
 
-use crate::ReadLog;
+use crate::{ReadLog, ReadSet};
 
 /// A snapshot and the writes made to it. A statement changes it entirely or not at all, and a clone
 /// of it is a savepoint.
@@ -13,8 +13,11 @@ use crate::ReadLog;
 pub struct Transaction {
     /// The rows, with the writes so far.
     pub snapshot: Snapshot,
-    /// What the DML statements so far have read.
+    /// What the transaction had read of each row that its DML statements matched.
     pub reads: ReadLog,
+    /// Everything that its statements have read, even those that failed. A caller may set `None`,
+    /// which saves the recording, if the transaction is no claim and no write follows a read.
+    pub read_set: Option<ReadSet>,
     start_time: i64,
     /// The source of the keys of rows in tables without a primary key.
     pub hidden_keys: HiddenKeyGenerator,
@@ -38,6 +41,7 @@ impl Transaction {
         Self {
             snapshot,
             reads: ReadLog::default(),
+            read_set: Some(ReadSet::default()),
             start_time,
             hidden_keys,
             has_stored_chunks: false,

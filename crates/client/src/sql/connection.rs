@@ -218,7 +218,7 @@ impl Connection {
                     .into())
             }
             _ => {
-                self.transaction = Some(self.begin(is_write(statement))?);
+                self.transaction.insert(self.begin(is_write(statement))?).rows.read_set = None;
                 let result = self.run_statement(statement, parameters, sink);
                 self.end_transaction(result.is_ok() && has_side_effects(statement)).and(result)
             }
@@ -315,6 +315,9 @@ impl Connection {
                 require_version(transaction, self.version)?;
                 if is_write(statement) {
                     transaction.prepare_write()?;
+                }
+                if self.is_read_only {
+                    transaction.rows.read_set = None;
                 }
                 transaction.is_used = true;
                 let workspace = transaction.get_workspace();

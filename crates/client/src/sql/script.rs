@@ -71,6 +71,9 @@ impl Connection {
             self.repository.connect(workspace, None)?;
             workspace.require_clean("a claim")?;
         }
+        if !options.is_claim && !statements.iter().skip(1).any(is_write) {
+            transaction.rows.read_set = None;
+        }
         transaction.add_savepoint(SCRIPT_SAVEPOINT);
         self.transaction = Some(transaction);
         let result = self

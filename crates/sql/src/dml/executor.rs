@@ -11,7 +11,7 @@ use super::row_writer::{RowWriter, UniqueConflict, assign_cells};
 use crate::sqlite::Connection;
 use crate::violation::create_unique_violation;
 use crate::{
-    ConflictPolicy, DmlAction, InterruptHandle, Outcome, ReadColumns, ReadLog, RowSink, SqlError,
+    ConflictPolicy, DmlAction, InterruptHandle, Outcome, ReadColumns, RowSink, SqlError,
     Transaction,
 };
 
@@ -41,6 +41,7 @@ pub(crate) fn execute_dml(
             interrupt,
             transaction.snapshot.clone(),
             &mut transaction.has_stored_chunks,
+            transaction.read_set.as_ref(),
         ),
         deriver: plan
             .table
@@ -48,7 +49,6 @@ pub(crate) fn execute_dml(
             .as_ref()
             .map(|content_key| KeyDeriver::new(&plan.table, content_key)),
         hidden_keys: transaction.hidden_keys.clone(),
-        reads: ReadLog::default(),
         changed_row_count: 0,
     };
     connection.run(&plan.selection, parameters, |values| {
@@ -59,9 +59,10 @@ pub(crate) fn execute_dml(
         }
         Ok(ControlFlow::Continue(()))
     })?;
-    transaction.snapshot = executor.writer.finish(&transaction.snapshot)?;
+    let (snapshot, reads) = executor.writer.finish(&transaction.snapshot)?;
+    transaction.snapshot = snapshot;
     transaction.hidden_keys = executor.hidden_keys;
-    transaction.reads.merge(&executor.reads);
+    transaction.reads.merge(&reads);
     Ok(Outcome { changed_row_count: executor.changed_row_count })
 }
 
@@ -72,7 +73,6 @@ struct Executor<'a> {
     writer: RowWriter<'a>,
     deriver: Option<KeyDeriver>,
     hidden_keys: HiddenKeyGenerator,
-    reads: ReadLog,
     changed_row_count: u64,
 }
 
@@ -127,6 +127,8 @@ impl Executor<'_> {
     ) -> Result<(), SqlError> {
         let table = &self.plan.table;
         let Some(before) = self.writer.buffer.get_row(table.id, key)? else { return Ok(()) };
+        let ReadColumns { filter, assignment } = &update.reads;
+        self.writer.reads.record_row(table.id, key, filter.union(assignment));
         let bound_row = before.iter().cloned().chain(excluded).collect();
         let Some(values) =
             self.writer.connection.evaluate(&update.query, self.parameters, bound_row)?
@@ -180,7 +182,7 @@ impl Executor<'_> {
             return Ok(());
         };
         if self.plan.assigned_columns.iter().any(|&index| table.is_key_column(index)) {
-            self.reads.record_read(table.id, &table.encode_key(&row), reads);
+            self.writer.reads.log.record_read(table.id, &table.encode_key(&row), reads);
         }
         self.report_row(key, &row, reads)
     }
@@ -188,10 +190,16 @@ impl Executor<'_> {
     /// Counts a changed row, logs its reads and evaluates RETURNING on it.
     fn report_row(&mut self, key: &Key, row: &Row, reads: &ReadColumns) -> Result<(), SqlError> {
         self.changed_row_count += 1;
-        self.reads.record_read(self.plan.table.id, key, reads);
-        if let Some(returning) = &self.plan.returning
-            && let Some(values) =
-                self.writer.connection.evaluate(returning, self.parameters, row.clone())?
+        let table = self.plan.table.id;
+        self.writer.reads.log.record_read(table, key, reads);
+        let Some(returning) = &self.plan.returning else { return Ok(()) };
+        self.writer.reads.record_row(
+            table,
+            key,
+            returning.info.reads.get(&table).into_iter().flatten(),
+        );
+        if let Some(values) =
+            self.writer.connection.evaluate(returning, self.parameters, row.clone())?
         {
             self.sink.push_row(&values)?;
         }

@@ -14,7 +14,7 @@ use anabranch_table::{
 use super::row_writer::{RowWriter, assign_cells};
 use crate::limits::MAX_CASCADE_UPDATE_ROUNDS;
 use crate::violation::create_restrict_violation;
-use crate::{ConflictPolicy, SqlError};
+use crate::{ConflictPolicy, ReadLog, SqlError};
 
 /// The number of changed rows that are checked at once.
 const CHECK_BATCH_SIZE: usize = 4096;
@@ -104,6 +104,7 @@ impl RowWriter<'_> {
             let foreign_key = &child.foreign_keys[position];
             let start = self.buffer.flush_table(child.id)?.clone();
             for change in &changes {
+                self.reads.record_lookup(child.id, &foreign_key.columns, &change.before);
                 for key in start.find_keys(
                     self.buffer.nodes,
                     child,
@@ -149,8 +150,8 @@ impl RowWriter<'_> {
     }
 
     /// Runs the remaining actions, checks the foreign keys of everything that changed since `start`,
-    /// and returns the resulting snapshot.
-    pub(super) fn finish(mut self, start: &Snapshot) -> Result<Snapshot, SqlError> {
+    /// and returns the resulting snapshot and the reads of the matched rows.
+    pub(super) fn finish(mut self, start: &Snapshot) -> Result<(Snapshot, ReadLog), SqlError> {
         self.run_actions()?;
         let nodes = self.buffer.nodes;
         let end = self.buffer.into_snapshot()?;
@@ -168,6 +169,6 @@ impl RowWriter<'_> {
                 }
             }
         }
-        Ok(end)
+        Ok((end, self.reads.log))
     }
 }

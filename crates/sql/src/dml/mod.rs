@@ -7,6 +7,7 @@
 mod executor;
 mod foreign_keys;
 mod plan;
+mod read_tracker;
 mod rewrite;
 mod row_writer;
 mod write_buffer;

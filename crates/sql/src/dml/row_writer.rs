@@ -13,12 +13,13 @@ use anabranch_table::{
 use anabranch_tree::BulkContext;
 
 use super::foreign_keys::ReferenceTracker;
+use super::read_tracker::ReadTracker;
 use super::rewrite::format_default;
 use super::write_buffer::WriteBuffer;
 use crate::evaluator::find_row_violations;
 use crate::sqlite::Connection;
 use crate::violation::{create_not_null_violation, create_unique_violation};
-use crate::{ConflictPolicy, InterruptHandle, SqlError};
+use crate::{ConflictPolicy, InterruptHandle, ReadSet, SqlError};
 
 /// The smallest number of waiting rows at which they are tried again.
 const MIN_RETRY_COUNT: usize = 1024;
@@ -34,6 +35,7 @@ pub(super) struct RowWriter<'a> {
     pub(super) interrupt: &'a InterruptHandle,
     pub(super) buffer: WriteBuffer<'a>,
     pub(super) references: ReferenceTracker,
+    pub(super) reads: ReadTracker<'a>,
     /// Updated rows that are out of their table until their unique keys are free.
     waiting_rows: Vec<(Arc<TableSchema>, Row)>,
     retry_count: usize,
@@ -50,12 +52,14 @@ impl<'a> RowWriter<'a> {
         interrupt: &'a InterruptHandle,
         snapshot: Snapshot,
         has_stored_chunks: &'a mut bool,
+        earlier_reads: Option<&'a ReadSet>,
     ) -> Self {
         Self {
             connection,
             interrupt,
             buffer: WriteBuffer::new(context, snapshot, has_stored_chunks),
             references: ReferenceTracker::default(),
+            reads: ReadTracker::new(connection.get_context(), earlier_reads),
             waiting_rows: Vec::new(),
             retry_count: MIN_RETRY_COUNT,
             replaced_rows: BTreeSet::new(),
@@ -178,7 +182,21 @@ impl<'a> RowWriter<'a> {
             conflicts
                 .extend(holder.map(|holder| UniqueConflict { columns: &index.columns, holder }));
         }
+        for UniqueConflict { columns, holder } in &conflicts {
+            self.reads.record_row(table.id, holder, *columns);
+        }
         Ok(conflicts)
+    }
+
+    fn write_row(
+        &mut self,
+        table: &TableSchema,
+        key: Key,
+        before: Option<Row>,
+        after: Option<Row>,
+    ) -> Result<(), SqlError> {
+        self.reads.record_write(table, &key, before.as_ref(), after.as_ref());
+        self.buffer.write_row(table, key, before, after)
     }
 
     /// Writes a new row that has passed all checks.
@@ -189,7 +207,7 @@ impl<'a> RowWriter<'a> {
         row: Row,
     ) -> Result<(), SqlError> {
         self.references.record_change(self.connection.schema(), table, None, Some(&row));
-        self.buffer.write_row(table, key, None, Some(row))
+        self.write_row(table, key, None, Some(row))
     }
 
     pub(super) fn delete_row(
@@ -199,7 +217,7 @@ impl<'a> RowWriter<'a> {
         row: Row,
     ) -> Result<(), SqlError> {
         self.references.record_change(self.connection.schema(), table, Some(&row), None);
-        self.buffer.write_row(table, key, Some(row), None)
+        self.write_row(table, key, Some(row), None)
     }
 
     /// Deletes the holders of `conflicts`.
@@ -251,16 +269,16 @@ impl<'a> RowWriter<'a> {
         }
         self.references.record_change(self.connection.schema(), table, Some(&before), Some(&after));
         if policy == ConflictPolicy::Abort && !conflicts.is_empty() {
-            self.buffer.write_row(table, key, Some(before), None)?;
+            self.write_row(table, key, Some(before), None)?;
             self.waiting_rows.push((table.clone(), after.clone()));
             if self.waiting_rows.len() >= self.retry_count {
                 self.retry_waiting_rows()?;
             }
         } else if is_moved {
-            self.buffer.write_row(table, key, Some(before), None)?;
-            self.buffer.write_row(table, new_key, None, Some(after.clone()))?;
+            self.write_row(table, key, Some(before), None)?;
+            self.write_row(table, new_key, None, Some(after.clone()))?;
         } else {
-            self.buffer.write_row(table, key, Some(before), Some(after.clone()))?;
+            self.write_row(table, key, Some(before), Some(after.clone()))?;
         }
         Ok(Some(after))
     }
@@ -276,7 +294,7 @@ impl<'a> RowWriter<'a> {
                 });
                 self.waiting_rows.push((table, row));
             } else {
-                self.buffer.write_row(&table, key, None, Some(row))?;
+                self.write_row(&table, key, None, Some(row))?;
             }
         }
         // Doubling keeps the total number of retries linear.

@@ -132,6 +132,13 @@ impl<'a> TableCursor<'a> {
         }
     }
 
+    /// Must be called whenever SQLite abandons the current search before its end.
+    fn stop_search(&mut self) {
+        if let (Position::Search(index), Some(last)) = (&self.position, self.entry.take()) {
+            self.searches[*index].1.stop_at(&last);
+        }
+    }
+
     fn advance(&mut self) -> Result<(), SqlError> {
         self.decoder.get_mut().is_located = false;
         self.entry = self.read_next_entry()?;
@@ -209,6 +216,12 @@ impl<'a> TableCursor<'a> {
     }
 }
 
+impl Drop for TableCursor<'_> {
+    fn drop(&mut self) {
+        self.stop_search();
+    }
+}
+
 fn borrow_bound(bound: &Bound<Bytes>) -> Bound<&[u8]> {
     bound.as_ref().map(|key| &key[..])
 }
@@ -221,6 +234,7 @@ unsafe impl VTabCursor for TableCursor<'_> {
         _: Option<&CStr>,
         arguments: &Filters<'_>,
     ) -> rusqlite::Result<()> {
+        self.stop_search();
         let position = if self.table.definition.is_source {
             Ok(self.start_source())
         } else {

@@ -10,6 +10,7 @@ mod key_ranges;
 mod plan;
 mod planner;
 mod read_ahead;
+mod read_recorder;
 mod search;
 mod table;
 

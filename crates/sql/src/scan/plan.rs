@@ -1,5 +1,6 @@
 //! The plan for one table reference.
 
+use anabranch_table::ColumnId;
 use anabranch_tree::Direction;
 
 use super::table::StoredTable;
@@ -73,6 +74,8 @@ pub(super) struct ScanPlan {
     pub(super) order: Vec<(Option<usize>, Direction)>,
     /// Whether a repeated scan may switch to a [`JoinIndex`](super::join_index::JoinIndex).
     pub(super) allows_join_index: bool,
+    /// The columns that the statement may use through this table reference.
+    pub(super) used_columns: Vec<ColumnId>,
 }
 
 /// A way to find the rows through one tree.

@@ -105,7 +105,16 @@ pub(super) fn choose_plan(table: &StoredTable, info: &mut IndexInfo) -> Result<S
         routes,
         order: list_order_terms(info).filter(|_| is_ordered).collect(),
         allows_join_index,
+        used_columns: list_used_columns(table, info)
+            .map(|index| table.definition.schema.columns[index].id)
+            .collect(),
     })
+}
+
+/// Returns the indexes of the columns that SQLite may use. Its last bit stands for all further ones.
+fn list_used_columns(table: &StoredTable, info: &IndexInfo) -> impl Iterator<Item = usize> {
+    let is_used = |column: &usize| info.col_used() & (1 << (column + 1).min(63)) != 0;
+    (0..table.definition.schema.columns.len()).filter(is_used)
 }
 
 /// Returns the trees that are worth reading, by ascending cost with the cost of sorting included.
@@ -234,8 +243,7 @@ impl<'a> Candidate<'a> {
             };
             equalities.push(equality);
         }
-        let is_used = |column: &usize| info.col_used() & (1 << (column + 1).min(63)) != 0;
-        let mut used_columns = (0..table.definition.schema.columns.len()).filter(is_used);
+        let mut used_columns = list_used_columns(table, info);
         let is_covering =
             layout.index.is_none() || used_columns.all(|column| layout.columns.contains(&column));
         let order = match_order(layout, &equalities, info);

@@ -14,6 +14,7 @@ use super::join_index::JoinIndex;
 use super::key_ranges::{Condition, build_key_ranges, read_conditions};
 use super::plan::{Route, ScanPlan, compute_cost};
 use super::read_ahead::{MAX_WORKER_COUNT, RangeReader, ReadAhead};
+use super::read_recorder::ReadRecorder;
 use super::table::{Definition, StoredTable};
 use crate::SqlError;
 use crate::sqlite::Mode;
@@ -54,6 +55,7 @@ pub(super) struct Search<'a> {
     conditions: Vec<Condition>,
     remainder: Remainder,
     join_index: JoinIndex,
+    recorder: Option<ReadRecorder<'a>>,
 }
 
 impl<'a> Search<'a> {
@@ -73,6 +75,7 @@ impl<'a> Search<'a> {
             nodes: nodes.clone(),
             rows: trees.rows.clone(),
             trees: plan.routes.iter().map(open_route).collect(),
+            recorder: ReadRecorder::new(table, &plan),
             plan,
             route_index: 0,
             conditions: Vec::new(),
@@ -96,6 +99,7 @@ impl<'a> Search<'a> {
         {
             self.remainder =
                 Remainder::Ranks(order_for_popping(ranks, self.plan.routes[0].direction));
+            self.record_whole_route(&conditions);
             return Ok(());
         }
         if self.plan.routes.len() > 1 && !was_cheap {
@@ -109,6 +113,7 @@ impl<'a> Search<'a> {
         if !numbers.is_empty() && !self.plan.order.is_empty() {
             let keys = self.sort_numeric_matches(&numbers, &ranges)?;
             self.remainder = Remainder::Keys(order_for_popping(keys, Direction::Forward));
+            self.record_whole_route(&conditions);
             return Ok(());
         }
         let ranges = order_for_popping(ranges, route.direction);
@@ -116,6 +121,25 @@ impl<'a> Search<'a> {
             Remainder::Ranges { ranges, current: None, read_ahead: None, read_count: 0 };
         self.conditions = conditions;
         Ok(())
+    }
+
+    fn record_whole_route(&self, conditions: &[Condition]) {
+        if let Some(recorder) = &self.recorder {
+            let ranges = build_route_ranges(&self.plan.routes[self.route_index], conditions);
+            recorder.record_ranges(self.route_index, conditions, ranges);
+        }
+    }
+
+    /// Ends a search of which SQLite has read the entries up to `last`.
+    pub(super) fn stop_at(&mut self, last: &Entry) {
+        if let (Some(recorder), Remainder::Ranges { current, .. }) =
+            (&self.recorder, &mut self.remainder)
+            && let Some((range, _)) = current.take()
+        {
+            let route = &self.plan.routes[self.route_index];
+            let range = recorder.truncate_range(route, range.clone(), last).unwrap_or(range);
+            recorder.record_ranges(self.route_index, &self.conditions, [range]);
+        }
     }
 
     /// A route's order assumes that an equality fixes its column, but a number can equal several
@@ -217,7 +241,9 @@ impl<'a> Search<'a> {
                         _ => Entry::Index { layout, key, is_covering },
                     }));
                 }
-                *current = None;
+                if let (Some((range, _)), Some(recorder)) = (current.take(), &self.recorder) {
+                    recorder.record_ranges(self.route_index, &self.conditions, [range]);
+                }
                 let Some(range) = ranges.pop() else { return Ok(None) };
                 let (start, end) = range.get_bounds();
                 cursor.seek(start, end, route.direction);

@@ -111,6 +111,10 @@ impl Connection {
         &self.schema
     }
 
+    pub(crate) fn get_context(&self) -> &Context {
+        &self.context
+    }
+
     pub(crate) fn has_schema(&self, schema: &Arc<Schema>) -> bool {
         Arc::ptr_eq(&self.schema, schema)
             || self.schema.chain_hash == schema.chain_hash && self.schema == *schema

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use anabranch_table::{ColumnId, Row, Snapshot, TableId};
 use anabranch_tree::NodeStore;
 
-use crate::{QueryLimits, RowSelection, SqlError};
+use crate::{QueryLimits, ReadSet, RowSelection, SqlError, TableReads};
 
 /// Which queries a connection accepts, and what its plans may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub(crate) struct Scope {
     pub(crate) limits: QueryLimits,
     /// The result of `now()`, in microseconds since the Unix epoch.
     pub(crate) start_time: i64,
+    /// What the statement has read so far, if it records that.
+    pub(crate) read_set: Option<ReadSet>,
 }
 
 /// What SQLite reported while it prepared a statement.
@@ -58,6 +60,13 @@ pub(crate) struct Context(Arc<Mutex<State>>);
 impl Context {
     pub(crate) fn lock(&self) -> MutexGuard<'_, State> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Passes the running statement's reads of `table` to `record`, if it records its reads.
+    pub(crate) fn record_reads(&self, table: TableId, record: impl FnOnce(&mut TableReads)) {
+        if let Some(read_set) = &mut self.lock().scope.read_set {
+            record(read_set.tables.entry(table).or_default());
+        }
     }
 
     /// Keeps `error` for the connection to return, and gives SQLite an error that aborts the statement.

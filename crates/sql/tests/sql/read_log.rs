@@ -91,3 +91,32 @@ fn bulk_statement_is_logged_for_the_whole_table() {
         database.transaction.reads
     );
 }
+
+#[test]
+fn changed_column_counts_as_read_if_an_earlier_statement_read_it_in_that_row() {
+    for (earlier, expected) in [
+        ("SELECT n FROM t WHERE id = 1", "id / n"),
+        ("SELECT sum(n) FROM t", "id / n"),
+        ("SELECT n FROM t ORDER BY id LIMIT 1", "id / n"),
+        ("SELECT n FROM t WHERE status = 'open'", "id / n"),
+        ("SELECT n FROM t WHERE status = 'open'; UPDATE t SET status = 'x'", "id / status,n"),
+        ("UPDATE t SET owner = 'me' RETURNING n", "id / n"),
+        ("UPDATE other SET weight = (SELECT n FROM t WHERE id = 1)", "id / n"),
+        ("SELECT owner FROM t WHERE id = 1", "id / "),
+        ("SELECT n FROM t WHERE id = 2", "id / "),
+        ("SELECT n FROM t ORDER BY id DESC LIMIT 1", "id / "),
+        ("SELECT n FROM t WHERE status = 'closed'", "id / "),
+        ("SELECT a.n, b.owner FROM t a, t b WHERE a.id = 2 AND b.id = 1", "id / "),
+    ] {
+        let mut database = create_database();
+        database.execute(&format!("{earlier}; UPDATE t SET n = 5 WHERE id = 1; SELECT n FROM t"));
+        assert_eq!(get_reads(&database, 1), expected, "{earlier}");
+    }
+}
+
+#[test]
+fn insert_counts_as_read_if_an_earlier_statement_found_no_row() {
+    let mut database = create_database();
+    database.execute("SELECT n FROM t WHERE id = 3; INSERT INTO t (id, n) VALUES (3, 1), (4, 1)");
+    assert_eq!([get_reads(&database, 3), get_reads(&database, 4)], [" / n", " / "]);
+}

@@ -1,0 +1,68 @@
+//! Records the reads of a DML statement that no scan makes, and finds the cells that the statement
+//! changes after an earlier statement of its transaction has read them.
+
+use anabranch_table::{ColumnId, Key, KeyRange, Row, TableId, TableSchema, Value};
+
+use crate::sqlite::Context;
+use crate::{ReadColumns, ReadLog, ReadSet};
+
+pub(super) struct ReadTracker<'a> {
+    context: &'a Context,
+    /// `None` if the transaction does not record its reads.
+    earlier_reads: Option<&'a ReadSet>,
+    /// What was read of each row that the statement has matched.
+    pub(super) log: ReadLog,
+}
+
+impl<'a> ReadTracker<'a> {
+    pub(super) fn new(context: &'a Context, earlier_reads: Option<&'a ReadSet>) -> Self {
+        Self { context, earlier_reads, log: ReadLog::default() }
+    }
+
+    /// Records a read of `columns` in the row `key` of `table`.
+    pub(super) fn record_row<'c>(
+        &self,
+        table: TableId,
+        key: &Key,
+        columns: impl IntoIterator<Item = &'c ColumnId>,
+    ) {
+        self.context
+            .record_reads(table, |reads| reads.record_row(key, columns.into_iter().copied()));
+    }
+
+    /// Records a search for the rows of `table` whose `columns` hold `values`.
+    pub(super) fn record_lookup(&self, table: TableId, columns: &[ColumnId], values: &[Value]) {
+        self.context.record_reads(table, |reads| reads.record_lookup(columns, values));
+    }
+
+    /// Records that the row `key` changes from `before` to `after`.
+    pub(super) fn record_write(
+        &mut self,
+        table: &TableSchema,
+        key: &Key,
+        before: Option<&Row>,
+        after: Option<&Row>,
+    ) {
+        let Some(earlier_reads) = self.earlier_reads else { return };
+        // A scan that would have returned an inserted row has read its absence.
+        let mut columns = match (earlier_reads.tables.get(&table.id), before.or(after)) {
+            (Some(reads), Some(row)) => reads.find_read_columns(table, key, row),
+            _ => Default::default(),
+        };
+        self.context.record_reads(table.id, |reads| {
+            reads.written_keys.add_range(KeyRange::from_encoded_prefix(key));
+            // The write can move the row out of the range in which it was read.
+            if !columns.is_empty() {
+                reads.record_row(key, columns.iter().copied());
+            }
+        });
+        // Equal content from two clones is one row, even if both looked for it first.
+        if before.is_none() && table.content_key.is_some() {
+            let sources = table.content_key.iter().flat_map(|key| &key.source_columns);
+            sources.for_each(|column| _ = columns.remove(column));
+        }
+        columns.retain(|&id| after.is_some() && table.has_changed_cells(&[id], before, after));
+        let read = ReadColumns { assignment: columns, ..ReadColumns::default() };
+        self.log.record_read(table.id, key, &read);
+    }
+}

@@ -1,0 +1,166 @@
+//! Everything that the statements of a transaction read, as key ranges and columns.
+//!
+//! If a change of a row could alter what a statement saw, some [`Scan`] covers that row before or
+//! after the change. The size is bounded: past a limit the set covers more rows, never fewer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_table::{ColumnId, IndexId, Key, KeyRange, Row, TableId, TableSchema, Value};
+use serde::{Deserialize, Serialize};
+
+use crate::range_set::{MAX_RANGE_COUNT, RangeSet};
+
+/// More different scans of one table than this become one scan of the whole table.
+const MAX_SCAN_COUNT: usize = 64;
+
+/// The reads of one table that differ only in their operands.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    /// The tree that was read. `None` is the primary tree.
+    pub index: Option<IndexId>,
+    /// The columns that were read. The existence of the rows always was.
+    pub columns: Vec<ColumnId>,
+    /// The keys of the tree that were read.
+    pub keys: RangeSet,
+    /// A row affected the result only if each of these columns has a cell in the given ranges.
+    pub filters: Vec<(ColumnId, RangeSet)>,
+}
+
+impl Scan {
+    /// Returns a scan of `columns` in the rows whose primary keys start with `prefix`.
+    fn from_prefix(prefix: &[u8], columns: impl IntoIterator<Item = ColumnId>) -> Self {
+        let mut scan = Self { columns: columns.into_iter().collect(), ..Self::default() };
+        scan.keys.add_range(KeyRange::from_encoded_prefix(prefix));
+        scan
+    }
+
+    /// Returns whether the scan covers a row with the primary key `key`, for some values.
+    pub fn may_cover_key(&self, key: &Key) -> bool {
+        self.index.is_some() || self.keys.contains_key(key)
+    }
+
+    /// Returns whether the scan covers `row`. A condition on an index or a column that `table` does
+    /// not have counts as true.
+    pub fn covers_row(&self, table: &TableSchema, key: &Key, row: &Row) -> bool {
+        let passes_filter = |(column, cells): &(ColumnId, RangeSet)| {
+            let index = table.get_column_index(*column);
+            index.is_none_or(|index| cells.contains_key(&Key::from_values([&row[index]])))
+        };
+        let index = table.indexes.iter().find(|index| Some(index.id) == self.index);
+        self.may_cover_key(key)
+            && index
+                .is_none_or(|it| self.keys.contains_key(&table.encode_index_entry(it, row, key)))
+            && self.filters.iter().all(passes_filter)
+    }
+
+    fn has_same_shape(&self, other: &Self) -> bool {
+        let get_column = |(column, _): &(ColumnId, RangeSet)| *column;
+        (self.index, &self.columns) == (other.index, &other.columns)
+            && self.filters.iter().map(get_column).eq(other.filters.iter().map(get_column))
+    }
+
+    fn list_range_sets(&mut self) -> impl Iterator<Item = &mut RangeSet> {
+        self.filters.iter_mut().map(|(_, cells)| cells).chain([&mut self.keys])
+    }
+}
+
+/// The reads of one table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableReads {
+    /// The scans.
+    pub scans: Vec<Scan>,
+    /// The primary keys of the rows that the transaction wrote. A scan may have seen those rows
+    /// with values that no commit has.
+    pub written_keys: RangeSet,
+}
+
+impl TableReads {
+    /// Returns whether the scans have at most [`MAX_RANGE_COUNT`] ranges together.
+    pub fn is_within_range_limit(&self) -> bool {
+        let filters = self.scans.iter().flat_map(|scan| &scan.filters).map(|(_, cells)| cells);
+        let sets = filters.chain(self.scans.iter().map(|scan| &scan.keys));
+        sets.map(|set| set.count_ranges().max(1)).sum::<usize>() <= MAX_RANGE_COUNT
+    }
+
+    /// Widens the scans that have the most ranges until [`Self::is_within_range_limit`].
+    pub fn apply_range_limit(&mut self) {
+        while !self.is_within_range_limit() {
+            let sets = self.scans.iter_mut().flat_map(Scan::list_range_sets);
+            match sets.max_by_key(|set| set.count_ranges()) {
+                Some(largest) if largest.count_ranges() > 1 => largest.fill_gaps(),
+                _ => self.cover_whole_table(),
+            }
+        }
+    }
+
+    fn cover_whole_table(&mut self) {
+        let columns: BTreeSet<_> = self.scans.drain(..).flat_map(|scan| scan.columns).collect();
+        self.scans.push(Scan::from_prefix(&[], columns));
+    }
+
+    /// Returns the scan that differs from `shape` only in its ranges, adding `shape` if none does.
+    pub(crate) fn get_scan_mut(&mut self, shape: &Scan) -> &mut Scan {
+        let index = self.scans.iter().position(|scan| scan.has_same_shape(shape));
+        let index = index.unwrap_or_else(|| {
+            if self.scans.len() >= MAX_SCAN_COUNT {
+                self.cover_whole_table();
+            }
+            self.scans.push(shape.clone());
+            self.scans.len() - 1
+        });
+        &mut self.scans[index]
+    }
+
+    fn add_scan(&mut self, mut added: Scan) {
+        let sets = self.get_scan_mut(&added).list_range_sets();
+        for (set, added) in sets.zip(added.list_range_sets()) {
+            set.extend(std::mem::take(added).into_ranges());
+        }
+    }
+
+    /// Records a read of `columns` in the row with the primary key `key`.
+    pub(crate) fn record_row(&mut self, key: &Key, columns: impl IntoIterator<Item = ColumnId>) {
+        self.add_scan(Scan::from_prefix(key, columns));
+    }
+
+    /// Records a search for the rows whose `columns` hold `values`.
+    pub(crate) fn record_lookup(&mut self, columns: &[ColumnId], values: &[Value]) {
+        let mut scan = Scan::from_prefix(&[], columns.iter().copied());
+        for (&column, value) in columns.iter().zip(values) {
+            let mut cells = RangeSet::default();
+            cells.add_range(KeyRange::from_prefix([value]));
+            scan.filters.push((column, cells));
+        }
+        self.add_scan(scan);
+    }
+
+    /// Returns the columns that the scans read in `row`.
+    pub(crate) fn find_read_columns(
+        &self,
+        table: &TableSchema,
+        key: &Key,
+        row: &Row,
+    ) -> BTreeSet<ColumnId> {
+        let scans = self.scans.iter().filter(|scan| scan.covers_row(table, key, row));
+        let columns = scans.flat_map(|scan| scan.columns.iter().copied());
+        columns.filter(|column| !table.primary_key.contains(column)).collect()
+    }
+}
+
+/// The reads of a statement or of a transaction.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ReadSet {
+    /// The reads of each table.
+    pub tables: BTreeMap<TableId, TableReads>,
+}
+
+impl ReadSet {
+    /// Adds the reads of `other`.
+    pub(crate) fn merge(&mut self, other: Self) {
+        for (table, added) in other.tables {
+            let reads = self.tables.entry(table).or_default();
+            added.scans.into_iter().for_each(|scan| reads.add_scan(scan));
+            reads.written_keys.extend(added.written_keys.into_ranges());
+        }
+    }
+}

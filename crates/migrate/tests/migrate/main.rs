@@ -7,6 +7,7 @@ mod files;
 mod fixture;
 mod foreign_keys;
 mod fuzz;
+mod generated;
 mod propagation;
 mod rekey;
 mod resume;

@@ -6,14 +6,16 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use anabranch_base::{ErrorCode, Hasher, Record};
+use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{Branch, CommitContent, CommitKind};
-use anabranch_protocol::{CloneId, DEFAULT_BRANCH, RemoteClient};
+use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH, RemoteClient};
 use anabranch_store::{ChunkStore, IoResultExt, StateFile};
 use anabranch_tree::NodeStore;
 use parking_lot::Mutex;
 
-use crate::storage::{BranchState, CloneState, Stores, Update, Workspace};
+use crate::storage::{
+    BranchState, CloneState, Fingerprint, Location, Stores, Update, Workspace, relocate_clone,
+};
 use crate::{Error, Options, Result};
 
 /// The subdirectory of a clone that holds all of its data.
@@ -69,7 +71,8 @@ impl Repository {
     pub fn open(directory: &Path, options: Options) -> Result<Self> {
         let (repository, state) = Self::open_stores(directory, options, false)?;
         let (stores, state_file) = (repository.get_stores(), repository.get_state_file());
-        if state_file.get_identity()?.inode != state.inode {
+        let fingerprint = Fingerprint::read(&*stores.file_system, state_file)?;
+        if !state.location.matches(&fingerprint) {
             repository.adopt_copy()?;
         } else if stores.private.is_some()
             && !stores.shared.contains_pin(&state.id.to_string(), state_file)?
@@ -158,9 +161,10 @@ impl Repository {
     ) -> Result<Self> {
         let directory = std::path::absolute(directory).with_path("resolve", directory)?;
         let mut state = CloneState {
-            id: generate_clone_id(&options),
+            id: CloneId::default(),
             name: directory.file_name().unwrap_or_default().to_string_lossy().into_owned(),
-            inode: 0,
+            ancestry: CloneAncestry::default(),
+            location: Location::Unrecorded,
             store_directory: stores.private.as_ref().map(|_| stores.shared.directory().to_owned()),
             remotes: BTreeMap::new(),
             branch_name: DEFAULT_BRANCH.to_owned(),
@@ -177,20 +181,20 @@ impl Repository {
         let state_file =
             StateFile::create(file_system, &path, &state.list_roots(), &state.to_record())?;
         let repository = Self::assemble(&directory, stores, state_file, options);
-        repository.register_new_clone(&state).inspect_err(|_| {
+        repository.adopt_location().inspect_err(|_| {
             // The first error is the one to report.
             let _ = repository.remove_unused_state(&state);
         })?;
         Ok(repository)
     }
 
-    fn register_new_clone(&self, state: &CloneState) -> Result<()> {
-        self.get_stores().shared.register_pin(&state.id.to_string(), self.get_state_file())?;
-        // Until the inode is recorded, opening treats the clone as a copy and registers it again.
+    /// Records where the clone is, and pins it under the resulting ID.
+    fn adopt_location(&self) -> Result<()> {
         let mut update = Update::begin(self)?;
-        if update.state.inode == 0 {
-            update.state.inode = self.get_state_file().get_identity()?.inode;
-        }
+        let (file_system, state_file) = (&*self.get_options().file_system, self.get_state_file());
+        let fingerprint = Fingerprint::create(file_system, state_file)?;
+        relocate_clone(&mut update.state, fingerprint, file_system);
+        update.stores.shared.register_pin(&update.state.id.to_string(), state_file)?;
         update.save()
     }
 
@@ -234,19 +238,9 @@ impl Repository {
 
     /// Gives a copied clone an ID and a pin of its own.
     fn adopt_copy(&self) -> Result<()> {
-        let id = generate_clone_id(self.get_options());
-        // A killed `init` or `clone` may have left the name of the state file unsynced.
-        let directory = self.get_directory().join(METADATA_DIRECTORY);
-        self.get_options().file_system.sync_directory(&directory).with_path("sync", &directory)?;
-        self.restore_pin(id)?;
-        let mut update = Update::begin(self)?;
-        let inode = self.get_state_file().get_identity()?.inode;
-        if update.state.inode != inode {
-            update.state.id = id;
-            update.state.inode = inode;
-            update.state.remotes.values_mut().for_each(|remote| remote.push_epoch = 0);
-        }
-        update.save()
+        let nonce = self.get_options().file_system.generate_nonce();
+        self.restore_pin(CloneId(anabranch_base::compute_hash(&nonce.to_le_bytes())))?;
+        self.adopt_location()
     }
 
     /// Returns the clone's directory.
@@ -355,11 +349,6 @@ impl std::fmt::Debug for Repository {
 
 fn get_state_path(directory: &Path) -> PathBuf {
     directory.join(METADATA_DIRECTORY).join(STATE_FILE)
-}
-
-fn generate_clone_id(options: &Options) -> CloneId {
-    let nonces = [(); 2].map(|()| options.file_system.generate_nonce().to_le_bytes());
-    CloneId(Hasher::with_domain("clone").update(nonces.as_flattened()).finalize())
 }
 
 fn configure_stores(stores: &Stores, options: &Options) -> Stores {

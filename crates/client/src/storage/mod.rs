@@ -4,11 +4,14 @@
 //! file and then immutable chunks. A writer takes the file's lock, makes new chunks durable, and
 //! then replaces the state with one `fdatasync`.
 
+mod identity;
 mod state;
 mod stores;
 mod update;
+mod version_1;
 mod workspace;
 
+pub(crate) use identity::{Fingerprint, Location, relocate_clone};
 pub(crate) use state::{
     BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches, Upstream,
 };

@@ -3,21 +3,25 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anabranch_base::Record;
+use anabranch_base::{DecodeError, Record, decode};
 use anabranch_history::{Branch, CommitId, EntryReference, Parent};
-use anabranch_protocol::{CloneId, DatabaseId};
+use anabranch_protocol::{CloneAncestry, CloneId, DatabaseId};
 use anabranch_store::ChunkHash;
 use anabranch_table::{ChainHash, RootHash, SchemaVersion};
 use anabranch_tree::{Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
+
+use super::Location;
+use super::version_1::CloneStateVersion1;
 
 /// Everything that identifies the clone and names its current state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CloneState {
     pub id: CloneId,
     pub name: String,
-    /// The inode of the state file. A copy of the clone has another, and takes a new `id`.
-    pub inode: u64,
+    pub ancestry: CloneAncestry,
+    /// A clone that is opened elsewhere takes a new `id`.
+    pub location: Location,
     /// The shared store. Without one, the clone has a single store of its own.
     pub store_directory: Option<PathBuf>,
     pub remotes: BTreeMap<String, RemoteConfig>,
@@ -35,6 +39,11 @@ pub(crate) struct CloneState {
 }
 
 impl CloneState {
+    /// Returns whether a push of the current branch may still reach the remote.
+    pub fn has_push_in_doubt(&self) -> bool {
+        !self.branch.commits_in_doubt.is_empty() || self.claim_in_doubt.is_some()
+    }
+
     /// Returns the garbage collection roots of the clone, for both of its stores.
     pub fn list_roots(&self) -> Vec<ChunkHash> {
         let mut roots = vec![self.branch.head];
@@ -61,7 +70,14 @@ impl CloneState {
 
 impl Record for CloneState {
     const NAME: &'static str = "clone state";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        match version {
+            1 => decode::<CloneStateVersion1>(Self::NAME, body).map(Self::from),
+            _ => Err(DecodeError::from_unsupported_version::<Self>(version)),
+        }
+    }
 }
 
 /// One remote database.

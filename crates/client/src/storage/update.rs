@@ -51,12 +51,13 @@ impl Update {
     /// Makes the workspace the clone's durable state. Without a change, this writes nothing.
     pub fn save(&mut self) -> Result<()> {
         self.workspace.store_objects()?;
-        let state = &self.workspace.state;
-        if *state == self.saved_state {
+        if self.workspace.state == self.saved_state {
             // A process that was killed before its sync may have made the same change.
             return Ok(self.repository.get_state_file().make_durable()?);
         }
         self.workspace.stores.get_own_store().sync()?;
+        let state = &mut self.workspace.state;
+        state.ancestry.generation = self.saved_state.ancestry.generation + 1;
         self.repository.get_state_file().write(&state.list_roots(), &state.to_record())?;
         self.saved_state = state.clone();
         Ok(())

@@ -169,8 +169,12 @@ impl Exchange<'_> {
         ids.extend(claim.iter().map(|claim| claim.commit.id()));
         let Some(identity) = &mut self.remote.identity else { return Ok(Vec::new()) };
         let branch = &self.remote.upstream.branch;
-        let settlement =
-            self.remote.client.settle_commits(branch, identity.id, identity.push_epoch, ids)?;
+        let settlement = self.remote.client.settle_commits(
+            branch,
+            identity.get_fence_id(),
+            identity.push_epoch,
+            ids,
+        )?;
         identity.push_epoch = settlement.push_epoch;
         self.remote.record_contact(self.update);
 

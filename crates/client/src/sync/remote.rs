@@ -216,6 +216,7 @@ impl Repository {
             version: workspace.get_version(),
             chain_hash: workspace.get_head().get_chain_hash(),
             push_epoch: state.remotes.get(remote).map_or(0, |config| config.push_epoch),
+            ancestry: state.ancestry.clone(),
         });
         Ok(connection)
     }

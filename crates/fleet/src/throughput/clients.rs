@@ -92,7 +92,7 @@ impl<'a> Clients<'a> {
         let store_index = (agent as usize).checked_rem(self.store_tips.len());
         let request = SyncRequest {
             database_id: None,
-            clone: Some(CloneIdentity { id, name, version, chain_hash, push_epoch: 0 }),
+            clone: Some(CloneIdentity { id, name, version, chain_hash, ..Default::default() }),
             commits: push.commits.clone(),
             pull: store_index.map(|store_index| self.create_pull_request(store_index, false)),
         };

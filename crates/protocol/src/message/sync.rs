@@ -53,6 +53,39 @@ pub struct CloneIdentity {
     pub chain_hash: ChainHash,
     /// Zero at first, and then the value of the last [`Settlement`] or [`PushVerdict::Fenced`].
     pub push_epoch: u64,
+    /// The IDs that the clone had before `id`.
+    pub ancestry: CloneAncestry,
+}
+
+impl CloneIdentity {
+    /// Returns the ID under which the remote keeps the clone's push epoch.
+    pub fn get_fence_id(&self) -> CloneId {
+        self.ancestry.fence_id.unwrap_or(self.id)
+    }
+}
+
+/// The maximum length of [`CloneAncestry::former_ids`].
+pub const MAX_FORMER_ID_COUNT: usize = 16;
+
+/// Relates a clone to its earlier IDs. A clone cannot tell a reboot from a copy of its disk, so it
+/// takes a new ID after either. This type is also part of a clone's stored state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CloneAncestry {
+    /// Increases with each change of the clone's state.
+    pub generation: u64,
+    /// The most recent IDs that the clone may have been the only user of, newest first.
+    pub former_ids: Vec<FormerId>,
+    /// An earlier ID whose push epoch the clone continues.
+    pub fence_id: Option<CloneId>,
+}
+
+/// An ID that a clone has replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerId {
+    /// The replaced ID.
+    pub id: CloneId,
+    /// The clone's generation at the replacement. A later one under `id` belongs to another copy.
+    pub last_generation: u64,
 }
 
 /// A push, a pull, or a push and then a pull.

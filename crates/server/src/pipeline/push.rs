@@ -112,7 +112,8 @@ impl Context {
             return Ok(Some(PushVerdict::VersionMismatch));
         }
         state.check_unfrozen(&path.database)?;
-        let push_epoch = database.clones.get_push_epoch(self.storage.get_nodes(), &clone.id)?;
+        let push_epoch =
+            database.clones.get_push_epoch(self.storage.get_nodes(), &clone.get_fence_id())?;
         Ok((clone.push_epoch < push_epoch).then_some(PushVerdict::Fenced { push_epoch }))
     }
 

@@ -94,7 +94,14 @@ impl TestClone {
         let (after, max_version) = (self.branch.get_tip(), Some(version));
         SyncRequest {
             database_id: Some(self.database_id),
-            clone: Some(CloneIdentity { id, name, version, chain_hash, push_epoch }),
+            clone: Some(CloneIdentity {
+                id,
+                name,
+                version,
+                chain_hash,
+                push_epoch,
+                ..Default::default()
+            }),
             commits: commits.to_vec(),
             pull: Some(PullRequest { after, max_version, ..PullRequest::default() }),
         }

@@ -56,6 +56,16 @@ pub struct FileIdentity {
     pub device: u64,
     /// The inode number.
     pub inode: u64,
+    /// When the inode was created, in nanoseconds since the Unix epoch, if the file system tells.
+    pub birth_time: Option<i64>,
+}
+
+impl FileIdentity {
+    /// Compares all but the device numbers, and so holds across mounts.
+    pub fn has_same_inode(&self, other: &Self) -> bool {
+        self.inode == other.inode
+            && self.birth_time.zip(other.birth_time).is_none_or(|(own, other)| own == other)
+    }
 }
 
 /// The attributes of a file or directory.
@@ -69,6 +79,10 @@ pub struct FileMetadata {
     pub link_count: u64,
     /// Whether the inode is a directory.
     pub is_directory: bool,
+    /// When the contents last changed, in nanoseconds since the Unix epoch. A program can set it.
+    pub modification_time: i64,
+    /// When the contents or an attribute last changed. No program can set it.
+    pub change_time: i64,
 }
 
 /// A shared memory mapping, which reflects later writes by any process.
@@ -179,9 +193,20 @@ pub trait FileSystem: Send + Sync {
     /// Returns the bytes that can still be written on the disk of `path`, if they are known.
     fn get_free_bytes(&self, path: &Path) -> Option<u64>;
 
+    /// Returns a number that changes when the page cache is lost, if the host has one.
+    fn get_boot_id(&self) -> Option<u64>;
+
+    /// Returns a number that identifies the installation of the host, if it has one.
+    fn get_machine_id(&self) -> Option<u64>;
+
+    /// Returns the attributes of a file or directory, or `None` if it is absent.
+    fn find_metadata(&self, path: &Path) -> io::Result<Option<FileMetadata>> {
+        ignore_not_found(self.get_metadata(path))
+    }
+
     /// Returns whether `path` names a file or directory.
     fn exists(&self, path: &Path) -> io::Result<bool> {
-        Ok(ignore_not_found(self.get_metadata(path))?.is_some())
+        Ok(self.find_metadata(path)?.is_some())
     }
 
     /// Returns the contents of a file.

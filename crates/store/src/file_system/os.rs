@@ -7,8 +7,11 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
+use std::time::UNIX_EPOCH;
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     BulkPriority, File, FileIdentity, FileMetadata, FileSystem, LockMode, Mapping, OpenMode,
@@ -84,14 +87,37 @@ impl FileSystem for OsFileSystem {
         let status = rustix::fs::statvfs(path).ok().filter(|status| status.f_blocks > 0)?;
         Some(status.f_bavail.saturating_mul(status.f_frsize))
     }
+
+    fn get_boot_id(&self) -> Option<u64> {
+        static BOOT_ID: OnceLock<Option<u64>> = OnceLock::new();
+        *BOOT_ID.get_or_init(|| read_host_id("/proc/sys/kernel/random/boot_id"))
+    }
+
+    fn get_machine_id(&self) -> Option<u64> {
+        read_host_id("/etc/machine-id")
+    }
+}
+
+/// Returns a hash of the 128-bit hexadecimal ID in the file at `path`.
+fn read_host_id(path: &str) -> Option<u64> {
+    let mut text = [0; 64];
+    let length = fs::File::open(path).ok()?.read_at(&mut text, 0).ok()?;
+    (length >= 32).then(|| xxh3_64(text[..length].trim_ascii()))
 }
 
 fn convert_metadata(metadata: fs::Metadata) -> FileMetadata {
+    let join_time = |seconds: i64, nanoseconds| {
+        seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds)
+    };
+    let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let birth_time = birth_time.map(|time| time.as_nanos() as i64);
     FileMetadata {
         length: metadata.len(),
-        identity: FileIdentity { device: metadata.dev(), inode: metadata.ino() },
+        identity: FileIdentity { device: metadata.dev(), inode: metadata.ino(), birth_time },
         link_count: metadata.nlink(),
         is_directory: metadata.is_dir(),
+        modification_time: join_time(metadata.mtime(), metadata.mtime_nsec()),
+        change_time: join_time(metadata.ctime(), metadata.ctime_nsec()),
     }
 }
 

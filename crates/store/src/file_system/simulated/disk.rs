@@ -18,6 +18,8 @@ pub struct Disk {
     pub capacity: Option<u64>,
     pub is_capacity_reported: bool,
     pub is_sync_ignored: bool,
+    pub boot_id: u64,
+    pub machine_id: Option<u64>,
     /// Directory operations that a sync of either of their directories made durable.
     pub durable_operations: BTreeMap<u64, bool>,
     last_id: u64,
@@ -32,6 +34,8 @@ impl Disk {
             capacity: None,
             is_capacity_reported: false,
             is_sync_ignored: false,
+            boot_id: 0,
+            machine_id: None,
             durable_operations: BTreeMap::new(),
             last_id: 0,
         }
@@ -40,7 +44,8 @@ impl Disk {
     /// Returns a disk without processes on which the current files are durable.
     pub fn copy(&self, seed: u64) -> Self {
         let root = Inode::copy_tree(&self.root, &mut BTreeMap::new());
-        Self { root, last_id: self.last_id, ..Self::new(seed) }
+        let Self { last_id, boot_id, machine_id, .. } = *self;
+        Self { root, last_id, boot_id, machine_id, ..Self::new(seed) }
     }
 
     /// Returns a new ID for a process, inode, open file or operation.
@@ -135,6 +140,7 @@ impl Disk {
     /// seed chooses.
     pub fn lose_power(&mut self, probability: Option<f64>) {
         self.live_processes.clear();
+        self.boot_id += 1;
         let mut random = StdRng::seed_from_u64(self.random.random());
         let probability =
             probability.unwrap_or_else(|| [0.0, 0.3, 0.6, 0.95][random.random_range(0..4)]);

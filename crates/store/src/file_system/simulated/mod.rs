@@ -99,6 +99,11 @@ impl SimulatedFileSystem {
         self.spawn_process()
     }
 
+    /// Sets the result of [`FileSystem::get_machine_id`], which is `None` by default.
+    pub fn set_machine_id(&self, machine_id: u64) {
+        self.disk.lock().machine_id = Some(machine_id);
+    }
+
     /// Limits the total length of all files. A write beyond it is cut short and fails.
     pub fn set_capacity(&self, capacity_bytes: Option<u64>) {
         self.disk.lock().capacity = capacity_bytes;
@@ -201,9 +206,11 @@ fn get_inode_metadata(inode: &InodeRef) -> FileMetadata {
     let inode = inode.lock();
     FileMetadata {
         length: inode.contents.current.len() as u64,
-        identity: FileIdentity { device: 1, inode: inode.number },
+        identity: FileIdentity { device: 1, inode: inode.number, birth_time: None },
         link_count: inode.link_count,
         is_directory: inode.is_directory,
+        modification_time: 0,
+        change_time: 0,
     }
 }
 
@@ -287,5 +294,13 @@ impl FileSystem for SimulatedFileSystem {
         let disk = self.disk.lock();
         let capacity = disk.capacity.filter(|_| disk.is_capacity_reported)?;
         Some(capacity.saturating_sub(disk.get_used_bytes()))
+    }
+
+    fn get_boot_id(&self) -> Option<u64> {
+        Some(self.disk.lock().boot_id)
+    }
+
+    fn get_machine_id(&self) -> Option<u64> {
+        self.disk.lock().machine_id
     }
 }

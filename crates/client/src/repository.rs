@@ -325,14 +325,13 @@ impl Repository {
         let options = self.get_options();
         CommitContent {
             kind,
-            parents: Vec::new(),
             schema_version: branch.get_version(),
             chain_hash: branch.get_chain_hash(),
             author: options.get_author(),
             time: self.get_time(),
             nonce: options.file_system.generate_nonce(),
             message: message.to_owned(),
-            changesets: Vec::new(),
+            ..CommitContent::default()
         }
     }
 

@@ -32,8 +32,10 @@ pub enum TableWrites {
 }
 
 /// A large write, given as the table's primary tree before and after it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct BulkWrite {
+    /// Whether release 0.1.0 made the write; see [`WriteKind::is_legacy`].
+    pub is_legacy: bool,
     /// The rows that the author saw.
     pub before: Tree,
     /// The rows that the author committed.
@@ -53,6 +55,33 @@ impl BulkWrite {
     }
 }
 
+/// How a write was made. The variant order is part of the format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteKind {
+    /// An edit by release 0.1.0.
+    LegacyEdit,
+    /// A resolution by release 0.1.0.
+    LegacyResolution,
+    /// The net change of SQL statements.
+    Edit,
+    /// A write that supersedes conflicting ones, even if it leaves the merged row as it is.
+    Resolution,
+}
+
+impl WriteKind {
+    /// Returns whether the write resolves a conflict. A resolving insert repeats earlier increments
+    /// of `MERGE SUM` columns, so it is never added to a concurrent insert.
+    pub fn is_resolution(self) -> bool {
+        matches!(self, Self::LegacyResolution | Self::Resolution)
+    }
+
+    /// Returns whether release 0.1.0 made the write. Its writes merge with each other by its rules,
+    /// so that the histories which it merged keep their rows.
+    pub fn is_legacy(self) -> bool {
+        matches!(self, Self::LegacyEdit | Self::LegacyResolution)
+    }
+}
+
 /// One commit's write to one row.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RowWrite {
@@ -60,9 +89,8 @@ pub struct RowWrite {
     pub key: Key,
     /// The change as the author saw it.
     pub delta: RowDelta,
-    /// Whether the write resolves a conflict. A resolving insert repeats earlier increments of
-    /// `MERGE SUM` columns, so it is never added to a concurrent insert.
-    pub is_resolution: bool,
+    /// How the write was made.
+    pub kind: WriteKind,
     /// The written columns that the statement also read, as in `n = n + 1`.
     pub relative_columns: Vec<ColumnId>,
     /// For a claim, the columns that its WHERE clause read.
@@ -81,7 +109,7 @@ impl RowWrite {
         let differs_from_base = |cell: &CellChange| {
             base.cells.iter().any(|(column, value)| *column == cell.column && *value != cell.before)
         };
-        !self.is_resolution && cells.iter().all(differs_from_base)
+        !self.kind.is_resolution() && cells.iter().all(differs_from_base)
     }
 }
 

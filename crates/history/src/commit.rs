@@ -3,12 +3,12 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use anabranch_base::{HASH_LENGTH, Hasher, Record, define_hash_type, encode};
-use anabranch_table::{ChainHash, SchemaVersion};
+use anabranch_base::{DecodeError, HASH_LENGTH, Hasher, Record, decode, define_hash_type, encode};
+use anabranch_table::{ChainHash, RowId, SchemaVersion};
 use anabranch_tree::Tree;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
-use crate::{Changeset, EntryReference, TableWrites};
+use crate::{Amendment, Changeset, EntryReference, TableWrites};
 
 define_hash_type! {
     /// The hash of a commit's content. A log entry is a merge commit and has one too.
@@ -77,6 +77,17 @@ pub struct CommitContent {
     /// The writes, ordered by version. Only a conflict resolution or a revert writes to a version
     /// older than `schema_version`.
     pub changesets: Vec<Changeset>,
+    /// The decisions on writes of ancestors.
+    pub amendments: Vec<Amendment>,
+    /// The rows that a migration may drop or rekey because of the late commits among its ancestors.
+    pub accepted_consequences: Vec<(SchemaVersion, RowId)>,
+}
+
+impl CommitContent {
+    /// Returns the changesets that name every row which the commit writes or amends.
+    pub fn list_affected_changesets(&self) -> impl Iterator<Item = &Changeset> + Clone {
+        self.changesets.iter().chain(self.amendments.iter().map(|amendment| &amendment.writes))
+    }
 }
 
 /// An immutable commit. Cloning is cheap.
@@ -89,8 +100,9 @@ pub struct Commit {
 impl Commit {
     /// Computes the ID of `content`.
     pub fn new(content: CommitContent) -> Self {
-        let id = CommitId(Hasher::with_domain("commit 1").update(&encode(&content)).finalize());
-        Self { id, content: Arc::new(content) }
+        let commit = Self { id: CommitId::default(), content: Arc::new(content) };
+        let id = CommitId(Hasher::with_domain("commit 1").update(&encode(&commit)).finalize());
+        Self { id, ..commit }
     }
 
     /// Returns the commit's ID.
@@ -111,14 +123,14 @@ impl Commit {
         matches!(self.kind, CommitKind::Regular | CommitKind::Claim)
     }
 
-    /// Returns the oldest version that the commit writes to.
+    /// Returns the oldest version that the commit writes to or amends.
     pub fn get_oldest_written_version(&self) -> Option<SchemaVersion> {
-        self.changesets.first().map(|changeset| changeset.version)
+        self.list_affected_changesets().map(|changeset| changeset.version).min()
     }
 
     /// Returns the trees of bulk writes. Their chunks must be present to merge the commit.
     pub fn list_trees(&self) -> Vec<Tree> {
-        let writes = self.changesets.iter().flat_map(|changeset| &changeset.tables);
+        let writes = self.list_affected_changesets().flat_map(|changeset| &changeset.tables);
         let bulk_writes = writes.filter_map(|(_, writes)| match writes {
             TableWrites::Bulk(write) => Some(write),
             TableWrites::Rows(_) => None,
@@ -136,19 +148,11 @@ impl Deref for Commit {
     }
 }
 
-impl Serialize for Commit {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.content.serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Commit {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        CommitContent::deserialize(deserializer).map(Self::new)
-    }
-}
-
 impl Record for Commit {
     const NAME: &'static str = "commit";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        decode(Self::NAME, body)
+    }
 }

@@ -8,6 +8,7 @@
 //! - [`History::apply_entries`] and [`History::rewind`] replay the effects that entries record,
 //!   without evaluating anything, and verify the resulting hashes.
 
+mod amendment;
 mod base_view;
 mod branch;
 mod changeset;
@@ -17,6 +18,7 @@ mod effect;
 mod entry;
 mod error;
 mod history;
+mod legacy;
 mod log;
 mod merge;
 mod push;
@@ -26,9 +28,11 @@ mod resolution;
 mod stamp;
 mod timeline;
 
+pub use amendment::{Amendment, AmendmentKind};
 pub use branch::{Branch, VersionInfo};
 pub use changeset::{
     BulkWrite, CellChange, Changeset, ObservedBase, Origin, RowDelta, RowWrite, TableWrites,
+    WriteKind,
 };
 pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent};
 pub use conflict::{Conflict, ConflictKind};

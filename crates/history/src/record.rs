@@ -13,7 +13,7 @@ use crate::base_view::BaseView;
 use crate::effect::{TreeEffect, VersionEffect};
 use crate::{
     AcceptedCommit, Ancestors, Branch, BulkWrite, Changeset, Commit, Entry, History, Result,
-    RowDelta, RowWrite, TableWrites,
+    RowDelta, RowWrite, TableWrites, WriteKind,
 };
 
 /// By default, a change of more rows than this in one table is stored as a pair of trees.
@@ -64,7 +64,7 @@ pub(crate) fn record_write(
 
     Ok(Some(RowWrite {
         key: change.key.clone(),
-        is_resolution: false,
+        kind: WriteKind::Edit,
         relative_columns: delta.select_written_columns(read_columns),
         observed_base: base.observe(&change.key, &delta, &guarded_columns)?,
         guarded_columns,
@@ -102,7 +102,8 @@ impl History {
                     lineage.retain(|&lineage_version, _| is_traced && lineage_version <= version);
                     let read_columns = list_columns(&reads.get_table_columns(table.id));
                     let base = base.rows;
-                    let write = BulkWrite { before, after, base, lineage, read_columns };
+                    let write =
+                        BulkWrite { is_legacy: false, before, after, base, lineage, read_columns };
                     // The log stores only the root hashes of these trees.
                     persist_trees(self.get_nodes(), write.list_trees())?;
                     TableWrites::Bulk(write)

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::base_view::BaseView;
 use crate::history::get_table;
-use crate::{Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, TableWrites};
+use crate::{
+    Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, TableWrites, WriteKind,
+};
 
 /// The writes collected so far, at any versions.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -64,7 +66,7 @@ impl Resolution {
         let base = BaseView::new(history, conflicted, version, table)?;
         let write = RowWrite {
             key: row.key.clone(),
-            is_resolution: true,
+            kind: WriteKind::Resolution,
             relative_columns: delta.select_written_columns(&relative_columns.unwrap_or_default()),
             guarded_columns: Vec::new(),
             observed_base: base.observe(&row.key, &delta, &[])?,

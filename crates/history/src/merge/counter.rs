@@ -34,7 +34,7 @@ pub(crate) fn merge_counter(
 ) -> Option<Value> {
     let resets = find_heads(writes.iter().filter(|write| !write.is_update()), |write| &write.stamp);
     let inserts: Vec<_> = resets.iter().filter(|reset| !reset.is_delete()).collect();
-    if inserts.len() > 1 && inserts.iter().any(|insert| insert.write.is_resolution) {
+    if inserts.len() > 1 && inserts.iter().any(|insert| insert.write.kind.is_resolution()) {
         return None;
     }
     let inserted: i128 =

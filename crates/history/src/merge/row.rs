@@ -19,7 +19,7 @@ use crate::effect::Observer;
 use crate::record::record_write;
 use crate::stamp::find_heads;
 use crate::timeline::{TimelineReader, WriteFilter};
-use crate::{Branch, Conflict, ConflictKind, History, Result};
+use crate::{Branch, Conflict, ConflictKind, History, Result, WriteKind};
 
 /// The merged row. With a conflict, conflicting cells keep the branch's values.
 pub(crate) struct RowOutcome {
@@ -204,7 +204,10 @@ impl RowMerger<'_> {
             let lineage = LineageView { lineage: &bulk.lineage, ..self.get_lineage() };
             let base = BaseView { lineage, version, table, rows: bulk.base.clone() };
             let change = RowChange { key: key.clone(), before, after };
-            if let Some(write) = record_write(&base, &change, &bulk.read_columns, Vec::new())? {
+            if let Some(mut write) = record_write(&base, &change, &bulk.read_columns, Vec::new())? {
+                if bulk.is_legacy {
+                    write.kind = WriteKind::LegacyEdit;
+                }
                 let index = writes.partition_point(|other| other.stamp.position < stamp.position);
                 writes.insert(index, DecodedWrite::new(table, stamp, write, true)?);
             }

@@ -24,7 +24,10 @@ pub(super) fn merge_updates(
     for DecodedWrite { write, is_bulk, .. } in incoming {
         let RowDelta::Update(cells) = &write.delta else { return None };
         let observed_digest = write.observed_base.as_ref().map(|base| &base.digest);
-        if *is_bulk || write.is_resolution || observed_digest != base.map(|(_, digest)| digest) {
+        if *is_bulk
+            || write.kind.is_resolution()
+            || observed_digest != base.map(|(_, digest)| digest)
+        {
             return None;
         }
         for cell in cells {

@@ -1,9 +1,43 @@
 //! Pins the IDs of commits and entries. A change of one of these values is a format change.
 
-use anabranch_base::Record;
-use anabranch_history::{Commit, CommitContent, Entry};
+use anabranch_base::{Record, decode, encode};
+use anabranch_history::{Amendment, AmendmentKind, Commit, CommitContent, Entry, TableWrites};
 
 use crate::fixture::{Database, merge};
+
+#[test]
+fn commits_and_entries_of_release_0_1_0_keep_their_bytes_and_ids() {
+    const ENTRY_ID: &str = "62c9217fa0df79f016ce8a652c42f37e8fdafbd6410089c5dbcf105f3fac76d5";
+    let bytes = include_bytes!("../data/commits-0.1.0.bin");
+    let commits: Vec<Commit> = decode("commits", bytes).unwrap();
+    assert_eq!(encode(&commits), bytes);
+    assert_eq!(
+        commits.iter().map(|commit| commit.id().to_string()).collect::<Vec<_>>(),
+        [
+            "99a9b18553535a60f82c8570102e83e5ca9b0a1635ca7a0cbc34abb18cd5d37e",
+            "e2d712f4df585c656b8275000b6440ad703ff68c29bbf2c41cfa325aa6913f6f",
+            "6634702d5feae1d7161a4878e8a5d5ceb6bbf8ad69b3d2f2452daa54a5d802b9",
+            ENTRY_ID
+        ]
+    );
+    let is_legacy = |commit: &Commit| match &commit.changesets[0].tables[0].1 {
+        TableWrites::Rows(writes) => writes[0].kind.is_legacy(),
+        TableWrites::Bulk(write) => write.is_legacy,
+    };
+    assert!(commits[..3].iter().all(is_legacy));
+    let entry = Entry::from_record(include_bytes!("../data/entry-0.1.0.bin")).unwrap();
+    assert_eq!(entry.compute_reference().id.to_string(), ENTRY_ID);
+}
+
+#[test]
+fn commit_with_an_amendment_of_a_bulk_write_decodes_to_itself() {
+    let database = Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY)").with_bulk_writes();
+    let target = database.commit("INSERT INTO t VALUES (1)");
+    let (kind, writes) = (AmendmentKind::Retract, target.changesets[0].clone());
+    let amendments = vec![Amendment { target: target.id(), kind, writes }];
+    let commit = Commit::new(CommitContent { amendments, ..CommitContent::default() });
+    assert_eq!(Commit::from_record(&commit.to_record()).unwrap(), commit);
+}
 
 #[test]
 fn commit_and_entry_ids_are_stable() {
@@ -26,8 +60,8 @@ fn commit_and_entry_ids_are_stable() {
     assert_eq!(
         [commit.id().to_string(), entry.compute_reference().id.to_string()],
         [
-            "99a9b18553535a60f82c8570102e83e5ca9b0a1635ca7a0cbc34abb18cd5d37e",
-            "62c9217fa0df79f016ce8a652c42f37e8fdafbd6410089c5dbcf105f3fac76d5"
+            "b3a5da87c8171b36e1f9ec4f851c048907632a5a0a1af618ee53ff45130ebcc9",
+            "fdcf0a59c5f57ee110911997cdfe9a1f39854af7e6ba7017aa7e1d571bff0648"
         ]
     );
 }

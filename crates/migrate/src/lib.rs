@@ -12,21 +12,26 @@
 //! | `compile`, `step` | From statements to steps |
 //! | `execute` | One step, in bulk or by propagation |
 //! | `plan`, `run`, `lineage` | Whole migrations, their results and the origins of their rows |
+//! | `data_flow`, `passage` | What a migration can do with a table, and what a run did with a row |
 
 mod analysis;
 mod compile;
+mod data_flow;
 mod ddl;
 mod error;
 mod execute;
 mod file;
 mod lineage;
+mod passage;
 mod plan;
 mod run;
 mod step;
 
+pub use data_flow::DataFlow;
 pub use ddl::format_identifier;
 pub use error::{MigrateError, Result, RowFailure};
 pub use file::{MigrationFile, compute_chain_hash, read_migration_directory};
 pub use lineage::{Lineage, LineageMap, Source};
+pub use passage::Passage;
 pub use plan::{DroppedRow, Plan, StepDescription};
 pub use run::MigrationRun;

@@ -12,7 +12,10 @@ use crate::execute::{Failures, Previous, StepError, StepExecutor};
 use crate::lineage::LineageEntry;
 use crate::run::{RunState, StepState, Tables};
 use crate::step::{Operation, Regroup, Step};
-use crate::{Lineage, LineageMap, MigrateError, MigrationFile, MigrationRun, Result, RowFailure};
+use crate::{
+    DataFlow, Lineage, LineageMap, MigrateError, MigrationFile, MigrationRun, Passage, Result,
+    RowFailure,
+};
 
 /// The number of rows whose keys the message of one failure lists.
 const LISTED_ROW_COUNT: usize = 10;
@@ -88,6 +91,31 @@ impl Plan {
             lineage_map: compilation.lineage_map,
             hash: hasher.finalize(),
         })
+    }
+
+    /// Like [`Plan::compile`], for a migration that an earlier release may have applied already. It
+    /// accepts what that release accepted, as far as possible; see [`Plan::is_refused`].
+    pub fn compile_applied(previous: &Arc<Schema>, file: &MigrationFile) -> Result<Self> {
+        Self::compile(previous, file)
+    }
+
+    /// Returns whether [`Plan::compile`] refuses the migration.
+    pub fn is_refused(&self) -> bool {
+        false
+    }
+
+    /// Returns which tables and columns the result depends on.
+    pub fn get_data_flow(&self) -> DataFlow<'_> {
+        DataFlow {
+            previous_schema: &self.previous_schema,
+            schema: &self.schema,
+            steps: &self.steps,
+        }
+    }
+
+    /// Returns whether this plan computed `run`, and not the compiler of another release.
+    pub fn is_current(&self, run: &MigrationRun) -> bool {
+        self.check_run(run).is_ok()
     }
 
     /// The schema of the output.
@@ -238,39 +266,23 @@ impl Plan {
         Ok(select_tables(&tables, &self.schema, true))
     }
 
-    /// Returns the rows of the output that have `source` among their sources, in order. There are
-    /// none if `source` is not in the input or is filtered out.
+    /// Returns the paths that the input rows took in `run`.
+    pub fn get_passage<'a>(
+        &'a self,
+        context: &'a BulkContext,
+        run: &'a MigrationRun,
+    ) -> Result<Passage<'a>> {
+        Ok(Passage { context, steps: &self.steps, run: self.check_run(run)? })
+    }
+
+    /// See [`Passage::find_targets`].
     pub fn find_targets(
         &self,
         nodes: &NodeStore,
         run: &MigrationRun,
         source: &RowId,
     ) -> Result<Vec<RowId>> {
-        let (run, context) = (self.check_run(run)?, BulkContext::new(nodes));
-        let select_existing = |tables: &Tables, rows: BTreeSet<RowId>| -> Result<BTreeSet<RowId>> {
-            let mut existing = BTreeSet::new();
-            for row in rows {
-                if let Some(trees) = tables.get(&row.table)
-                    && trees.rows.contains_key(nodes, &row.key)?
-                {
-                    existing.insert(row);
-                }
-            }
-            Ok(existing)
-        };
-        let mut tables = run.input.clone();
-        let mut rows = select_existing(&tables, [source.clone()].into())?;
-        for (step, state) in self.steps.iter().zip(&run.steps).filter(|(step, _)| !step.is_local) {
-            if let Operation::Regroup(regroup @ Regroup { is_traced: true, .. }) = &step.operation {
-                rows = StepExecutor::new(&context, step, &tables, &[])
-                    .follow_rows(regroup, state, rows)?;
-            }
-            apply_state(&mut tables, step, state);
-            if rows.iter().any(|row| row.table == step.table.id) {
-                rows = select_existing(&tables, rows)?;
-            }
-        }
-        Ok(rows.into_iter().filter(|row| self.schema.get_table(row.table).is_some()).collect())
+        self.get_passage(&BulkContext::new(nodes), run)?.find_targets(source)
     }
 
     /// Returns at most `limit` rows that `ON DUPLICATE COLLAPSE` dropped in `run`, and not in
@@ -365,7 +377,7 @@ fn check_chain_hash(subject: &'static str, expected: ChainHash, actual: ChainHas
     }
 }
 
-fn apply_state(tables: &mut Tables, step: &Step, state: &StepState) {
+pub(crate) fn apply_state(tables: &mut Tables, step: &Step, state: &StepState) {
     tables.extend(state.trees.clone().map(|trees| (step.table.id, trees)));
 }
 

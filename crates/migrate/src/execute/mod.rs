@@ -11,6 +11,7 @@ mod failures;
 mod group;
 mod indexes;
 mod key_map;
+mod passage;
 mod regroup;
 mod rewrite;
 mod row_builder;

@@ -114,7 +114,7 @@ impl StepExecutor<'_> {
         Ok(resolver.failures)
     }
 
-    fn read_lineage<'b>(&'b self, state: &'b StepState) -> LineageReader<'b> {
+    pub(super) fn read_lineage<'b>(&'b self, state: &'b StepState) -> LineageReader<'b> {
         LineageReader {
             nodes: self.nodes,
             tree: &state.lineage,

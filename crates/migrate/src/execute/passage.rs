@@ -1,0 +1,87 @@
+//! Follows single rows through one step, for [`crate::passage`].
+
+use std::collections::BTreeSet;
+
+use anabranch_table::{Key, RowChange, RowId, Snapshot};
+
+use super::StepExecutor;
+use super::changes::Changes;
+use super::evaluator::Evaluator;
+use super::row_builder::Entry;
+use crate::Result;
+use crate::run::StepState;
+use crate::step::{CollisionRule, Origin, Producer, Regroup};
+
+impl StepExecutor<'_> {
+    /// Like [`Self::follow_rows`], without the keys at which `INSERT OR IGNORE` or
+    /// `INSERT OR REPLACE` stored a different row.
+    pub fn follow_surviving_rows(
+        &self,
+        regroup: &Regroup,
+        state: &StepState,
+        rows: BTreeSet<RowId>,
+    ) -> Result<BTreeSet<RowId>> {
+        let targets = self.follow_rows(regroup, state, rows.clone())?;
+        if !matches!(regroup.on_collision, CollisionRule::Ignore | CollisionRule::Replace) {
+            return Ok(targets);
+        }
+        let (input, output) = (self.get_input_rows(), state.trees.clone().unwrap_or_default().rows);
+        let mut survivors = BTreeSet::new();
+        for target in &targets | &rows {
+            let mut survives = target.table != self.step.table.id
+                || (rows.contains(&target)
+                    && input.get(self.nodes, &target.key)?
+                        == output.get(self.nodes, &target.key)?);
+            if !survives {
+                for entry in self.read_lineage(state).list_group(&target.key)? {
+                    let origin = regroup.producers[usize::from(entry.producer)].origin;
+                    let Origin::Row(table) = origin else { continue };
+                    survives |= entry.annotation.differing_columns.is_empty()
+                        && rows.contains(&RowId { table, key: entry.origin });
+                }
+            }
+            survivors.extend(survives.then_some(target));
+        }
+        Ok(survivors)
+    }
+
+    /// Returns the rows that `producer` computes from `source`: those that it yields, or yields
+    /// differently, if the table of `source` has that one row instead of none.
+    pub fn probe_producer(&self, producer: &Producer, source: &RowId) -> Result<BTreeSet<RowId>> {
+        let after = self.input.get_row(self.nodes, source.table, &source.key)?;
+        let insertion = RowChange { key: source.key.clone(), before: None, after };
+        let add_source = |mut snapshot: Snapshot| -> Result<Snapshot> {
+            snapshot.apply_changes(self.nodes, &[(source.table, [insertion.clone()])])?;
+            Ok(snapshot)
+        };
+        let mut without_source = self.input.clone();
+        without_source.tables.remove(&source.table);
+
+        let mut changes: Changes =
+            self.step.list_read_tables().map(|id| (id, Vec::new())).collect();
+        changes.insert(source.table, vec![insertion.clone()]);
+        let executor = StepExecutor { input: add_source(without_source.clone())?, ..*self };
+        let origins = executor.find_affected_origins(producer, &changes)?;
+        if origins.is_none() {
+            // The whole query runs for each probe, which is affordable only without other rows.
+            without_source.tables.clear();
+        }
+        let evaluate = |input: &Snapshot| -> Result<BTreeSet<(Key, Vec<u8>)>> {
+            let mut evaluator = Evaluator::new(self.context, input, producer, &self.step.table)?;
+            let mut entries = BTreeSet::new();
+            let sink = &mut |_: &[u8], (key, value): Entry<'_>| {
+                entries.insert((Key::from_slice(key), value.to_vec()));
+                Ok(())
+            };
+            match &origins {
+                Some(origins) => evaluator.evaluate_origins(origins, sink)?,
+                None => evaluator.evaluate_all(sink)?,
+            }
+            evaluator.finish();
+            Ok(entries)
+        };
+        let (before, after) = (evaluate(&without_source)?, evaluate(&add_source(without_source)?)?);
+        let table = self.step.table.id;
+        Ok(after.difference(&before).map(|(key, _)| RowId { table, key: key.clone() }).collect())
+    }
+}

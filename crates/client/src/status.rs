@@ -52,7 +52,7 @@ impl Repository {
             tables.filter(|t| snapshot.get_rows_tree(t.id) != committed.get_rows_tree(t.id));
         let claim_in_doubt = workspace.read_claim()?.map(|claim| claim.commit.id());
         let unpushed_count =
-            head.get_commit_count().saturating_sub(state.branch.pushed_commit_count);
+            head.get_commit_count().saturating_sub(state.branch.progress.pushed_commit_count);
         Ok(Status {
             name: state.name.clone(),
             branch: state.branch_name.clone(),
@@ -68,7 +68,7 @@ impl Repository {
                 .branch
                 .upstream
                 .as_ref()
-                .map(|_| state.branch.upstream_version),
+                .map(|_| state.branch.progress.upstream_version),
             claim_in_doubt,
             migrating_to: state.migration.as_ref().map(|marker| marker.version),
             store_directory: state.store_directory.clone(),

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::base_view::LineageView;
 use crate::changeset::read_row;
 use crate::timeline::TimelineReader;
-use crate::{BULK_ROW_COUNT, Branch, CommitId, HistoryError, Result, Timeline, VersionInfo};
+use crate::{BULK_ROW_COUNT, Branch, HistoryError, Parent, Result, Timeline, VersionInfo};
 
 /// What a branch stores about one version, so that reading and merging compile no migration.
 #[derive(Serialize, Deserialize)]
@@ -119,15 +119,20 @@ impl History {
         Ok(sources.into_iter().map(|source| source.row).collect())
     }
 
-    /// Returns whether `branch`, which `timeline` describes, has the commit with `id`.
+    /// Returns whether `branch`, which `timeline` describes, has `commit`, which may be an entry.
     pub fn contains_commit(
         &self,
         branch: &Branch,
         timeline: &dyn Timeline,
-        id: &CommitId,
+        commit: &Parent,
     ) -> Result<bool> {
+        if let Parent::Entry(entry) = commit
+            && branch.contains_entry(self.get_nodes(), entry)?
+        {
+            return Ok(true);
+        }
         let reader = TimelineReader::new(self.get_nodes(), branch, timeline);
-        Ok(reader.find_commit(id, 0)?.is_some())
+        Ok(reader.find_commit(&commit.get_id(), 0)?.is_some())
     }
 
     /// Returns the migration that creates `version`.

@@ -149,7 +149,8 @@ impl Merging<'_> {
         let old: &Workspace = self.update;
         let (history, head, state) = (old.get_history(), old.get_head(), &old.state.branch);
         let target: Branch = history.get_nodes().get_object(&mirror)?;
-        let pending = list_pending_commits(history.get_nodes(), head, state, state.upstream_index)?;
+        let pending =
+            list_pending_commits(history.get_nodes(), head, state, state.progress.common_index)?;
         let commits: Vec<_> = pending.iter().map(|pending| pending.commit.clone()).collect();
         let (upgrades, run_pins) = find_upgrades(&old.stores, &target, head, head.get_version())?;
         let stage = Stage {
@@ -183,20 +184,12 @@ impl Merging<'_> {
         }
 
         let mut branch = BranchState::from_published(&target, mirror, state.upstream.clone());
-        branch.upstream_version = state.upstream_version.max(branch.upstream_version);
         branch.tips = find_tips(&result.commits);
-        let remaining: HashSet<_> = result.commits.iter().map(Commit::id).collect();
-        branch
-            .commits_in_doubt
-            .extend(state.commits_in_doubt.iter().filter(|id| remaining.contains(id)));
-        let acknowledged = pending
-            .iter()
-            .filter(|p| p.is_acknowledged(state) && remaining.contains(&p.commit.id()));
-        for pending in acknowledged {
-            branch.acknowledging_entry = state.acknowledging_entry;
-            branch.pushed_position += 1;
-            branch.pushed_commit_count += u64::from(pending.commit.is_visible());
-        }
+        let remaining_ids: HashSet<_> = result.commits.iter().map(Commit::id).collect();
+        let remaining = pending.iter().filter(|p| remaining_ids.contains(&p.commit.id()));
+        branch.progress = state
+            .progress
+            .rebase(&target, remaining.map(|p| (&p.commit, p.is_acknowledged(state))));
         // Runs and bulk writes can still refer to chunks of earlier mirrors.
         let mut own_commits =
             result.commits.iter().chain(old.get_working_set().get_carried_commits());

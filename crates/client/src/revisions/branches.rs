@@ -39,7 +39,7 @@ impl Repository {
                 commit_count: branch.get_commit_count(),
                 unpushed_commit_count: branch
                     .get_commit_count()
-                    .saturating_sub(state.pushed_commit_count),
+                    .saturating_sub(state.progress.pushed_commit_count),
             })
         };
         branches.into_iter().map(describe).collect()

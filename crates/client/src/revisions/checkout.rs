@@ -268,7 +268,7 @@ impl Repository {
         if selection.entry.index < state.published.index {
             state.published = selection.entry;
             state.published_version = source.branch.get_version_at(selection.entry.index);
-            state.upstream_index = state.upstream_index.min(selection.entry.index);
+            state.progress.common_index = state.progress.common_index.min(selection.entry.index);
         }
         let mut missing = MissingHistory::default();
         let mut start = history.rewind(&source.branch, selection.entry.index).map_err(Error::from);
@@ -309,13 +309,14 @@ impl Repository {
         let pulled =
             selection.bulk_roots.iter().filter(|(index, _)| *index <= source.state.published.index);
         state.pins.extend(pulled.map(|(_, root)| root));
-        if state.pushed_position >= start.get_end_position() {
+        if state.progress.pushed_position >= start.get_end_position() {
             let pushed = selection
                 .commits
                 .iter()
-                .filter(|(position, _)| *position < source.state.pushed_position);
-            state.pushed_position = start.get_end_position() + pushed.clone().count() as u64;
-            state.pushed_commit_count =
+                .filter(|(position, _)| *position < source.state.progress.pushed_position);
+            state.progress.pushed_position =
+                start.get_end_position() + pushed.clone().count() as u64;
+            state.progress.pushed_commit_count =
                 start.get_commit_count() + pushed.filter(|(_, c)| c.is_visible()).count() as u64;
         }
         let pending =

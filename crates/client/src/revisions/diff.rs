@@ -148,7 +148,7 @@ impl Repository {
         let position = found.entry.first_position + found.offset as u64;
         let info = CommitInfo::new(
             &found.entry.commits[found.offset],
-            position < found.source.state.pushed_position,
+            position < found.source.state.progress.pushed_position,
         );
         let branch = found.source.branch.clone();
         for commit in self.list_commit_parts(&workspace, found)? {
@@ -205,7 +205,10 @@ impl Repository {
         let roots: Vec<_> =
             parts.iter().flat_map(Commit::list_trees).filter_map(|tree| tree.root_hash()).collect();
         let state = &found.source.state;
-        if !roots.is_empty() && position < state.pushed_position && state.upstream.is_some() {
+        if !roots.is_empty()
+            && position < state.progress.pushed_position
+            && state.upstream.is_some()
+        {
             let remote = self.connect_to_origin(&workspace.state, state)?;
             Downloader { stores: &workspace.stores, options: self.get_options(), remote: &remote }
                 .download_chunks(&roots, &[])?;

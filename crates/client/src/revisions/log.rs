@@ -55,7 +55,7 @@ impl Repository {
     ) -> Result<impl Iterator<Item = Result<CommitInfo>> + use<>> {
         let workspace = self.load_workspace()?;
         let checkout = self.check_out(&workspace, revision.unwrap_or("HEAD"))?;
-        let pushed_position = checkout.state.pushed_position;
+        let pushed_position = checkout.state.progress.pushed_position;
         let entries = EntryReader::new(self, &workspace, &checkout.branch, &checkout.state)?;
         let commits = entries.flat_map(move |entry| match entry {
             Err(error) => vec![Err(error)],

@@ -42,7 +42,7 @@ impl Repository {
         let checkout = self.upgrade_checkout(&update, checkout, old.get_head())?;
         let (old_state, state) = (&old.state.branch, &checkout.state);
         let has_other_published_rows = state.upstream != old_state.upstream
-            || state.pushed_commit_count != old_state.pushed_commit_count;
+            || state.progress.pushed_commit_count != old_state.progress.pushed_commit_count;
         if mode == ResetMode::KeepChanges && has_other_published_rows {
             return Err(Error::refuse_with_hint(
                 ErrorCode::Usage,

@@ -60,7 +60,7 @@ impl Repository {
             nodes: workspace.stores.get_nodes().with_chunk_store(Arc::new(store)),
             workspace,
             branch: checkout.branch,
-            pushed_position: checkout.state.pushed_position,
+            pushed_position: checkout.state.progress.pushed_position,
             rows: BTreeSet::new(),
             children: HashMap::new(),
         };

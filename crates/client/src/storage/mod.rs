@@ -5,6 +5,7 @@
 //! then replaces the state with one `fdatasync`.
 
 mod identity;
+mod push_progress;
 mod state;
 mod stores;
 mod update;
@@ -12,6 +13,7 @@ mod version_1;
 mod workspace;
 
 pub(crate) use identity::{Fingerprint, Location, relocate_clone};
+pub(crate) use push_progress::PushProgress;
 pub(crate) use state::{
     BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches, Upstream,
 };

@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anabranch_base::{DecodeError, Record, decode};
-use anabranch_history::{Branch, CommitId, EntryReference, Parent};
+use anabranch_history::{Branch, EntryReference, Parent};
 use anabranch_protocol::{CloneAncestry, CloneId, DatabaseId};
 use anabranch_store::ChunkHash;
 use anabranch_table::{ChainHash, RootHash, SchemaVersion};
 use anabranch_tree::{Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
-use super::Location;
 use super::version_1::CloneStateVersion1;
+use super::{Location, PushProgress};
 
 /// Everything that identifies the clone and names its current state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub(crate) struct CloneState {
 impl CloneState {
     /// Returns whether a push of the current branch may still reach the remote.
     pub fn has_push_in_doubt(&self) -> bool {
-        !self.branch.commits_in_doubt.is_empty() || self.claim_in_doubt.is_some()
+        self.branch.progress.has_commits_in_doubt() || self.claim_in_doubt.is_some()
     }
 
     /// Returns the garbage collection roots of the clone, for both of its stores.
@@ -111,19 +111,7 @@ pub(crate) struct BranchState {
     /// The commits after `published` that have no descendant.
     pub tips: Vec<Parent>,
     pub upstream: Option<Upstream>,
-    /// The index of the last entry that the upstream has. It is below `published` only while the
-    /// branch is being pushed to a remote that lacks a part of its log.
-    pub upstream_index: u64,
-    /// The upstream has acknowledged every commit below this position.
-    pub pushed_position: u64,
-    /// The number of users' commits below `pushed_position`.
-    pub pushed_commit_count: u64,
-    /// An entry after `published` that has the acknowledged commits, if there are any.
-    pub acknowledging_entry: Option<EntryReference>,
-    /// The last commit of each push whose outcome is unknown.
-    pub commits_in_doubt: Vec<CommitId>,
-    /// The newest version that the upstream was seen at.
-    pub upstream_version: SchemaVersion,
+    pub progress: PushProgress,
     /// Roots in the shared store that cover every shared chunk of `head` and of the working set.
     pub pins: Vec<ChunkHash>,
 }
@@ -137,20 +125,15 @@ impl BranchState {
             published_version: branch.get_version(),
             tips: Vec::new(),
             upstream,
-            upstream_index: branch.get_tip().index,
-            pushed_position: branch.get_end_position(),
-            pushed_commit_count: branch.get_commit_count(),
-            acknowledging_entry: None,
-            commits_in_doubt: Vec::new(),
-            upstream_version: branch.get_version(),
+            progress: PushProgress::from_published(branch),
             pins: vec![hash],
         }
     }
 
     /// Returns the newest entry that the upstream is known to have had.
     pub fn get_last_upstream_entry(&self) -> Option<EntryReference> {
-        self.acknowledging_entry
-            .or((self.upstream_index == self.published.index).then_some(self.published))
+        let has_published = self.progress.common_index == self.published.index;
+        self.progress.get_acknowledging_entry().or(has_published.then_some(self.published))
     }
 
     /// Returns the parents of the branch's next commit.

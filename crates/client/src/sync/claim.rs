@@ -3,6 +3,8 @@
 //! A claim stays outside the branch until the remote has acknowledged it, so discarding one leaves
 //! no trace and no later commit can descend from it.
 
+use std::collections::HashSet;
+
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{Commit, CommitId, CommitKind};
 use anabranch_protocol::PushVerdict;
@@ -101,7 +103,8 @@ impl Update {
     /// Learns from the remote which commits in doubt it has, and makes sure that it never accepts
     /// the others from an earlier attempt. Whatever discards commits does this first.
     pub(crate) fn settle_commits(&mut self) -> Result<()> {
-        if self.state.branch.commits_in_doubt.is_empty() && self.state.claim_in_doubt.is_none() {
+        if !self.state.branch.progress.has_commits_in_doubt() && self.state.claim_in_doubt.is_none()
+        {
             return Ok(());
         }
         let remote = self.repository.connect(self, None)?;
@@ -162,41 +165,34 @@ impl Exchange<'_> {
         Err(Error::ClaimLost("the clone migrated before the remote received it".into()))
     }
 
-    /// Returns the commits in doubt that the remote has.
-    fn settle(&mut self) -> Result<Vec<CommitId>> {
+    /// Returns the unacknowledged commits that the remote has, and the claim if it has that.
+    fn settle(&mut self) -> Result<HashSet<CommitId>> {
         let claim = self.update.read_claim()?;
-        let mut ids = self.update.state.branch.commits_in_doubt.clone();
-        ids.extend(claim.iter().map(|claim| claim.commit.id()));
-        let Some(identity) = &mut self.remote.identity else { return Ok(Vec::new()) };
-        let branch = &self.remote.upstream.branch;
-        let settlement = self.remote.client.settle_commits(
-            branch,
-            identity.get_fence_id(),
-            identity.push_epoch,
-            ids,
-        )?;
-        identity.push_epoch = settlement.push_epoch;
+        let pending = self.update.list_unacknowledged_commits()?;
+        let mut commits: Vec<_> =
+            pending.iter().map(|pending| pending.commit.to_parent()).collect();
+        commits.extend(claim.iter().map(|claim| claim.commit.to_parent()));
+        let accepted = self.remote.settle_commits(&commits)?;
         self.remote.record_contact(self.update);
 
-        if !settlement.accepted.is_empty() {
+        if !accepted.is_empty() {
             let tip = self.remote.request_status(&self.update.stores)?.tip;
-            self.update.state.branch.acknowledging_entry = Some(tip);
+            self.update.state.branch.progress.set_acknowledging_entry(tip);
         }
-        let pending = self.update.list_unacknowledged_commits()?;
-        let last_delivered =
-            pending.iter().rposition(|p| settlement.accepted.contains(&p.commit.id()));
-        let delivered = &pending[..last_delivered.map_or(0, |index| index + 1)];
+        // A later commit can have arrived without the earlier ones, through another branch.
+        let delivered =
+            pending.iter().take_while(|pending| accepted.contains(&pending.commit.id()));
+        let delivered = &pending[..delivered.count()];
         self.update.mark_acknowledged(delivered);
         let visible = delivered.iter().filter(|pending| pending.commit.is_visible());
         self.report.acknowledged_commits.extend(visible.map(|pending| pending.commit.id()));
-        self.update.state.branch.commits_in_doubt.clear();
+        self.update.state.branch.progress.mark_settled();
         self.update.state.claim_in_doubt = None;
-        if let Some(claim) = claim.filter(|claim| settlement.accepted.contains(&claim.commit.id()))
-        {
+        if let Some(claim) = claim.filter(|claim| accepted.contains(&claim.commit.id())) {
             self.report.acknowledged_commits.push(claim.commit.id());
             self.accept_local_tables(claim);
         }
-        Ok(settlement.accepted)
+        Ok(accepted)
     }
 
     /// Applies the claim's changes of local tables, unless those tables have changed since.

@@ -54,7 +54,7 @@ impl Repository {
         let mirror = fetch_version(&stores, &options, &mut remote, version)?;
         let mut branch =
             BranchState::from_published(&mirror.branch, mirror.hash, Some(remote.upstream.clone()));
-        branch.upstream_version = newest;
+        branch.progress.upstream_version = newest;
         let config = RemoteConfig {
             url: url.to_string(),
             database_id: remote.database_id,

@@ -54,11 +54,12 @@ impl PendingCommit {
     pub fn is_acknowledged(&self, state: &BranchState) -> bool {
         match self.commit.to_parent() {
             Parent::Entry(entry)
-                if entry.index > state.upstream_index && entry.index <= state.published.index =>
+                if entry.index > state.progress.common_index
+                    && entry.index <= state.published.index =>
             {
-                self.end_position < state.pushed_position
+                self.end_position < state.progress.pushed_position
             }
-            _ => self.end_position <= state.pushed_position,
+            _ => self.end_position <= state.progress.pushed_position,
         }
     }
 }
@@ -72,13 +73,13 @@ impl crate::storage::Workspace {
         let entries =
             head.read_entries(nodes, state.published.index + 1..=index, Direction::Backward)?;
         for entry in entries {
-            if entry?.get_end_position() <= state.pushed_position {
+            if entry?.get_end_position() <= state.progress.pushed_position {
                 break;
             }
             index -= 1;
         }
-        if state.upstream_index < state.published.index {
-            index = state.upstream_index;
+        if state.progress.common_index < state.published.index {
+            index = state.progress.common_index;
         }
         let mut pending = list_pending_commits(nodes, head, state, index)?;
         pending.retain(|commit| !commit.is_acknowledged(state));
@@ -87,11 +88,8 @@ impl crate::storage::Workspace {
 
     /// Records that the upstream has `delivered`, the oldest of the unacknowledged commits.
     pub(crate) fn mark_acknowledged(&mut self, delivered: &[PendingCommit]) {
-        let state = &mut self.state.branch;
         for PendingCommit { commit, end_position } in delivered {
-            state.pushed_position = state.pushed_position.max(*end_position);
-            state.pushed_commit_count += u64::from(commit.is_visible());
-            state.commits_in_doubt.retain(|id| *id != commit.id());
+            self.state.branch.progress.mark_acknowledged(commit, *end_position);
         }
     }
 }

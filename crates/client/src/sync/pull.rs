@@ -59,7 +59,7 @@ impl Exchange<'_> {
             mirrors.require_entry(&mirror, entry)?;
         }
 
-        let known_count = state.pushed_commit_count;
+        let known_count = state.progress.pushed_commit_count;
         let is_same_version = mirror.branch.get_version() == self.update.get_version();
         let mut delivered_count = 0;
         if pending.is_empty() && is_same_version && !self.update.get_working_set().is_dirty() {
@@ -77,7 +77,7 @@ impl Exchange<'_> {
         let pulled_count =
             mirror.branch.get_commit_count().saturating_sub(known_count + delivered_count);
         self.report.pulled_commit_count += pulled_count;
-        self.update.state.branch.upstream_version = remote_version;
+        self.update.state.branch.progress.upstream_version = remote_version;
         self.update.release_unused_local_tables()?;
         match self.update.get_version() < remote_version {
             true => require_same_version(self.update.get_head(), &reply.chain),

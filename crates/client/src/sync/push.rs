@@ -92,7 +92,8 @@ impl Exchange<'_> {
             }
             reply => reply?,
         };
-        self.update.state.branch.upstream_version = SchemaVersion(reply.chain.len() as u32);
+        self.update.state.branch.progress.upstream_version =
+            SchemaVersion(reply.chain.len() as u32);
         match reply.verdict {
             Some(PushVerdict::Conflicted(conflicts)) => Ok(PushResult::Conflicted(conflicts)),
             Some(PushVerdict::RetiredVersion(version)) => {
@@ -100,7 +101,7 @@ impl Exchange<'_> {
             }
             Some(PushVerdict::Accepted(_)) | None if should_pull && reply.pulled.is_some() => {
                 // Without commits, an older clone still pulls up to the upgrade before it fails.
-                if self.update.get_version() > self.update.state.branch.upstream_version {
+                if self.update.get_version() > self.update.state.branch.progress.upstream_version {
                     require_same_version(self.update.get_head(), &reply.chain)?;
                 }
                 let pulled = start.map(|start| Box::new(PulledEntries { start, range, reply }));
@@ -132,7 +133,7 @@ impl Exchange<'_> {
         let (mirrors, range) = (self.open_mirrors()?, VersionRange::from_version(version));
         if mirrors.read(range)?.is_none() {
             let chain = self.remote.request_status(&self.update.stores)?.chain;
-            self.update.state.branch.upstream_version = SchemaVersion(chain.len() as u32);
+            self.update.state.branch.progress.upstream_version = SchemaVersion(chain.len() as u32);
             require_same_version(self.update.get_head(), &chain)?;
             mirrors.fetch(range)?;
         }
@@ -172,9 +173,9 @@ impl Exchange<'_> {
     ) -> Result<SyncReply> {
         let commits = batch.iter().map(|pending| &pending.commit).chain(claim);
         let commits: Vec<Commit> = commits.cloned().collect();
-        let in_doubt = &mut self.update.state.branch.commits_in_doubt;
-        let marked = batch.last().map(|last| last.commit.id()).filter(|id| !in_doubt.contains(id));
-        in_doubt.extend(marked);
+        let progress = &mut self.update.state.branch.progress;
+        let earlier_progress = progress.clone();
+        progress.mark_in_doubt(&commits[..batch.len()]);
         self.update.save()?;
 
         let mut has_unanswered_attempt = false;
@@ -198,12 +199,12 @@ impl Exchange<'_> {
             }
         };
         if let Ok(SyncReply { verdict: Some(PushVerdict::Accepted(entry)), .. }) = &result {
-            self.update.state.branch.acknowledging_entry = Some(*entry);
+            self.update.state.branch.progress.set_acknowledging_entry(*entry);
             self.update.mark_acknowledged(batch);
             let visible = commits.iter().filter(|commit| commit.is_visible());
             self.report.acknowledged_commits.extend(visible.map(Commit::id));
         } else if !has_unanswered_attempt {
-            self.update.state.branch.commits_in_doubt.retain(|id| Some(*id) != marked);
+            self.update.state.branch.progress.copy_commits_in_doubt(&earlier_progress);
         }
         let reply = result?;
         self.remote.database_id = Some(reply.database_id);
@@ -255,7 +256,7 @@ impl Exchange<'_> {
                     return Err(Error::refuse(ErrorCode::Cancelled, message));
                 }
             }
-            self.update.state.branch.upstream_version = next;
+            self.update.state.branch.progress.upstream_version = next;
         }
         Ok(None)
     }

@@ -1,9 +1,10 @@
 //! The clone's remotes, and a connection to one branch of one of them.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Commit, EntryReference, VersionInfo};
+use anabranch_history::{Branch, Commit, CommitId, EntryReference, Parent, VersionInfo};
 use anabranch_protocol::{
     ClientOptions, CloneIdentity, DatabaseId, PullRequest, RemoteClient, RemoteUrl, SyncReply,
     SyncRequest,
@@ -88,6 +89,21 @@ impl RemoteBranch {
         let max_version = Some(SchemaVersion(0));
         let pull = PullRequest { after: entry, max_version, ..PullRequest::default() };
         self.exchange(stores, Vec::new(), Some(pull)).map(drop)
+    }
+
+    /// Returns those of `commits` that the branch has. No earlier push of this clone can deliver
+    /// the others afterwards.
+    pub fn settle_commits(&mut self, commits: &[Parent]) -> Result<HashSet<CommitId>> {
+        let Some(identity) = &mut self.identity else { return Ok(HashSet::new()) };
+        let branch = &self.upstream.branch;
+        let settlement = self.client.settle_commits(
+            branch,
+            identity.get_fence_id(),
+            identity.push_epoch,
+            commits,
+        )?;
+        identity.push_epoch = settlement.push_epoch;
+        Ok(settlement.accepted.into_iter().collect())
     }
 
     /// Records what the connection has learned, to be saved with the next change of the clone.

@@ -7,10 +7,12 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError};
 use anabranch_protocol::{DEFAULT_BRANCH, SyncReply};
+use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
 use super::{Downloader, Exchange, MissingHistory};
 use crate::merging::widen_branch;
+use crate::storage::PushProgress;
 use crate::{Error, Result};
 
 /// Why a branch is attached.
@@ -30,7 +32,7 @@ impl Exchange<'_> {
         if state.upstream.as_ref() == Some(&self.remote.upstream)
             && attachment != Attachment::Recover
         {
-            return Ok(state.published.index == 0 && state.upstream_version.0 == 0);
+            return Ok(state.published.index == 0 && state.progress.upstream_version.0 == 0);
         }
         let reply = match self.remote.request_status(&self.update.stores) {
             Err(error)
@@ -40,10 +42,6 @@ impl Exchange<'_> {
             }
             reply => reply?,
         };
-        if attachment != Attachment::Recover && self.update.state.branch.upstream.is_some() {
-            // The commits in doubt were sent to the old upstream, whose state says nothing here.
-            self.update.state.branch.commits_in_doubt.clear();
-        }
         let mut missing = MissingHistory::default();
         let index = loop {
             match self.find_common_index(reply.tip) {
@@ -64,10 +62,13 @@ impl Exchange<'_> {
             commit_count -= entry.count_visible_commits();
         }
         let state = &mut self.update.state.branch;
-        (state.upstream, state.acknowledging_entry) = (Some(self.remote.upstream.clone()), None);
-        state.upstream_version = anabranch_table::SchemaVersion(reply.chain.len() as u32);
-        (state.upstream_index, state.pushed_position, state.pushed_commit_count) =
-            (index, position, commit_count);
+        let version = SchemaVersion(reply.chain.len() as u32);
+        let mut progress = PushProgress::new(index, position, commit_count, version);
+        // Commits that were sent to another upstream are not in doubt on this one.
+        if attachment == Attachment::Recover {
+            progress.copy_commits_in_doubt(&state.progress);
+        }
+        (state.upstream, state.progress) = (Some(self.remote.upstream.clone()), progress);
         self.remote.record_contact(self.update);
         Ok(reply.tip.index == 0)
     }
@@ -85,7 +86,7 @@ impl Exchange<'_> {
             let source = state.upstream.as_ref().filter(|upstream| {
                 upstream.remote == self.remote.upstream.remote
                     && upstream.branch != name
-                    && state.upstream_index == state.published.index
+                    && state.progress.common_index == state.published.index
             });
             match source {
                 Some(source) => client.create_branch(name, &source.branch, state.published)?,

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{CommitId, Entry};
+use anabranch_history::{Entry, Parent};
 use anabranch_migrate::MigrationFile;
 use anabranch_store::ChunkStore;
 use anabranch_table::{ChainHash, SchemaVersion};
@@ -13,6 +13,9 @@ use crate::{
     BranchLease, CloneId, EntryBlock, Migrations, RemoteError, Request, Settlement, SyncReply,
     SyncRequest, UpgradeProgress, UpgradeState,
 };
+
+/// The most commits that one request settles. Other pushes wait while the leader looks them up.
+const SETTLEMENT_PAGE_LENGTH: usize = 1024;
 
 impl RemoteClient {
     /// Pushes and pulls in one round trip. A request without commits goes to any node.
@@ -72,10 +75,18 @@ impl RemoteClient {
         branch: &str,
         clone: CloneId,
         push_epoch: u64,
-        commits: Vec<CommitId>,
+        commits: &[Parent],
     ) -> Result<Settlement> {
-        let path = self.create_path(branch)?;
-        self.call_leader(&Request::SettleCommits { path, clone, push_epoch, commits })
+        let settle_page = |page: &[Parent]| -> Result<Settlement> {
+            let (path, commits) = (self.create_path(branch)?, page.to_vec());
+            self.call_leader(&Request::SettleCommits { path, clone, push_epoch, commits })
+        };
+        let mut pages = commits.chunks(SETTLEMENT_PAGE_LENGTH);
+        let mut settlement = settle_page(pages.next().unwrap_or_default())?;
+        for page in pages {
+            settlement.accepted.extend(settle_page(page)?.accepted);
+        }
+        Ok(settlement)
     }
 
     /// Makes the remote build the version that `migration` creates and, if `should_switch`, switch

@@ -9,7 +9,7 @@ mod entries;
 mod sync;
 
 use anabranch_base::{ErrorCode, Record};
-use anabranch_history::{CommitId, EntryReference};
+use anabranch_history::{EntryReference, Parent};
 use anabranch_migrate::MigrationFile;
 use anabranch_store::{ChunkHash, PackedChunks};
 use anabranch_table::{ChainHash, SchemaVersion};
@@ -46,7 +46,7 @@ pub enum Request {
     /// Replies with the [`Migrations`] above version `after`.
     GetMigrations { path: BranchPath, after: SchemaVersion },
     /// Invalidates the pushes of `clone` up to `push_epoch`. Replies with a [`Settlement`].
-    SettleCommits { path: BranchPath, clone: CloneId, push_epoch: u64, commits: Vec<CommitId> },
+    SettleCommits { path: BranchPath, clone: CloneId, push_epoch: u64, commits: Vec<Parent> },
     /// Starts to build the version that `migration` creates, whose chain hash is `chain_hash`, and
     /// to switch to it if `should_switch`. Replies with `()`.
     StartUpgrade {

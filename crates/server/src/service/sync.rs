@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, CommitId, EntryReference, Push};
+use anabranch_history::{Branch, EntryReference, Parent, Push};
 use anabranch_protocol::{
     BranchPath, CloneId, DatabaseId, EntryBlock, Failure, MAX_HASH_COUNT, PullRequest, Pulled,
     PushVerdict, Role, Settlement, SyncReply, SyncRequest, TokenHash,
@@ -225,7 +225,7 @@ impl Context {
         path: BranchPath,
         clone: CloneId,
         push_epoch: u64,
-        commits: Vec<CommitId>,
+        commits: Vec<Parent>,
     ) -> Result<Settlement> {
         check_limit("commits", commits.len(), MAX_HASH_COUNT)?;
         let change = move |round: &mut Round| {
@@ -233,7 +233,7 @@ impl Context {
             let mut accepted = Vec::new();
             for commit in commits {
                 if history.contains_commit(&log.branch, &log.index, &commit)? {
-                    accepted.push(commit);
+                    accepted.push(commit.get_id());
                 }
             }
             let clones = &round.state.get_database(&path.database)?.clones;

@@ -96,8 +96,8 @@ fn settlement_fences_delayed_attempts_but_not_deliberate_pushes() {
     let mut clone = create_tracker(&cluster);
     let delivered = clone.write("INSERT INTO issues (id) VALUES (1)");
     let delayed = clone.commit("INSERT INTO issues (id) VALUES (2)");
-    let ids = vec![delivered.id(), delayed.id()];
-    let settlement = clone.client.settle_commits(DEFAULT_BRANCH, clone.id, 0, ids).unwrap();
+    let commits = [delivered.to_parent(), delayed.to_parent()];
+    let settlement = clone.client.settle_commits(DEFAULT_BRANCH, clone.id, 0, &commits).unwrap();
     assert_eq!((&settlement.accepted[..], settlement.push_epoch), (&[delivered.id()][..], 1));
     assert_eq!(clone.push(&delayed), PushVerdict::Fenced { push_epoch: 1 });
     assert_eq!(clone.query_integer("SELECT count(*) FROM issues"), 1);

@@ -2,13 +2,13 @@
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::driver::{Progress, RunDirectories};
 use crate::process::Process;
@@ -31,6 +31,13 @@ pub struct NodeDescription {
     pub address: SocketAddr,
     pub data_directory: PathBuf,
     config_file: PathBuf,
+}
+
+impl NodeDescription {
+    /// Returns the directory with the node's configuration and its data directory.
+    pub fn get_directory(&self) -> &Path {
+        self.config_file.parent().expect("the path of a file has a parent")
+    }
 }
 
 pub struct Node {
@@ -174,6 +181,27 @@ impl Cluster {
             let is_healthy =
                 count_nodes("leader") == 1 && count_nodes("follower") + 1 == roles.len();
             ensure!(is_healthy, "the nodes have the roles {roles:?}");
+            Ok(())
+        })
+    }
+
+    /// Waits until every node votes, has scrubbed its store since it started, and lacks nothing.
+    pub fn wait_until_healed(&self, timeout: u64) -> Result<()> {
+        let intact = json!({
+            "is_scrub_pending": false, "unrepairable_chunk_count": 0, "suspended_databases": {},
+        });
+        retry_until(get_time() + timeout, POLL_INTERVAL, || {
+            self.wait_for_voters(0)?;
+            for node in &self.nodes {
+                let log = fs::read_to_string(&node.log_path)?;
+                let has_scrubbed = log.rfind("scrubbed the store") > log.rfind("\"started\"");
+                ensure!(has_scrubbed, "{} shows no scrub", node.log_path.display());
+            }
+            let arguments = ["remote", "status", "--url", &self.database_url];
+            let status: Value = self.client.query_json(&arguments, 5 * SECOND)?;
+            for node in status["nodes"].as_array().context("`remote status` lists no nodes")? {
+                ensure!(node["is_serving"] == true && node["damage"] == intact, "unhealed: {node}");
+            }
             Ok(())
         })
     }

@@ -1,5 +1,6 @@
 //! The configuration file of one node. `docs/operations.md` describes each key.
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anabranch_base::ErrorCode;
@@ -74,6 +75,8 @@ pub struct Limits {
     pub checkpoint_entry_count: u64,
     /// The most commits that a pull always replays. A clone that lacks more may copy trees instead.
     pub tree_difference_commit_count: u64,
+    /// The rate at which the store is read to find damage. A known fault raises it tenfold.
+    pub scrub_chunks_per_second: NonZeroU32,
     /// The memory of one migration run.
     pub upgrade_memory_mib: usize,
     /// The threads of one migration run. The default is half of the cores.
@@ -89,6 +92,7 @@ impl Default for Limits {
             checkpoint_mib: 256,
             checkpoint_entry_count: 20_000,
             tree_difference_commit_count: 50_000,
+            scrub_chunks_per_second: const { NonZeroU32::new(200).unwrap() },
             upgrade_memory_mib: 1024,
             upgrade_thread_count: None,
         }

@@ -8,6 +8,7 @@ use anabranch_protocol::{NodeRole, NodeStatus};
 
 use crate::Config;
 use crate::error::{Result, ServerError};
+use crate::integrity::describe_damage;
 use crate::metrics::Metrics;
 use crate::peer::ClusterHandle;
 use crate::pipeline::Pipeline;
@@ -75,7 +76,8 @@ impl Context {
         };
         let (is_serving, term, applied_index) =
             (status.is_serving, status.term, status.applied_index);
-        NodeStatus { address, role, is_serving, term, applied_index }
+        let damage = describe_damage(&self.storage, &self.replica.get_state());
+        NodeStatus { address, role, is_serving, term, applied_index, damage }
     }
 }
 

@@ -77,12 +77,23 @@ impl ServerError {
         matches!(self.get_code(), Cancelled | Corrupt | DiskFull | Io | Missing | Unavailable)
     }
 
+    /// Returns whether the same work can succeed later on this node, with the same stored data.
+    pub(crate) fn is_transient(&self) -> bool {
+        use ErrorCode::{Cancelled, DiskFull, Io, Unavailable, UnsupportedFormat};
+        matches!(self.get_code(), Cancelled | DiskFull | Io | Unavailable | UnsupportedFormat)
+    }
+
     pub(crate) fn into_store_error(self) -> StoreError {
         match self {
             Self::Store(error) => error,
             error => StoreError::External { code: error.get_code(), message: error.to_string() },
         }
     }
+}
+
+/// Returns whether an error with `code` means that stored data is absent or wrong.
+pub(crate) fn is_damage(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Missing | ErrorCode::Corrupt)
 }
 
 impl From<ServerError> for Failure {
@@ -107,12 +118,7 @@ impl From<ServerError> for ApplicationError {
     /// A committed command or checkpoint is valid, so a failure that does not pass by itself means
     /// that this node's state is wrong.
     fn from(error: ServerError) -> Self {
-        use ErrorCode::{Cancelled, DiskFull, Io, Unavailable, UnsupportedFormat};
-        match error.get_code() {
-            Cancelled | DiskFull | Io | Unavailable | UnsupportedFormat => {
-                Self::Transient(error.to_string())
-            }
-            _ => Self::Damaged(error.to_string()),
-        }
+        let create = if error.is_transient() { Self::Transient } else { Self::Damaged };
+        create(error.to_string())
     }
 }

@@ -8,13 +8,14 @@
 //! 4. `service` answers with the verdict and the entries that the client lacks.
 //!
 //! Only the Raft log is synced on that path. `maintenance` has the state checkpointed to `storage`
-//! in the background, and `upgrade` runs migrations beside it.
+//! in the background, `integrity` checks and repairs that store, and `upgrade` runs migrations.
 
 mod backup;
 pub mod cluster;
 mod config;
 mod context;
 mod error;
+mod integrity;
 mod maintenance;
 mod metrics;
 mod monitoring;

@@ -12,6 +12,7 @@ use anabranch_table::SchemaVersion;
 
 use crate::context::Context;
 use crate::error::{Result, ServerError};
+use crate::replica::{RetainedRoots, list_retained_roots};
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A changed state is checkpointed at least this often, which bounds the replay after a restart.
@@ -158,7 +159,9 @@ impl Context {
                 self.storage.view.release_removed_segments();
             }
         };
+        let is_lost = |hash: &ChunkHash| self.storage.repairer.damage.is_lost(hash);
         let options = GcOptions {
+            is_lost: Some(&is_lost),
             is_cancelled: Some(&is_cancelled),
             extra_roots: Some(&list_roots),
             is_exhaustive,
@@ -188,12 +191,14 @@ impl Context {
         runs.extend(staged.into_iter().flatten().map(|upgrade| upgrade.run));
         let mut roots = self.storage.leases.list_roots();
         for state in head.into_iter().chain(self.replica.list_states()) {
-            roots.extend(self.storage.persist_trees(&*state)?);
+            roots.extend(self.storage.persist_state_trees(&state)?);
         }
         for run in &runs {
             roots.extend(self.storage.persist_trees(run)?);
         }
-        roots.extend(self.list_retained_roots()?);
+        let RetainedRoots { checkpoints, dependencies } = list_retained_roots(&self.cluster)?;
+        roots.extend(checkpoints.into_iter().chain(dependencies));
+        roots.extend(*self.storage.checkpoint_root.lock());
         Ok(roots)
     }
 }

@@ -18,7 +18,11 @@ impl Counter {
         self.0.fetch_add(amount, Ordering::Relaxed);
     }
 
-    fn get(&self) -> u64 {
+    pub fn set(&self, value: u64) {
+        self.0.store(value, Ordering::Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
         self.0.load(Ordering::Relaxed)
     }
 }
@@ -50,6 +54,10 @@ pub(crate) struct Metrics {
     pub received_bytes: Counter,
     pub sent_bytes: Counter,
     pub repaired_chunks: Counter,
+    pub completed_scrubs: Counter,
+    /// The chunks that the running scrub has read, and that the last complete one read.
+    pub scrub_progress: Counter,
+    pub last_scrub_size: Counter,
     pub push_duration: Histogram,
     pub merge_duration: Histogram,
     pub apply_duration: Histogram,
@@ -104,6 +112,7 @@ impl Exposition {
             ("received_bytes_total", "Bytes of client requests.", &metrics.received_bytes),
             ("sent_bytes_total", "Bytes of responses to clients.", &metrics.sent_bytes),
             ("repaired_chunks_total", "Chunks restored from peers.", &metrics.repaired_chunks),
+            ("scrubs_total", "Complete scrubs of the store.", &metrics.completed_scrubs),
         ] {
             self.add_header(name, "counter", help);
             self.add_sample(name, "", counter.get());

@@ -53,7 +53,8 @@ async fn answer_request(context: &Context, mut stream: TcpStream) -> std::io::Re
 
 fn render_metrics(context: &Context) -> String {
     let mut exposition = Exposition::default();
-    exposition.add_metrics(&context.metrics);
+    let metrics = &context.metrics;
+    exposition.add_metrics(metrics);
     let (status, state) = (context.get_node_status(), context.replica.get_state());
     let store_bytes = context.storage.get_disk().get_usage().map_or(0, |usage| usage.total_bytes);
     for (name, help, value) in [
@@ -64,6 +65,14 @@ fn render_metrics(context: &Context) -> String {
         ("pending_pushes", "Pushes without a verdict.", context.pipeline.get_pending_count()),
         ("unpersisted_bytes", "Tree nodes only in memory.", state.get_unpersisted_bytes()),
         ("store_bytes", "The size of the chunk store.", store_bytes),
+        ("scrub_progress_chunks", "Chunks read by this scrub.", metrics.scrub_progress.get()),
+        ("last_scrub_chunks", "Chunks read by the last scrub.", metrics.last_scrub_size.get()),
+        (
+            "unrepairable_chunks",
+            "Needed chunks that no peer has.",
+            status.damage.unrepairable_chunk_count,
+        ),
+        ("suspended_databases", "Databases stopped by damage.", state.suspended.len() as u64),
     ] {
         exposition.add_gauge(name, help, value);
     }

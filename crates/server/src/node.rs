@@ -15,6 +15,7 @@ use tokio::runtime::Runtime;
 use crate::Config;
 use crate::context::Context;
 use crate::error::{Result, ServerError};
+use crate::integrity::maintain_integrity;
 use crate::maintenance::start_maintenance;
 use crate::monitoring::serve_monitoring;
 use crate::pipeline::{JobQueue, Pipeline};
@@ -75,6 +76,7 @@ impl RunningNode {
         };
         server.register(Channel::Client, Arc::new(ClientService(Arc::clone(&context))), limits);
         start_maintenance(&context);
+        tokio::spawn(maintain_integrity(Arc::clone(&context)));
         tokio::spawn(coordinate_upgrades(Arc::clone(&context)));
         let monitoring_address =
             monitoring.as_ref().and_then(|listener| listener.local_addr().ok());
@@ -151,6 +153,7 @@ fn create_context(config: Config) -> Result<(Arc<Context>, JobQueue)> {
         own_address: config.address.clone(),
         cluster: Arc::clone(&cluster),
         metrics: Arc::clone(&metrics),
+        damage: Default::default(),
     };
     let (pipeline, jobs) = Pipeline::new(config.limits.max_pending_push_count);
     let create_pool = |name: &'static str, thread_count| {

@@ -28,6 +28,7 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(3600);
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
     /// Replies with [`PackedChunks`] for a non-empty prefix of the hashes, after repairing them.
+    /// Fails with `missing` if the first one is lost on every node.
     GetChunks(Vec<ChunkHash>),
     /// Copies what is reachable from `roots` from the node at `source`. Replies with `()`.
     CopyChunks { roots: Vec<ChunkHash>, source: String },
@@ -39,6 +40,8 @@ pub(crate) enum PeerRequest {
     GetNodeStatus,
     /// Like `GetChunks` without a repair, so that two damaged nodes do not ask each other in turn.
     GetLocalChunks(Vec<ChunkHash>),
+    /// Replies with whether the node's checkpoint covers Raft entry `index`, or else starts one.
+    RequestCheckpoint { index: u64 },
 }
 
 impl Record for PeerRequest {
@@ -79,6 +82,9 @@ impl ClusterHandle {
     pub fn list_other_members(&self, own_address: &str) -> Result<Vec<Member>> {
         let node = self.get_node()?;
         let mut members = node.get_status().members;
+        if members.is_empty() {
+            return Err(ServerError::create_unavailable("the node has not joined the cluster"));
+        }
         members.retain(|member| member.address != own_address);
         // An address has two members while a new node ID replaces an old one.
         members.sort_by_key(|member| (member.address.clone(), !member.is_voting));
@@ -88,13 +94,6 @@ impl ClusterHandle {
             is_voting: member.is_voting,
         };
         Ok(members.into_iter().map(create_member).collect())
-    }
-
-    /// Makes the node discard its state and rejoin.
-    pub fn report_damage(&self, error: &dyn std::fmt::Display) {
-        if let Ok(node) = self.get_node() {
-            node.report_damage(&error.to_string());
-        }
     }
 }
 
@@ -109,10 +108,9 @@ impl Context {
         &self,
         request: &PeerRequest,
     ) -> Result<Vec<(Member, Option<T>)>> {
-        let request = &Bytes::from(request.to_record());
         let ask = |member: Member| async move {
-            let response = member.peer.call(request.clone(), STATUS_TIMEOUT).await;
-            (member, response.ok().and_then(|response| decode_response(&response).ok()))
+            let reply = ask_peer(&member.peer, request).await.ok();
+            (member, reply)
         };
         let members = self.cluster.list_other_members(&self.config.address)?;
         Ok(join_all(members.into_iter().map(ask)).await)
@@ -147,7 +145,7 @@ impl Context {
     pub fn handle_peer_request(&self, request: &[u8]) -> Bytes {
         let handle = || match PeerRequest::from_record(request)? {
             PeerRequest::GetChunks(hashes) => {
-                let repair = |error| self.repair_requested_chunk(error);
+                let repair = |error| self.repair_requested_chunk(&hashes[0], error);
                 let chunks = (self.read_local_chunks(&hashes))
                     .or_else(|_| self.storage.read_chunks_with_repair(&hashes, repair))?;
                 Ok(encode_reply(&chunks))
@@ -163,6 +161,14 @@ impl Context {
             PeerRequest::IsBuilt(id) => Ok(encode_reply(
                 &self.builds.find_build(id).is_some_and(|build| build.is_durable()),
             )),
+            PeerRequest::RequestCheckpoint { index } => {
+                let node = self.cluster.get_node()?;
+                let is_covered = node.get_status().checkpoint_index >= index;
+                if !is_covered {
+                    node.request_checkpoint();
+                }
+                Ok(encode_reply(&is_covered))
+            }
             PeerRequest::GetNodeStatus => Ok(encode_reply(&self.get_node_status())),
         };
         handle().unwrap_or_else(|error: ServerError| {
@@ -172,28 +178,34 @@ impl Context {
 
     fn read_local_chunks(&self, hashes: &[ChunkHash]) -> Result<PackedChunks> {
         // The chunk that a damaged peer asks for may still be only in this node's memory.
-        let chunks = self.storage.get_disk().fetch_chunks(hashes).or_else(|_| {
+        let chunks = self.storage.get_disk().fetch_chunks(hashes).or_else(|error| {
+            let damage = &self.storage.repairer.damage;
+            if matches!(error, StoreError::Corrupt { hash, .. } if !damage.is_lost(&hash)) {
+                damage.request_scrub();
+            }
             self.storage.persist_trees(&*self.replica.get_state())?;
             Ok::<_, ServerError>(self.storage.get_disk().fetch_chunks(hashes)?)
         })?;
         Ok(PackedChunks::pack(&chunks))
     }
 
-    /// A follower copies only from the leader, so a leader that cannot get a chunk must stop leading.
-    fn repair_requested_chunk(&self, error: StoreError) -> Result<Chunk> {
-        let (repairer, disk) = (&self.storage.repairer, self.storage.get_disk());
-        if !matches!(error, StoreError::Missing(_)) {
-            return repairer.repair_needed_chunk(&disk, error);
-        }
-        // Absence does not show damage, since the follower may be copying a collected checkpoint.
-        repairer.repair_chunk(&disk, error).inspect_err(|error| {
-            if error.get_code() == ErrorCode::Missing
-                && let Ok(node) = self.cluster.get_node()
-            {
-                tokio::spawn(async move { node.transfer_leadership().await });
+    /// Only a scrub can tell whether a chunk that no node has is lost. The follower may instead be
+    /// copying a checkpoint that this node has collected or is about to replace.
+    fn repair_requested_chunk(&self, hash: &ChunkHash, error: StoreError) -> Result<Chunk> {
+        let repairer = &self.storage.repairer;
+        repairer.repair_chunk(&self.storage.get_disk(), error).map_err(|error| {
+            if repairer.damage.is_lost(hash) {
+                return StoreError::Missing(*hash).into();
             }
+            repairer.damage.request_scrub();
+            ServerError::create_unavailable(error.to_string())
         })
     }
+}
+
+/// Sends a `request` that the peer answers from memory.
+pub(crate) async fn ask_peer<T: DeserializeOwned>(peer: &Peer, request: &PeerRequest) -> Result<T> {
+    decode_response(&peer.call(request.to_record().into(), STATUS_TIMEOUT).await?)
 }
 
 fn decode_response<T: DeserializeOwned>(response: &[u8]) -> Result<T> {
@@ -205,7 +217,11 @@ pub(crate) struct PeerFetcher<'a>(pub &'a Peer);
 
 impl ChunkFetcher for PeerFetcher<'_> {
     fn fetch_chunks(&self, hashes: &[ChunkHash]) -> Result<Vec<Chunk>, StoreError> {
-        request_chunks(self.0, &PeerRequest::GetChunks(hashes.to_vec()))
+        let result = request_chunks(self.0, &PeerRequest::GetChunks(hashes.to_vec()));
+        result.map_err(|error| match (error.get_code(), hashes.first()) {
+            (ErrorCode::Missing, Some(&first)) => StoreError::Missing(first),
+            _ => error,
+        })
     }
 }
 

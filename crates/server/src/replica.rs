@@ -11,15 +11,18 @@ use std::time::Instant;
 use anabranch_base::{Record, decode_prefix};
 use anabranch_consensus::{ApplicationError, CheckpointWriter, Peer, StateMachine};
 use anabranch_protocol::TokenHash;
-use anabranch_store::{ChunkHash, ChunkStore, WriteGuard};
+use anabranch_store::{ChunkHash, WriteGuard};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::context::Context;
 use crate::error::{Result, ServerError};
-use crate::peer::PeerFetcher;
-use crate::state::{BranchLog, Command, LogId, Manifest, Proposal, State, Tokens, Upgrades};
+use crate::integrity::repair_lost_files;
+use crate::peer::{ClusterHandle, PeerFetcher};
+use crate::state::{
+    BranchLog, Command, LogId, Manifest, Proposal, State, Tokens, Upgrades, replay_command,
+};
 
 /// A shorter batch of proposals is applied on the calling thread, which saves two thread switches.
 const POOLED_PAYLOAD_LENGTH: usize = 8 << 10;
@@ -108,26 +111,16 @@ impl Replica {
 impl Context {
     /// Changes how the applied and the speculative state represent the log `id`, not what it holds.
     pub fn amend_log(&self, id: LogId, amend: &dyn Fn(&mut BranchLog)) {
-        self.pipeline.amend_log(id, amend);
-        let _proposed = self.replica.proposed.lock();
-        let mut state = self.replica.get_state();
-        Arc::make_mut(&mut state).amend_log(id, amend);
-        self.replica.replace_state(state);
+        self.amend_state(&|state| state.amend_log(id, amend));
     }
 
-    /// Returns the roots of the checkpoints and of the Raft entries that may still be read.
-    pub fn list_retained_roots(&self) -> Result<Vec<ChunkHash>> {
-        let retained = self.cluster.get_node()?.get_retained_payloads();
-        let retained =
-            retained.ok_or_else(|| ServerError::create_unavailable("the Raft log is not open"))?;
-        let mut roots = Vec::from_iter(*self.storage.checkpoint_root.lock());
-        for manifest in &retained.manifests {
-            roots.push(Manifest::from_record(manifest)?.root);
-        }
-        for payload in &retained.payloads {
-            roots.extend(Proposal::from_record(payload)?.list_dependencies());
-        }
-        Ok(roots)
+    /// Like [`Context::amend_log`] for a whole state. Pending proposals keep the old form.
+    pub fn amend_state(&self, amend: &dyn Fn(&mut State)) {
+        self.pipeline.amend_head(amend);
+        let _proposed = self.replica.proposed.lock();
+        let mut state = self.replica.get_state();
+        amend(Arc::make_mut(&mut state));
+        self.replica.replace_state(state);
     }
 
     fn publish_state(self: &Arc<Self>, state: Arc<State>) {
@@ -179,7 +172,7 @@ impl Context {
         }
         for command in &commands {
             let get_run = |id, root| self.builds.wait_for_run(id, Some(root));
-            state.apply_command(&self.storage.history, command, &get_run)?;
+            replay_command(state, &self.storage.history, command, &get_run)?;
         }
         Ok(proposal_count)
     }
@@ -189,9 +182,9 @@ impl Context {
         let mut flushed = Vec::new();
         let persist = || state.persist(self.storage.get_nodes(), &mut flushed);
         let manifest = self.checkpoint_threads.install(persist)?;
-        self.storage.get_disk().sync()?;
+        self.storage.sync_chunks()?;
         for (id, index) in &flushed {
-            self.amend_log(*id, &|log| log.adopt_flushed_index(index));
+            self.amend_log(*id, &|log| log.index.adopt_flushed(index));
         }
         if self.replica.get_successor(state).is_ok() {
             *self.storage.checkpoint_root.lock() = Some(manifest.root);
@@ -207,6 +200,7 @@ impl Context {
     fn restore_state(self: &Arc<Self>, manifest: Option<&Bytes>) -> Result<()> {
         let manifest = manifest.map(|manifest| Manifest::from_record(manifest)).transpose()?;
         let _guard = self.storage.get_disk().begin_write()?;
+        repair_lost_files(self, manifest.as_ref().map(|manifest| manifest.root))?;
         let mut state = match &manifest {
             Some(manifest) => State::load(self.storage.get_nodes(), manifest)?,
             None => {
@@ -230,26 +224,43 @@ impl Context {
     }
 }
 
+/// The roots of the chunks that the Raft log refers to.
+#[derive(Default)]
+pub(crate) struct RetainedRoots {
+    pub checkpoints: Vec<ChunkHash>,
+    /// Those of entries, some of which may still be on their way into the log.
+    pub dependencies: Vec<ChunkHash>,
+}
+
+pub(crate) fn list_retained_roots(cluster: &ClusterHandle) -> Result<RetainedRoots> {
+    let retained = cluster.get_node()?.get_retained_payloads();
+    let retained =
+        retained.ok_or_else(|| ServerError::create_unavailable("the Raft log is not open"))?;
+    let mut roots = RetainedRoots::default();
+    for manifest in &retained.manifests {
+        roots.checkpoints.push(Manifest::from_record(manifest)?.root);
+    }
+    for payload in &retained.payloads {
+        roots.dependencies.extend(Proposal::from_record(payload)?.list_dependencies());
+    }
+    Ok(roots)
+}
+
 /// Adapts the node to the consensus module.
 pub(crate) struct Machine(pub Arc<Context>);
 
 impl StateMachine for Machine {
     fn apply(&self, proposals: &[(u64, &Bytes)]) -> Result<usize, ApplicationError> {
-        self.0.apply_proposals(proposals).map_err(|error| {
-            let error = ApplicationError::from(error);
-            if matches!(error, ApplicationError::Damaged(_)) {
-                // A saved run may be the cause, and would be loaded again after the rejoin.
-                self.0.builds.remove_files_except(&[]);
-            }
-            error
-        })
+        Ok(self.0.apply_proposals(proposals)?)
     }
 
     fn capture_checkpoint(&self) -> CheckpointWriter {
         let context = Arc::clone(&self.0);
         let guard = context.storage.get_disk().begin_write().map_err(ServerError::from);
         let state = context.replica.get_state();
-        Box::new(move || Ok(context.write_checkpoint(&state, guard?)?))
+        // Only a write index is read, and a damaged one is rebuilt.
+        let convert = |error: ServerError| ApplicationError::Transient(error.to_string());
+        Box::new(move || context.write_checkpoint(&state, guard?).map_err(convert))
     }
 
     fn restore_checkpoint(&self, manifest: Option<&Bytes>) -> Result<(), ApplicationError> {

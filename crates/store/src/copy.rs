@@ -37,7 +37,11 @@ const MAX_FETCH_BYTES: usize = 4 << 20;
 fn fetch_from_store<S: ChunkStore + ?Sized>(store: &S, hashes: &[ChunkHash]) -> Result<Vec<Chunk>> {
     let (mut chunks, mut byte_count) = (Vec::new(), 0);
     for hash in hashes {
-        let chunk = store.get_chunk(hash)?;
+        let chunk = match store.get_chunk(hash) {
+            // An error thereby always concerns the first of `hashes`.
+            Err(_) if !chunks.is_empty() => break,
+            result => result?,
+        };
         byte_count += chunk.bytes().len();
         chunks.push(chunk);
         if byte_count >= MAX_FETCH_BYTES {
@@ -69,13 +73,22 @@ pub struct CopyOptions<'a> {
     /// Roots whose descendants are all in the destination and pinned there. Leave it empty to
     /// repair a destination, so that every chunk is checked.
     pub complete_roots: &'a [ChunkHash],
+    /// Receives each chunk for which the source fails with [`StoreError::Missing`]. The copy then
+    /// continues without that chunk and its descendants, instead of failing.
+    pub skip_missing: Option<&'a (dyn Fn(ChunkHash) + Sync)>,
     /// Receives the totals after each group of fetches.
     pub progress: Option<&'a (dyn Fn(&CopyReport) + Sync)>,
 }
 
 impl Default for CopyOptions<'_> {
     fn default() -> Self {
-        Self { parallelism: 8, batch_size: 512, complete_roots: &[], progress: None }
+        Self {
+            parallelism: 8,
+            batch_size: 512,
+            complete_roots: &[],
+            skip_missing: None,
+            progress: None,
+        }
     }
 }
 
@@ -230,7 +243,14 @@ impl Traversal<'_> {
         }
         let mut remainder = &absent[..];
         while let Some(first) = remainder.first() {
-            let chunks = self.source.fetch_chunks(remainder)?;
+            let chunks = match (self.source.fetch_chunks(remainder), self.options.skip_missing) {
+                (Err(StoreError::Missing(hash)), Some(skip_missing)) if hash == *first => {
+                    skip_missing(hash);
+                    remainder = &remainder[1..];
+                    continue;
+                }
+                (result, _) => result?,
+            };
             if chunks.is_empty() {
                 return Err(StoreError::Missing(*first));
             }

@@ -21,7 +21,10 @@ mod state_file;
 pub use chunk::{Chunk, ChunkHash, MAX_CHUNK_LENGTH};
 pub use chunk_store::ChunkStore;
 pub use copy::{ChunkFetcher, CopyOptions, CopyReport, copy_missing_chunks};
-pub use disk::{DiskStore, GcOptions, GcReport, Pin, Usage, VerifyReport, WriteGuard};
+pub use disk::{
+    DiskStore, GcOptions, GcReport, InventoryStatus, Pin, Usage, VerifyReport, WriteGuard,
+    read_chunk_from_disk,
+};
 pub use error::{IoResultExt, StoreError};
 pub use file_system::{
     BulkPriority, File, FileIdentity, FileMetadata, FileSystem, LockMode, Mapping, OpenMode,

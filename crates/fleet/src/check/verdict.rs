@@ -27,6 +27,7 @@ pub enum Promise {
     IsolatedBranches,
     Tokens,
     IntactNodes,
+    BoundedRecovery,
 }
 
 impl Promise {
@@ -65,6 +66,7 @@ impl Promise {
             Self::IsolatedBranches => "A branch is invisible until it is merged",
             Self::Tokens => "A token is valid on every node until it is revoked",
             Self::IntactNodes => "A node with an intact disk needs no repair",
+            Self::BoundedRecovery => "A node recovers in a few attempts for each fault",
         }
     }
 }

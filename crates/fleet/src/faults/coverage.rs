@@ -10,7 +10,7 @@ use super::schedule::Fault;
 /// One injection may have no effect, as when its node is already down. This many may not.
 const MIN_SIGNIFICANT_COUNT: usize = 8;
 /// Messages in a node's log that show which recovery paths ran.
-const RECOVERY_MESSAGES: [&str; 9] = [
+const RECOVERY_MESSAGES: [&str; 14] = [
     "this node is the leader",
     "the node is recovering",
     "changing the membership",
@@ -18,6 +18,11 @@ const RECOVERY_MESSAGES: [&str; 9] = [
     "cannot write the log",
     "repaired a chunk",
     "local data is damaged",
+    "is repaired before the node votes",
+    "scrubbed the store",
+    "suspended a damaged database",
+    "rebuilt a damaged write index",
+    "discarded a damaged migration result",
     "built a schema version",
     "collected garbage",
 ];

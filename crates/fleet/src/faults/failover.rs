@@ -63,7 +63,12 @@ impl FailoverOptions {
         let create_episode = |(index, fault): (u64, Fault)| {
             let slot = index + index / quarter_episode_count * 2 * quarter_episode_count;
             let offset = slot * TRIAL_SECONDS * SECOND + FAULT_OFFSET;
-            Episode { offset, duration: FAULT_DURATION, faults: vec![fault] }
+            Episode {
+                offset,
+                duration: FAULT_DURATION,
+                faults: vec![fault],
+                needs_healed_cluster: false,
+            }
         };
         let schedule = (0..episode_count).zip(FAULTS.into_iter().cycle()).map(create_episode);
         let (schedule, settings) = (schedule.collect(), Vec::new());

@@ -1,25 +1,24 @@
 //! Applies a fault schedule to a local cluster.
 
-use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use rustix::process::Signal;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::coverage::Coverage;
+use super::disk_damage::{
+    compute_checksum, damage_migration_results, delete_store_files, flip_bytes,
+};
 use super::network::Network;
 use super::schedule::{Episode, Fault};
 use super::shim::ShimControl;
 use crate::cluster::Cluster;
-use crate::files::{copy_directory, visit_files};
+use crate::files::copy_directory;
 use crate::product::Product;
-use crate::random::{Random, Stream};
-use crate::time::{sleep_for, sleep_until};
+use crate::time::{SECOND, sleep_for, sleep_until};
 
-/// The bytes that a heavy fault inverts in each segment of a chunk store.
-const SEGMENT_FLIP_COUNT: usize = 50;
+const HEALING_TIMEOUT: u64 = 60 * SECOND;
 
 pub struct Injector {
     pub cluster: Cluster,
@@ -61,11 +60,13 @@ impl Injector {
     /// Copies the disks that `schedule` later rolls back, each while its node is paused.
     pub fn save_old_disks(&mut self, schedule: &[Episode]) -> Result<()> {
         for index in 0..self.cluster.nodes.len() {
-            if schedule.iter().any(|episode| episode.faults.contains(&Fault::OldDisk(index))) {
+            let rollbacks = [Fault::OldDisk(index), Fault::OldNodeDirectory(index)];
+            if schedule.iter().flat_map(|episode| &episode.faults).any(|it| rollbacks.contains(it))
+            {
                 let copy = self.get_old_disk_directory(index);
                 let node = &mut self.cluster.nodes[index];
                 node.send_signal(Signal::STOP);
-                copy_directory(&node.description.data_directory, &copy)?;
+                copy_directory(node.description.get_directory(), &copy)?;
                 node.send_signal(Signal::CONT);
             }
         }
@@ -76,6 +77,9 @@ impl Injector {
         let mut leader = 0;
         for episode in schedule {
             sleep_until(start_time + episode.offset)?;
+            if episode.needs_healed_cluster {
+                self.cluster.wait_until_healed(HEALING_TIMEOUT)?;
+            }
             // During an election, the target is the previous leader.
             leader = self.cluster.find_leader().unwrap_or(leader);
             let result = self.run_episode(episode, leader);
@@ -117,9 +121,12 @@ impl Injector {
                 controls[target.get_node_index(leader)].read_shifted_time_count()?
             }
             Fault::ClientClockJump { .. } => controls[nodes.len()].read_shifted_time_count()?,
-            Fault::EmptyDisk(_) | Fault::OldDisk(_) | Fault::FlipBytes { .. } => {
-                self.disk_change_count
-            }
+            Fault::EmptyDisk(_)
+            | Fault::OldDisk(_)
+            | Fault::OldNodeDirectory(_)
+            | Fault::FlipBytes { .. }
+            | Fault::DeleteStoreFiles { .. }
+            | Fault::DamageMigrationResults { .. } => self.disk_change_count,
         })
     }
 
@@ -172,11 +179,25 @@ impl Injector {
                 Ok(fs::create_dir(directory)?)
             })?,
             Fault::OldDisk(node) => {
-                let copy = self.get_old_disk_directory(node);
+                let copy = self.get_old_disk_directory(node).join("data");
                 self.edit_disk(node, |directory| {
                     fs::remove_dir_all(directory)?;
                     copy_directory(&copy, directory)
                 })?;
+            }
+            Fault::OldNodeDirectory(node) => {
+                let directory = nodes[node].description.get_directory().to_owned();
+                let copy = self.get_old_disk_directory(node);
+                self.edit_disk(node, |_| {
+                    fs::remove_dir_all(&directory)?;
+                    copy_directory(&copy, &directory)
+                })?;
+            }
+            Fault::DeleteStoreFiles { node, seed } => {
+                self.edit_disk(node, |directory| delete_store_files(directory, seed))?;
+            }
+            Fault::DamageMigrationResults { node, seed } => {
+                self.edit_disk(node, |directory| damage_migration_results(directory, seed))?;
             }
             Fault::FlipBytes { node, seed } => {
                 self.edit_disk(node, |directory| flip_bytes(directory, seed))?;
@@ -203,49 +224,4 @@ impl Injector {
         self.cluster.nodes.iter_mut().for_each(|node| node.send_signal(Signal::CONT));
         self.cluster.start_nodes()
     }
-}
-
-/// Returns the paths of the non-empty files under `directory`, in order.
-fn list_non_empty_files(directory: &Path) -> Result<Vec<PathBuf>> {
-    let mut paths = Vec::new();
-    visit_files(directory, &mut |path, metadata| {
-        paths.extend((metadata.len() > 0).then(|| path.to_owned()));
-    })?;
-    paths.sort();
-    Ok(paths)
-}
-
-fn compute_checksum(directory: &Path) -> Result<u64> {
-    let paths = list_non_empty_files(directory)?;
-    paths.iter().try_fold(0, |checksum, path| Ok(xxh3_64_with_seed(&fs::read(path)?, checksum)))
-}
-
-/// Inverts up to four bytes in the files under `directory`. So few rarely hit a chunk that is read
-/// again, so an even `seed` also inverts bytes in every segment of the chunk store.
-fn flip_bytes(directory: &Path, seed: u64) -> Result<()> {
-    let mut random = Random::new(seed, Stream::Faults, 0);
-    let paths = list_non_empty_files(directory)?;
-    let flip_count = if paths.is_empty() { 0 } else { 1 + random.draw_below(4) };
-    for _ in 0..flip_count {
-        let path = random.choose_item(&paths);
-        flip_file_bytes(path, 1, &mut random)?;
-    }
-    if seed.is_multiple_of(2) {
-        let segments_directory = directory.join("store/segments");
-        for path in paths.iter().filter(|path| path.starts_with(&segments_directory)) {
-            flip_file_bytes(path, SEGMENT_FLIP_COUNT, &mut random)?;
-        }
-    }
-    Ok(())
-}
-
-/// Zero bytes are skipped, because most of them are unused preallocated space.
-fn flip_file_bytes(path: &Path, flip_count: usize, random: &mut Random) -> Result<()> {
-    let (bytes, file) = (fs::read(path)?, File::options().write(true).open(path)?);
-    let offsets: Vec<usize> = (0..bytes.len()).filter(|&offset| bytes[offset] != 0).collect();
-    for _ in 0..flip_count.min(offsets.len()) {
-        let offset = *random.choose_item(&offsets);
-        file.write_all_at(&[!bytes[offset]], offset as u64)?;
-    }
-    Ok(())
 }

@@ -4,6 +4,7 @@
 //! ended: then every clone must converge and every node must vote again.
 
 mod coverage;
+mod disk_damage;
 pub mod failover;
 pub mod features;
 mod injector;
@@ -21,7 +22,7 @@ use anyhow::{Result, ensure};
 
 use self::coverage::Coverage;
 use self::scenario::Scenario;
-use self::schedule::{create_isolation_schedule, create_schedule};
+use self::schedule::{create_isolation_schedule, create_rotation_schedule, create_schedule};
 use crate::check::verdict::Promise;
 use crate::driver::{DirectoryOptions, run_concurrently};
 use crate::product::{Product, build_planted_binary, find_binary};
@@ -62,6 +63,9 @@ pub struct FaultOptions {
     /// Rows in each database. With more, faults also hit running migrations and garbage collection
     #[arg(long = "rows", value_name = "N", default_value_t = 6000, value_parser = clap::value_parser!(u64).range(480..))]
     row_count: u64,
+    /// Damage the disk of every node in turn, each once the cluster has healed, and inject no other fault
+    #[arg(long = "rotate", conflicts_with = "planted_fault")]
+    is_rotation: bool,
     /// Activate a bug in the server, and succeed only if the checker catches it
     #[arg(long = "plant", value_enum, value_name = "NAME")]
     planted_fault: Option<PlantedFault>,
@@ -182,6 +186,9 @@ impl FaultOptions {
             ..Workload::new_small(self.row_count, 8, self.duration_seconds, seed)
         };
         let schedule = match self.planted_fault {
+            None if self.is_rotation => {
+                create_rotation_schedule(seed, self.voter_count, workload.get_duration())
+            }
             None => create_schedule(seed, self.voter_count, workload.get_duration()),
             Some(_) => create_isolation_schedule(seed, workload.get_duration()),
         };
@@ -191,8 +198,9 @@ impl FaultOptions {
             settings.push(("witness_file", None));
         }
         // With the defaults, a short run never writes a checkpoint or reads a chunk back.
-        if seed % 5 >= 2 {
+        if seed % 5 >= 2 || self.is_rotation {
             settings.push(("checkpoint_entry_count", Some(8)));
+            settings.push(("scrub_chunks_per_second", Some(5000)));
         }
         if seed % 5 == 4 {
             settings.push(("cache_mib", Some(0)));
@@ -210,7 +218,7 @@ impl FaultOptions {
             interrupts_clients: true,
             // With this fault, its writers can repeat `sync` and `resolve` until their deadline.
             has_feature_workload: self.planted_fault != Some(PlantedFault::AcceptOldClient),
-            changes_membership: self.planted_fault.is_none() && seed % 11 >= 7,
+            changes_membership: self.planted_fault.is_none() && !self.is_rotation && seed % 11 >= 7,
         }
     }
 }

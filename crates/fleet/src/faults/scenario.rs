@@ -22,6 +22,13 @@ use crate::time::{MILLISECOND, SECOND, get_time, retry_until, sleep_for};
 use crate::workload::Workload;
 
 const RECOVERY_TIMEOUT: u64 = 60 * SECOND;
+/// A node may start over this often for each fault of its schedule. More shows a loop.
+const MAX_RECOVERIES_PER_FAULT: usize = 3;
+const RECOVERY_MESSAGES: [&str; 3] = [
+    "the node is recovering",
+    "suspended a damaged database",
+    "discarded a damaged migration result",
+];
 const POLL_INTERVAL: u64 = 100 * MILLISECOND;
 
 pub struct Scenario {
@@ -161,6 +168,12 @@ fn check_log(schedule: &[Episode], path: &Path, log: &str, verdict: &mut Verdict
     };
     verdict.add_result(Promise::NoFalseErrors, find_line(&["panicked at"]));
     let faults = schedule.iter().flat_map(|episode| &episode.faults);
+    let (fault_count, count_message) = (faults.clone().count(), |it| log.matches(it).count());
+    let recovery_count: usize = RECOVERY_MESSAGES.into_iter().map(count_message).sum();
+    let excess = (recovery_count > MAX_RECOVERIES_PER_FAULT * fault_count.max(1)).then(|| {
+        format!("{}: {recovery_count} recoveries for {fault_count} faults", path.display())
+    });
+    verdict.add_result(Promise::BoundedRecovery, excess);
     let mut damaged_nodes = faults.filter_map(|fault| fault.get_damaged_node());
     if !damaged_nodes.any(|node| path.ends_with(format!("node-{node}.log"))) {
         verdict.add_result(Promise::IntactNodes, find_line(&["repaired a chunk", "damaged"]));
@@ -173,9 +186,14 @@ mod tests {
     use crate::faults::schedule::Fault;
 
     #[test]
-    fn a_panic_and_a_repair_without_a_disk_fault_are_detected() {
-        let schedule = [Episode { offset: 0, duration: 1, faults: vec![Fault::OldDisk(1)] }];
-        let list_violations = |path: &str, log| {
+    fn a_panic_a_recovery_loop_and_a_repair_without_a_disk_fault_are_detected() {
+        let schedule = [Episode {
+            offset: 0,
+            duration: 1,
+            faults: vec![Fault::OldDisk(1)],
+            needs_healed_cluster: false,
+        }];
+        let list_violations = |path: &str, log: &str| {
             let mut verdict = Verdict::default();
             check_log(&schedule, path.as_ref(), log, &mut verdict);
             verdict.list_violated_promises()
@@ -186,5 +204,9 @@ mod tests {
         );
         assert_eq!(list_violations("output/node-1.log", "repaired a chunk"), []);
         assert_eq!(list_violations("output/node-1.log", "panicked at"), [Promise::NoFalseErrors]);
+        let list_after =
+            |count| list_violations("output/node-1.log", &RECOVERY_MESSAGES[0].repeat(count));
+        assert_eq!(list_after(MAX_RECOVERIES_PER_FAULT), []);
+        assert_eq!(list_after(MAX_RECOVERIES_PER_FAULT + 1), [Promise::BoundedRecovery]);
     }
 }

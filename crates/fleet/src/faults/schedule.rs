@@ -2,7 +2,8 @@
 //!
 //! A schedule is a sequence of episodes. Each injects up to three faults and then ends them, so
 //! any number of nodes may be unavailable for a while. Faults that destroy data hit only a fixed
-//! minority of the nodes, since no design keeps a commit whose every copy is lost.
+//! minority of the nodes, since no design keeps a commit whose every copy is lost. A rotation
+//! instead damages every node in turn, each once the cluster has healed.
 
 use crate::random::{Random, Stream};
 use crate::time::MILLISECOND;
@@ -55,15 +56,28 @@ pub enum Fault {
         node: usize,
         seed: u64,
     },
+    /// Like `OldDisk` for the whole directory of the node.
+    OldNodeDirectory(usize),
+    DeleteStoreFiles {
+        node: usize,
+        seed: u64,
+    },
+    DamageMigrationResults {
+        node: usize,
+        seed: u64,
+    },
 }
 
 impl Fault {
     /// Returns the node whose data this fault destroys, if any.
     pub fn get_damaged_node(self) -> Option<usize> {
         match self {
-            Self::EmptyDisk(node) | Self::OldDisk(node) | Self::FlipBytes { node, .. } => {
-                Some(node)
-            }
+            Self::EmptyDisk(node)
+            | Self::OldDisk(node)
+            | Self::OldNodeDirectory(node)
+            | Self::FlipBytes { node, .. }
+            | Self::DeleteStoreFiles { node, .. }
+            | Self::DamageMigrationResults { node, .. } => Some(node),
             _ => None,
         }
     }
@@ -85,6 +99,9 @@ impl Fault {
             Self::EmptyDisk(_) => "empty disk",
             Self::OldDisk(_) => "old disk",
             Self::FlipBytes { .. } => "flipped bytes",
+            Self::OldNodeDirectory(_) => "old node directory",
+            Self::DeleteStoreFiles { .. } => "deleted store files",
+            Self::DamageMigrationResults { .. } => "damaged migration result",
         }
     }
 }
@@ -95,6 +112,8 @@ pub struct Episode {
     pub offset: u64,
     pub duration: u64,
     pub faults: Vec<Fault>,
+    /// Whether the episode is delayed until all earlier damage is repaired.
+    pub needs_healed_cluster: bool,
 }
 
 /// Returns episodes that end within `run_duration`, with faults from `draw_faults`.
@@ -110,7 +129,12 @@ fn create_episodes(
         if offset + duration > run_duration {
             return episodes;
         }
-        episodes.push(Episode { offset, duration, faults: draw_faults(random) });
+        episodes.push(Episode {
+            offset,
+            duration,
+            faults: draw_faults(random),
+            needs_healed_cluster: false,
+        });
         offset += duration;
     }
 }
@@ -127,7 +151,42 @@ pub fn create_schedule(seed: u64, node_count: usize, run_duration: u64) -> Vec<E
     for episode in &mut episodes {
         episode.faults.extend(random.draw_bool(0.08).then_some(Fault::ClientFullDisk));
     }
+    for episode in &mut episodes {
+        let (node, seed) = (*random.choose_item(&victims), random.draw_u64());
+        let faults = list_disk_faults(node, seed);
+        // `draw_fault` covers the first three.
+        episode.faults.extend(faults[3..].iter().filter(|_| random.draw_bool(0.08)));
+    }
     episodes
+}
+
+fn list_disk_faults(node: usize, seed: u64) -> [Fault; 6] {
+    [
+        Fault::EmptyDisk(node),
+        Fault::OldDisk(node),
+        Fault::FlipBytes { node, seed },
+        Fault::OldNodeDirectory(node),
+        Fault::DeleteStoreFiles { node, seed },
+        Fault::DamageMigrationResults { node, seed },
+    ]
+}
+
+/// Returns episodes that damage the disk of each node in turn, twice, at even intervals.
+pub fn create_rotation_schedule(seed: u64, node_count: usize, run_duration: u64) -> Vec<Episode> {
+    let mut random = Random::new(seed, Stream::Faults, node_count as u64);
+    let episode_count = 2 * node_count;
+    let create_episode = |index: usize| {
+        let faults = list_disk_faults(index % node_count, random.draw_u64());
+        // One kind of fault in each round tends to destroy the same data on every node.
+        let kind = (seed as usize + index / node_count * 3) % faults.len();
+        Episode {
+            offset: run_duration * index as u64 / episode_count as u64,
+            duration: 100 * MILLISECOND,
+            faults: vec![faults[kind]],
+            needs_healed_cluster: true,
+        }
+    };
+    (0..episode_count).map(create_episode).collect()
 }
 
 /// Returns episodes that separate the leader from its peers but not from clients. That exposes
@@ -189,7 +248,7 @@ mod tests {
                 }
                 assert!(2 * victims.len() < node_count, "seed {seed}");
             }
-            assert_eq!(kinds.len(), 13);
+            assert_eq!(kinds.len(), 16);
         }
     }
 }

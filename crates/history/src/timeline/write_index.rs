@@ -7,7 +7,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use anabranch_base::Record;
-use anabranch_tree::{Direction, Edit, NodeStore, Tree, VisitTrees};
+use anabranch_tree::{Direction, Edit, NodeStore, Tree, VisitTrees, persist_trees};
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,8 @@ use super::layer::{RecordBlock, encode_record_key};
 use super::{Layer, RecordVisitor, Timeline, list_entry_records, scan_layers};
 use crate::{Branch, Entry, Result};
 
-/// The number of entries whose records one tree edit removes.
-const REMOVAL_BATCH_SIZE: usize = 4096;
+/// The number of entries whose records one tree edit adds or removes.
+const ENTRY_BATCH_SIZE: usize = 4096;
 /// A layer with more records is not merged again, because every push would wait for that.
 const MAX_MERGED_RECORD_COUNT: usize = 32_768;
 
@@ -87,11 +87,30 @@ impl WriteIndex {
         self.stored = flushed.clone();
     }
 
+    /// Returns the part of the index that is a tree.
+    pub fn get_stored(&self) -> &StoredWriteIndex {
+        &self.stored
+    }
+
+    /// Derives the whole index of `branch` from its log, and writes it without a sync.
+    pub fn rebuild(nodes: &NodeStore, branch: &Branch) -> Result<StoredWriteIndex> {
+        let mut index = Self::default();
+        let entries = branch.read_entries(nodes, 1..=u64::MAX, Direction::Forward)?;
+        for batch in &entries.chunks(ENTRY_BATCH_SIZE) {
+            for entry in batch {
+                index.add_entry(&entry?);
+            }
+            index = index.flush(nodes)?.into();
+            persist_trees(nodes, std::slice::from_ref(&index.stored.tree))?;
+        }
+        Ok(index.stored)
+    }
+
     /// Returns the index of `branch` as it was at the entry with `index`.
     pub fn rewind(&self, nodes: &NodeStore, branch: &Branch, index: u64) -> Result<Self> {
         let mut stored = self.flush(nodes)?;
         let entries = branch.read_entries(nodes, index + 1..=u64::MAX, Direction::Backward)?;
-        for batch in &entries.chunks(REMOVAL_BATCH_SIZE) {
+        for batch in &entries.chunks(ENTRY_BATCH_SIZE) {
             let mut records = RecordBlock::default();
             for entry in batch {
                 let entry = entry?;

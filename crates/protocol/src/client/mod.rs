@@ -144,10 +144,14 @@ impl RemoteClient {
         let mut has_unanswered_attempt = false;
         let mut deadline = None;
         let mut attempt_count = 0;
+        let mut cause = None;
         let error = loop {
             attempt_count += 1;
             let address = self.router.lock().select_node(target);
-            let reason = match self.send_request(&address, &request, &mut has_unanswered_attempt) {
+            let response = self.send_request(&address, &request, &mut has_unanswered_attempt);
+            let is_redirect =
+                matches!(response, Ok(Err(Failure::NotLeader { leader_address: Some(_) })));
+            let reason = match response {
                 Ok(Ok(reply)) => {
                     self.router.lock().record_success(&address, target);
                     return Ok(Answer { reply, has_unanswered_attempt });
@@ -165,6 +169,9 @@ impl RemoteClient {
                     break RemoteError::new(error.get_code(), format!("node {address}: {error}"));
                 }
             };
+            // A redirect must not hide why the leader has failed.
+            cause.take_if(|_| !is_redirect);
+            let (address, reason) = cause.get_or_insert((address, reason));
             let now = Instant::now();
             if now >= *deadline.get_or_insert(now + self.retry_timeout) {
                 let message = format!("{} is unavailable; node {address}: {reason}", self.url);

@@ -213,12 +213,32 @@ pub struct NodeStatus {
     pub term: u64,
     /// The index of the last Raft entry that it applied.
     pub applied_index: u64,
+    /// What it lacks.
+    pub damage: NodeDamage,
+}
+
+/// The damage that a node could not repair from its peers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeDamage {
+    /// Whether the node has met damage whose extent it is still determining.
+    pub is_scrub_pending: bool,
+    /// The number of chunks that the node needs and no peer has.
+    pub unrepairable_chunk_count: u64,
+    /// The databases that the node cannot serve, each with its ID in hexadecimal.
+    pub suspended_databases: std::collections::BTreeMap<String, String>,
 }
 
 impl NodeStatus {
     /// Returns the status of a node that does not answer.
     pub fn create_down(address: String) -> Self {
-        Self { address, role: NodeRole::Down, is_serving: false, term: 0, applied_index: 0 }
+        Self {
+            address,
+            role: NodeRole::Down,
+            is_serving: false,
+            term: 0,
+            applied_index: 0,
+            damage: NodeDamage::default(),
+        }
     }
 }
 

@@ -21,7 +21,6 @@ use anabranch_base::{ErrorCode, Record};
 use anabranch_consensus::{BusyPoller, Leadership};
 use anabranch_history::Upgrade;
 use anabranch_protocol::Failure;
-use anabranch_store::ChunkStore;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -30,7 +29,7 @@ use self::push::PushJob;
 pub(crate) use self::push::PushRequest;
 use crate::context::Context;
 use crate::error::{Result, ServerError};
-use crate::state::{BranchLog, Command, LogId, Proposal, State, UpgradeId};
+use crate::state::{Command, Proposal, State, UpgradeId};
 
 /// The most uncommitted rounds. Jobs that arrive beyond it join the next round, which makes fewer
 /// and larger entries under load.
@@ -174,9 +173,9 @@ impl Pipeline {
         (self.max_pending_push_count - self.push_permits.available_permits()) as u64
     }
 
-    pub fn amend_log(&self, id: LogId, amend: &dyn Fn(&mut BranchLog)) {
+    pub fn amend_head(&self, amend: &dyn Fn(&mut State)) {
         if let Some(head) = &mut *self.head.lock() {
-            Arc::make_mut(&mut head.state).amend_log(id, amend);
+            amend(Arc::make_mut(&mut head.state));
         }
     }
 
@@ -307,7 +306,7 @@ fn propose_round(
     let proposal = Proposal { id: rand::random(), commands };
     let has_dependencies = !proposal.list_dependencies().is_empty();
     if has_dependencies {
-        context.storage.get_disk().sync()?;
+        context.storage.sync_chunks()?;
     }
     context.replica.add_proposed(proposal.id, Arc::clone(state));
     let payload = proposal.to_record();

@@ -24,7 +24,7 @@ impl Context {
     ) -> Result<DatabaseId> {
         validate_database_name(&database)?;
         let change = move |round: &mut Round| {
-            if let Some(existing) = round.state.databases.get(&database) {
+            if let Some(existing) = round.state.find_database(&database)? {
                 return Ok(existing.id);
             }
             check_limit("databases", round.state.databases.len() + 1, MAX_DATABASE_COUNT)?;
@@ -34,11 +34,9 @@ impl Context {
     }
 
     pub(super) async fn delete_database(&self, database: String, id: DatabaseId) -> Result<()> {
-        let change = move |round: &mut Round| match round.state.databases.get(&database) {
-            Some(existing) if existing.id == id => {
-                round.execute(Command::DeleteDatabase { database })
-            }
-            _ => Ok(()),
+        let change = move |round: &mut Round| {
+            let exists = round.state.find_database_id(&database) == Some(id);
+            if exists { round.execute(Command::DeleteDatabase { database }) } else { Ok(()) }
         };
         self.pipeline.submit_change(change).await
     }

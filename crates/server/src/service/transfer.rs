@@ -155,7 +155,7 @@ impl Context {
             let list_tips = |database: &Database| -> Vec<_> {
                 database.branches.values().map(|log| log.branch.get_tip()).collect()
             };
-            match round.state.databases.get(&database) {
+            match round.state.find_database(&database)? {
                 None => round.execute(Command::RestoreDatabase { database, root }),
                 Some(other)
                     if other.id == restored.id && list_tips(other) == list_tips(&restored) =>

@@ -4,14 +4,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_base::{ErrorCode, Record};
+use anabranch_base::{DecodeError, ErrorCode, Record, decode};
 use anabranch_history::{Branch, StoredWriteIndex};
 use anabranch_protocol::DatabaseId;
 use anabranch_store::ChunkHash;
 use anabranch_tree::{NodeStore, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
-use super::{BranchLog, CloneRegistry, Database, LogId, State, Tokens, Upgrades};
+use super::{
+    BranchLog, CloneRegistry, Database, DatabaseReference, LogId, State, Tokens, Upgrades,
+};
 use crate::error::{Result, ServerError};
 
 /// What the consensus module stores for a checkpoint.
@@ -32,12 +34,19 @@ pub(crate) type FlushedIndexes = Vec<(LogId, StoredWriteIndex)>;
 struct StoredState {
     tokens: Arc<Tokens>,
     upgrades: Arc<Upgrades>,
-    databases: BTreeMap<String, ChunkHash>,
+    databases: BTreeMap<String, DatabaseReference>,
 }
 
 impl Record for StoredState {
     const NAME: &'static str = "checkpoint";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        let (tokens, upgrades, roots): (_, _, BTreeMap<_, _>) = decode(Self::NAME, body)?;
+        // Only the object of a database has its ID in version 1.
+        let convert = |(name, root)| (name, DatabaseReference::new(DatabaseId::default(), root));
+        Ok(Self { tokens, upgrades, databases: roots.into_iter().map(convert).collect() })
+    }
 }
 
 impl VisitTrees for StoredState {
@@ -101,20 +110,28 @@ impl Database {
 impl State {
     /// Writes the state without a sync.
     pub fn persist(&self, nodes: &NodeStore, flushed: &mut FlushedIndexes) -> Result<Manifest> {
-        let mut databases = BTreeMap::new();
+        let mut databases = self.suspended.clone();
         for (name, database) in &self.databases {
-            databases.insert(name.clone(), database.persist(nodes, flushed)?);
+            let reference = DatabaseReference::new(database.id, database.persist(nodes, flushed)?);
+            let suspended = databases.insert(name.clone(), reference);
+            assert!(suspended.is_none(), "database {name:?} is both served and suspended");
         }
-        let references: Vec<_> = databases.values().copied().collect();
+        let references: Vec<_> = databases.values().map(DatabaseReference::get_root).collect();
         let (tokens, upgrades) = (Arc::clone(&self.tokens), Arc::clone(&self.upgrades));
         let root = nodes.put_object(&StoredState { tokens, upgrades, databases }, &references)?;
         Ok(Manifest { root })
     }
 
     pub fn load(nodes: &NodeStore, manifest: &Manifest) -> Result<Self> {
-        let StoredState { tokens, upgrades, databases } = nodes.get_object(&manifest.root)?;
-        let load = |(name, root)| Ok((name, Arc::new(Database::load(nodes, &root)?)));
-        let databases = databases.into_iter().map(load).collect::<Result<_>>()?;
-        Ok(Self { tokens, databases, upgrades, generation: 0 })
+        let StoredState { tokens, upgrades, databases: references } =
+            nodes.get_object(&manifest.root)?;
+        let (mut databases, mut suspended) = (BTreeMap::new(), BTreeMap::new());
+        for (name, reference) in references {
+            match reference.load_if_current(nodes)? {
+                Some(database) => drop(databases.insert(name, Arc::new(database))),
+                None => drop(suspended.insert(name, reference)),
+            }
+        }
+        Ok(Self { tokens, databases, suspended, upgrades, generation: 0 })
     }
 }

@@ -122,6 +122,36 @@ impl Command {
         )
     }
 
+    /// Returns the database whose contents this command reads or edits.
+    pub fn get_edited_database(&self) -> Option<&str> {
+        match self {
+            Self::AppendEntries { path, .. }
+            | Self::SwitchVersion { path, .. }
+            | Self::CreateBranch { path, .. }
+            | Self::DeleteBranch { path } => Some(&path.database),
+            Self::RestoreDatabase { database, .. }
+            | Self::SetFrozen { database, .. }
+            | Self::AddContacts { database, .. }
+            | Self::SetPushEpoch { database, .. } => Some(database),
+            Self::SetUpgrade { .. }
+            | Self::CreateDatabase { .. }
+            | Self::DeleteDatabase { .. }
+            | Self::PutToken { .. } => None,
+        }
+    }
+
+    /// Returns the roots of the chunks that a node needs before it acknowledges this command.
+    pub fn list_dependencies(&self) -> Vec<ChunkHash> {
+        match self {
+            Self::AppendEntries { entries, .. } => {
+                let trees = entries.decoded.iter().flat_map(Entry::list_trees);
+                trees.filter_map(|tree: Tree| tree.root_hash()).collect()
+            }
+            Self::RestoreDatabase { root, .. } => vec![*root],
+            _ => Vec::new(),
+        }
+    }
+
     /// Appends this command to `commands`, as a part of the last one if both extend the same log.
     /// Replaying many entries at once edits each tree once.
     pub fn append_to(self, commands: &mut Vec<Self>) {
@@ -139,17 +169,8 @@ impl Command {
 }
 
 impl Proposal {
-    /// Returns the roots of the chunks that a node needs before it acknowledges this proposal.
     pub fn list_dependencies(&self) -> Vec<ChunkHash> {
-        let list_roots = |command: &Command| match command {
-            Command::AppendEntries { entries, .. } => {
-                let trees = entries.decoded.iter().flat_map(Entry::list_trees);
-                trees.filter_map(|tree: Tree| tree.root_hash()).collect()
-            }
-            Command::RestoreDatabase { root, .. } => vec![*root],
-            _ => Vec::new(),
-        };
-        self.commands.iter().flat_map(list_roots).collect()
+        self.commands.iter().flat_map(Command::list_dependencies).collect()
     }
 }
 
@@ -191,6 +212,7 @@ impl State {
             }
             Command::DeleteDatabase { database } => {
                 self.databases.remove(database);
+                self.suspended.remove(database);
                 Arc::make_mut(&mut self.upgrades).retain(|path, _| path.database != *database);
             }
             Command::SetFrozen { database, is_frozen } => {
@@ -238,7 +260,7 @@ impl State {
         Ok(())
     }
 
-    fn set_upgrade(&mut self, path: &BranchPath, upgrade: Option<PendingUpgrade>) {
+    pub(super) fn set_upgrade(&mut self, path: &BranchPath, upgrade: Option<PendingUpgrade>) {
         let upgrades = Arc::make_mut(&mut self.upgrades);
         upgrades.remove(path);
         upgrades.extend(upgrade.map(|upgrade| (path.clone(), upgrade)));

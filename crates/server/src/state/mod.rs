@@ -6,6 +6,7 @@
 mod checkpoint;
 mod clones;
 mod command;
+mod suspension;
 mod tokens;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::checkpoint::Manifest;
 pub(crate) use self::clones::{CloneRegistry, merge_records};
 pub(crate) use self::command::{Command, EncodedEntries, Proposal};
+pub(crate) use self::suspension::{DatabaseReference, replay_command};
 pub(crate) use self::tokens::Tokens;
 use crate::error::{Result, ServerError};
 
@@ -30,6 +32,8 @@ use crate::error::{Result, ServerError};
 pub(crate) struct State {
     pub tokens: Arc<Tokens>,
     pub databases: BTreeMap<String, Arc<Database>>,
+    /// The databases that damage keeps this node from serving. None of them is in `databases`.
+    pub suspended: BTreeMap<String, DatabaseReference>,
     pub upgrades: Arc<Upgrades>,
     /// How often this process has replaced its state by a checkpoint, which may be an older one.
     pub generation: u64,
@@ -56,8 +60,6 @@ pub(crate) struct BranchLog {
     pub id: LogId,
     pub branch: Branch,
     pub index: WriteIndex,
-    /// The part of `index` that is a tree.
-    stored_index: StoredWriteIndex,
     /// Held exclusively by the one expensive push that is being prepared or merged, and shared by
     /// the pushes of late commits.
     pub preparation_lock: Arc<tokio::sync::RwLock<()>>,
@@ -89,8 +91,7 @@ impl BranchLog {
         Self {
             id: LogId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
             branch,
-            index: stored_index.clone().into(),
-            stored_index,
+            index: stored_index.into(),
             preparation_lock: Arc::default(),
             switch_lock: Arc::default(),
         }
@@ -105,26 +106,42 @@ impl BranchLog {
         let branch = history.rewind(&self.branch, entry_index)?;
         Ok(Self::new(branch, self.index.rewind(nodes, &self.branch, entry_index)?.flush(nodes)?))
     }
-
-    /// Releases the in-memory index records that a checkpoint has written to `flushed`.
-    pub fn adopt_flushed_index(&mut self, flushed: &StoredWriteIndex) {
-        self.index.adopt_flushed(flushed);
-        self.stored_index = flushed.clone();
-    }
 }
 
 impl State {
     /// Returns the state before the first command.
     pub fn new(initial_token_hash: TokenHash) -> Self {
         let tokens = Arc::new(Tokens::new(initial_token_hash));
-        Self { tokens, databases: BTreeMap::new(), upgrades: Arc::default(), generation: 0 }
+        Self {
+            tokens,
+            databases: BTreeMap::new(),
+            suspended: BTreeMap::new(),
+            upgrades: Arc::default(),
+            generation: 0,
+        }
+    }
+
+    /// Returns the ID of the database `name`, also if it is suspended.
+    pub fn find_database_id(&self, name: &str) -> Option<DatabaseId> {
+        let suspended_id = self.suspended.get(name).map(|reference| reference.id);
+        suspended_id.or(self.databases.get(name).map(|database| database.id))
+    }
+
+    /// Returns the database `name` if it exists, and fails if it is suspended.
+    pub fn find_database(&self, name: &str) -> Result<Option<&Arc<Database>>> {
+        if self.suspended.contains_key(name) {
+            let message = format!("database {name:?} is suspended, because its data is damaged");
+            return Err(ServerError::create_unavailable(message));
+        }
+        Ok(self.databases.get(name))
     }
 
     pub fn get_database(&self, name: &str) -> Result<&Arc<Database>> {
-        self.databases.get(name).ok_or_else(|| create_not_found(format_args!("database {name:?}")))
+        self.find_database(name)?.ok_or_else(|| create_not_found(format_args!("database {name:?}")))
     }
 
     pub fn get_database_mut(&mut self, name: &str) -> Result<&mut Database> {
+        self.find_database(name)?;
         let database = self.databases.get_mut(name).map(Arc::make_mut);
         database.ok_or_else(|| create_not_found(format_args!("database {name:?}")))
     }
@@ -191,7 +208,7 @@ impl VisitTrees for State {
         self.databases.values().for_each(|database| database.clones.visit_trees(visit));
         for log in self.list_logs() {
             log.branch.visit_trees(visit);
-            log.stored_index.visit_trees(visit);
+            log.index.get_stored().visit_trees(visit);
         }
     }
 }

@@ -20,13 +20,14 @@ pub(crate) enum LeasePurpose {
     Copy,
     /// A client downloads a backup.
     Backup,
+    /// A scrub reads the chunks, some of which may be absent.
+    Scrub,
     /// A client downloads this state of a log.
     Branch(LogId, Box<Branch>),
 }
 
 struct Lease {
     purpose: LeasePurpose,
-    /// Every chunk that is reachable from these is present.
     roots: Vec<ChunkHash>,
     expiry: Instant,
 }
@@ -54,6 +55,10 @@ impl Leases {
     pub fn renew(&self, id: LeaseId) -> bool {
         let mut leases = self.leases.lock();
         leases.get_mut(&id).map(|lease| lease.expiry = Instant::now() + LEASE_DURATION).is_some()
+    }
+
+    pub fn release(&self, id: LeaseId) {
+        self.leases.lock().remove(&id);
     }
 
     /// Extends and returns the lease of the log `log_id` at `entry_index`, if there is one.

@@ -4,6 +4,7 @@
 //! later publishes chunks or trees derived from it must hold a write guard in between, unless it
 //! runs under the lock of the pipeline or the replica.
 
+mod damage;
 mod leases;
 mod repair;
 mod view;
@@ -21,12 +22,14 @@ use anabranch_store::{
 use anabranch_tree::{BulkContext, NodeStore, Tree, VisitTrees, persist_trees};
 use parking_lot::Mutex;
 
+pub(crate) use self::damage::DamageRegistry;
 pub(crate) use self::leases::{LeasePurpose, Leases};
 pub(crate) use self::repair::Repairer;
 use self::repair::RepairingStore;
-use self::view::SharedView;
+pub(crate) use self::view::SharedView;
 use crate::Config;
-use crate::error::Result;
+use crate::error::{Result, ServerError};
+use crate::state::{DatabaseReference, State};
 
 pub(crate) struct Storage {
     pub view: SharedView,
@@ -92,13 +95,38 @@ impl Storage {
         Ok(trees.iter().filter_map(Tree::root_hash).collect())
     }
 
+    /// Like [`Storage::persist_trees`], and also returns the roots of the suspended databases.
+    pub fn persist_state_trees(&self, state: &State) -> Result<Vec<ChunkHash>> {
+        let mut roots = self.persist_trees(state)?;
+        roots.extend(state.suspended.values().map(DatabaseReference::get_root));
+        Ok(roots)
+    }
+
+    /// Makes the written chunks durable and lists their files, before the Raft log refers to them.
+    pub fn sync_chunks(&self) -> Result<()> {
+        let disk = self.get_disk();
+        disk.sync()?;
+        disk.update_inventory().map_err(|error| match error {
+            // The scrubber finds the same loss and repairs it.
+            StoreError::CorruptFile { .. } => ServerError::create_unavailable(error.to_string()),
+            error => error.into(),
+        })
+    }
+
     /// Makes the chunks under `roots` present and durable, and keeps them for the time of a lease.
+    /// A chunk that `source` reports as missing is lost on every node, and is left out.
     pub fn copy_chunks(&self, source: &dyn ChunkFetcher, roots: Vec<ChunkHash>) -> Result<()> {
         let _guard = self.get_disk().begin_write()?;
         let mut complete_roots = self.leases.list_copied_roots();
         complete_roots.extend(*self.checkpoint_root.lock());
-        let options = CopyOptions { complete_roots: &complete_roots, ..CopyOptions::default() };
+        let skip_missing = |hash| self.repairer.damage.add_lost_chunk(hash);
+        let options = CopyOptions {
+            complete_roots: &complete_roots,
+            skip_missing: Some(&skip_missing),
+            ..CopyOptions::default()
+        };
         copy_missing_chunks(source, &self.view, &roots, &options)?;
+        self.sync_chunks()?;
         self.leases.grant(LeasePurpose::Copy, roots);
         Ok(())
     }

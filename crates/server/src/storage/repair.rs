@@ -2,62 +2,80 @@
 
 use std::sync::Arc;
 
-use anabranch_base::ErrorCode;
-use anabranch_store::{Chunk, ChunkHash, ChunkStore, StoreError};
+use anabranch_store::{Chunk, ChunkFetcher, ChunkHash, ChunkStore, StoreError};
 
-use crate::error::{Result, ServerError};
+use super::DamageRegistry;
+use crate::error::{Result, ServerError, is_damage};
 use crate::metrics::Metrics;
-use crate::peer::{ClusterHandle, PeerRequest, request_chunks};
+use crate::peer::{ClusterHandle, PeerRequest, count_quorum_peers, request_chunks};
 
 pub(crate) struct Repairer {
     pub own_address: String,
     pub cluster: Arc<ClusterHandle>,
     pub metrics: Arc<Metrics>,
+    pub damage: DamageRegistry,
+}
+
+impl ChunkFetcher for Repairer {
+    /// Asks the peers in turn. The first of `hashes` is missing only if a quorum lacks it; with
+    /// fewer answers the result is `unavailable`, because a later attempt may succeed.
+    fn fetch_chunks(&self, hashes: &[ChunkHash]) -> Result<Vec<Chunk>, StoreError> {
+        let Some(&first) = hashes.first() else { return Ok(Vec::new()) };
+        let members = self.cluster.list_other_members(&self.own_address);
+        let members = members.map_err(ServerError::into_store_error)?;
+        let (request, mut answer_count) = (PeerRequest::GetLocalChunks(hashes.to_vec()), 0);
+        for member in &members {
+            match request_chunks(&member.peer, &request) {
+                Ok(chunks) if chunks.first().is_some_and(|chunk| chunk.hash() == first) => {
+                    let (source, chunk_count) = (member.peer.get_address(), chunks.len() as u64);
+                    tracing::warn!(%first, chunk_count, source, "repaired a chunk");
+                    self.metrics.repaired_chunks.add(chunk_count);
+                    return Ok(chunks);
+                }
+                Err(error) if !is_damage(error.get_code()) => {}
+                _ => answer_count += usize::from(member.is_voting),
+            }
+        }
+        if answer_count < count_quorum_peers(&members) {
+            let message = format!("chunk {first} is damaged, and too few peers answer");
+            return Err(ServerError::create_unavailable(message).into_store_error());
+        }
+        Err(StoreError::Missing(first))
+    }
 }
 
 impl Repairer {
-    /// Stores and returns a peer's copy of the chunk that `error` names.
-    ///
-    /// Returns `error` itself if it names no chunk or no peer that answers has one. If none
-    /// answers, the result is `unavailable`, because a later attempt may succeed.
+    /// Stores and returns a peer's copy of the chunk that `error` names. Returns `error` itself if
+    /// it names no chunk or a lost one.
     pub fn repair_chunk(&self, store: &dyn ChunkStore, error: StoreError) -> Result<Chunk> {
-        let (StoreError::Missing(hash) | StoreError::Corrupt { hash, .. }) = error else {
+        let Some(hash) = get_damaged_hash(&error).filter(|hash| !self.damage.is_lost(hash)) else {
             return Err(error.into());
         };
-        let members = self.cluster.list_other_members(&self.own_address)?;
-        let mut has_answer = members.is_empty();
-        for member in &members {
-            match request_chunks(&member.peer, &PeerRequest::GetLocalChunks(vec![hash])).as_deref()
-            {
-                Ok([chunk]) if chunk.hash() == hash => {
-                    tracing::warn!(%error, source = member.peer.get_address(), "repaired a chunk");
-                    store.put_chunks(std::slice::from_ref(chunk))?;
-                    self.metrics.repaired_chunks.add(1);
-                    return Ok(chunk.clone());
-                }
-                Err(error) if !is_damage(error.get_code()) => {}
-                _ => has_answer = true,
-            }
-        }
-        if !has_answer {
-            return Err(ServerError::create_unavailable(format!("{error}, and no peer answers")));
-        }
-        Err(error.into())
+        let mut chunks = match self.fetch_chunks(&[hash]) {
+            Err(StoreError::Missing(_)) => return Err(error.into()),
+            result => result?,
+        };
+        store.put_chunks(&chunks)?;
+        self.damage.request_scrub();
+        Ok(chunks.swap_remove(0))
     }
 
-    /// Like [`Repairer::repair_chunk`] for a chunk of this node's own state. If it is lost, the
-    /// node rejoins the cluster.
-    pub fn repair_needed_chunk(&self, store: &dyn ChunkStore, error: StoreError) -> Result<Chunk> {
+    /// Like [`Repairer::repair_chunk`] for a chunk of this node's own state.
+    fn repair_needed_chunk(&self, store: &dyn ChunkStore, error: StoreError) -> Result<Chunk> {
+        let hash = get_damaged_hash(&error);
         self.repair_chunk(store, error).inspect_err(|error| {
-            if is_damage(error.get_code()) {
-                self.cluster.report_damage(error);
+            if let Some(hash) = hash.filter(|_| is_damage(error.get_code())) {
+                self.damage.add_lost_chunk(hash);
             }
         })
     }
 }
 
-fn is_damage(code: ErrorCode) -> bool {
-    matches!(code, ErrorCode::Missing | ErrorCode::Corrupt)
+fn get_damaged_hash(error: &StoreError) -> Option<ChunkHash> {
+    match error {
+        StoreError::Missing(hash) | StoreError::Corrupt { hash, .. } => Some(*hash),
+        _ => None,
+    }
 }
 
 /// A store whose readers only ask for chunks that the node should have.

@@ -68,6 +68,14 @@ impl Build {
         is_needed()
     }
 
+    /// Makes the builder start again from the current head.
+    pub(super) fn discard_result(&self) {
+        self.update_status(|status| status.run = None);
+        if let Err(error) = OsFileSystem.remove_directory_all(&self.directory) {
+            tracing::warn!(%error, directory = ?self.directory, "cannot discard a migration result");
+        }
+    }
+
     fn cancel(&self) {
         self.update_status(|_| self.is_cancelled.store(true, Ordering::Relaxed));
     }

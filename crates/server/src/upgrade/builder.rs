@@ -4,20 +4,22 @@
 //! restart the bulk run therefore resumes on the same input, or is not repeated at all.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anabranch_base::Record;
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_protocol::{BranchPath, UpgradeProgress};
-use anabranch_store::{ChunkStore, FileSystem, IoResultExt, OsFileSystem, StateFile};
+use anabranch_store::{ChunkStore, FileSystem, IoResultExt, OsFileSystem, StateFile, StoreError};
 use anabranch_tree::{BulkContext, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::build::{Build, BuildStatus};
 use super::describe_failure;
 use crate::context::Context;
-use crate::error::{Result, ServerError};
+use crate::error::{Result, ServerError, is_damage};
+use crate::integrity::scrub_chunks;
 use crate::state::PendingUpgrade;
 
 const STATE_FILE_NAME: &str = "state";
@@ -125,6 +127,10 @@ impl Builder {
             Ok(run) => {
                 self.build.update_status(|status| (status.run, status.failure) = (Some(run), None))
             }
+            Err(error) if is_damage(error.get_code()) => {
+                self.build.discard_result();
+                return Err(error);
+            }
             Err(error) if error.is_local() => return Err(error),
             // A later commit may correct the rows, and the leader may have built on that one.
             Err(error) => {
@@ -197,12 +203,23 @@ impl Builder {
         Ok(plan.propagate(&self.bulk, run, &head)?)
     }
 
-    /// Returns `None` for a damaged record too, because the work can be done again.
+    /// Returns `None` after unrepairable damage too, because the work can be done again. No scrub
+    /// reads a result before the switch, after which it can no longer be recomputed.
     fn load_milestone(&self) -> Option<Milestone> {
         let path = self.build.directory.join(STATE_FILE_NAME);
         let state = StateFile::open(Arc::new(OsFileSystem), &path).ok()?.read().ok()?;
-        let chunk = self.context.storage.get_disk().find_chunk(state.references.first()?)?;
-        Milestone::from_record(chunk.payload()).ok()
+        let storage = &self.context.storage;
+        let chunk = storage.get_disk().find_chunk(state.references.first()?)?;
+        let is_needed = || !self.build.is_cancelled.load(Ordering::Relaxed);
+        let pace = |_| if is_needed() { Ok(()) } else { Err(StoreError::Cancelled) };
+        match scrub_chunks(storage, &state.references, self.bulk.get_thread_count(), &pace) {
+            Ok(lost_chunks) if !lost_chunks.is_empty() => {
+                tracing::warn!(branch = %self.path, "discarded a damaged migration result");
+                self.build.discard_result();
+                None
+            }
+            _ => Milestone::from_record(chunk.payload()).ok(),
+        }
     }
 
     fn save_milestone(&mut self, milestone: &Milestone) -> Result<()> {

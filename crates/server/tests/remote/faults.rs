@@ -8,6 +8,7 @@ use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
 
 use crate::clone::TestClone;
+use crate::damage::read_metric;
 use crate::{
     DATABASE, clone_tracker, create_node_client, create_tracker, format_bulk_insert, wait_until,
 };
@@ -27,7 +28,7 @@ fn write_issues(clone: &mut TestClone, ids: std::ops::Range<i64>) {
 }
 
 /// Downloads every chunk of the head from the node with `index`.
-fn assert_node_has_head(cluster: &TestCluster, index: usize, expected: &TestClone) {
+pub fn assert_node_has_head(cluster: &TestCluster, index: usize, expected: &TestClone) {
     let clone = TestClone::download(create_node_client(cluster, index), None);
     assert_eq!(clone.compute_root_hash(), expected.compute_root_hash());
 }
@@ -114,6 +115,7 @@ fn assert_follower_catches_up_from_a_damaged_leader(damage_segments: impl Fn(&Pa
     }
     cluster.start_node(lagging);
     assert_node_has_head(&cluster, lagging, &clone);
+    assert!(read_metric(&cluster, damaged, "repaired_chunks_total") > 0);
 }
 
 fn edit_largest_file(directory: &Path, edit: impl Fn(&Path)) {
@@ -156,8 +158,7 @@ fn garbage_collection_under_load_keeps_all_live_chunks() {
     clone.upgrade("ALTER TABLE issues REKEY id FROM (title);");
     for index in 0..3 {
         assert_node_has_head(&cluster, index, &clone);
-        let metrics = crate::operations::fetch_page(&cluster, index, "/metrics");
-        assert!(metrics.contains("anabranch_repaired_chunks_total 0\n"));
+        assert_eq!(read_metric(&cluster, index, "repaired_chunks_total"), 0);
     }
     (0..3).for_each(|index| cluster.stop_node(index));
     (0..3).for_each(|index| cluster.start_node(index));

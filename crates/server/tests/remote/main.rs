@@ -3,6 +3,7 @@
 mod access;
 mod backup;
 mod clone;
+mod damage;
 mod faults;
 mod fuzzing;
 mod operations;

@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod garbage_collection;
 mod interleavings;
+mod inventory;
 mod processes;
 mod state_file;
 mod support;

@@ -11,7 +11,7 @@ use serde_json::json;
 
 pub use self::status::print_database;
 use crate::context::Context;
-use crate::error::{CommandError, Result};
+use crate::error::Result;
 use crate::quantity::parse_version;
 
 const EXAMPLES: &str = "\
@@ -155,11 +155,7 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         }
         Action::DeleteDatabase { id } => {
             let client = connect()?;
-            let database = client.get_database_status()?;
-            if database.id != id {
-                let message = format!("{id} is not the ID of the database {:?}", database.name);
-                return Err(CommandError::create_usage(message));
-            }
+            status::check_database_id(&client, id)?;
             client.delete_database(id)?;
             (json!({ "id": id.to_string() }), "Deleted the database".into())
         }

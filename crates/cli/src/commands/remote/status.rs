@@ -1,13 +1,13 @@
 //! `remote status` and `remote clones`.
 
 use anabranch_protocol::{
-    BranchStatus, CloneRecord, DatabaseStatus, NodeStatus, RemoteClient, UpgradeState,
+    BranchStatus, CloneRecord, DatabaseId, DatabaseStatus, NodeStatus, RemoteClient, UpgradeState,
     UpgradeStatus,
 };
 use itertools::Itertools;
 use serde_json::{Value, json};
 
-use crate::error::Result;
+use crate::error::{CommandError, Result};
 use crate::output::{BOLD, Output, YELLOW};
 use crate::quantity::format_unix_seconds;
 
@@ -21,16 +21,42 @@ pub fn print_status(client: &RemoteClient, output: &mut Output) -> Result<()> {
         "nodes": status.nodes,
         "databases": status.databases.iter().map(convert_database).collect_vec(),
     }))?;
-    let convert_node = |NodeStatus { address, role, is_serving, term, applied_index }| {
+    let convert_node = |NodeStatus { address, role, is_serving, term, applied_index, .. }| {
         let serving = if is_serving { "yes" } else { "no" };
         [address, role.to_string(), serving.into(), term.to_string(), applied_index.to_string()]
     };
-    let rows = status.nodes.into_iter().map(convert_node);
+    let rows = status.nodes.iter().cloned().map(convert_node);
     output.print_table(["node", "role", "serving", "term", "applied index"], rows)?;
+    for warning in status.nodes.iter().flat_map(describe_damage) {
+        output.print_spans(&[(YELLOW, &warning)])?;
+    }
     status.databases.iter().try_for_each(|database| {
         output.print_line("")?;
         print_branches(database, output)
     })
+}
+
+fn describe_damage(NodeStatus { address, damage, .. }: &NodeStatus) -> Vec<String> {
+    let count = damage.unrepairable_chunk_count;
+    let chunks =
+        (count > 0).then(|| format!("Node {address} lacks {count} chunk(s) that no peer has"));
+    let databases = (damage.suspended_databases.iter())
+        .map(|(name, id)| format!("Node {address} has suspended the database {name} with ID {id}"));
+    chunks.into_iter().chain(databases).collect()
+}
+
+/// Fails unless `id` is that of the URL's database, which may be suspended.
+pub fn check_database_id(client: &RemoteClient, id: DatabaseId) -> Result<()> {
+    let (name, nodes) = (client.get_url().get_database()?, client.get_cluster_status()?.nodes);
+    let actual_id = match nodes.iter().find_map(|node| node.damage.suspended_databases.get(name)) {
+        Some(suspended_id) => suspended_id.clone(),
+        None => client.get_database_status()?.id.to_string(),
+    };
+    if actual_id != id.to_string() {
+        let message = format!("{id} is not the ID of the database {name:?}");
+        return Err(CommandError::create_usage(message));
+    }
+    Ok(())
 }
 
 /// Prints `database` as the whole result of a command.

@@ -94,6 +94,8 @@ impl DiskStore {
             let copied_bytes: u64 = copied.iter().map(|victim| victim.live_bytes).sum();
             if copied_bytes == 0 || copied_bytes >= BATCH_BYTES || index + 1 == victims.len() {
                 copier.writer.sync()?;
+                let names: Vec<_> = copied.iter().map(|victim| victim.segment.name).collect();
+                self.remove_from_inventory(&names)?;
                 report.removed_segment_count += copied.len();
                 for victim in copied.drain(..) {
                     self.remove_file(&victim.segment.path)?;

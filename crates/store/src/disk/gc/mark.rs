@@ -108,7 +108,9 @@ pub fn mark_reachable(
                 Err(error) => damage = Some(error),
             }
         }
-        if let Some(error) = damage {
+        if let Some(error) = damage
+            && !options.is_lost.is_some_and(|is_lost| is_lost(&hash))
+        {
             let good_copy = options.lower_layer.and_then(|lower| lower.get_chunk(&hash).ok());
             pending.extend(good_copy.ok_or(error)?.references());
         }

@@ -45,6 +45,9 @@ pub struct GcOptions<'a> {
     /// The store below this one in a [`LayeredStore`](crate::LayeredStore). A damaged chunk stops
     /// the collection, because its references are unknown, unless this store has a good copy.
     pub lower_layer: Option<&'a dyn ChunkStore>,
+    /// Returns true for a damaged chunk that cannot be repaired. It does not stop the collection,
+    /// which removes the chunks that only it refers to.
+    pub is_lost: Option<&'a (dyn Fn(&ChunkHash) -> bool + Sync)>,
     /// Only estimates the result, and changes nothing.
     pub dry_run: bool,
     /// Rewrites every condemned segment, not only those that are mostly dead. It gives the smallest
@@ -70,6 +73,7 @@ impl Default for GcOptions<'_> {
         Self {
             extra_roots: None,
             lower_layer: None,
+            is_lost: None,
             dry_run: false,
             is_exhaustive: false,
             writer_timeout: Duration::from_secs(120),

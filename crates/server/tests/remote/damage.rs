@@ -1,0 +1,285 @@
+//! Lost files, and chunks that some or all nodes have lost.
+
+use std::num::NonZeroU32;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_base::compute_hash;
+use anabranch_protocol::{ClientOptions, NodeDamage, PushVerdict, RemoteClient};
+use anabranch_server::Limits;
+use anabranch_server::testing::TestCluster;
+use anabranch_store::{Chunk, ChunkHash, ChunkStore, DiskStore, OsFileSystem};
+
+use crate::clone::TestClone;
+use crate::faults::assert_node_has_head;
+use crate::operations::fetch_page;
+use crate::{DATABASE, SCHEMA, clone_tracker, create_tracker, format_bulk_insert, wait_until};
+
+const EDIT_MARKED_ROW: &str = "UPDATE issues SET views = views + 1 WHERE id = 7000";
+
+/// Returns a text that no compression shortens.
+fn get_marker() -> String {
+    ChunkHash(compute_hash(b"marker")).to_string()
+}
+
+/// Starts a cluster with a tracker in which one row has the marker, and with a second database.
+fn start_cluster(
+    node_count: usize,
+    checkpoint_entry_count: u64,
+) -> (TestCluster, TestClone, TestClone) {
+    let scrub_chunks_per_second = NonZeroU32::new(20_000).unwrap();
+    let limits = Limits {
+        checkpoint_entry_count,
+        scrub_chunks_per_second,
+        cache_mib: 0,
+        ..Limits::default()
+    };
+    let cluster = TestCluster::start_with(node_count, false, limits);
+    let mut clone = create_tracker(&cluster);
+    clone.write(&format_bulk_insert(1, 20_000));
+    clone.write(&format!("UPDATE issues SET title = '{}' WHERE id = 7000", get_marker()));
+    let client = Arc::new(cluster.create_client("other"));
+    client.create_database().unwrap();
+    let mut other = TestClone::download(client, None);
+    other.upgrade(SCHEMA);
+    other.write("INSERT INTO issues (id) VALUES (1)");
+    write_until_checkpoints(&cluster, &mut other);
+    (cluster, clone, other)
+}
+
+/// Pushes through `clone` until each node has started and finished a checkpoint.
+fn write_until_checkpoints(cluster: &TestCluster, clone: &mut TestClone) {
+    for index in 0..cluster.get_report().nodes.len() {
+        let count_checkpoints = || read_metric(cluster, index, "checkpoint_seconds_count");
+        let expected_count = count_checkpoints() + 3;
+        wait_until("the node has written checkpoints", || {
+            clone.write("UPDATE issues SET views = views + 1 WHERE id = 1");
+            count_checkpoints() >= expected_count
+        });
+    }
+}
+
+pub fn read_metric(cluster: &TestCluster, index: usize, name: &str) -> u64 {
+    let (page, prefix) = (fetch_page(cluster, index, "/metrics"), format!("anabranch_{name} "));
+    page.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+}
+
+fn wait_for_scrub(cluster: &TestCluster, index: usize) -> NodeDamage {
+    let get_damage = || cluster.get_node(index).get_status().damage;
+    wait_until("a scrub has ended", || {
+        read_metric(cluster, index, "scrubs_total") > 0 && !get_damage().is_scrub_pending
+    });
+    get_damage()
+}
+
+/// The location of one stored copy of a chunk.
+struct StoredChunk {
+    path: PathBuf,
+    hash_offset: u64,
+    chunk: Chunk,
+}
+
+impl StoredChunk {
+    /// Damages the record, or undoes that.
+    fn flip_byte(&self) {
+        let file = std::fs::File::options().read(true).write(true).open(&self.path).unwrap();
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, self.hash_offset).unwrap();
+        file.write_all_at(&[!byte[0]], self.hash_offset).unwrap();
+    }
+}
+
+/// Returns the records of node `index` whose chunk contains `needle`. There must be one.
+fn find_chunks(cluster: &TestCluster, index: usize, needle: &[u8]) -> Vec<StoredChunk> {
+    let directory = cluster.get_report().nodes[index].data_directory.join("store");
+    let store = DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap();
+    let mut found = Vec::new();
+    for entry in std::fs::read_dir(directory.join("segments")).unwrap() {
+        let path = entry.unwrap().path();
+        // The chunk's length precedes its hash in the header of a record.
+        for (offset, window) in
+            std::fs::read(&path).unwrap().windows(36).enumerate().skip(4).step_by(8)
+        {
+            let length = u32::from_le_bytes(window[..4].try_into().unwrap()) as usize;
+            if (1..1 << 20).contains(&length)
+                && let Some(chunk) = store.find_chunk(&ChunkHash(window[4..].try_into().unwrap()))
+                && chunk.bytes().len() == length
+                && chunk.bytes().windows(needle.len()).any(|window| window == needle)
+            {
+                found.push(StoredChunk {
+                    path: path.clone(),
+                    hash_offset: offset as u64 + 4,
+                    chunk,
+                });
+            }
+        }
+    }
+    assert!(!found.is_empty(), "node {index} has no chunk with {needle:?}");
+    found
+}
+
+/// Damages the leaves of the primary tree, the index and the logs that have the marker.
+fn damage_marked_chunks(cluster: &TestCluster, index: usize) -> Vec<StoredChunk> {
+    let chunks = find_chunks(cluster, index, get_marker().as_bytes());
+    chunks.iter().for_each(StoredChunk::flip_byte);
+    chunks
+}
+
+fn shorten_retry_timeout(cluster: &TestCluster, clone: &mut TestClone) {
+    cluster.wait_until_serving();
+    let options = ClientOptions { retry_timeout: Duration::from_secs(2), leader_hint: None };
+    let client = RemoteClient::new(cluster.get_url(DATABASE), &cluster.get_credentials(), options);
+    clone.client = client.unwrap().into();
+}
+
+#[test]
+fn each_node_in_turn_restores_a_lost_file_before_it_votes() {
+    let (mut cluster, clone, mut other) = start_cluster(3, 8);
+    for index in 0..3 {
+        // The rows then are in another file than the newest checkpoint.
+        wait_until("a collection succeeds", || cluster.get_node(index).collect_garbage().is_ok());
+        write_until_checkpoints(&cluster, &mut other);
+        cluster.stop_node(index);
+        let chunks = find_chunks(&cluster, index, get_marker().as_bytes());
+        chunks.iter().for_each(|stored| drop(std::fs::remove_file(&stored.path)));
+        cluster.start_node(index);
+        wait_until("Raft has started", || cluster.get_node(index).get_status().applied_index > 0);
+        assert!(read_metric(&cluster, index, "repaired_chunks_total") > 100);
+        find_chunks(&cluster, index, get_marker().as_bytes());
+        wait_for_scrub(&cluster, index);
+        cluster.wait_until_serving();
+    }
+    (0..3).for_each(|index| assert_node_has_head(&cluster, index, &clone));
+}
+
+#[test]
+fn scrub_repairs_chunks_that_no_request_reads() {
+    let (mut cluster, ..) = start_cluster(3, 8);
+    cluster.stop_node(0);
+    damage_marked_chunks(&cluster, 0);
+    cluster.start_node(0);
+    assert_eq!(wait_for_scrub(&cluster, 0).unrepairable_chunk_count, 0);
+    assert!(read_metric(&cluster, 0, "repaired_chunks_total") >= 2);
+    assert!(read_metric(&cluster, 0, "last_scrub_chunks") > 100);
+    assert!(find_chunks(&cluster, 0, get_marker().as_bytes()).len() >= 2);
+}
+
+#[test]
+fn running_sole_voter_rewrites_files_that_were_deleted() {
+    let (mut cluster, clone, mut other) = start_cluster(1, 8);
+    let directory = cluster.get_report().nodes[0].data_directory.join("store/segments");
+    for entry in std::fs::read_dir(directory).unwrap() {
+        std::fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+    write_until_checkpoints(&cluster, &mut other);
+    cluster.stop_node(0);
+    cluster.start_node(0);
+    assert_node_has_head(&cluster, 0, &clone);
+}
+
+#[test]
+fn chunk_that_no_node_has_fails_only_the_requests_that_need_it() {
+    let (mut cluster, mut clone, mut other) = start_cluster(3, 8);
+    (0..3).for_each(|index| cluster.stop_node(index));
+    let damaged: Vec<_> = (0..3).map(|index| find_chunks(&cluster, index, b"issue 7001")).collect();
+    damaged.iter().flatten().for_each(StoredChunk::flip_byte);
+    (0..3).for_each(|index| cluster.start_node(index));
+    shorten_retry_timeout(&cluster, &mut clone);
+    let commit = clone.commit(EDIT_MARKED_ROW);
+    let error = clone.sync(std::slice::from_ref(&commit)).unwrap_err().to_string();
+    assert!(damaged[0].iter().any(|it| error.contains(&it.chunk.hash().to_string())), "{error}");
+
+    clone.client = cluster.create_client(DATABASE).into();
+    clone.write("UPDATE issues SET views = 1 WHERE id = 15000");
+    write_until_checkpoints(&cluster, &mut other);
+    wait_until("a collection succeeds", || cluster.get_node(1).collect_garbage().is_ok());
+    cluster.stop_node(2);
+    std::fs::remove_dir_all(&cluster.get_report().nodes[2].data_directory).unwrap();
+    cluster.start_node(2);
+    cluster.wait_until_serving();
+    for index in 0..3 {
+        wait_until("the loss is reported", || {
+            read_metric(&cluster, index, "unrepairable_chunks") > 0
+        });
+    }
+
+    damaged[0].iter().for_each(StoredChunk::flip_byte);
+    for index in 0..3 {
+        wait_until("the chunks are back", || {
+            read_metric(&cluster, index, "unrepairable_chunks") == 0
+        });
+    }
+    assert!(matches!(clone.push(&commit), PushVerdict::Accepted(_)));
+    assert_eq!(clone_tracker(&cluster).query_integer("SELECT sum(views) FROM issues"), 2);
+}
+
+/// Restarts a sole voter whose replay needs a damaged leaf, and returns the copies of that leaf.
+fn suspend_tracker(cluster: &mut TestCluster, clone: &mut TestClone) -> Vec<StoredChunk> {
+    clone.write(EDIT_MARKED_ROW);
+    cluster.stop_node(0);
+    let damaged = find_chunks(cluster, 0, b"issue 7001");
+    damaged.iter().for_each(StoredChunk::flip_byte);
+    cluster.start_node(0);
+    wait_until("the tracker is suspended", || read_metric(cluster, 0, "suspended_databases") == 1);
+    damaged
+}
+
+#[test]
+fn database_that_cannot_be_replayed_is_suspended_and_keeps_its_commits() {
+    let (mut cluster, mut clone, mut other) = start_cluster(1, 200);
+    let damaged = suspend_tracker(&mut cluster, &mut clone);
+    write_until_checkpoints(&cluster, &mut other);
+    cluster.stop_node(0);
+    cluster.start_node(0);
+    other.write("UPDATE issues SET title = 'served' WHERE id = 1");
+    shorten_retry_timeout(&cluster, &mut clone);
+    for error in [clone.sync(&[]).unwrap_err(), clone.client.create_database().unwrap_err()] {
+        assert!(error.to_string().contains("\"tracker\" is suspended"), "{error}");
+    }
+
+    damaged.iter().for_each(StoredChunk::flip_byte);
+    let views = clone_tracker(&cluster).query_integer("SELECT views FROM issues WHERE id = 7000");
+    assert_eq!(views, 1);
+}
+
+#[test]
+fn suspended_database_can_be_deleted() {
+    let (mut cluster, mut clone, _) = start_cluster(1, 200);
+    let id = clone.client.get_database_status().unwrap().id;
+    suspend_tracker(&mut cluster, &mut clone);
+    let damage = clone.client.get_cluster_status().unwrap().nodes.remove(0).damage;
+    assert_eq!(damage.suspended_databases[DATABASE], id.to_string());
+    clone.client.delete_database(id).unwrap();
+    assert_eq!(create_tracker(&cluster).query_integer("SELECT count(*) FROM issues"), 0);
+}
+
+#[test]
+fn sole_voter_rebuilds_a_damaged_write_index() {
+    let (mut cluster, mut clone, mut other) = start_cluster(1, 8);
+    let stale = clone.commit("UPDATE issues SET title = 'stale' WHERE id = 5");
+    let accepted = clone.write("UPDATE issues SET title = 'accepted' WHERE id = 5");
+    write_until_checkpoints(&cluster, &mut other);
+    cluster.stop_node(0);
+    let index_key = [&b"C"[..], &accepted.id().0].concat();
+    find_chunks(&cluster, 0, &index_key).iter().for_each(StoredChunk::flip_byte);
+    cluster.start_node(0);
+    assert!(matches!(clone.push(&stale), PushVerdict::Conflicted(_)));
+    assert_eq!(wait_for_scrub(&cluster, 0), NodeDamage::default());
+}
+
+#[test]
+fn sole_voter_recomputes_a_damaged_result_of_a_staged_migration() {
+    const MIGRATION: &str = "UPDATE issues SET title = 'migrated ' || id;";
+    let (mut cluster, mut clone, mut other) = start_cluster(1, 8);
+    clone.request_upgrade(MIGRATION, false).unwrap();
+    write_until_checkpoints(&cluster, &mut other);
+    cluster.stop_node(0);
+    find_chunks(&cluster, 0, b"migrated 7001").iter().for_each(StoredChunk::flip_byte);
+    cluster.start_node(0);
+    clone.upgrade(MIGRATION);
+    let query = "SELECT count(*) FROM issues WHERE title = 'migrated ' || id";
+    assert_eq!(clone_tracker(&cluster).query_integer(query), 20_000);
+    assert_eq!(wait_for_scrub(&cluster, 0), NodeDamage::default());
+}

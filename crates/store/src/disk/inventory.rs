@@ -1,0 +1,162 @@
+//! An optional list of the store's segments, which reveals a deleted or truncated file without
+//! reading any chunk.
+//!
+//! Every listed length is durable, and garbage collection takes a segment off the list before it
+//! removes the file. No crash can therefore make an intact store look damaged.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anabranch_base::{decode, encode};
+
+use super::DiskStore;
+use super::segment::{Segment, SegmentName, SegmentState};
+use crate::envelope::{self, Magic};
+use crate::error::ignore_not_found;
+use crate::{IoResultExt, Lock, Result, StoreError};
+
+const FILE_NAME: &str = "inventory";
+const MAGIC: Magic = *b"ABin";
+const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The least length of each segment, by file name.
+type Inventory = BTreeMap<String, u64>;
+
+/// The result of [`DiskStore::check_inventory`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum InventoryStatus {
+    /// Every listed segment exists with at least its listed length.
+    Complete,
+    /// The store has no intact inventory.
+    Absent,
+    /// This segment was deleted or truncated.
+    Incomplete(PathBuf),
+}
+
+impl DiskStore {
+    /// Compares the segments with the inventory.
+    pub fn check_inventory(&self) -> Result<InventoryStatus> {
+        let _lock = self.lock_inventory()?;
+        let Some(inventory) = self.read_inventory()? else { return Ok(InventoryStatus::Absent) };
+        let lost_segment = self.find_lost_segment(&inventory)?;
+        Ok(lost_segment.map_or(InventoryStatus::Complete, InventoryStatus::Incomplete))
+    }
+
+    /// Starts a new inventory. The caller has established that the store lacks nothing.
+    pub fn create_inventory(&self) -> Result<()> {
+        let _lock = self.lock_inventory()?;
+        self.write_inventory(&self.list_segment_lengths(&Inventory::new(), &[])?)
+    }
+
+    /// Adds the current segments to the inventory, if there is one.
+    ///
+    /// # Errors
+    ///
+    /// [`StoreError::CorruptFile`] if a segment was lost. The inventory then stays as it is.
+    pub fn update_inventory(&self) -> Result<()> {
+        self.update_inventory_without(&[])
+    }
+
+    /// Durably removes the inventory, so that a repair that is interrupted starts again. It also
+    /// ends the appends to open segments that were deleted.
+    pub fn remove_inventory(&self) -> Result<()> {
+        let _lock = self.lock_inventory()?;
+        self.remove_file(&self.directory().join(FILE_NAME))?;
+        self.sync_subdirectory("")?;
+        while let Some(segment) = self.find_unlinked_open_segment()? {
+            segment.write_state(SegmentState::Sealed).with_path("seal", &segment.path)?;
+        }
+        Ok(())
+    }
+
+    /// Prepares the removal of the segments with `names`.
+    pub(super) fn remove_from_inventory(&self, names: &[SegmentName]) -> Result<()> {
+        match self.update_inventory_without(names) {
+            // A full disk must still regain space.
+            Err(StoreError::Io { .. }) => self.remove_inventory(),
+            result => result,
+        }
+    }
+
+    fn update_inventory_without(&self, excluded_names: &[SegmentName]) -> Result<()> {
+        let _lock = self.lock_inventory()?;
+        let Some(previous) = self.read_inventory()? else { return Ok(()) };
+        if let Some(path) = self.find_lost_segment(&previous)? {
+            let reason = "the file was deleted or truncated".into();
+            return Err(StoreError::CorruptFile { path, reason });
+        }
+        let current = self.list_segment_lengths(&previous, excluded_names)?;
+        if current == previous { Ok(()) } else { self.write_inventory(&current) }
+    }
+
+    fn find_lost_segment(&self, inventory: &Inventory) -> Result<Option<PathBuf>> {
+        for (name, &length) in inventory {
+            let path = self.view.directory.join(name);
+            let metadata = ignore_not_found(self.shared.file_system.get_metadata(&path));
+            if metadata.with_path("stat", &path)?.is_none_or(|metadata| metadata.length < length) {
+                return Ok(Some(path));
+            }
+        }
+        Ok(self.find_unlinked_open_segment()?.map(|segment| segment.path.clone()))
+    }
+
+    /// A collector seals a segment before it removes it, so another program has deleted the result.
+    fn find_unlinked_open_segment(&self) -> Result<Option<std::sync::Arc<Segment>>> {
+        for segment in self.view.get_segments()?.iter() {
+            if segment.file.get_metadata().with_path("stat", &segment.path)?.link_count == 0
+                && segment.read_state()? == Some(SegmentState::Open)
+            {
+                return Ok(Some(segment.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn list_segment_lengths(
+        &self,
+        previous: &Inventory,
+        excluded_names: &[SegmentName],
+    ) -> Result<Inventory> {
+        let mut inventory = Inventory::new();
+        // Separate descriptors also see the locks of this process's writers.
+        for segment in self.reopen()?.view.refresh()?.iter() {
+            // A segment without records can be removed at any time.
+            if excluded_names.contains(&segment.name)
+                || segment.get_length()? <= segment.get_data_start()
+            {
+                continue;
+            }
+            let name = segment.name.to_string();
+            let previous_length = previous.get(&name).copied().unwrap_or(0);
+            // A bulk writer that fails truncates its segment.
+            let may_shrink =
+                segment.read_state()? != Some(SegmentState::Open) && segment.try_lock()?.is_none();
+            let length = if may_shrink { previous_length } else { segment.get_length()? };
+            if length != previous_length {
+                segment.sync()?;
+            }
+            inventory.insert(name, length);
+        }
+        Ok(inventory)
+    }
+
+    fn read_inventory(&self) -> Result<Option<Inventory>> {
+        let path = self.directory().join(FILE_NAME);
+        let bytes = ignore_not_found(self.shared.file_system.read_file(&path));
+        let bytes = bytes.with_path("read", &path)?.unwrap_or_default();
+        Ok(envelope::decode(MAGIC, &bytes, &path)?.and_then(|body| decode(FILE_NAME, body).ok()))
+    }
+
+    fn write_inventory(&self, inventory: &Inventory) -> Result<()> {
+        let path = self.directory().join(FILE_NAME);
+        let bytes = envelope::encode(MAGIC, &encode(inventory));
+        self.shared.file_system.write_file_atomically(&path, &bytes).with_path("write", &path)
+    }
+
+    fn lock_inventory(&self) -> Result<Lock> {
+        self.lock_with_timeout(FILE_NAME, LOCK_TIMEOUT)?.ok_or_else(|| {
+            StoreError::Busy(format!("the inventory of {} is locked", self.directory().display()))
+        })
+    }
+}

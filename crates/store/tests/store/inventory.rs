@@ -1,0 +1,64 @@
+//! The list of a store's files, and reads that bypass open descriptors.
+
+use anabranch_base::ErrorCode;
+use anabranch_store::*;
+
+use crate::support::*;
+
+fn publish_tree(store: &DiskStore, first_value: u64) -> Result<ChunkHash> {
+    let (root, chunks) = build_tree(create_leaves(first_value..first_value + 20, 1500));
+    store.put_chunks(&chunks)?;
+    store.sync()?;
+    store.update_inventory()?;
+    store.write_reference("head", &root).map(|()| root)
+}
+
+fn collect_all(store: &DiskStore) -> Result<GcReport> {
+    store.collect_garbage(&GcOptions { is_exhaustive: true, ..GcOptions::default() })
+}
+
+#[test]
+fn deleted_or_truncated_segment_is_reported_and_stops_the_collector() {
+    for is_truncated in [false, true] {
+        let process = SimulatedFileSystem::new(0);
+        let store = create_store(&process);
+        assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Absent);
+        store.create_inventory().unwrap();
+        let root = publish_tree(&store, 0).unwrap();
+        collect_all(&store).unwrap();
+        let (path, length) = list_segments(&process).remove(0);
+        publish_tree(&store, 100).unwrap();
+        assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Complete);
+        assert!(read_chunk_from_disk(&store, &root).is_some());
+
+        match is_truncated {
+            true => process.open(&path, OpenMode::ReadWrite).unwrap().set_length(length / 2),
+            false => process.remove_file(&path),
+        }
+        .unwrap();
+        assert_eq!(read_chunk_from_disk(&store, &root), None);
+        assert_eq!(store.update_inventory().unwrap_err().get_code(), ErrorCode::Corrupt);
+        assert_eq!(collect_all(&store).unwrap_err().get_code(), ErrorCode::Corrupt);
+        let status = open_store(&process).check_inventory().unwrap();
+        assert_eq!(status, InventoryStatus::Incomplete(path));
+    }
+}
+
+#[test]
+fn power_loss_at_any_step_leaves_a_complete_inventory() {
+    for mutation_count in 0.. {
+        let process = SimulatedFileSystem::new(mutation_count);
+        let store = create_store(&process);
+        store.create_inventory().unwrap();
+        process.kill_after(mutation_count);
+        let run_round =
+            |round: u64| publish_tree(&store, round * 10).and_then(|_| collect_all(&store));
+        let result = (0..3).try_for_each(|round| run_round(round).map(drop));
+        let status = open_store(&process.lose_power()).check_inventory().unwrap();
+        assert_eq!(status, InventoryStatus::Complete, "after {mutation_count} mutations");
+        if result.is_ok() {
+            assert!(mutation_count > 50);
+            break;
+        }
+    }
+}

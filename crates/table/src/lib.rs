@@ -42,8 +42,8 @@ pub use key::{Key, KeyRange, RowId, append_key_cell, decode_key_cells, split_key
 pub use reader::{Cells, RowReader, RowView};
 pub use scan::find_free_ordinal;
 pub use schema::{
-    AccessPath, Check, Column, ForeignKey, ForeignKeyAction, HIDDEN_KEY_NAME, Index, MergeRule,
-    Schema, TableSchema, View,
+    AccessPath, Check, ChildEffect, ChildValue, Column, ForeignKey, ForeignKeyAction,
+    HIDDEN_KEY_NAME, Index, MergeRule, ParentEvent, Schema, TableSchema, View,
 };
 pub use snapshot::{RowChange, Snapshot, TableTrees, diff_rows};
 pub use timestamp::{DateOrder, format_timestamp, parse_timestamp};

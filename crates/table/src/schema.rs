@@ -126,6 +126,54 @@ pub struct ForeignKey {
     pub on_update: ForeignKeyAction,
 }
 
+/// What happens to a parent row that other rows refer to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ParentEvent {
+    /// It is deleted.
+    Delete,
+    /// Its referenced cells change.
+    Update,
+}
+
+/// What a [`ParentEvent`] means for each row that refers to the parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChildEffect {
+    /// The row stays, and must have a parent at the end of the statement.
+    Verify,
+    /// The statement fails.
+    Reject,
+    /// The row is deleted.
+    Delete,
+    /// Its referring cells are assigned.
+    Assign(ChildValue),
+}
+
+/// The value that [`ChildEffect::Assign`] gives a referring cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ChildValue {
+    /// The new value of the referenced cell.
+    Parent,
+    /// NULL.
+    Null,
+    /// The default of the referring column.
+    Default,
+}
+
+impl ForeignKey {
+    /// Returns the effect of `event`. Transactions apply it row by row, and migrations in steps.
+    pub fn get_effect(&self, event: ParentEvent) -> ChildEffect {
+        let action = if event == ParentEvent::Delete { self.on_delete } else { self.on_update };
+        match (action, event) {
+            (ForeignKeyAction::NoAction, _) => ChildEffect::Verify,
+            (ForeignKeyAction::Restrict, _) => ChildEffect::Reject,
+            (ForeignKeyAction::Cascade, ParentEvent::Delete) => ChildEffect::Delete,
+            (ForeignKeyAction::Cascade, _) => ChildEffect::Assign(ChildValue::Parent),
+            (ForeignKeyAction::SetNull, _) => ChildEffect::Assign(ChildValue::Null),
+            (ForeignKeyAction::SetDefault, _) => ChildEffect::Assign(ChildValue::Default),
+        }
+    }
+}
+
 /// The definition of a table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSchema {

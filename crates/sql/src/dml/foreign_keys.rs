@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_table::{
-    ForeignKey, ForeignKeyAction, Key, Row, Schema, Snapshot, TableId, TableSchema, Value,
-    find_violations,
+    ChildEffect, ChildValue, ForeignKey, Key, ParentEvent, Row, Schema, Snapshot, TableId,
+    TableSchema, Value, find_violations,
 };
 
 use super::row_writer::{RowWriter, assign_cells};
@@ -27,8 +27,9 @@ struct ParentChange {
 }
 
 impl ParentChange {
-    fn get_action(&self, foreign_key: &ForeignKey) -> ForeignKeyAction {
-        if self.after.is_some() { foreign_key.on_update } else { foreign_key.on_delete }
+    fn get_effect(&self, foreign_key: &ForeignKey) -> ChildEffect {
+        let event = if self.after.is_some() { ParentEvent::Update } else { ParentEvent::Delete };
+        foreign_key.get_effect(event)
     }
 }
 
@@ -72,7 +73,7 @@ impl ReferenceTracker {
                 before: copy_cells(before),
                 after: after.map(|row| copy_cells(row)),
             };
-            if change.get_action(foreign_key) != ForeignKeyAction::NoAction
+            if change.get_effect(foreign_key) != ChildEffect::Verify
                 && let Some(position) =
                     child.foreign_keys.iter().position(|key| std::ptr::eq(key, foreign_key))
             {
@@ -131,15 +132,15 @@ impl RowWriter<'_> {
     ) -> Result<(), SqlError> {
         let Some(before) = self.buffer.get_row(child.id, &key)? else { return Ok(()) };
         let columns: Vec<_> = child.get_column_indexes(&foreign_key.columns).collect();
-        let values = match (change.get_action(foreign_key), &change.after) {
-            (ForeignKeyAction::NoAction, _) => return Ok(()),
-            (ForeignKeyAction::Restrict, _) => {
+        let values = match change.get_effect(foreign_key) {
+            ChildEffect::Verify => return Ok(()),
+            ChildEffect::Reject => {
                 return Err(create_restrict_violation(child, foreign_key, &key).into());
             }
-            (ForeignKeyAction::Cascade, None) => return self.delete_row(child, key, before),
-            (ForeignKeyAction::Cascade, Some(values)) => values.clone(),
-            (ForeignKeyAction::SetNull, _) => vec![Value::Null; columns.len()],
-            (ForeignKeyAction::SetDefault, _) => columns
+            ChildEffect::Delete => return self.delete_row(child, key, before),
+            ChildEffect::Assign(ChildValue::Parent) => change.after.clone().unwrap_or_default(),
+            ChildEffect::Assign(ChildValue::Null) => vec![Value::Null; columns.len()],
+            ChildEffect::Assign(ChildValue::Default) => columns
                 .iter()
                 .map(|&index| self.evaluate_default(child, index))
                 .collect::<Result<_, _>>()?,

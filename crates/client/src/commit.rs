@@ -20,15 +20,20 @@ impl Workspace {
         Ok(())
     }
 
+    /// Like [`Workspace::record_commit`], but returns a commit without writes if nothing changed.
+    pub(crate) fn create_commit(&self, content: CommitContent) -> Result<Commit> {
+        let create_empty =
+            || Commit::new(CommitContent { parents: self.list_parents(), ..content.clone() });
+        Ok(self.record_commit(content.clone())?.unwrap_or_else(create_empty))
+    }
+
     /// Commits the working set, unless it is clean. `content` has all but parents and writes.
     pub(crate) fn commit(&mut self, content: CommitContent) -> Result<Option<CommitId>> {
         if !self.get_working_set().is_dirty() {
             return Ok(None);
         }
         // Without changes of its own, the commit only delivers the carried ones.
-        let create_empty =
-            || Commit::new(CommitContent { parents: self.list_parents(), ..content.clone() });
-        let commit = self.record_commit(content.clone())?.unwrap_or_else(create_empty);
+        let commit = self.create_commit(content)?;
         let id = commit.id();
         self.append_commit(commit)?;
         Ok(Some(id))

@@ -58,6 +58,9 @@ pub enum Error {
     /// A claim was discarded.
     #[error("the claim was discarded: {0}")]
     ClaimLost(String),
+    /// A claim was discarded although no row that it matched was taken. After a pull, it can succeed.
+    #[error("the claim was discarded because its reads are stale: {0}")]
+    ClaimStale(String),
     /// Another transaction changed a row that this one changed. A retry is safe.
     #[error("the transaction was rolled back: {0}")]
     Serialization(String),
@@ -211,9 +214,10 @@ impl Error {
             Self::Remote(error) => error.get_code(),
             Self::Decode(error) => error.get_code(),
             Self::SchemaVersion(_) => ErrorCode::SchemaVersion,
-            Self::Conflict { .. } | Self::ClaimLost(_) | Self::Serialization(_) => {
-                ErrorCode::Conflict
-            }
+            Self::Conflict { .. }
+            | Self::ClaimLost(_)
+            | Self::ClaimStale(_)
+            | Self::Serialization(_) => ErrorCode::Conflict,
             Self::FailedTransaction | Self::ReadOnlyTransaction => ErrorCode::Sql,
             Self::Refused { code, .. } => *code,
         }
@@ -228,6 +232,7 @@ impl Error {
                 "run `anabranch conflicts`, then `anabranch resolve` with --ours, --theirs or --sql"
             }
             (Self::ClaimLost(_), _) => "run `anabranch pull` to see the current rows",
+            (Self::ClaimStale(_), _) => "run `anabranch pull`, then repeat the claim",
             (Self::Serialization(_), _) => "repeat the transaction",
             (Self::Store(StoreError::StaleHandle(_)), _) => {
                 "reopen the clone: restart `anabranch serve` or the command that has it open, or \

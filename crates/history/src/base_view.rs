@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_migrate::{Lineage, Source};
-use anabranch_table::{ColumnId, Key, Row, RowId, SchemaVersion, TableSchema};
+use anabranch_table::{Key, Row, RowId, SchemaVersion, TableSchema};
 use anabranch_tree::Tree;
 
 use crate::changeset::get_column_index;
@@ -96,14 +96,9 @@ impl<'a> BaseView<'a> {
     }
 
     /// Returns what a write of `delta` has underneath it.
-    pub fn observe(
-        &self,
-        key: &Key,
-        delta: &RowDelta,
-        guarded_columns: &[ColumnId],
-    ) -> Result<Option<ObservedBase>> {
+    pub fn observe(&self, key: &Key, delta: &RowDelta) -> Result<Option<ObservedBase>> {
         let Some((base_row, digest)) = self.get_row(key)? else { return Ok(None) };
-        let mut columns: BTreeSet<ColumnId> = guarded_columns.iter().copied().collect();
+        let mut columns = BTreeSet::new();
         match delta {
             RowDelta::Update(cells) => {
                 for cell in cells {

@@ -93,7 +93,7 @@ pub struct RowWrite {
     pub kind: WriteKind,
     /// The written columns that the statement also read, as in `n = n + 1`.
     pub relative_columns: Vec<ColumnId>,
-    /// For a claim, the columns that its WHERE clause read.
+    /// In a claim of release 0.1.0, the columns that its WHERE clause read. Otherwise empty.
     pub guarded_columns: Vec<ColumnId>,
     /// The migrated row that the author had underneath this one, if there was one.
     pub observed_base: Option<ObservedBase>,

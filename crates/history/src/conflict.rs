@@ -19,10 +19,12 @@ pub enum ConflictKind {
     ForeignKey,
     /// The merged row violates a CHECK constraint, a NOT NULL constraint or a size limit.
     Check,
-    /// An unseen commit wrote what a claim read.
+    /// An unseen commit wrote what a claim read in a row that it matched.
     Claim,
     /// The merged rows make the next migration fail.
     Migration,
+    /// An unseen commit changed something else that a claim read.
+    StaleRead,
 }
 
 impl ConflictKind {
@@ -37,6 +39,7 @@ impl ConflictKind {
             Self::Check => "check",
             Self::Claim => "claim",
             Self::Migration => "migration",
+            Self::StaleRead => "stale_read",
         }
     }
 }

@@ -12,6 +12,7 @@ mod amendment;
 mod base_view;
 mod branch;
 mod changeset;
+mod claim_guard;
 mod commit;
 mod conflict;
 mod effect;
@@ -34,6 +35,7 @@ pub use changeset::{
     BulkWrite, CellChange, Changeset, ObservedBase, Origin, RowDelta, RowWrite, TableWrites,
     WriteKind,
 };
+pub use claim_guard::{ClaimGuard, RowGuard};
 pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent};
 pub use conflict::{Conflict, ConflictKind};
 pub use entry::{AcceptedCommit, Entry, EntryReference};

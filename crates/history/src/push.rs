@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use anabranch_table::RowId;
 
 use crate::{
-    Branch, Commit, Conflict, Entry, History, HistoryError, MergeOutcome, MergeRequest,
+    Branch, ClaimGuard, Commit, Conflict, Entry, History, HistoryError, MergeOutcome, MergeRequest,
     PreparedMerge, Result, TableWrites, Upgrade, WriteIndex,
 };
 
@@ -21,6 +21,8 @@ const EXPENSIVE_WRITE_COUNT: usize = 1000;
 pub struct Push {
     /// The commits, ancestors first.
     pub commits: Vec<Commit>,
+    /// The guard of the last commit, if the push is a claim.
+    pub claim_guard: Option<ClaimGuard>,
     /// The ID of the pushing token.
     pub token_id: Option<u64>,
     /// The result of [`History::prepare_push`], if it was called.
@@ -96,9 +98,13 @@ impl History {
         };
         let (prepared, unprepared): (Vec<_>, Vec<_>) =
             (0..pushes.len()).partition(|&push_index| pushes[push_index].prepared.is_some());
+        // A claim is checked against the effects of all earlier commits, so it is merged alone.
+        let (claims, others): (Vec<_>, Vec<_>) = unprepared
+            .into_iter()
+            .partition(|&push_index| pushes[push_index].claim_guard.is_some());
         // A stack: the last group is merged first.
-        let mut groups = vec![unprepared];
-        groups.extend(prepared.into_iter().rev().map(|push_index| vec![push_index]));
+        let mut groups = vec![others];
+        groups.extend(prepared.into_iter().chain(claims).rev().map(|push_index| vec![push_index]));
         let mut verdicts = Vec::with_capacity(pushes.len());
         while let Some(group) = groups.pop() {
             if group.is_empty() {
@@ -151,10 +157,21 @@ impl History {
             staged,
             prepared: pushes.first().and_then(|push| push.prepared.as_ref()),
             time,
-            checks_claims: true,
+            claim_guard: pushes.first().and_then(|push| push.claim_guard.as_ref()),
             ..MergeRequest::default()
         };
-        self.merge(branch, index, request)
+        let outcome = self.merge(branch, index, request)?;
+        if let (MergeOutcome::Merged(_), Some((claim, commits))) = (&outcome, commits.split_last())
+            && request.claim_guard.is_some_and(|guard| !guard.has_matched_rows())
+            && claim.changesets.is_empty()
+        {
+            return self.merge(
+                branch,
+                index,
+                MergeRequest { commits, claim_guard: None, ..request },
+            );
+        }
+        Ok(outcome)
     }
 
     /// Returns whether merging `push` would delay other pushes, so that it should be prepared.
@@ -163,7 +180,9 @@ impl History {
             TableWrites::Rows(writes) => writes.len(),
             TableWrites::Bulk(_) => EXPENSIVE_WRITE_COUNT + 1,
         };
-        if push.list_writes().map(count_writes).sum::<usize>() > EXPENSIVE_WRITE_COUNT {
+        let guarded_row_count = push.claim_guard.as_ref().map_or(0, |guard| guard.rows.len());
+        let write_count: usize = push.list_writes().map(count_writes).sum();
+        if write_count.max(guarded_row_count) > EXPENSIVE_WRITE_COUNT {
             return Ok(true);
         }
         let oldest = push.commits.iter().filter_map(Commit::get_oldest_written_version).min();

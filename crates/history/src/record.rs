@@ -57,7 +57,6 @@ pub(crate) fn record_write(
     base: &BaseView,
     change: &RowChange,
     read_columns: &[ColumnId],
-    guarded_columns: Vec<ColumnId>,
 ) -> Result<Option<RowWrite>> {
     let (before, after) = (change.before.as_ref(), change.after.as_ref());
     let Some(delta) = RowDelta::compute(base.table, before, after) else { return Ok(None) };
@@ -66,8 +65,8 @@ pub(crate) fn record_write(
         key: change.key.clone(),
         kind: WriteKind::Edit,
         relative_columns: delta.select_written_columns(read_columns),
-        observed_base: base.observe(&change.key, &delta, &guarded_columns)?,
-        guarded_columns,
+        observed_base: base.observe(&change.key, &delta)?,
+        guarded_columns: Vec::new(),
         delta,
     }))
 }
@@ -80,7 +79,6 @@ impl History {
         branch: &Branch,
         edited: &Snapshot,
         reads: &ReadLog,
-        is_claim: bool,
     ) -> Result<Option<Changeset>> {
         let version = edited.schema.version;
         let head = self.get_head_at(branch, version)?;
@@ -92,9 +90,7 @@ impl History {
             }
             let base = BaseView::new(self, branch, version, table)?;
             let writes = match list_row_changes(self, table, &before, &after)? {
-                Some(changes) => {
-                    TableWrites::Rows(record_writes(&base, &changes, reads, is_claim)?)
-                }
+                Some(changes) => TableWrites::Rows(record_writes(&base, &changes, reads)?),
                 None => {
                     let is_traced =
                         self.get_record(branch, version)?.traced_tables.contains(&table.id);
@@ -157,18 +153,12 @@ impl History {
     }
 }
 
-fn record_writes(
-    base: &BaseView,
-    changes: &[RowChange],
-    reads: &ReadLog,
-    is_claim: bool,
-) -> Result<Vec<RowWrite>> {
+fn record_writes(base: &BaseView, changes: &[RowChange], reads: &ReadLog) -> Result<Vec<RowWrite>> {
     let mut writes = Vec::with_capacity(changes.len());
     for change in changes {
         let row = RowId { table: base.table.id, key: change.key.clone() };
         let read = reads.get_read_columns(&row);
-        let guarded_columns = read.filter.iter().copied().filter(|_| is_claim).collect();
-        writes.extend(record_write(base, change, &list_columns(&read), guarded_columns)?);
+        writes.extend(record_write(base, change, &list_columns(&read))?);
     }
     Ok(writes)
 }

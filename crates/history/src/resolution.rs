@@ -69,7 +69,7 @@ impl Resolution {
             kind: WriteKind::Resolution,
             relative_columns: delta.select_written_columns(&relative_columns.unwrap_or_default()),
             guarded_columns: Vec::new(),
-            observed_base: base.observe(&row.key, &delta, &[])?,
+            observed_base: base.observe(&row.key, &delta)?,
             delta,
         };
         writes.insert(row.clone(), write);

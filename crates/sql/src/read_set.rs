@@ -19,11 +19,14 @@ pub struct Scan {
     /// The tree that was read. `None` is the primary tree.
     pub index: Option<IndexId>,
     /// The columns that were read. The existence of the rows always was.
-    pub columns: Vec<ColumnId>,
+    pub columns: BTreeSet<ColumnId>,
     /// The keys of the tree that were read.
     pub keys: RangeSet,
     /// A row affected the result only if each of these columns has a cell in the given ranges.
     pub filters: Vec<(ColumnId, RangeSet)>,
+    /// Whether the cells were only compared with the values assigned to them. A commit omits an
+    /// unchanged cell, so a claim depends on that comparison, but no later statement does.
+    pub is_assignment: bool,
 }
 
 impl Scan {
@@ -55,7 +58,8 @@ impl Scan {
 
     fn has_same_shape(&self, other: &Self) -> bool {
         let get_column = |(column, _): &(ColumnId, RangeSet)| *column;
-        (self.index, &self.columns) == (other.index, &other.columns)
+        (self.index, self.is_assignment, &self.columns)
+            == (other.index, other.is_assignment, &other.columns)
             && self.filters.iter().map(get_column).eq(other.filters.iter().map(get_column))
     }
 
@@ -123,6 +127,14 @@ impl TableReads {
         self.add_scan(Scan::from_prefix(key, columns));
     }
 
+    /// Records that `columns` of the row `key` may have been assigned the values that they had.
+    pub(crate) fn record_assignment(&mut self, key: &Key, columns: impl Iterator<Item = ColumnId>) {
+        let mut columns = columns.peekable();
+        if columns.peek().is_some() {
+            self.add_scan(Scan { is_assignment: true, ..Scan::from_prefix(key, columns) });
+        }
+    }
+
     /// Records a search for the rows whose `columns` hold `values`.
     pub(crate) fn record_lookup(&mut self, columns: &[ColumnId], values: &[Value]) {
         let mut scan = Scan::from_prefix(&[], columns.iter().copied());
@@ -141,7 +153,10 @@ impl TableReads {
         key: &Key,
         row: &Row,
     ) -> BTreeSet<ColumnId> {
-        let scans = self.scans.iter().filter(|scan| scan.covers_row(table, key, row));
+        let scans = self
+            .scans
+            .iter()
+            .filter(|scan| !scan.is_assignment && scan.covers_row(table, key, row));
         let columns = scans.flat_map(|scan| scan.columns.iter().copied());
         columns.filter(|column| !table.primary_key.contains(column)).collect()
     }

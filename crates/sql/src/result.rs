@@ -21,6 +21,10 @@ pub trait RowSink {
 
     /// Receives one row. An error aborts the statement.
     fn push_row(&mut self, row: &[Value]) -> Result<(), SqlError>;
+
+    /// States that all results so far are void, because their script runs again. A sink that keeps
+    /// more than the last result must override it.
+    fn discard_results(&mut self) {}
 }
 
 /// A sink that keeps the last result in memory.

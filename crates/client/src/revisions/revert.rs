@@ -71,8 +71,7 @@ impl Repository {
                     deltas.filter_ok(is_invertible).map_ok(|(key, delta)| (key, delta.invert()));
                 apply_deltas(history.get_nodes(), &mut rows, &table, deltas, Precedence::Row)?;
             }
-            let Some(changeset) =
-                history.record_changeset(&branch, &rows, &ReadLog::default(), false)?
+            let Some(changeset) = history.record_changeset(&branch, &rows, &ReadLog::default())?
             else {
                 continue;
             };

@@ -15,7 +15,7 @@ use super::procedures::{Call, explain_error, has_side_effects};
 use super::system_tables::register_system_tables;
 use super::transaction::OpenTransaction;
 use crate::storage::Workspace;
-use crate::{Error, Repository, Result, VersionError};
+use crate::{CommitId, Error, Repository, Result, SyncReport, VersionError};
 
 const VERSION_SETTING: &str = "schema_version";
 
@@ -140,6 +140,18 @@ impl Connection {
         }
         self.transaction = Some(self.begin(true)?);
         Ok(())
+    }
+
+    /// Ends the open transaction as a claim with `message`: the remote acknowledges it, or it is
+    /// rolled back. Unlike a script, it cannot run again, so a stale read is [`Error::ClaimStale`].
+    /// A claim that matched no row is checked too, but makes no commit.
+    pub fn commit_as_claim(&mut self, message: &str) -> Result<(Option<CommitId>, SyncReport)> {
+        self.require_writable()?;
+        if self.is_failed {
+            return Err(Error::FailedTransaction);
+        }
+        let create_error = || Error::refuse(ErrorCode::Usage, "a claim needs an open transaction");
+        self.transaction.take().ok_or_else(create_error)?.push_as_claim(message)
     }
 
     /// Fails the open transaction, if there is one, as a failed statement does.

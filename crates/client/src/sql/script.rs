@@ -7,20 +7,24 @@ use itertools::Itertools;
 
 use super::connection::is_write;
 use super::procedures::Call;
+use super::transaction::OpenTransaction;
 use super::{Connection, has_side_effects};
-use crate::{Error, Result, SyncReport};
+use crate::{ConflictPolicy, Error, Result, SyncReport};
 
 /// The savepoint that a `ROLLBACK` inside a script returns to. No identifier can spell it.
 const SCRIPT_SAVEPOINT: &str = "\0script";
+
+/// How often a script runs again after the remote has found its claim stale.
+const MAX_CLAIM_RERUN_COUNT: u32 = 8;
 
 /// What to do with a script's changes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ScriptOptions<'a> {
     /// Commits the working set with this message, atomically with the script.
     pub commit_message: Option<&'a str>,
-    /// Makes the commit a claim: the remote acknowledges it, or it is discarded whole. The remote
-    /// refuses it if an unseen commit inserted the same key, or wrote a column that its WHERE
-    /// clause read in a row that it changes. The working set must be clean.
+    /// Makes the commit a claim: the remote acknowledges it, or it is discarded whole. It is lost
+    /// if another commit took a row that it matched. If only its other reads are stale, the clone
+    /// pulls and the script runs again. The working set must be clean.
     pub is_claim: bool,
     /// Discards everything unless the first statement that writes changes this many rows.
     pub expected_row_count: Option<u64>,
@@ -35,6 +39,8 @@ pub struct ScriptReport {
     pub commit: Option<CommitId>,
     /// The push of a claim.
     pub push: Option<SyncReport>,
+    /// How often the script ran again because its claim was stale.
+    pub rerun_count: u32,
 }
 
 impl Connection {
@@ -63,34 +69,84 @@ impl Connection {
         if options.commit_message.is_some() {
             self.require_writable()?;
         }
+        if let Some(message) = options.commit_message.filter(|_| options.is_claim) {
+            return self.execute_claim(&statements, message, options.expected_row_count, sink);
+        }
         let mut transaction = self
             .begin(options.commit_message.is_some() || statements.iter().any(has_side_effects))?;
-        if options.is_claim {
-            let workspace = transaction.get_workspace();
-            workspace.require_no_claim("make a claim")?;
-            self.repository.connect(workspace, None)?;
-            workspace.require_clean("a claim")?;
-        }
-        if !options.is_claim && !statements.iter().skip(1).any(is_write) {
+        if !statements.iter().skip(1).any(is_write) {
             transaction.rows.read_set = None;
         }
-        transaction.add_savepoint(SCRIPT_SAVEPOINT);
-        self.transaction = Some(transaction);
-        let result = self
-            .run_script(&statements, options, sink)
-            .and_then(|report| self.finish_script(report, options));
+        let row_counts =
+            self.run_script(transaction, &statements, options.expected_row_count, sink);
+        let result = row_counts.and_then(|row_counts| {
+            let commit = self.commit_script(options.commit_message)?;
+            Ok(ScriptReport {
+                changed_row_count: row_counts.iter().sum(),
+                commit,
+                ..ScriptReport::default()
+            })
+        });
         self.end_transaction(result.is_ok()).and(result)
     }
 
-    fn run_script(
+    fn commit_script(&mut self, message: Option<&str>) -> Result<Option<CommitId>> {
+        let (Some(message), Some(transaction)) = (message, &mut self.transaction) else {
+            return Ok(None);
+        };
+        transaction
+            .change_workspace(|workspace| self.repository.commit_workspace(workspace, message))
+    }
+
+    /// Runs `statements` as a claim, and again on the remote's current rows while it is only stale.
+    fn execute_claim(
         &mut self,
         statements: &[Statement],
-        options: ScriptOptions,
+        message: &str,
+        expected_row_count: Option<u64>,
         sink: &mut dyn RowSink,
     ) -> Result<ScriptReport> {
+        let (mut first_row_counts, mut rerun_count) = (None, 0);
+        loop {
+            let transaction = self.begin(true)?;
+            transaction.require_claimable()?;
+            let row_counts = self.run_script(transaction, statements, expected_row_count, sink);
+            let result = row_counts.and_then(|row_counts| {
+                require_same_row_counts(
+                    first_row_counts.get_or_insert(row_counts.clone()),
+                    &row_counts,
+                )?;
+                let (commit, push) = self.commit_as_claim(message)?;
+                Ok(ScriptReport {
+                    changed_row_count: row_counts.iter().sum(),
+                    commit,
+                    push: Some(push),
+                    rerun_count,
+                })
+            });
+            self.end_transaction(false)?;
+            if !matches!(result, Err(Error::ClaimStale(_))) || rerun_count == MAX_CLAIM_RERUN_COUNT
+            {
+                return result;
+            }
+            rerun_count += 1;
+            sink.discard_results();
+            self.repository.pull(None, ConflictPolicy::Stop)?;
+        }
+    }
+
+    /// Runs `statements` in `transaction`, which stays open. Returns the number of rows that each
+    /// statement changed, except for DDL and for those that the script rolled back.
+    fn run_script(
+        &mut self,
+        transaction: OpenTransaction,
+        statements: &[Statement],
+        mut expected_row_count: Option<u64>,
+        sink: &mut dyn RowSink,
+    ) -> Result<Vec<u64>> {
+        self.transaction.insert(transaction).add_savepoint(SCRIPT_SAVEPOINT);
         let is_ddl = |statement: &Statement| *statement.kind() == StatementKind::Ddl;
-        let (mut changed_row_count, mut kept_row_count) = (0, 0);
-        let mut expected_row_count = options.expected_row_count;
+        let (mut row_counts, mut kept_statement_count) = (Vec::new(), 0);
         for group in statements.chunk_by(|left, right| is_ddl(left) && is_ddl(right)) {
             let statement = &group[0];
             match (statement.kind(), &mut self.transaction) {
@@ -99,15 +155,15 @@ impl Connection {
                 }
                 (StatementKind::Begin { .. } | StatementKind::Commit, Some(transaction)) => {
                     transaction.add_savepoint(SCRIPT_SAVEPOINT);
-                    kept_row_count = changed_row_count;
+                    kept_statement_count = row_counts.len();
                 }
                 (StatementKind::Rollback, Some(transaction)) => {
                     transaction.roll_back_to(SCRIPT_SAVEPOINT)?;
-                    changed_row_count = kept_row_count;
+                    row_counts.truncate(kept_statement_count);
                 }
                 _ => {
                     let row_count = self.run_statement(statement, &[], sink)?.changed_row_count;
-                    changed_row_count += row_count;
+                    row_counts.push(row_count);
                     if is_write(statement) {
                         require_row_count(expected_row_count.take(), row_count)?;
                     }
@@ -115,27 +171,16 @@ impl Connection {
             }
         }
         require_row_count(expected_row_count, 0)?;
-        Ok(ScriptReport { changed_row_count, ..ScriptReport::default() })
+        Ok(row_counts)
     }
+}
 
-    fn finish_script(
-        &mut self,
-        mut report: ScriptReport,
-        options: ScriptOptions,
-    ) -> Result<ScriptReport> {
-        let Some(message) = options.commit_message else { return Ok(report) };
-        if !options.is_claim {
-            if let Some(transaction) = &mut self.transaction {
-                report.commit = transaction.change_workspace(|workspace| {
-                    self.repository.commit_workspace(workspace, message)
-                })?;
-            }
-        } else if let Some(transaction) = self.transaction.take() {
-            let (update, edited) = transaction.into_parts()?;
-            let push = update.push_as_claim(edited, message)?;
-            (report.commit, report.push) = (push.acknowledged_commits.last().copied(), Some(push));
-        }
-        Ok(report)
+fn require_same_row_counts(first_run: &[u64], rerun: &[u64]) -> Result<()> {
+    match first_run.iter().zip(rerun).find(|(expected, actual)| expected != actual) {
+        Some((expected, actual)) => Err(Error::ClaimLost(format!(
+            "a statement matched {expected} row(s) in the clone, but matches {actual} after a pull"
+        ))),
+        None => Ok(()),
     }
 }
 

@@ -10,7 +10,7 @@ use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
 
 use crate::storage::{Update, Workspace};
-use crate::{Error, Repository, Result, VersionError};
+use crate::{CommitId, Error, Repository, Result, SyncReport, VersionError};
 
 /// The number of changed rows that are checked or applied together.
 const BATCH_ROW_COUNT: usize = 16_384;
@@ -150,13 +150,38 @@ impl OpenTransaction {
     }
 
     /// Returns the clone's unchanged state under its lock, and the state that the transaction made.
-    pub fn into_parts(mut self) -> Result<(Update, Workspace)> {
+    fn into_parts(mut self) -> Result<(Update, Workspace)> {
         let workspace = self.lock()?;
         let update = self
             .update
             .take()
             .ok_or_else(|| Error::refuse(ErrorCode::Internal, "the transaction lost its lock"))?;
         Ok((update, workspace))
+    }
+
+    /// Fails unless the clone that the transaction started from can make a claim.
+    pub fn require_claimable(&self) -> Result<()> {
+        self.start.require_no_claim("make a claim")?;
+        self.repository.connect(&self.start, None)?;
+        self.start.require_clean("a claim")
+    }
+
+    /// Ends the transaction as a claim: the remote acknowledges it, or it has no effect.
+    pub fn push_as_claim(mut self, message: &str) -> Result<(Option<CommitId>, SyncReport)> {
+        // The remote checks only what the clone has not pulled, so the clone's rows must still be
+        // those that the transaction read.
+        self.is_serializable = true;
+        self.savepoints.clear();
+        self.lock()?;
+        self.require_claimable()?;
+        let read_set = self.rows.read_set.take().ok_or(Error::ReadOnlyTransaction)?;
+        let matches = self.rows.reads.clone();
+        let head = self.start.get_head().get_tip();
+        let (update, edited) = self.into_parts()?;
+        if update.get_head().get_tip() != head {
+            return Err(Error::refuse(ErrorCode::Usage, "a claim cannot contain another commit"));
+        }
+        update.push_as_claim(edited, &matches, read_set, message)
     }
 
     pub fn commit(mut self) -> Result<()> {

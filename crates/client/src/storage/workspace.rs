@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_base::Record;
-use anabranch_history::{Branch, Commit, CommitContent, CommitKind, History, Parent};
+use anabranch_history::{Branch, Commit, CommitContent, History, Parent};
 use anabranch_sql::ReadLog;
 use anabranch_store::ChunkHash;
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot, TableId, TableTrees};
@@ -19,7 +19,7 @@ const MAX_PIN_COUNT: usize = 16;
 /// Changes that were uncommitted when the clone migrated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Carried {
-    /// Commits of kind [`CommitKind::Carried`], oldest first.
+    /// Commits of kind `CommitKind::Carried`, oldest first.
     pub commits: Vec<Commit>,
     /// The head with `commits` merged.
     pub branch: Branch,
@@ -232,9 +232,8 @@ impl Workspace {
     /// supplies the kind, the author, the time and the message.
     pub fn record_commit(&self, content: CommitContent) -> Result<Option<Commit>> {
         let (branch, reads) = (self.get_clean_branch(), &self.working_set.reads);
-        let is_claim = content.kind == CommitKind::Claim;
         let changeset =
-            self.get_history().record_changeset(branch, &self.get_snapshot()?, reads, is_claim)?;
+            self.get_history().record_changeset(branch, &self.get_snapshot()?, reads)?;
         Ok(changeset.map(|changeset| {
             let changesets = vec![changeset];
             Commit::new(CommitContent { parents: self.list_parents(), changesets, ..content })

@@ -5,9 +5,10 @@
 
 use std::collections::HashSet;
 
-use anabranch_base::{ErrorCode, Record};
-use anabranch_history::{Commit, CommitId, CommitKind};
+use anabranch_base::{DecodeError, ErrorCode, Record, decode};
+use anabranch_history::{ClaimGuard, Commit, CommitId, CommitKind, ConflictKind};
 use anabranch_protocol::PushVerdict;
+use anabranch_sql::{ReadLog, ReadSet};
 use anabranch_tree::{Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
@@ -20,13 +21,19 @@ use crate::{Error, Result, SyncReport};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Claim {
     pub commit: Commit,
+    pub guard: ClaimGuard,
     /// The local tables before and after the claim's statements.
     local_tables: [LocalTables; 2],
 }
 
 impl Record for Claim {
     const NAME: &'static str = "claim";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        let (commit, local_tables) = decode(Self::NAME, body)?;
+        Ok(Self { guard: ClaimGuard::from_guarded_columns(&commit), commit, local_tables })
+    }
 }
 
 impl VisitTrees for Claim {
@@ -59,14 +66,18 @@ impl Workspace {
 
 impl Update {
     /// Pushes the working set of `edited`, a copy of this clean workspace, as a claim. The clone
-    /// takes its changes only if the remote acknowledges it.
-    pub(crate) fn push_as_claim(mut self, edited: Workspace, message: &str) -> Result<SyncReport> {
+    /// takes its changes only if the remote acknowledges it. `matches` and `read_set` describe the
+    /// transaction that made them. Also returns the commit, unless the claim matched no row.
+    pub(crate) fn push_as_claim(
+        self,
+        edited: Workspace,
+        matches: &ReadLog,
+        read_set: ReadSet,
+        message: &str,
+    ) -> Result<(Option<CommitId>, SyncReport)> {
         let content =
             self.repository.describe_commit(edited.get_head(), CommitKind::Claim, message);
-        let Some(commit) = edited.record_commit(content)? else {
-            *self = edited;
-            return self.finish().map(|()| SyncReport::default());
-        };
+        let commit = edited.create_commit(content)?;
         if !commit.list_trees().is_empty() {
             let message = format!(
                 "a claim changes at most {} rows of a table",
@@ -74,9 +85,15 @@ impl Update {
             );
             return Err(Error::refuse(ErrorCode::Limit, message));
         }
-        let claim =
-            Claim { commit, local_tables: [self.get_local_tables(), edited.get_local_tables()] };
-        Exchange::run(self, None, |exchange| {
+        let guard =
+            ClaimGuard::new(self.get_history(), self.get_head(), &commit, matches, read_set)?;
+        let claim = Claim {
+            commit,
+            guard,
+            local_tables: [self.get_local_tables(), edited.get_local_tables()],
+        };
+        let id = claim.guard.has_matched_rows().then(|| claim.commit.id());
+        let report = Exchange::run(self, None, |exchange| {
             exchange.update.state.claim_in_doubt =
                 Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
             let result = exchange.attach_upstream(Attachment::Push).and_then(|_| {
@@ -97,7 +114,8 @@ impl Update {
                 exchange.update.state.claim_in_doubt = None;
             }
             result
-        })
+        })?;
+        Ok((id, report))
     }
 
     /// Learns from the remote which commits in doubt it has, and makes sure that it never accepts
@@ -122,13 +140,15 @@ impl Exchange<'_> {
         claim: Claim,
         edited: Option<Workspace>,
     ) -> Result<()> {
-        let reply = self.send(pending, Some(&claim.commit), None)?;
+        let reply = self.send(pending, Some(&claim), None)?;
         let refusal = match reply.verdict {
             Some(PushVerdict::Accepted(_)) => None,
-            Some(PushVerdict::Conflicted(conflicts)) => {
-                let reason = conflicts.into_iter().next().map(|conflict| conflict.message);
-                Some(Error::ClaimLost(reason.unwrap_or_default()))
-            }
+            Some(PushVerdict::Conflicted(conflicts)) => Some(match conflicts.into_iter().next() {
+                Some(first) if first.kind == ConflictKind::StaleRead => {
+                    Error::ClaimStale(first.message)
+                }
+                first => Error::ClaimLost(first.map(|first| first.message).unwrap_or_default()),
+            }),
             Some(PushVerdict::RetiredVersion(version)) => {
                 Some(anabranch_history::HistoryError::RetiredVersion(version).into())
             }
@@ -142,8 +162,10 @@ impl Exchange<'_> {
             }
         }
         self.update.state.claim_in_doubt = None;
-        let Some(edited) = edited else {
-            // The next pull brings the claim's rows.
+        let is_logged = claim.guard.has_matched_rows();
+        self.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
+        let Some(edited) = edited.filter(|_| is_logged) else {
+            // The next pull brings the claim's rows, if it has any.
             self.accept_local_tables(claim);
             return Ok(());
         };

@@ -232,7 +232,7 @@ impl Mirrors {
     }
 
     pub fn request_entries(&self, pull: PullRequest) -> Result<SyncReply> {
-        self.remote.exchange(&self.stores, Vec::new(), Some(pull))
+        self.remote.exchange(&self.stores, Vec::new(), None, Some(pull))
     }
 
     /// Copies the trees of `version`, or of the remote's newest version if that is older.

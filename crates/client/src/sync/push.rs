@@ -8,6 +8,7 @@ use anabranch_history::{Commit, Conflict, VersionInfo};
 use anabranch_protocol::{PullRequest, PushVerdict, SyncReply, UpgradeProgress, UpgradeState};
 use anabranch_table::SchemaVersion;
 
+use super::claim::Claim;
 use super::remote::{require_common_chain, require_same_version};
 use super::upstream::Attachment;
 use super::{Exchange, PendingCommit, PulledEntries, VersionRange};
@@ -168,10 +169,10 @@ impl Exchange<'_> {
     pub(super) fn send(
         &mut self,
         batch: &[PendingCommit],
-        claim: Option<&Commit>,
+        claim: Option<&Claim>,
         pull: Option<PullRequest>,
     ) -> Result<SyncReply> {
-        let commits = batch.iter().map(|pending| &pending.commit).chain(claim);
+        let commits = batch.iter().map(|pending| &pending.commit).chain(claim.map(|it| &it.commit));
         let commits: Vec<Commit> = commits.cloned().collect();
         let progress = &mut self.update.state.branch.progress;
         let earlier_progress = progress.clone();
@@ -180,7 +181,9 @@ impl Exchange<'_> {
 
         let mut has_unanswered_attempt = false;
         let result = loop {
-            let result = self.remote.exchange(&self.update.stores, commits.clone(), pull.clone());
+            let guard = claim.map(|claim| claim.guard.clone());
+            let result =
+                self.remote.exchange(&self.update.stores, commits.clone(), guard, pull.clone());
             has_unanswered_attempt |= match &result {
                 Ok(reply) => reply.has_unanswered_attempt,
                 Err(Error::Remote(error)) => error.may_have_been_delivered(),

@@ -4,7 +4,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Commit, CommitId, EntryReference, Parent, VersionInfo};
+use anabranch_history::{
+    Branch, ClaimGuard, Commit, CommitId, EntryReference, Parent, VersionInfo,
+};
 use anabranch_protocol::{
     ClientOptions, CloneIdentity, DatabaseId, PullRequest, RemoteClient, RemoteUrl, SyncReply,
     SyncRequest,
@@ -61,12 +63,14 @@ impl RemoteBranch {
         &self,
         stores: &Stores,
         commits: Vec<Commit>,
+        claim_guard: Option<ClaimGuard>,
         pull: Option<PullRequest>,
     ) -> Result<SyncReply> {
         let request = SyncRequest {
             database_id: self.database_id,
             clone: self.identity.clone(),
             commits,
+            claim_guard,
             pull,
         };
         Ok(self.client.sync(
@@ -78,7 +82,7 @@ impl RemoteBranch {
 
     /// Returns the branch's tip and chain, and learns the database's ID.
     pub fn request_status(&mut self, stores: &Stores) -> Result<SyncReply> {
-        let reply = self.exchange(stores, Vec::new(), None)?;
+        let reply = self.exchange(stores, Vec::new(), None, None)?;
         self.database_id = Some(reply.database_id);
         Ok(reply)
     }
@@ -88,7 +92,7 @@ impl RemoteBranch {
         // No entry belongs to version 0, so the reply has none.
         let max_version = Some(SchemaVersion(0));
         let pull = PullRequest { after: entry, max_version, ..PullRequest::default() };
-        self.exchange(stores, Vec::new(), Some(pull)).map(drop)
+        self.exchange(stores, Vec::new(), None, Some(pull)).map(drop)
     }
 
     /// Returns those of `commits` that the branch has. No earlier push of this clone can deliver

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use anabranch_client::{ErrorCode, Options, Repository, ResetMode};
+use anabranch_client::{
+    Error, ErrorCode, Options, Repository, ResetMode, ResultSet, ScriptOptions,
+};
 
-use crate::support::{Remote, TestClone, assert_converged, assert_fails};
+use crate::support::{Remote, TestClone, assert_converged, assert_fails, format_rows};
 
 fn format_claim(name: &str) -> String {
     format!(
@@ -104,4 +106,188 @@ fn reset_settles_a_commit_whose_acknowledgement_was_lost() {
     assert_fails(clone.reset("HEAD~1", ResetMode::KeepChanges), ErrorCode::Usage);
     assert_converged(&remote, &[&clone]);
     assert_eq!(clone.query("SELECT view_count FROM issues"), "1, 1");
+}
+
+const QUEUE_SCHEMA: &str = "
+    CREATE TABLE issues (id INTEGER PRIMARY KEY, priority INTEGER, owner TEXT, title TEXT,
+        slug TEXT UNIQUE, updated_at INTEGER DEFAULT 0 MERGE MAX);
+    CREATE INDEX issues_by_owner ON issues (owner, priority);
+    CREATE TABLE blockers (issue_id INTEGER PRIMARY KEY REFERENCES issues (id) ON DELETE CASCADE);";
+
+const QUEUE_ROWS: &str = "INSERT INTO issues (id, priority, owner, slug)
+    VALUES (1, 10, NULL, NULL), (2, 20, NULL, NULL), (3, 30, NULL, NULL), (4, 40, 'ann', 's')";
+
+const CLAIM_TOP_ISSUE: &str = "UPDATE issues SET owner = 'me' WHERE id = (
+        SELECT id FROM issues WHERE owner IS NULL
+        AND NOT EXISTS (SELECT 1 FROM blockers WHERE issue_id = id) ORDER BY priority LIMIT 1)
+    RETURNING id";
+
+const CLAIM_OPTIONS: ScriptOptions =
+    ScriptOptions { commit_message: Some("claim"), is_claim: true, expected_row_count: None };
+
+/// Makes `claim` in a clone that has not pulled `missed`. Returns the outcome, and then the owners
+/// that the remote has.
+fn claim_after(missed: &str, claim: &str) -> String {
+    let remote = Remote::start(&[QUEUE_SCHEMA], QUEUE_ROWS);
+    let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+    other.commit_sql(missed);
+    other.sync();
+    let outcome = match clone.run_script(claim, CLAIM_OPTIONS) {
+        Ok(report) if report.rerun_count == 0 => "won",
+        Ok(_) => "rerun",
+        Err(Error::ClaimLost(_)) => "lost",
+        Err(error) => panic!("{claim}: {error}"),
+    };
+    assert_converged(&remote, &[&other, &clone]);
+    let claim_count = other.query("SELECT count(*) FROM anabranch_log WHERE claim");
+    assert_eq!(claim_count, if outcome == "lost" { "0" } else { "1" });
+    format!(
+        "{outcome}: {}",
+        other.query("SELECT id, owner FROM issues WHERE owner NOTNULL ORDER BY id")
+    )
+}
+
+#[test]
+fn claim_of_the_top_issue_depends_on_the_range_and_the_columns_that_it_read() {
+    for (missed, expected) in [
+        ("UPDATE issues SET owner = 'bob' WHERE id = 1", "lost: 1|bob, 4|ann"),
+        ("DELETE FROM issues WHERE id = 1", "lost: 4|ann"),
+        ("INSERT INTO issues (id, priority) VALUES (5, 0)", "rerun: 4|ann, 5|me"),
+        ("UPDATE issues SET priority = 0 WHERE id = 3", "rerun: 3|me, 4|ann"),
+        ("INSERT INTO blockers VALUES (1)", "rerun: 2|me, 4|ann"),
+        ("INSERT INTO blockers VALUES (2)", "won: 1|me, 4|ann"),
+        ("INSERT INTO issues (id, priority) VALUES (5, 15)", "won: 1|me, 4|ann"),
+        ("UPDATE issues SET owner = 'bob' WHERE id = 2", "won: 1|me, 2|bob, 4|ann"),
+        ("UPDATE issues SET title = 'unread'", "won: 1|me, 4|ann"),
+    ] {
+        assert_eq!(claim_after(missed, CLAIM_TOP_ISSUE), expected, "{missed}");
+    }
+}
+
+#[test]
+fn rerun_must_match_as_many_rows() {
+    let claim = "UPDATE issues SET owner = 'x'
+        WHERE NOT EXISTS (SELECT 1 FROM issues WHERE owner = 'x') AND id =";
+    assert_eq!(claim_after(&format!("{claim} 1"), &format!("{claim} 2")), "lost: 1|x, 4|ann");
+    let claim = "UPDATE issues SET owner = 'me' WHERE id = 1 AND (SELECT count(*) FROM blockers) <";
+    let missed = "INSERT INTO blockers VALUES (3)";
+    assert_eq!(claim_after(missed, &format!("{claim} 1")), "lost: 4|ann");
+    assert_eq!(claim_after(missed, &format!("{claim} 2")), "rerun: 1|me, 4|ann");
+}
+
+#[test]
+fn claim_that_changes_no_value_reaches_the_remote() {
+    let renewal =
+        "UPDATE issues SET owner = 'ann' WHERE id = 4 AND (owner IS NULL OR owner = 'ann')";
+    assert_eq!(claim_after("UPDATE issues SET title = 'unread'", renewal), "won: 4|ann");
+    for (claim, expected) in [
+        (renewal, "lost: 4|bob"),
+        (&format!("{renewal}; INSERT INTO issues (id, owner) VALUES (5, 'ann')"), "lost: 4|bob"),
+        ("UPDATE issues SET owner = coalesce(owner, 'me') WHERE id = 4", "lost: 4|bob"),
+        ("UPDATE issues SET owner = 'ann' WHERE id = 4", "rerun: 4|ann"),
+        (
+            "REPLACE INTO issues (id, priority, owner, slug) VALUES (4, 40, 'ann', 's')",
+            "rerun: 4|ann",
+        ),
+    ] {
+        let missed = "UPDATE issues SET owner = 'bob' WHERE id = 4";
+        assert_eq!(claim_after(missed, claim), expected, "{claim}");
+    }
+}
+
+#[test]
+fn claim_guards_the_reads_that_no_where_clause_makes() {
+    for (missed, claim, expected) in [
+        (
+            "UPDATE issues SET owner = 'bob' WHERE id = 1",
+            "SELECT owner FROM issues WHERE id = 1; UPDATE issues SET owner = 'bob' WHERE id = 1",
+            "lost: 1|bob, 4|ann",
+        ),
+        (
+            "UPDATE issues SET slug = NULL",
+            "INSERT OR IGNORE INTO issues (id, owner, slug) VALUES (5, 'me', 's')",
+            "lost: 4|ann",
+        ),
+        (
+            "UPDATE issues SET owner = NULL",
+            "INSERT INTO issues (id) VALUES (4) ON CONFLICT DO UPDATE SET owner = 'me' WHERE owner IS NULL",
+            "lost: ",
+        ),
+        ("INSERT INTO blockers VALUES (4)", "DELETE FROM issues WHERE id = 4", "rerun: "),
+        (
+            "UPDATE issues SET updated_at = 9",
+            "UPDATE issues SET owner = 'me', updated_at = max(updated_at, 5) WHERE id = 1",
+            "rerun: 1|me, 4|ann",
+        ),
+    ] {
+        assert_eq!(claim_after(missed, claim), expected, "{claim}");
+    }
+}
+
+#[test]
+fn late_commit_makes_a_range_stale() {
+    let remote = Remote::start(&[QUEUE_SCHEMA, "ALTER TABLE issues ADD note TEXT"], QUEUE_ROWS);
+    let old = remote.create_clone("old");
+    old.commit_sql("INSERT INTO issues (id, priority) VALUES (5, 0)");
+    let clone = remote.upgrade_to(2);
+    clone.sync();
+    old.migrate_from_remote();
+    old.sync();
+    let mut result = ResultSet::default();
+    let report =
+        clone.connect_sql().unwrap().execute_script(CLAIM_TOP_ISSUE, CLAIM_OPTIONS, &mut result);
+    assert_eq!((report.unwrap().rerun_count, format_rows(&result).as_str()), (1, "5"));
+}
+
+#[test]
+fn interactive_claim_fails_when_it_is_stale() {
+    let remote = Remote::start(&[QUEUE_SCHEMA], QUEUE_ROWS);
+    let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+    let claim_with = |concurrent_work: &dyn Fn()| {
+        let mut connection = clone.connect_sql().unwrap();
+        connection.query("BEGIN", &[]).unwrap();
+        connection.query(CLAIM_TOP_ISSUE, &[]).unwrap();
+        concurrent_work();
+        connection.commit_as_claim("claim")
+    };
+    other.commit_sql("INSERT INTO blockers VALUES (1)");
+    assert!(matches!(claim_with(&|| _ = other.sync()), Err(Error::ClaimStale(_))));
+    assert!(matches!(claim_with(&|| _ = clone.sync()), Err(Error::Serialization(_))));
+    claim_with(&|| ()).unwrap();
+    assert_converged(&remote, &[&other, &clone]);
+    assert_eq!(other.query("SELECT id FROM issues WHERE owner = 'me'"), "2");
+}
+
+#[test]
+fn equal_read_modify_writes_conflict() {
+    let schema = "CREATE TABLE counters (id INTEGER PRIMARY KEY, n INTEGER)";
+    let remote = Remote::start(&[schema], "INSERT INTO counters VALUES (1, 0), (2, 0)");
+    let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+    for clone in [&first, &second] {
+        let mut connection = clone.connect_sql().unwrap();
+        for sql in
+            ["BEGIN", "SELECT n FROM counters WHERE id = 1", "UPDATE counters SET n = 1", "COMMIT"]
+        {
+            connection.query(sql, &[]).unwrap();
+        }
+        clone.commit("increment").unwrap();
+    }
+    first.sync();
+    assert_fails(second.try_sync(), ErrorCode::Conflict);
+    let messages = second.list_conflicts().unwrap().into_iter().map(|conflict| conflict.message);
+    assert_eq!(Vec::from_iter(messages), ["row id = 1 of counters has concurrent writes to n"]);
+}
+
+#[test]
+fn claim_that_matches_no_row_is_checked_and_makes_no_commit() {
+    let claim = "UPDATE issues SET owner = 'me' WHERE id = 4 AND owner IS NULL";
+    assert_eq!(claim_after("UPDATE issues SET owner = NULL", claim), "lost: ");
+
+    let remote = Remote::start(&[QUEUE_SCHEMA], QUEUE_ROWS);
+    let clone = remote.create_clone("clone");
+    let pending = clone.commit_sql("UPDATE issues SET title = 'pending'");
+    let report = clone.run_script(claim, CLAIM_OPTIONS).unwrap();
+    assert_eq!((report.commit, report.push.unwrap().acknowledged_commits), (None, vec![pending]));
+    assert_converged(&remote, &[&clone]);
+    assert_eq!(clone.query("SELECT count(*) FROM anabranch_log"), "2");
 }

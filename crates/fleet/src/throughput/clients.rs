@@ -94,6 +94,7 @@ impl<'a> Clients<'a> {
             database_id: None,
             clone: Some(CloneIdentity { id, name, version, chain_hash, ..Default::default() }),
             commits: push.commits.clone(),
+            claim_guard: None,
             pull: store_index.map(|store_index| self.create_pull_request(store_index, false)),
         };
         let SyncReply { verdict, chain, .. } = client.sync(DEFAULT_BRANCH, request, self.chunks)?;

@@ -65,7 +65,7 @@ impl CommitFactory {
                 engine.execute(&mut transaction, &statement, &[], &mut ResultSet::default())?;
             }
             let Transaction { snapshot, reads, .. } = transaction;
-            let changeset = history.record_changeset(&branch, &snapshot, &reads, false)?;
+            let changeset = history.record_changeset(&branch, &snapshot, &reads)?;
             let mut parents = vec![Parent::Entry(origin.get_tip())];
             parents.extend(commits.last().map(Commit::to_parent));
             let commit = Commit::new(CommitContent {

@@ -35,7 +35,9 @@ use crate::effect::{BaseEffect, VersionEffect};
 use crate::timeline::{
     Layer, RecordBlock, TimelineReader, list_commit_records, list_effect_records,
 };
-use crate::{AcceptedCommit, Branch, Commit, Conflict, Entry, History, Result, Timeline};
+use crate::{
+    AcceptedCommit, Branch, ClaimGuard, Commit, Conflict, Entry, History, Result, Timeline,
+};
 
 /// A merge reports at most this many conflicts. Resolving them reveals the next ones.
 const MAX_CONFLICT_COUNT: usize = 10_000;
@@ -67,8 +69,9 @@ pub struct MergeRequest<'a> {
     pub prepared: Option<&'a PreparedMerge>,
     /// The entry's time, in microseconds since the Unix epoch.
     pub time: i64,
-    /// Whether to refuse a claim that an unseen commit has overtaken. Only the remote decides that.
-    pub checks_claims: bool,
+    /// The guard of the last of `commits`, if that is a claim which no remote has accepted yet. The
+    /// other commits must be its ancestors.
+    pub claim_guard: Option<&'a ClaimGuard>,
     /// Whether to build [`Conflicted::branch`].
     pub keeps_conflicted_rows: bool,
 }
@@ -259,6 +262,8 @@ impl Merger<'_> {
     fn merge_versions(&mut self) -> Result<OrConflicts<Vec<VersionEffect>>> {
         let first_new_version = self.entry.upgrades.first().map(|file| file.version);
         let versions = self.get_oldest_written_version().into_iter().chain(first_new_version);
+        // A claim is checked at the newest version even if it writes nothing.
+        let versions = versions.chain(self.request.claim_guard.map(|_| self.output.get_version()));
         let Some(oldest) = versions.min() else { return Ok(Ok(Vec::new())) };
         let mut effects = Vec::new();
         let mut rebased = RebasedRows::default();
@@ -327,8 +332,10 @@ impl Merger<'_> {
                 false => self.reader.branch.late_end_position,
             },
         };
-        if self.request.checks_claims {
-            let conflicts = claim::find_lost_claims(&rows, self.entry)?;
+        if let Some(guard) =
+            self.request.claim_guard.filter(|_| version == self.output.get_version())
+        {
+            let conflicts = claim::check_claim(&rows, self.entry, guard)?;
             if !conflicts.is_empty() {
                 return Ok(Err(conflicts));
             }

@@ -204,7 +204,7 @@ impl RowMerger<'_> {
             let lineage = LineageView { lineage: &bulk.lineage, ..self.get_lineage() };
             let base = BaseView { lineage, version, table, rows: bulk.base.clone() };
             let change = RowChange { key: key.clone(), before, after };
-            if let Some(mut write) = record_write(&base, &change, &bulk.read_columns, Vec::new())? {
+            if let Some(mut write) = record_write(&base, &change, &bulk.read_columns)? {
                 if bulk.is_legacy {
                     write.kind = WriteKind::LegacyEdit;
                 }

@@ -97,8 +97,7 @@ impl Database {
         let mut transaction =
             Transaction::with_start_time(history.get_head(branch).unwrap(), 0, b"");
         execute(&mut Engine::new(history.get_nodes().clone()), &mut transaction, sql).unwrap();
-        let changeset =
-            history.record_changeset(branch, &transaction.snapshot, &transaction.reads, false);
+        let changeset = history.record_changeset(branch, &transaction.snapshot, &transaction.reads);
         Commit::new(CommitContent {
             changesets: vec![changeset.unwrap().expect("the statement changes a row")],
             ..describe_commit(branch, vec![Parent::Entry(branch.get_tip())], 0)

@@ -1,7 +1,9 @@
 //! The messages that move commits, entries and trees between a clone and the remote.
 
 use anabranch_base::define_hash_type;
-use anabranch_history::{Branch, Commit, CommitId, Conflict, EntryReference, VersionInfo};
+use anabranch_history::{
+    Branch, ClaimGuard, Commit, CommitId, Conflict, EntryReference, VersionInfo,
+};
 use anabranch_migrate::MigrationFile;
 use anabranch_table::{ChainHash, SchemaVersion};
 use serde::{Deserialize, Serialize};
@@ -97,6 +99,8 @@ pub struct SyncRequest {
     pub clone: Option<CloneIdentity>,
     /// The commits to push, ancestors first. They are accepted or refused together.
     pub commits: Vec<Commit>,
+    /// If set, the last commit is a claim, and the push is refused unless this guard holds.
+    pub claim_guard: Option<ClaimGuard>,
     /// The entries to pull. They are sent whatever the verdict of the push.
     pub pull: Option<PullRequest>,
 }

@@ -41,7 +41,7 @@ impl Context {
         request: SyncRequest,
         length: usize,
     ) -> Result<Bytes> {
-        let SyncRequest { database_id, clone, commits, pull } = request;
+        let SyncRequest { database_id, clone, commits, claim_guard, pull } = request;
         let scope = SyncScope { path, database_id, pull };
         if commits.is_empty() {
             let state = self.read_pull_state(&scope).await?;
@@ -59,7 +59,7 @@ impl Context {
         let clone = clone.ok_or_else(|| {
             ServerError::refuse(ErrorCode::InvalidInput, "a push must identify its clone")
         })?;
-        let push = Push { commits, token_id: Some(token_id), prepared: None };
+        let push = Push { commits, claim_guard, token_id: Some(token_id), prepared: None };
         let (path, sender) = (scope.path.clone(), clone.clone());
         let request = PushRequest { path, database_id, clone: sender, token_hash, push, length };
         let verdict = self.judge_push(&state, request).await?;

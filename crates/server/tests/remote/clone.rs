@@ -74,7 +74,7 @@ impl TestClone {
     /// Returns a commit of the changes that `sql` makes to the last pulled state.
     pub fn commit(&self, sql: &str) -> Commit {
         let Transaction { snapshot, reads, .. } = self.execute(sql).0;
-        let changeset = self.history.record_changeset(&self.branch, &snapshot, &reads, false);
+        let changeset = self.history.record_changeset(&self.branch, &snapshot, &reads);
         let commit = Commit::new(CommitContent {
             parents: vec![Parent::Entry(self.branch.get_tip())],
             schema_version: self.branch.get_version(),
@@ -103,6 +103,7 @@ impl TestClone {
                 ..Default::default()
             }),
             commits: commits.to_vec(),
+            claim_guard: None,
             pull: Some(PullRequest { after, max_version, ..PullRequest::default() }),
         }
     }

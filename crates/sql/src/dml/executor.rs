@@ -135,8 +135,7 @@ impl Executor<'_> {
         else {
             return Ok(());
         };
-        let mut after = before.clone();
-        assign_cells(table, &mut after, &update.assigned_columns, values)?;
+        let after = self.compute_updated_row(key, &before, &update.assigned_columns, values)?;
         let mut reads = self.plan.reads.clone();
         reads.merge(&update.reads);
         self.update_row(key, before, after, ConflictPolicy::Abort, &reads)?;
@@ -152,8 +151,7 @@ impl Executor<'_> {
         let key = Key(key.into());
         let Some(before) = self.writer.get_matched_row(table.id, &key)? else { return Ok(()) };
         if let DmlAction::Update { .. } = statement.action {
-            let mut after = before.clone();
-            assign_cells(table, &mut after, assigned_columns, values)?;
+            let after = self.compute_updated_row(&key, &before, assigned_columns, values)?;
             return self.update_row(&key, before, after, statement.conflict_policy, reads);
         }
         self.report_row(&key, &before, reads)?;
@@ -167,6 +165,21 @@ impl Executor<'_> {
             self.writer.run_actions()?;
         }
         Ok(())
+    }
+
+    /// Returns the row `before`, whose key is `key`, with `values` assigned to `columns`.
+    fn compute_updated_row(
+        &self,
+        key: &Key,
+        before: &Row,
+        columns: &[usize],
+        values: impl IntoIterator<Item = Value>,
+    ) -> Result<Row, SqlError> {
+        let mut after = before.clone();
+        assign_cells(&self.plan.table, &mut after, columns, values)?;
+        let unchanged = columns.iter().copied().filter(|&index| before[index] == after[index]);
+        self.writer.reads.record_unchanged_cells(&self.plan.table, key, unchanged);
+        Ok(after)
     }
 
     fn update_row(

@@ -4,7 +4,7 @@
 use anabranch_table::{ColumnId, Key, KeyRange, Row, TableId, TableSchema, Value};
 
 use crate::sqlite::Context;
-use crate::{ReadColumns, ReadLog, ReadSet};
+use crate::{ReadColumns, ReadLog, ReadSet, TableReads};
 
 pub(super) struct ReadTracker<'a> {
     context: &'a Context,
@@ -35,6 +35,19 @@ impl<'a> ReadTracker<'a> {
         self.context.record_reads(table, |reads| reads.record_lookup(columns, values));
     }
 
+    /// Records that an update of the row `key` assigned the columns with `indexes` their own values.
+    pub(super) fn record_unchanged_cells(
+        &self,
+        table: &TableSchema,
+        key: &Key,
+        indexes: impl Iterator<Item = usize>,
+    ) {
+        if self.earlier_reads.is_some() {
+            let columns = indexes.map(|index| table.columns[index].id);
+            self.context.record_reads(table.id, |reads| reads.record_assignment(key, columns));
+        }
+    }
+
     /// Records that the row `key` changes from `before` to `after`.
     pub(super) fn record_write(
         &mut self,
@@ -44,12 +57,17 @@ impl<'a> ReadTracker<'a> {
         after: Option<&Row>,
     ) {
         let Some(earlier_reads) = self.earlier_reads else { return };
+        let earlier_reads = earlier_reads.tables.get(&table.id);
         // A scan that would have returned an inserted row has read its absence.
-        let mut columns = match (earlier_reads.tables.get(&table.id), before.or(after)) {
+        let mut columns = match (earlier_reads, before.or(after)) {
             (Some(reads), Some(row)) => reads.find_read_columns(table, key, row),
             _ => Default::default(),
         };
         self.context.record_reads(table.id, |reads| {
+            let is_written = |reads: &TableReads| reads.written_keys.contains_key(key);
+            if before.is_none() && (is_written(reads) || earlier_reads.is_some_and(is_written)) {
+                reads.record_assignment(key, table.columns.iter().map(|column| column.id));
+            }
             reads.written_keys.add_range(KeyRange::from_encoded_prefix(key));
             // The write can move the row out of the range in which it was read.
             if !columns.is_empty() {

@@ -1,5 +1,7 @@
 //! The plan for one table reference.
 
+use std::collections::BTreeSet;
+
 use anabranch_table::ColumnId;
 use anabranch_tree::Direction;
 
@@ -75,7 +77,7 @@ pub(super) struct ScanPlan {
     /// Whether a repeated scan may switch to a [`JoinIndex`](super::join_index::JoinIndex).
     pub(super) allows_join_index: bool,
     /// The columns that the statement may use through this table reference.
-    pub(super) used_columns: Vec<ColumnId>,
+    pub(super) used_columns: BTreeSet<ColumnId>,
 }
 
 /// A way to find the rows through one tree.

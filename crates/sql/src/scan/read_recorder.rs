@@ -28,8 +28,8 @@ impl<'a> ReadRecorder<'a> {
             let shape = Scan {
                 index: table.layouts[route.layout].index.as_ref().map(|index| index.id),
                 columns: plan.used_columns.clone(),
-                keys: RangeSet::default(),
                 filters: filtered.map(|column| (column, RangeSet::default())).collect(),
+                ..Scan::default()
             };
             (shape, positions)
         };

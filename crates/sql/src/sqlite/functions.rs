@@ -98,6 +98,7 @@ impl FunctionRegistry<'_> {
         self.register(ROW_COUNT_FUNCTION, 1, true, |call, context| {
             let table =
                 TableId(call.get(0).map_err(|error| SqlError::Evaluation(error.to_string()))?);
+            context.record_reads(table, |reads| reads.record_lookup(&[], &[]));
             let row_count = context.lock().scope.get_data()?.1.get_rows_tree(table).len();
             Ok(Value::Integer(row_count as i64))
         })?;

@@ -91,9 +91,13 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
         expected_row_count: arguments.expect_rows,
     };
     let output = &mut context.output;
-    let report = ResultPrinter::print_results(output, arguments.format, &script, |printer| {
-        connection.execute_script(&script, options, printer)
-    })?;
+    let report = ResultPrinter::print_results(
+        output,
+        arguments.format,
+        &script,
+        arguments.push,
+        |printer| connection.execute_script(&script, options, printer),
+    )?;
     if output.is_json() {
         let mut fields = match arguments.push {
             true => report.push.as_ref().unwrap_or(&SyncReport::default()).to_json(),

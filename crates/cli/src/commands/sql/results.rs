@@ -47,9 +47,10 @@ impl<'a> ResultPrinter<'a> {
         output: &'a mut Output,
         format: ResultFormat,
         script: &str,
+        is_claim: bool,
         execute: impl FnOnce(&mut Self) -> anabranch_client::Result<T>,
     ) -> Result<T> {
-        let should_withhold = output.is_json() || !is_single_query(script);
+        let should_withhold = output.is_json() || is_claim || !is_single_query(script);
         output.get_raw_stdout().set_withholding(should_withhold);
         let mut printer = Self {
             format: if output.is_json() { ResultFormat::Json } else { format },
@@ -154,6 +155,11 @@ impl RowSink for ResultPrinter<'_> {
 
     fn push_row(&mut self, row: &[Value]) -> Result<(), SqlError> {
         self.write_row(row).map_err(convert_output_error)
+    }
+
+    fn discard_results(&mut self) {
+        (self.column_names, self.table) = (None, None);
+        self.output.get_raw_stdout().discard();
     }
 }
 

@@ -3,6 +3,7 @@
 //! It is deliberately naive: every state is recomputed from the whole set, ancestors are explicit
 //! sets, and no merge or migration code of the engine is used.
 
+pub mod claim;
 pub mod migration;
 mod row;
 pub mod schema;
@@ -37,7 +38,6 @@ pub struct RowWrite {
     /// The written cells. An update of a `MERGE SUM` column has the increment.
     pub cells: Cells,
     pub relative_columns: BTreeSet<ColumnNumber>,
-    pub guarded_columns: BTreeSet<ColumnNumber>,
 }
 
 /// Writes by schema version.
@@ -263,51 +263,6 @@ impl Oracle {
             }
         }
         moves
-    }
-
-    /// Returns the reasons to refuse `claim` when it is accepted as a part of `commits`, after
-    /// those in `earlier`. The versions before `version` must have no conflicts.
-    pub fn find_lost_claims(
-        &self,
-        commits: &CommitSet,
-        earlier: &CommitSet,
-        claim: usize,
-        version: u32,
-    ) -> BTreeSet<Conflict> {
-        let (claim, state) = (&self.commits[claim], self.compute_state(commits, version));
-        let observed = self.compute_observed_base(claim, version);
-        let unseen = self.collect_writes(&(earlier - &claim.ancestors), version);
-        let mut conflicts = BTreeSet::new();
-        for (name, write) in claim.writes.get(&version).into_iter().flatten() {
-            let (base, observed) = (state.base.rows.get(name), observed.base.rows.get(name));
-            let unseen = unseen.get(name).into_iter().flatten();
-            let is_inserted = (base.is_some() && observed.is_none())
-                || unseen
-                    .clone()
-                    .any(|w| matches!(w.write.kind, WriteKind::Insert | WriteKind::Restore));
-            let is_lost = |column: &ColumnNumber| {
-                let mut inherited = state
-                    .inherited
-                    .get(name)
-                    .and_then(|heads| heads.get(column))
-                    .into_iter()
-                    .flatten();
-                unseen.clone().any(|write| write.is_writing(*column))
-                    || base.map(|cells| &cells[column]) != observed.map(|cells| &cells[column])
-                    || inherited.any(|old| {
-                        old.commit.is_some_and(|number| !claim.ancestors.contains(&number))
-                    })
-            };
-            let columns: BTreeSet<_> =
-                write.guarded_columns.iter().copied().filter(is_lost).collect();
-            let conflict = Conflict::new(ConflictKind::Claim, [name.clone()]);
-            if write.kind == WriteKind::Insert && is_inserted {
-                conflicts.insert(conflict);
-            } else if !columns.is_empty() {
-                conflicts.insert(Conflict { columns, ..conflict });
-            }
-        }
-        conflicts
     }
 }
 

@@ -7,6 +7,7 @@ use anabranch_history::{Branch, Commit, Conflict, ConflictKind, History, MergeOu
 use anabranch_table::{Key, RootHash, Row, RowId, SchemaVersion, Snapshot, TableSchema, diff_rows};
 use anabranch_tree::Tree;
 
+use super::claim::Claim;
 use crate::oracle::schema::{ColumnNumber, RowName, Rows, Table, TableNumber};
 use crate::oracle::{self, CommitSet, Oracle};
 
@@ -20,6 +21,8 @@ pub struct Checker {
     pub upgrades: Vec<Upgrade>,
     /// An empty branch with the whole chain.
     pub empty_branch: Branch,
+    /// By the number of the commit.
+    pub claims: HashMap<usize, Claim>,
     pub roots: RefCell<HashMap<(CommitSet, SchemaVersion), RootHash>>,
     pub statistics: RefCell<Statistics>,
 }

@@ -5,6 +5,7 @@
 
 mod chain;
 mod checker;
+mod claim;
 mod remote;
 mod replica;
 mod statement;
@@ -73,8 +74,9 @@ impl Simulation {
             upgrades.push(upgrade);
         }
         let engine = Engine::new(history.get_nodes().clone());
-        let (roots, statistics) = Default::default();
-        let checker = Checker { history, oracle, upgrades, empty_branch, roots, statistics };
+        let (claims, roots, statistics) = Default::default();
+        let checker =
+            Checker { history, oracle, upgrades, empty_branch, claims, roots, statistics };
         let remote_count = if random.random_bool(0.25) { 2 } else { 1 };
         let remotes = (0..remote_count).map(|_| Remote::new(&checker)).collect_vec();
         let replicas = (0..REPLICA_COUNT)
@@ -109,14 +111,14 @@ impl Simulation {
             replica.remote_index == remote_index && replica.head.get_version() == version
         });
         let before_claims = self.replicas.clone();
-        for &index in &indexes {
-            if self.random.random_bool(claim_probability) {
-                self.commit_edits(index, CommitKind::Claim);
-            }
-        }
-        let create_push = |&index: &usize| Push {
-            commits: self.replicas[index].pending.clone(),
-            ..Push::default()
+        let create_push = |&index: &usize| {
+            let is_claim = self.random.random_bool(claim_probability)
+                && self.commit_edits(index, CommitKind::Claim);
+            let commits = self.replicas[index].pending.clone();
+            let claim = commits.last().filter(|_| is_claim);
+            let claim_guard =
+                claim.map(|it| self.checker.claims[&(it.nonce as usize)].guard.clone());
+            Push { commits, claim_guard, ..Push::default() }
         };
         let mut pushes = indexes.iter().map(create_push).collect_vec();
         let published =
@@ -129,9 +131,10 @@ impl Simulation {
             published,
         );
         trace!("  accepted: {verdicts:?}");
-        for (index, _) in indexes.into_iter().zip(verdicts).filter(|(_, is_accepted)| !is_accepted)
-        {
-            self.replicas[index] = before_claims[index].clone();
+        for (index, push, is_accepted) in itertools::izip!(indexes, pushes, verdicts) {
+            if !is_accepted || push.claim_guard.is_some_and(|guard| !guard.has_matched_rows()) {
+                self.replicas[index] = before_claims[index].clone();
+            }
         }
     }
 
@@ -268,6 +271,6 @@ fn random_histories_match_the_oracle() {
     println!("{statistics:#?}");
     assert!(!has_failed.into_inner(), "a history differs from the oracle");
     if get_seeds().len() >= 500 {
-        assert_eq!(statistics.len(), 20, "the histories do not cover every kind of event");
+        assert_eq!(statistics.len(), 22, "the histories do not cover every kind of event");
     }
 }

@@ -2,7 +2,7 @@
 
 use anabranch_base::Record;
 use anabranch_history::{
-    Branch, Commit, CommitKind, Entry, MergeOutcome, MergeRequest, Push, Upgrade, Verdict,
+    Branch, Commit, ConflictKind, Entry, MergeOutcome, MergeRequest, Push, Upgrade, Verdict,
     WriteIndex,
 };
 use anabranch_table::SchemaVersion;
@@ -11,7 +11,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::checker::Checker;
-use super::replica::find_tips;
+use super::claim::Claim;
 use crate::oracle::CommitSet;
 
 /// No clone uses this time, so an entry of a remote never equals an unpublished entry of a clone.
@@ -56,9 +56,9 @@ pub fn replay_entries(checker: &Checker, branch: &Branch, entries: &[Entry]) -> 
     branch
 }
 
-/// A claim that arrives with a descendant was granted on another branch.
-fn is_judged_claim(commit: &Commit, commits: &[Commit]) -> bool {
-    commit.kind == CommitKind::Claim && find_tips(commits).any(|tip| tip == commit.to_parent())
+fn find_claim<'a>(checker: &'a Checker, push: &Push) -> Option<&'a Claim> {
+    let commit = push.commits.last().filter(|_| push.claim_guard.is_some())?;
+    checker.claims.get(&(commit.nonce as usize))
 }
 
 impl Remote {
@@ -162,23 +162,7 @@ impl Remote {
                     replay_entries(checker, &self.get_state().branch, std::slice::from_ref(entry))
                 }
             };
-            let mut earlier = self.get_state().commits.clone();
             self.append_entry(checker, entry, branch);
-            let commits: Vec<_> =
-                entry.commits.iter().map(|accepted| accepted.commit.clone()).collect();
-            for commit in &commits {
-                if is_judged_claim(commit, &commits) {
-                    let (commits, version) = (&self.get_state().commits, commit.schema_version.0);
-                    let lost = checker.oracle.find_lost_claims(
-                        commits,
-                        &earlier,
-                        commit.nonce as usize,
-                        version,
-                    );
-                    assert!(lost.is_empty(), "accepted a claim with {lost:?}");
-                }
-                earlier.extend(checker.list_numbers([commit]));
-            }
         }
         self.staged = outcome.staged;
         let check_verdict =
@@ -195,42 +179,37 @@ impl Remote {
         first_index: usize,
     ) -> bool {
         let (pushed, version) = (checker.list_numbers(&push.commits), self.get_version().0);
+        let claim = find_claim(checker, push);
+        let list_earlier = |state: &RemoteState, claim: &Claim| {
+            &(&state.commits | &pushed) - &[claim.number].into()
+        };
         let conflicts = match verdict {
             Verdict::Accepted { entry_index } => {
-                assert!(pushed.is_subset(&self.states[*entry_index as usize].commits));
+                let state = &self.states[*entry_index as usize];
+                let unlogged = claim.filter(|claim| !claim.guard.has_matched_rows());
+                assert_eq!(&pushed - &state.commits, unlogged.iter().map(|it| it.number).collect());
+                claim.inspect(|claim| claim.check_acceptance(checker, &list_earlier(state, claim)));
                 return true;
             }
             Verdict::Conflicted(conflicts) => checker.convert_conflicts(conflicts),
             Verdict::Failed(error) => panic!("a valid push failed: {error}"),
         };
-        let claims = push.commits.iter().filter(|commit| is_judged_claim(commit, &push.commits));
+        let is_stale = conflicts.1.iter().all(|conflict| conflict.kind == ConflictKind::StaleRead);
         let list_conflicts = |state: &RemoteState| {
-            let (commits, mut lost) = (&state.commits | &pushed, Vec::new());
-            let merged =
-                checker.oracle.compute_state(&commits, version + u32::from(self.staged.is_some()));
-            for claim in
-                claims.clone().filter(|claim| !state.commits.contains(&(claim.nonce as usize)))
-            {
-                let earlier = push.commits.iter().take_while(|commit| *commit != claim);
-                let (earlier, version) =
-                    (&state.commits | &checker.list_numbers(earlier), claim.schema_version.0);
-                if merged.version >= version {
-                    let conflicts = checker.oracle.find_lost_claims(
-                        &commits,
-                        &earlier,
-                        claim.nonce as usize,
-                        version,
-                    );
-                    lost.extend(conflicts.into_iter().map(|conflict| (version, conflict)));
+            let last_version = version + u32::from(self.staged.is_some());
+            let merged = checker.oracle.compute_state(&(&state.commits | &pushed), last_version);
+            if let Some(claim) = claim.filter(|_| merged.version >= version) {
+                let earlier = list_earlier(state, claim);
+                let taken_rows = claim.find_taken_rows(checker, &earlier);
+                if !taken_rows.is_empty() {
+                    return (version, taken_rows);
+                }
+                // The engine may call a claim stale whenever it has missed a commit.
+                if is_stale && earlier != checker.oracle.commits[claim.number].ancestors {
+                    return conflicts.clone();
                 }
             }
-            let Some(&(version, _)) = lost.iter().min() else {
-                return (merged.version, merged.conflicts.clone());
-            };
-            (
-                version,
-                lost.into_iter().filter(|lost| lost.0 == version).map(|lost| lost.1).collect(),
-            )
+            (merged.version, merged.conflicts.clone())
         };
         let expected: Vec<_> = self.states[first_index..].iter().map(list_conflicts).collect();
         assert!(

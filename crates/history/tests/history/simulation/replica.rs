@@ -13,9 +13,10 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::checker::{Checker, find_column};
+use super::claim::{Claim, Execution};
 use super::remote::{Remote, replay_entries};
-use super::statement::{generate_statement, generate_value};
-use crate::fixture::{describe_commit, execute, merge};
+use super::statement::{generate_query, generate_statement, generate_value};
+use crate::fixture::{describe_commit, merge};
 use crate::oracle::schema::{Cells, RowName, Table, to_integer};
 use crate::oracle::{self, CommitSet, RowWrite, WriteKind, Writes};
 
@@ -61,7 +62,7 @@ fn create_commit(
 }
 
 fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
-    RowWrite { kind, cells, relative_columns: BTreeSet::new(), guarded_columns: BTreeSet::new() }
+    RowWrite { kind, cells, relative_columns: BTreeSet::new() }
 }
 
 /// Returns the value that an update from `before` to `after` has in the oracle.
@@ -98,7 +99,7 @@ impl Replica {
         }
     }
 
-    /// Runs random statements and commits them. Returns whether they changed a row.
+    /// Runs random statements and commits them. Returns whether it made a commit.
     pub fn commit_edits(
         &mut self,
         checker: &mut Checker,
@@ -113,31 +114,25 @@ impl Replica {
         let mut transaction =
             Transaction::with_start_time(history.get_head(&self.head).unwrap(), 0, b"");
         let is_first = checker.oracle.commits.is_empty();
+        let (is_claim, mut executions) = (kind == CommitKind::Claim, Vec::new());
         for _ in 0..if is_first { 8 } else { [1, 1, 1, 2, 4][random.random_range(0..5)] } {
-            let sql = generate_statement(
-                random,
-                schema,
-                &checker.read_rows(&transaction.snapshot),
-                is_first,
-            );
-            match execute(engine, &mut transaction, &sql) {
-                Ok(()) => super::trace!("  {sql}"),
-                Err(error) => assert_eq!(
-                    error.get_code(),
-                    anabranch_base::ErrorCode::Constraint,
-                    "{sql}: {error}"
-                ),
+            let rows = checker.read_rows(&transaction.snapshot);
+            let query = (is_claim && random.random_bool(0.7))
+                .then(|| generate_query(random, schema, &rows));
+            for sql in
+                query.into_iter().chain([generate_statement(random, schema, &rows, is_first)])
+            {
+                let execution = Execution::run(engine, &mut transaction, &sql);
+                executions.extend(execution.inspect(|_| super::trace!("  {sql}")));
             }
         }
         let Transaction { snapshot, reads, .. } = &transaction;
-        let is_claim = kind == CommitKind::Claim;
-        let Some(changeset) =
-            history.record_changeset(&self.head, snapshot, reads, is_claim).unwrap()
-        else {
+        let changeset = history.record_changeset(&self.head, snapshot, reads).unwrap();
+        if changeset.is_none() && !is_claim {
             return false;
-        };
-        let bulk_tables =
-            changeset.tables.iter().filter(|(_, writes)| matches!(writes, TableWrites::Bulk(_)));
+        }
+        let tables = changeset.iter().flat_map(|changeset| &changeset.tables);
+        let bulk_tables = tables.filter(|(_, writes)| matches!(writes, TableWrites::Bulk(_)));
         let bulk_tables = bulk_tables.map(|(table, _)| *table).collect_vec();
         if is_claim && !bulk_tables.is_empty() {
             return false;
@@ -169,17 +164,20 @@ impl Replica {
             write
                 .relative_columns
                 .extend(read.filter.iter().chain(&read.assignment).map(get_number));
-            write.guarded_columns.extend(read.filter.iter().map(get_number));
             writes.entry(version.0).or_default().insert(name.clone(), write);
         }
         let content = CommitContent {
             kind,
-            changesets: vec![changeset],
+            changesets: Vec::from_iter(changeset),
             ..self.describe_commit(remote, random, &self.pending)
         };
         let commit = create_commit(checker, content, &self.commits, writes);
         self.commits.insert(commit.nonce as usize);
         self.pending.push(commit.clone());
+        if is_claim {
+            let claim = Claim::new(checker, &self.head, &commit, &transaction, executions);
+            checker.claims.insert(claim.number, claim);
+        }
 
         let appended = history.append_commit(&self.head, commit.clone(), snapshot).unwrap();
         assert_eq!(

@@ -76,3 +76,30 @@ pub fn generate_statement(
     };
     format!("UPDATE {name} SET {column_name} = {value} WHERE {filter}")
 }
+
+/// Returns a query whose result does not depend on its plan.
+pub fn generate_query(random: &mut StdRng, schema: &Schema, rows: &Rows) -> String {
+    let [(table, column, condition), (other, other_column, other_condition)] =
+        ["a", "b"].map(|alias| {
+            let table = schema.values().choose(random).unwrap();
+            let [selected, compared] =
+                [(); 2].map(|()| *table.columns.keys().choose(random).unwrap());
+            let operator = ["=", "=", "IS", "<", ">=", "IS NOT"].choose(random).unwrap();
+            let operand = generate_value(random, table, compared, rows).to_sql_literal();
+            let condition = format!("{alias}.{} {operator} {operand}", table.get_name(compared));
+            (table, format!("{alias}.{}", table.get_name(selected)), condition)
+        });
+    let (name, other) = (&table.name, &other.name);
+    let order = format!("ORDER BY 1 {}", ["ASC", "DESC"].choose(random).unwrap());
+    match random.random_range(0..6) {
+        0 => format!("SELECT count(*) FROM {name}"),
+        1 => format!("SELECT {column} FROM {name} a {order} LIMIT 1"),
+        2 => format!("SELECT {column} FROM {name} a WHERE {condition} {order} LIMIT 2"),
+        3 => format!("SELECT EXISTS (SELECT * FROM {other} b WHERE {other_condition})"),
+        4 => format!("SELECT count(*) FROM {name} a JOIN {other} b ON {column} = {other_column}"),
+        _ => format!(
+            "SELECT {column} FROM {name} a WHERE {condition} \
+             AND NOT EXISTS (SELECT 1 FROM {other} b WHERE {other_column} = {column}) {order} LIMIT 1"
+        ),
+    }
+}

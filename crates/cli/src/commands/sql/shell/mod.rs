@@ -114,8 +114,13 @@ impl Shell<'_> {
             let start_time = Instant::now();
             let mut execute =
                 |printer: &mut ResultPrinter| self.connection.execute(&statement, &[], printer);
-            let outcome =
-                ResultPrinter::print_results(output, format, statement.text(), &mut execute)?;
+            let outcome = ResultPrinter::print_results(
+                output,
+                format,
+                statement.text(),
+                false,
+                &mut execute,
+            )?;
             if matches!(statement.kind(), StatementKind::Dml(_)) {
                 output.print_line(describe_changes(outcome.changed_row_count))?;
             }

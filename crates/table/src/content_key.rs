@@ -7,12 +7,15 @@ use anabranch_base::compute_hash;
 use serde::{Deserialize, Serialize};
 
 use crate::cell::append_cell;
-use crate::{AsValueRef, ColumnId, TableSchema, Value, ValueRef};
+use crate::{AsValueRef, ColumnId, Key, KeyRange, TableSchema, Value, ValueRef};
 
 /// Separates the hashes of content keys from all other hashes. It is short because the hash
 /// function's cost grows with each block of 64 bytes.
 const HASH_DOMAIN: &[u8] = b"key\0";
 const MAX_TIME_PREFIX: i64 = (1 << 48) - 1;
+
+/// No content has more rows than this, so a key with a larger ordinal belongs to other content.
+const ORDINAL_COUNT: u64 = 1 << 32;
 
 /// What happens when rows derive the same content key. The variant order is part of the format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,8 +62,8 @@ impl KeyDeriver {
         }
     }
 
-    /// Returns the key of `row`, a version 8 UUID. `ordinal` is 0 except for the second and later
-    /// identical rows under [`DuplicateRule::Keep`]. The key cell of `row` is not read.
+    /// Returns the key of `row`, a version 8 UUID. `ordinal` is 0 unless another row holds that key:
+    /// an edited one, or an identical one under [`DuplicateRule::Keep`]. The key cell is not read.
     pub fn derive_uuid(&mut self, row: &[impl AsValueRef], ordinal: u64) -> [u8; 16] {
         let input = &mut self.hash_input;
         input.clear();
@@ -96,6 +99,17 @@ impl KeyDeriver {
 /// are consecutive, so a sort groups them and one range scan finds the smallest free ordinal.
 pub fn add_ordinal(first_uuid: [u8; 16], ordinal: u64) -> [u8; 16] {
     u128::from_be_bytes(first_uuid).wrapping_add(ordinal.into()).to_be_bytes()
+}
+
+/// Returns the encoded keys of all ordinals of the content key `first_uuid`.
+pub fn get_ordinal_range(first_uuid: [u8; 16]) -> KeyRange {
+    let encode = |ordinal| encode_content_key(first_uuid, ordinal).0.into();
+    KeyRange { start: encode(0), end: encode(ORDINAL_COUNT) }
+}
+
+/// Returns the encoded primary key with `ordinal`, given the content key with ordinal 0.
+pub fn encode_content_key(first_uuid: [u8; 16], ordinal: u64) -> Key {
+    Key::from_values([ValueRef::Uuid(add_ordinal(first_uuid, ordinal))])
 }
 
 /// Generates the hidden keys of the rows that one transaction inserts, in increasing order.

@@ -35,12 +35,15 @@ pub use bulk::{
 };
 pub use column_type::ColumnType;
 pub use constraints::{Violation, ViolationKind, find_violations};
-pub use content_key::{ContentKey, DuplicateRule, HiddenKeyGenerator, KeyDeriver, add_ordinal};
+pub use content_key::{
+    ContentKey, DuplicateRule, HiddenKeyGenerator, KeyDeriver, add_ordinal, encode_content_key,
+    get_ordinal_range,
+};
 pub use error::{Result, TableError};
 pub use identifiers::{ChainHash, ColumnId, IndexId, RootHash, SchemaVersion, TableId};
 pub use key::{Key, KeyRange, RowId, append_key_cell, decode_key_cells, split_key_cells};
 pub use reader::{Cells, RowReader, RowView};
-pub use scan::find_free_ordinal;
+pub use scan::{find_free_ordinal, list_ordinal_rows};
 pub use schema::{
     AccessPath, Check, ChildEffect, ChildValue, Column, ForeignKey, ForeignKeyAction,
     HIDDEN_KEY_NAME, Index, MergeRule, ParentEvent, Schema, TableSchema, View,

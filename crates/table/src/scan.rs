@@ -3,8 +3,8 @@
 use anabranch_tree::{Cursor, Direction, NodeStore, Tree};
 
 use crate::{
-    AccessPath, AsValueRef, ColumnId, Key, KeyRange, Result, Snapshot, TableError, TableSchema,
-    ValueRef, add_ordinal,
+    AccessPath, AsValueRef, ColumnId, Key, KeyRange, Result, Row, Snapshot, TableError,
+    TableSchema, encode_content_key, get_ordinal_range,
 };
 
 impl KeyRange {
@@ -70,6 +70,22 @@ pub(crate) fn list_positions(
     permuted_columns.iter().filter_map(|id| columns.iter().position(|column| column == id))
 }
 
+/// Returns the rows of the primary tree `rows` that hold an ordinal of the content key `first_uuid`.
+/// They were inserted with that content, and may have been edited since.
+pub fn list_ordinal_rows(
+    nodes: &NodeStore,
+    table: &TableSchema,
+    rows: &Tree,
+    first_uuid: [u8; 16],
+) -> Result<Vec<(Key, Row)>> {
+    let mut entries = get_ordinal_range(first_uuid).open_cursor(nodes, rows, Direction::Forward);
+    let mut found = Vec::new();
+    while let Some((key, value)) = entries.next()? {
+        found.push((Key::from_slice(key), table.decode_row(key, value)?));
+    }
+    Ok(found)
+}
+
 /// Returns the smallest ordinal, from `min_ordinal` on, whose content key is not in the primary
 /// tree `rows`. `first_uuid` is the key with ordinal 0.
 pub fn find_free_ordinal(
@@ -78,7 +94,7 @@ pub fn find_free_ordinal(
     first_uuid: [u8; 16],
     min_ordinal: u64,
 ) -> Result<u64> {
-    let get_key = |ordinal| Key::from_values([ValueRef::Uuid(add_ordinal(first_uuid, ordinal))]);
+    let get_key = |ordinal| encode_content_key(first_uuid, ordinal);
     if rows.get(nodes, &get_key(min_ordinal))?.is_none() {
         return Ok(min_ordinal);
     }

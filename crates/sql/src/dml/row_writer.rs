@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anabranch_table::{
     ColumnId, DuplicateRule, Key, KeyDeriver, Row, Snapshot, TableId, TableSchema, Value,
-    Violation, add_ordinal,
+    Violation, add_ordinal, encode_content_key, get_ordinal_range,
 };
 use anabranch_tree::BulkContext;
 
@@ -128,8 +128,8 @@ impl<'a> RowWriter<'a> {
             .map_or(Ok(true), |violation| reject_row(violation, policy))
     }
 
-    /// Sets the content key of a new row. A supplied key must be the derived one, or under KEEP that
-    /// of an identical stored row, with which the new row then conflicts.
+    /// Sets the content key of a new row: that of the row which it duplicates, or else the smallest
+    /// free ordinal. A supplied key may also have a smaller ordinal, with whose holder it conflicts.
     pub(super) fn assign_content_key(
         &mut self,
         table: &TableSchema,
@@ -143,15 +143,31 @@ impl<'a> RowWriter<'a> {
         };
         let first_uuid = deriver.derive_uuid(row, 0);
         let get_value = |ordinal| Value::Uuid(add_ordinal(first_uuid, ordinal));
-        let mut ordinal = 0;
+        let mut ordinal;
         if content_key.on_duplicate == DuplicateRule::Keep {
             ordinal = self.ordinals.get(&first_uuid).copied().unwrap_or(0);
-            while self.buffer.contains_row(table.id, &Key::from_values([get_value(ordinal)]))? {
+            while self.buffer.contains_row(table.id, &encode_content_key(first_uuid, ordinal))? {
                 ordinal += 1;
             }
             if ordinal > 1 {
                 self.ordinals.insert(first_uuid, ordinal);
             }
+        } else {
+            let holders = self.buffer.list_ordinal_rows(table, first_uuid)?;
+            holders
+                .keys()
+                .for_each(|key| self.reads.record_row(table.id, key, &content_key.source_columns));
+            let mut equal = holders.values().filter(|it| deriver.derive_uuid(it, 0) == first_uuid);
+            if let Some(holder) = equal.next()
+                && (row[index].is_null()
+                    || get_ordinal_range(first_uuid).contains_key(&table.encode_key(row)))
+            {
+                row[index] = holder[index].clone();
+                return Ok(());
+            }
+            let is_consecutive =
+                |(key, ordinal): &(&Key, u64)| **key == encode_content_key(first_uuid, *ordinal);
+            ordinal = holders.keys().zip(0..).take_while(is_consecutive).count() as u64;
         }
         if row[index].is_null() {
             row[index] = get_value(ordinal);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anabranch_table::{
     AccessPath, Index, IndexId, Key, Row, RowChange, Snapshot, TableId, TableSchema, TableTrees,
-    Value, update_indexes,
+    Value, get_ordinal_range, list_ordinal_rows, update_indexes,
 };
 use anabranch_tree::{BulkContext, NodeStore, VisitTrees, persist_trees};
 
@@ -75,6 +75,27 @@ impl<'a> WriteBuffer<'a> {
             Some(row) => Ok(row.is_some()),
             None => Ok(self.snapshot.get_rows_tree(table).contains_key(self.nodes, key)?),
         }
+    }
+
+    /// Returns the current rows that hold an ordinal of the content key `first_uuid`.
+    pub(super) fn list_ordinal_rows(
+        &self,
+        table: &TableSchema,
+        first_uuid: [u8; 16],
+    ) -> Result<BTreeMap<Key, Row>, SqlError> {
+        let tree = self.snapshot.get_rows_tree(table.id);
+        let mut rows =
+            BTreeMap::from_iter(list_ordinal_rows(self.nodes, table, &tree, first_uuid)?);
+        let Some(buffer) = self.tables.get(&table.id) else { return Ok(rows) };
+        let range = get_ordinal_range(first_uuid);
+        let buffered = buffer.rows.range(Key(range.start.into())..);
+        for (key, (_, current)) in buffered.take_while(|(key, _)| key[..] < range.end[..]) {
+            match current {
+                Some(row) => rows.insert(key.clone(), row.clone()),
+                None => rows.remove(key),
+            };
+        }
+        Ok(rows)
     }
 
     /// Returns the key of a row that has the cells of `row` in the unique `index`.

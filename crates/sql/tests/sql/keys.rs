@@ -74,6 +74,28 @@ fn identical_rows_take_the_smallest_free_ordinal() {
 }
 
 #[test]
+fn row_that_was_edited_is_no_duplicate_of_its_former_content() {
+    for rule in ["FAIL", "COLLAPSE"] {
+        let mut database = create_database(rule);
+        let insert = "INSERT OR IGNORE INTO c (body, at) VALUES ('x', '2026-03-01'), ('x', '2026-03-01') RETURNING id";
+        let first_key = database.query(insert);
+        database.execute("UPDATE c SET body = 'edited'");
+        let second_key = database.query(insert);
+        let expected = format!("{first_key}|edited; {second_key}|x");
+        assert_eq!(database.query("SELECT id, body FROM c"), expected);
+        assert_eq!(database.query(insert), "");
+
+        // The duplicate is found behind a free ordinal too.
+        database.execute("DELETE FROM c WHERE body = 'edited'");
+        assert_eq!(database.query(insert), "");
+        let supplied = format!("INSERT INTO c VALUES ('{first_key}', 'x', '2026-03-01')");
+        assert_eq!(database.get_violation(&supplied), ViolationKind::Unique);
+        database.execute("UPDATE c SET body = 'edited'");
+        assert_eq!(database.query(insert), first_key);
+    }
+}
+
+#[test]
 fn rows_without_a_key_keep_their_order_and_differ_between_clones() {
     let compute_root = |clone_id: &[u8]| {
         let mut database = Database::new("CREATE TABLE t (x INTEGER)");

@@ -14,7 +14,8 @@ use super::{IndexEmitter, build_index_trees, find_bulk_violations};
 use crate::key::{create_key_error, decode_key_cell};
 use crate::{
     DuplicateRule, Key, KeyDeriver, Result, Snapshot, TableError, TableId, TableSchema, TableTrees,
-    Value, ValueRef, Violation, ViolationKind, add_ordinal, find_free_ordinal,
+    Value, ValueRef, Violation, ViolationKind, encode_content_key, find_free_ordinal,
+    list_ordinal_rows,
 };
 
 const HEADER_LENGTH: usize = 9;
@@ -79,9 +80,7 @@ impl RowWriter<'_> {
             && row[*index].is_null()
         {
             row[*index] = Value::Uuid(deriver.derive_uuid(row, 0));
-            if keeps_duplicates(self.table) {
-                source = KeySource::FirstOrdinal;
-            }
+            source = KeySource::FirstOrdinal;
         }
         self.table.validate_row(row)?;
         self.key.clear();
@@ -130,11 +129,16 @@ impl<'a> BulkLoader<'a> {
         let stage = Stage::new(format!("build {}", table.name))
             .with_base_tree(&base.rows)
             .with_streams(1 + index_ids.len());
-        let group_length = if keeps_duplicates(table) { ORDINAL_GROUP_LENGTH } else { usize::MAX };
+        let group_length =
+            if table.content_key.is_some() { ORDINAL_GROUP_LENGTH } else { usize::MAX };
         let get_group_length = |key: &[u8]| key.len().min(group_length);
         let mut output =
             self.job.reduce_groups(&stage, records, get_group_length, |records, output| {
+                let content_key = table.content_key.as_ref();
+                let unique_content_key =
+                    content_key.filter(|key| key.on_duplicate != DuplicateRule::Keep);
                 let inserter = Inserter {
+                    unique_content: unique_content_key.map(|key| KeyDeriver::new(table, key)),
                     table,
                     nodes: context.nodes(),
                     existing_rows: &base.rows,
@@ -201,8 +205,11 @@ impl<'a> BulkLoader<'a> {
     }
 }
 
-fn keeps_duplicates(table: &TableSchema) -> bool {
-    table.content_key.as_ref().is_some_and(|key| key.on_duplicate == DuplicateRule::Keep)
+fn decode_uuid(key: &[u8]) -> Result<[u8; 16]> {
+    match decode_key_cell(key)? {
+        ValueRef::Uuid(uuid) => Ok(uuid),
+        _ => Err(create_key_error("a content key is not a UUID")),
+    }
 }
 
 fn read_tag(value: &[u8]) -> u64 {
@@ -216,7 +223,7 @@ fn select_first(mut rows: Vec<RejectedRow>, limit: usize) -> Vec<RejectedRow> {
     rows
 }
 
-/// Identical rows under `ON DUPLICATE KEEP` that have no key yet.
+/// Identical rows whose first ordinal is taken, and that have no key yet.
 struct WaitingRows {
     first_uuid: [u8; 16],
     next_ordinal: u64,
@@ -232,6 +239,8 @@ struct Inserter<'a> {
     existing_rows: &'a Tree,
     emitter: IndexEmitter<'a>,
     records_tags: bool,
+    /// Present if the table has a content key under which equal content is a duplicate.
+    unique_content: Option<KeyDeriver>,
     output: &'a mut TaskOutput,
 }
 
@@ -244,19 +253,26 @@ impl Inserter<'_> {
     ) -> Result<Vec<RejectedRow>> {
         let (mut previous_key, mut previous_tag) = (Vec::new(), None);
         let (mut duplicates, mut waiting) = (Vec::new(), None::<WaitingRows>);
+        let (mut previous_value, mut is_content_present) = (Vec::new(), false);
         while let Some((key, value)) = records.next()? {
             let (is_repeat, tag) = (key == previous_key, read_tag(value));
+            let is_derived = value[0] == KeySource::FirstOrdinal as u8;
+            is_content_present |= is_repeat && self.has_unique_content(key, &previous_value)?;
+            if self.unique_content.is_some() {
+                value.clone_into(&mut previous_value);
+            }
             if !is_repeat {
                 self.insert_waiting_rows(&mut waiting, Some(key))?;
                 key.clone_into(&mut previous_key);
-                previous_tag = None;
-                if !self.existing_rows.contains_key(self.nodes, key)? {
-                    previous_tag = Some(tag);
+                let is_taken;
+                (is_taken, is_content_present) = self.check_existing_rows(key, is_derived)?;
+                previous_tag = (!is_taken && !is_content_present).then_some(tag);
+                if previous_tag.is_some() {
                     self.insert_row(key, value)?;
                     continue;
                 }
             }
-            if value[0] == KeySource::Fixed as u8 {
+            if !is_derived || is_content_present {
                 let (name, key) = (&self.table.name, self.table.format_key(&Key::from_slice(key)));
                 let message =
                     format!("UNIQUE constraint failed: {name} already has a row with {key}");
@@ -266,9 +282,7 @@ impl Inserter<'_> {
                 }
                 continue;
             }
-            let ValueRef::Uuid(first_uuid) = decode_key_cell(key)? else {
-                return Err(create_key_error("a content key is not a UUID"));
-            };
+            let first_uuid = decode_uuid(key)?;
             match &mut waiting {
                 Some(rows) if rows.first_uuid == first_uuid => rows.count += 1,
                 Some(_) => {
@@ -284,6 +298,26 @@ impl Inserter<'_> {
         Ok(duplicates)
     }
 
+    /// Returns whether an existing row holds `key`, and whether one has the content that derives it.
+    fn check_existing_rows(&mut self, key: &[u8], is_derived: bool) -> Result<(bool, bool)> {
+        let Some(deriver) =
+            self.unique_content.as_mut().filter(|_| is_derived && !self.existing_rows.is_empty())
+        else {
+            return Ok((self.existing_rows.contains_key(self.nodes, key)?, false));
+        };
+        let first_uuid = decode_uuid(key)?;
+        let rows = list_ordinal_rows(self.nodes, self.table, self.existing_rows, first_uuid)?;
+        let is_taken = rows.first().is_some_and(|(first, _)| **first == *key);
+        Ok((is_taken, rows.iter().any(|(_, row)| deriver.derive_uuid(row, 0) == first_uuid)))
+    }
+
+    /// Returns whether the record makes a later one that derives the same `key` a duplicate.
+    fn has_unique_content(&mut self, key: &[u8], value: &[u8]) -> Result<bool> {
+        let Some(deriver) = &mut self.unique_content else { return Ok(false) };
+        let row = self.table.decode_row(key, &value[HEADER_LENGTH..])?;
+        Ok(deriver.derive_uuid(&row, 0) == decode_uuid(key)?)
+    }
+
     /// Gives waiting rows the free ordinals below `next_key`, which the next record takes.
     fn insert_waiting_rows(
         &mut self,
@@ -297,7 +331,7 @@ impl Inserter<'_> {
                 rows.first_uuid,
                 rows.next_ordinal,
             )?;
-            let key = Key::from_values([ValueRef::Uuid(add_ordinal(rows.first_uuid, ordinal))]);
+            let key = encode_content_key(rows.first_uuid, ordinal);
             if next_key.is_some_and(|next_key| next_key <= &*key) {
                 rows.next_ordinal = ordinal + u64::from(next_key == Some(&*key));
                 break;

@@ -3,7 +3,8 @@ use std::sync::Arc;
 
 use anabranch_store::OsFileSystem;
 use anabranch_table::{
-    BulkLoader, KeyDeriver, LoadOutcome, Row, Snapshot, TableId, Value, build_indexes,
+    BulkLoader, DuplicateRule, KeyDeriver, LoadOutcome, Row, Snapshot, TableId, Value,
+    build_indexes,
 };
 use anabranch_tree::{BulkContext, Edit};
 use rand::prelude::*;
@@ -73,6 +74,34 @@ fn load_equals_row_by_row_inserts() {
         );
         assert_eq!(actual.tables, base.tables, "seed {seed}");
     }
+}
+
+#[test]
+fn only_unedited_rows_are_duplicates_of_loaded_content() {
+    let (context, mut empty) = create_database();
+    let table = Arc::make_mut(&mut empty.schema).get_table_mut(EVENTS).unwrap();
+    table.content_key.as_mut().unwrap().on_duplicate = DuplicateRule::Fail;
+    let mut deriver = KeyDeriver::new(table, table.content_key.as_ref().unwrap());
+    let derived = vec![Value::Null, Value::Timestamp(0), "x".into()];
+    let [edited, second] = [(0, "edited"), (1, "x")].map(|(ordinal, body)| {
+        vec![Value::Uuid(deriver.derive_uuid(&derived, ordinal)), Value::Timestamp(0), body.into()]
+    });
+    let create_snapshot = |rows: &[&Row]| {
+        let mut snapshot = empty.clone();
+        write_rows(&context, &mut snapshot, EVENTS, rows.iter().map(|&row| (row.clone(), true)));
+        snapshot
+    };
+    let load_over = |existing: &[&Row], loaded: &[&Row]| {
+        let loaded: Vec<_> = loaded.iter().copied().cloned().collect();
+        load_rows(&context, &create_snapshot(existing), EVENTS, &loaded)
+    };
+    for outcome in [load_over(&[&edited], &[&derived]), load_over(&[], &[&derived, &edited])] {
+        let LoadOutcome::Loaded(actual) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(actual.tables, create_snapshot(&[&edited, &second]).tables);
+    }
+    assert_eq!(list_rejections(load_over(&[], &[&derived, &derived])), [(1, Some(0))]);
+    assert_eq!(list_rejections(load_over(&[&edited], &[&derived, &derived])), [(1, None)]);
+    assert_eq!(list_rejections(load_over(&[&second], &[&derived])), [(0, None)]);
 }
 
 #[test]

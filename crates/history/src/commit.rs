@@ -53,6 +53,12 @@ pub enum CommitKind {
         /// The hash of everything in the entry but its parents.
         body_hash: [u8; HASH_LENGTH],
     },
+    /// The substitute for a commit or an entry that a restored remote has lost. It has no writes.
+    /// While the log lacks `missing`, a commit that names it as a parent descends from the graft.
+    Graft {
+        /// The ID of the lost commit or entry.
+        missing: CommitId,
+    },
 }
 
 /// The fields of a commit.
@@ -116,6 +122,11 @@ impl Commit {
             CommitKind::Entry { index, .. } => Parent::Entry(EntryReference { index, id: self.id }),
             _ => Parent::Commit(self.id),
         }
+    }
+
+    /// Returns whether this is the header of a log entry.
+    pub fn is_header(&self) -> bool {
+        matches!(self.kind, CommitKind::Entry { .. })
     }
 
     /// Returns whether a user made this commit, so that it is listed and counted.

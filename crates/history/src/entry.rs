@@ -7,7 +7,7 @@ use anabranch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
 use crate::effect::VersionEffect;
-use crate::stamp::Stamp;
+use crate::stamp::{Sequence, Stamp};
 use crate::{Ancestors, Branch, Commit, CommitContent, CommitId, CommitKind, Parent};
 
 /// Names one entry of a log. The default names the empty start that all logs share.
@@ -28,20 +28,31 @@ pub struct AcceptedCommit {
     pub ancestors: Ancestors,
     /// The ID of the token that pushed it.
     pub token_id: Option<u64>,
-    /// The distance back to the first commit of its sequence; see `Stamp::sequence`.
-    pub(crate) sequence_offset: u64,
+    /// Its sequence, in which `first` is the distance back from the commit's own position.
+    pub(crate) relative_sequence: Sequence,
 }
 
 impl AcceptedCommit {
+    pub(crate) fn new(commit: Commit, stamp: &Stamp, token_id: Option<u64>) -> Self {
+        let first = stamp.position - stamp.sequence.first;
+        let relative_sequence = Sequence { first, ..stamp.sequence };
+        Self { commit, ancestors: stamp.ancestors.clone(), token_id, relative_sequence }
+    }
+
     /// Returns whether this commit descends from `other`, which has `position` in the same log.
     pub fn descends_from(&self, other: &AcceptedCommit, position: u64) -> bool {
-        self.ancestors.contains_position(position, position.saturating_sub(other.sequence_offset))
+        self.ancestors.contains_position(position, other.get_sequence(position))
+    }
+
+    fn get_sequence(&self, position: u64) -> Sequence {
+        let first = position.saturating_sub(self.relative_sequence.first);
+        Sequence { first, ..self.relative_sequence }
     }
 
     pub(crate) fn get_stamp(&self, position: u64) -> Stamp {
         Stamp {
             position,
-            sequence: position.saturating_sub(self.sequence_offset),
+            sequence: self.get_sequence(position),
             ancestors: self.ancestors.clone(),
             time: self.commit.time,
             id: self.commit.id(),
@@ -95,7 +106,7 @@ impl Entry {
     /// Returns the entry as a merge commit without writes. Its ID is the entry's ID.
     pub fn to_commit(&self) -> Commit {
         let placements: Vec<_> = (self.commits.iter())
-            .map(|accepted| (&accepted.ancestors, accepted.token_id, accepted.sequence_offset))
+            .map(|accepted| (&accepted.ancestors, accepted.token_id, accepted.relative_sequence))
             .collect();
         let body =
             (self.first_position, placements, &self.upgrades, self.retired_version, &self.effects);

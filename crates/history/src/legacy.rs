@@ -51,6 +51,7 @@ impl Serialize for Commit {
             | CommitKind::Claim
             | CommitKind::Carried
             | CommitKind::Entry { .. } => true,
+            CommitKind::Graft { .. } => false,
         };
         if has_version_1_kind && amendments.is_empty() && accepted_consequences.is_empty() {
             (kind, parents, schema_version, chain_hash, author, time, nonce, message, changesets)

@@ -21,6 +21,7 @@ mod error;
 mod history;
 mod legacy;
 mod log;
+mod log_records;
 mod merge;
 mod push;
 mod record;

@@ -1,11 +1,12 @@
 //! Access to a branch's log. A branch value holds a consecutive end of it, possibly empty.
 
-use std::ops::{Bound, RangeInclusive};
+use std::ops::RangeInclusive;
 
 use anabranch_base::Record;
-use anabranch_tree::{Direction, Edit, NodeStore, map_batch};
+use anabranch_tree::{Direction, NodeStore, map_batch};
 use bytes::Bytes;
 
+use crate::log_records::{decode_index, encode_first_key, list_insertions, read_records};
 use crate::{Branch, Entry, EntryReference, HistoryError, Result};
 
 /// From this many entries on, the thread pool encodes, decodes and hashes them.
@@ -19,20 +20,22 @@ pub fn map_entries<'a, T: Send>(
     map_batch(entries, entries.len(), PARALLEL_ENTRY_COUNT, map)
 }
 
-pub(crate) fn encode_log_key(index: u64) -> Bytes {
-    Bytes::copy_from_slice(&index.to_be_bytes())
-}
-
 impl Branch {
     /// Returns the index of the first entry that this value holds, or the next index if none.
-    pub fn get_first_held_index(&self) -> u64 {
-        (self.tip.index + 1).saturating_sub(self.log.len())
+    pub fn find_first_held_index(&self, nodes: &NodeStore) -> Result<u64> {
+        let first_key = self.log.get_key_at(nodes, 0)?;
+        first_key.map_or(Ok(self.tip.index + 1), |key| decode_index(&key))
+    }
+
+    /// Returns whether this value holds the entry with `index`.
+    pub(crate) fn holds_entry(&self, nodes: &NodeStore, index: u64) -> Result<bool> {
+        Ok(self.log.contains_key(nodes, &encode_first_key(index))?)
     }
 
     /// Returns the entry with `index`.
     pub fn get_entry(&self, nodes: &NodeStore, index: u64) -> Result<Entry> {
-        let encoded = self.log.get(nodes, &index.to_be_bytes())?;
-        Ok(Entry::from_record(&encoded.ok_or(HistoryError::EntryNotHeld(index))?)?)
+        let encoded = read_records(nodes, &self.log, index..=index, Direction::Forward).next();
+        Ok(Entry::from_record(&encoded.ok_or(HistoryError::EntryNotHeld(index))??)?)
     }
 
     /// Returns the ID of the entry with `index`, or `None` if the log is shorter.
@@ -67,7 +70,7 @@ impl Branch {
         if index >= self.tip.index {
             return Ok((index == self.tip.index).then_some((self.tip, self.end_position)));
         }
-        let encoded = self.log.get(nodes, &(index + 1).to_be_bytes())?;
+        let encoded = self.log.get(nodes, &encode_first_key(index + 1))?;
         let encoded = encoded.ok_or(HistoryError::EntryNotHeld(index + 1))?;
         Ok(Some(Entry::decode_start(&encoded)?))
     }
@@ -80,13 +83,10 @@ impl Branch {
         direction: Direction,
     ) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
         let (first, last) = (*indexes.start().max(&1), *indexes.end());
-        if first <= last.min(self.tip.index) && first < self.get_first_held_index() {
+        if first <= last.min(self.tip.index) && !self.holds_entry(nodes, first)? {
             return Err(HistoryError::EntryNotHeld(first));
         }
-        let (first, last) = (first.to_be_bytes(), last.to_be_bytes());
-        let (start, end) = (Bound::Included(&first[..]), Bound::Included(&last[..]));
-        let entries = self.log.range(nodes, start, end, direction).into_entries();
-        Ok(entries.map(|entry| Ok(entry?.1)))
+        Ok(read_records(nodes, &self.log, first..=last, direction))
     }
 
     /// Returns the entries with the given indexes, in `direction`.
@@ -103,7 +103,7 @@ impl Branch {
     /// Adds older `entries`, oldest first, that end directly before the first held entry. The hash
     /// chain verifies them. A merge or a rewind reads them only after [`Branch::retain_trees`].
     pub fn prepend_entries(&mut self, nodes: &NodeStore, entries: &[Entry]) -> Result<()> {
-        let index = self.get_first_held_index() - 1;
+        let index = self.find_first_held_index(nodes)? - 1;
         let mut expected = self.find_entry_reference(nodes, index)?.unwrap_or(self.tip);
         for entry in entries.iter().rev() {
             if entry.compute_reference() != expected {
@@ -130,17 +130,20 @@ impl Branch {
         nodes: &NodeStore,
         last_index: u64,
     ) -> Result<impl Iterator<Item = Result<Entry>> + use<'a>> {
-        let first_index = self.get_first_held_index();
-        let entries = self.read_entries(nodes, first_index..=last_index, Direction::Backward)?;
-        let entries = entries.map(|entry| {
-            let entry = entry?;
-            match self.bulk_trees.contains_key(&entry.get_index()) || entry.list_trees().is_empty()
-            {
-                true => Ok(entry),
-                false => Err(HistoryError::EntryNotHeld(entry.get_index())),
-            }
-        });
-        Ok(entries.chain([Err(HistoryError::EntryNotHeld(first_index - 1))]))
+        let mut records = read_records(nodes, &self.log, 1..=last_index, Direction::Backward);
+        Ok((0..=last_index.min(self.tip.index)).rev().map(move |index| {
+            let record = records.next().ok_or(HistoryError::EntryNotHeld(index))??;
+            let entry = Entry::from_record(&record)?;
+            self.require_trees(&entry).map(|()| entry)
+        }))
+    }
+
+    /// Fails unless the chunks of [`Entry::list_trees`] are present for this entry of the log.
+    pub fn require_trees(&self, entry: &Entry) -> Result<()> {
+        match self.bulk_trees.contains_key(&entry.get_index()) || entry.list_trees().is_empty() {
+            true => Ok(()),
+            false => Err(HistoryError::EntryNotHeld(entry.get_index())),
+        }
     }
 
     /// Appends `entries` to the log and advances the counters. The caller applies their effects.
@@ -162,11 +165,10 @@ impl Branch {
     }
 
     fn insert_log_records(&mut self, nodes: &NodeStore, entries: &[Entry]) -> Result<()> {
-        let create_edit = |entry: &Entry| Edit {
-            key: encode_log_key(entry.get_index()),
-            value: Some(entry.to_record().into()),
-        };
-        self.log = self.log.apply(nodes, &map_entries(entries, create_edit))?;
+        let list_edits =
+            |entry: &Entry| list_insertions(entry.get_index(), entry.to_record().into());
+        let edits: Vec<_> = map_entries(entries, list_edits).into_iter().flatten().collect();
+        self.log = self.log.apply(nodes, &edits)?;
         Ok(())
     }
 }

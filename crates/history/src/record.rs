@@ -139,7 +139,7 @@ impl History {
             commit,
             ancestors,
             token_id: None,
-            sequence_offset: 0,
+            relative_sequence: Default::default(),
         });
         entry.effects.push(VersionEffect {
             version,

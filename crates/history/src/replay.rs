@@ -15,7 +15,8 @@ use crate::branch::VersionState;
 use crate::changeset::{edit_rows, read_row};
 use crate::effect::{TreeEffect, VersionEffect};
 use crate::history::get_table;
-use crate::log::{PARALLEL_ENTRY_COUNT, encode_log_key};
+use crate::log::PARALLEL_ENTRY_COUNT;
+use crate::log_records::remove_records;
 use crate::{Branch, Entry, History, HistoryError, Result, RowDelta};
 
 /// Fewer rows than this are read on the calling thread.
@@ -198,17 +199,15 @@ impl History {
         for batch in &entries.chunks(REWIND_BATCH_SIZE) {
             let batch: Vec<Entry> = batch.try_collect()?;
             self.apply_effects(&mut rewound, batch.iter(), Direction::Backward)?;
-            let keys = batch.iter().rev().map(|entry| encode_log_key(entry.get_index()));
-            let removals = keys.map(|key| Edit { key, value: None }).collect_vec();
-            rewound.log = rewound.log.apply(nodes, &removals)?;
             for entry in &batch {
                 (rewound.tip, rewound.end_position) = (entry.previous, entry.first_position);
                 rewound.visible_commit_count -= entry.count_visible_commits();
             }
+            rewound.log = remove_records(nodes, &rewound.log, rewound.tip.index + 1..=u64::MAX)?;
         }
         rewound.late_end_position = rewound.late_end_position.min(rewound.end_position);
         rewound.bulk_end_position = rewound.bulk_end_position.min(rewound.end_position);
-        if rewound.get_first_held_index() <= rewound.tip.index {
+        if rewound.holds_entry(nodes, rewound.tip.index)? {
             let entry = rewound.get_entry(nodes, rewound.tip.index)?;
             if let Some(effect) = entry.get_effect(rewound.get_version()) {
                 self.verify_root(&rewound, &entry, effect)?;

@@ -5,18 +5,54 @@
 //! An ordinary commit descends from a prefix of the log, and the test is one integer comparison.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
 use crate::CommitId;
 
+/// The sequences that a commit belongs to. A *sequence* is a series of commits in which each is a
+/// parent of the next, and is identified by the position of its first commit.
+///
+/// It is encoded as one integer, so that without a source it has the bytes of format version 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "u128", into = "u128")]
+pub(crate) struct Sequence {
+    /// The commit's own sequence, in which it has at most one successor.
+    pub first: u64,
+    /// For a commit that was copied from another log, the sequence of that log's headers. The commit
+    /// counts as a member of that too, because every later member descends from it.
+    pub source: Option<u64>,
+}
+
+impl Sequence {
+    /// Returns whether the commit is a header whose sequence is the source of its log's commits.
+    pub fn is_source(self) -> bool {
+        self.source == Some(self.first)
+    }
+
+    fn list_ids(self) -> impl Iterator<Item = u64> {
+        [self.first].into_iter().chain(self.source)
+    }
+}
+
+impl From<u128> for Sequence {
+    fn from(packed: u128) -> Self {
+        Self { first: packed as u64, source: ((packed >> 64) as u64).checked_sub(1) }
+    }
+}
+
+impl From<Sequence> for u128 {
+    fn from(Sequence { first, source }: Sequence) -> Self {
+        source.map_or(0, |source| (Self::from(source) + 1) << 64) | Self::from(first)
+    }
+}
+
 /// A commit's position in the causal order of one log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Stamp {
     pub position: u64,
-    /// The position of the first commit of this commit's sequence: a series of commits in which
-    /// each is a parent of the next. A commit has at most one successor in its sequence.
-    pub sequence: u64,
+    pub sequence: Sequence,
     pub ancestors: Ancestors,
     pub time: i64,
     pub id: CommitId,
@@ -39,11 +75,11 @@ impl Stamp {
 pub struct Ancestors {
     /// Every position below this one is an ancestor.
     prefix: u64,
-    /// Sorted, disjoint, non-adjacent half-open ranges above `prefix`. Commits merged from another
-    /// branch have these.
+    /// Sorted, disjoint, non-adjacent half-open ranges above `prefix`. They cover the copied commits
+    /// that have no source.
     ranges: Vec<(u64, u64)>,
     /// Sorted pairs of a sequence and its last position that is an ancestor. One pair covers any
-    /// number of commits that a clone pushed without pulling.
+    /// number of commits that a clone pushed without pulling, or that were copied from one log.
     sequences: Vec<(u64, u64)>,
 }
 
@@ -74,32 +110,64 @@ impl Ancestors {
         self.contains_position(stamp.position, stamp.sequence)
     }
 
-    pub(crate) fn contains_position(&self, position: u64, sequence: u64) -> bool {
-        if position < self.prefix {
-            return true;
+    pub(crate) fn contains_position(&self, position: u64, sequence: Sequence) -> bool {
+        self.is_in_ranges(position)
+            || sequence.list_ids().any(|id| self.find_last_position(id) >= Some(position))
+    }
+
+    /// Returns the last position up to which the set has every member of `sequence`.
+    pub(crate) fn find_last_position(&self, sequence: u64) -> Option<u64> {
+        let index = self.sequences.binary_search_by_key(&sequence, |&(first, _)| first).ok()?;
+        Some(self.sequences[index].1)
+    }
+
+    fn is_in_ranges(&self, position: u64) -> bool {
+        let index = || self.ranges.partition_point(|&(_, end)| end <= position);
+        position < self.prefix
+            || self.ranges.get(index()).is_some_and(|&(start, _)| start <= position)
+    }
+
+    /// Adds `positions`. Their ancestors must be among them or in the set.
+    pub(crate) fn add_range(&mut self, positions: Range<u64>) {
+        if !positions.is_empty() {
+            self.ranges.push((positions.start, positions.end));
+            self.normalize();
         }
-        let range_index = self.ranges.partition_point(|&(_, end)| end <= position);
-        let sequence_index = self.sequences.binary_search_by_key(&sequence, |&(first, _)| first);
-        self.ranges.get(range_index).is_some_and(|&(start, _)| start <= position)
-            || sequence_index.is_ok_and(|index| position <= self.sequences[index].1)
     }
 
-    /// Adds one position.
-    pub(crate) fn add_position(&mut self, position: u64) {
-        self.ranges.push((position, position + 1));
+    /// Adds the members of `source` up to `last_position`. Their other ancestors must be in the set.
+    pub(crate) fn add_source(&mut self, source: u64, last_position: u64) {
+        self.sequences.push((source, last_position));
         self.normalize();
     }
 
-    /// Adds `stamp` and the earlier commits of its sequence.
+    /// Adds `stamp` and its ancestors, in a form that stays compact along its sequence.
     pub(crate) fn add_sequence(&mut self, stamp: &Stamp) {
-        self.sequences.push((stamp.sequence, stamp.position));
-        self.normalize();
+        self.sequences.push((stamp.sequence.first, stamp.position));
+        self.add_all(&stamp.ancestors);
     }
 
-    pub(crate) fn add_all(&mut self, other: &Self) {
+    /// Adds `stamp` and its ancestors, in a form that stays compact along a copied log.
+    pub(crate) fn add_copied(&mut self, stamp: &Stamp) {
+        match self.contains(stamp) {
+            true => {}
+            false if stamp.sequence.is_source() => self.add_sequence(stamp),
+            false => {
+                self.add_all(&stamp.ancestors);
+                self.add_range(stamp.position..stamp.position + 1);
+            }
+        }
+    }
+
+    fn add_all(&mut self, other: &Self) {
+        for &(first, last) in &other.sequences {
+            // The set has the ancestors of its members, so a sequence is covered if its end is.
+            if !self.is_in_ranges(last) {
+                self.sequences.push((first, last));
+            }
+        }
         self.prefix = self.prefix.max(other.prefix);
         self.ranges.extend(&other.ranges);
-        self.sequences.extend(&other.sequences);
         self.normalize();
     }
 
@@ -136,7 +204,7 @@ pub(crate) fn find_heads<'a, T>(
             break;
         }
         // Ancestry is transitive, so testing against the heads alone is enough.
-        if seen_sequences.get(&stamp.sequence) >= Some(&stamp.position)
+        if stamp.sequence.list_ids().any(|id| seen_sequences.get(&id) >= Some(&stamp.position))
             || heads_with_ranges.iter().any(|head| head.descends_from(stamp))
         {
             continue;
@@ -156,21 +224,23 @@ pub(crate) fn find_heads<'a, T>(
 
 #[cfg(test)]
 mod tests {
+    use anabranch_base::{decode, encode};
+
     use super::*;
 
-    fn create_stamp(position: u64, sequence: u64, ancestors: Ancestors) -> Stamp {
-        Stamp { position, sequence, ancestors, time: 0, id: CommitId::default() }
+    fn create_stamp(position: u64, sequence: u128, ancestors: Ancestors) -> Stamp {
+        Stamp { position, sequence: sequence.into(), ancestors, time: 0, id: CommitId::default() }
     }
 
     #[test]
     fn adjacent_positions_join_the_prefix() {
         let mut ancestors = Ancestors::from_prefix(2);
         for position in [5, 3, 7, 4] {
-            ancestors.add_position(position);
+            ancestors.add_range(position..position + 1);
         }
         assert_eq!(ancestors.ranges, [(3, 6), (7, 8)]);
         assert_eq!(ancestors.get_upper_bound(), 8);
-        ancestors.add_position(2);
+        ancestors.add_range(2..3);
         assert_eq!((ancestors.prefix, ancestors.ranges), (6, vec![(7, 8)]));
     }
 
@@ -181,9 +251,18 @@ mod tests {
             ancestors.add_sequence(&create_stamp(position, 10, Ancestors::default()));
         }
         assert_eq!(ancestors.sequences, [(10, 998)]);
-        assert!(ancestors.contains_position(500, 10));
-        assert!(!ancestors.contains_position(501, 501));
-        assert!(!ancestors.contains_position(1000, 10));
+        assert!(ancestors.contains_position(500, 10.into()));
+        assert!(!ancestors.contains_position(501, 501.into()));
+        assert!(!ancestors.contains_position(1000, 10.into()));
+    }
+
+    #[test]
+    fn sequence_without_a_source_is_encoded_as_its_first_position() {
+        for first in [0, 300, u64::MAX] {
+            assert_eq!(encode(&Sequence { first, source: None }), encode(&first));
+            let sequence = Sequence { first, source: Some(first / 2) };
+            assert_eq!(decode::<Sequence>("sequence", &encode(&sequence)).unwrap(), sequence);
+        }
     }
 
     #[test]

@@ -5,20 +5,21 @@
 use std::collections::HashSet;
 
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitKind, Conflict, Conflicted, HistoryError, LogTimeline,
-    MergeOutcome, MergeRequest, Parent, Upgrade,
+    Branch, Commit, CommitContent, CommitKind, Conflict, Conflicted, LogTimeline, MergeOutcome,
+    MergeRequest, Parent, Upgrade,
 };
 use anabranch_store::ChunkHash;
 use anabranch_table::Snapshot;
 use anabranch_tree::{Direction, Tree};
 
+use super::source_log::SourceLog;
 use super::{MergeReport, MergeSource, Merging};
 use crate::storage::{BranchState, Carried, Update, Workspace};
 use crate::sync::{
     Downloader, Mirrors, MissingHistory, find_tips, list_pending_commits, require_common_chain,
 };
 use crate::upgrade::find_upgrades;
-use crate::{ConflictPolicy, Error, Result, VersionError};
+use crate::{ConflictPolicy, Result, VersionError};
 
 pub(super) const STAGE_COUNT: usize = 3;
 
@@ -212,33 +213,24 @@ impl Merging<'_> {
     ) -> Result<OrStop<StageResult>> {
         let old: &Workspace = self.update;
         let (history, head) = (old.get_history(), old.get_head());
-        let mut source: Branch = history.get_nodes().get_object(&source_state.head)?;
+        let source: Branch = history.get_nodes().get_object(&source_state.head)?;
         require_common_chain(head, source.get_chain(), name)?;
         if source.get_version() > head.get_version() {
             let (local, other_version) = (head.get_version(), source.get_version());
             return Err(VersionError::Older { local, other: name.to_owned(), other_version }.into());
         }
-        let mut index = head.get_tip().index.min(source.get_tip().index);
-        let commits = loop {
-            let own_entry = head.find_entry_reference(history.get_nodes(), index)?;
-            match list_source_commits(old, &source, source_state, index, own_entry) {
-                Ok(Some(commits)) => break commits,
-                Ok(None) => index -= 1,
-                Err(Error::History(HistoryError::EntryNotHeld(missing_index))) => {
-                    let remote =
-                        self.update.repository.connect_to_origin(&old.state, source_state)?;
-                    let options = self.update.repository.get_options();
-                    let downloader = Downloader { stores: &old.stores, options, remote: &remote };
-                    source = downloader.extend_log(
-                        history,
-                        &source,
-                        missing_index,
-                        &source_state.pins,
-                    )?;
-                }
-                Err(error) => return Err(error),
-            }
+        let extend_log = |branch: &Branch, index| {
+            let remote = self.update.repository.connect_to_origin(&old.state, source_state)?;
+            let options = self.update.repository.get_options();
+            let downloader = Downloader { stores: &old.stores, options, remote: &remote };
+            downloader.extend_log(history, branch, index, &source_state.pins)
         };
+        let nodes = history.get_nodes();
+        let mut log = SourceLog { nodes, branch: source, extend_log: &extend_log };
+        let index = log.find_merge_base(head)?;
+        let pending = log.read_log(|log| list_pending_commits(nodes, log, source_state, index))?;
+        let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+        let source = log.branch;
         let stage = Stage {
             index: 0,
             start: head,
@@ -364,25 +356,4 @@ impl Merging<'_> {
         };
         Ok(Ok(StageResult { branch, commits, own_commit }))
     }
-}
-
-/// Returns the commits of `source` after its entry with `index`, if that entry is `expected`.
-fn list_source_commits(
-    workspace: &Workspace,
-    source: &Branch,
-    state: &BranchState,
-    index: u64,
-    expected: Option<anabranch_history::EntryReference>,
-) -> Result<Option<Vec<Commit>>> {
-    let nodes = workspace.stores.get_nodes();
-    if source.find_entry_reference(nodes, index)? != expected {
-        return Ok(None);
-    }
-    let last_index = source.get_tip().index;
-    source
-        .read_history(nodes, last_index)?
-        .take((last_index - index) as usize)
-        .try_for_each(|e| e.map(drop))?;
-    let pending = list_pending_commits(nodes, source, state, index)?;
-    Ok(Some(pending.into_iter().map(|pending| pending.commit).collect()))
 }

@@ -6,6 +6,7 @@
 mod attempt;
 mod report;
 mod resolve;
+mod source_log;
 
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{

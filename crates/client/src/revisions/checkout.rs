@@ -203,7 +203,8 @@ impl Repository {
             let Some(found) = self.search_log(workspace, source, is_match)? else { continue };
             if prefix.len() < UNIQUE_PREFIX_LENGTH {
                 let branch = &found.source.branch;
-                let indexes = branch.get_first_held_index()..=found.entry.get_index();
+                let first_index = branch.find_first_held_index(workspace.stores.get_nodes())?;
+                let indexes = first_index..=found.entry.get_index();
                 for entry in branch.read_entries(
                     workspace.stores.get_nodes(),
                     indexes,

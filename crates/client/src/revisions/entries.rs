@@ -31,16 +31,13 @@ impl EntryReader {
         branch: &Branch,
         state: &BranchState,
     ) -> Result<Self> {
-        let indexes = branch.get_first_held_index()..=branch.get_tip().index;
+        let nodes = workspace.stores.get_nodes();
+        let indexes = branch.find_first_held_index(nodes)?..=branch.get_tip().index;
         Ok(Self {
             repository: repository.clone(),
             workspace: Arc::new(workspace.clone()),
             state: state.clone(),
-            held: Box::new(branch.read_entries(
-                workspace.stores.get_nodes(),
-                indexes,
-                Direction::Backward,
-            )?),
+            held: Box::new(branch.read_entries(nodes, indexes, Direction::Backward)?),
             fetched: Vec::new(),
             next: branch.get_tip(),
         })

@@ -192,7 +192,7 @@ impl Downloader<'_> {
         complete_roots: &[ChunkHash],
     ) -> Result<Branch> {
         let (nodes, mut branch) = (history.get_nodes(), branch.clone());
-        let (first_held, last) = (branch.get_first_held_index(), branch.get_tip().index);
+        let (first_held, last) = (branch.find_first_held_index(nodes)?, branch.get_tip().index);
         let index = index.max(1);
         if index < first_held {
             let doubled =

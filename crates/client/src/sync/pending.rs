@@ -27,6 +27,7 @@ pub(crate) fn list_pending_commits(
     let mut pending = Vec::new();
     for entry in branch.read_entries(nodes, index + 1..=u64::MAX, Direction::Forward)? {
         let entry = entry?;
+        branch.require_trees(&entry)?;
         let commits = entry.commits.iter().map(|accepted| accepted.commit.clone());
         let commits = commits.zip(entry.first_position + 1..);
         pending

@@ -114,7 +114,7 @@ impl Exchange<'_> {
         };
         // The logs usually differ near their ends, and the clone may hold nothing older.
         let mut different = self.update.state.branch.published.index.min(remote_tip.index) + 1;
-        let first_known = head.get_first_held_index() - 1;
+        let first_known = head.find_first_held_index(stores.get_nodes())? - 1;
         let (mut common, mut step) = (different - 1, 1);
         while !is_common(common)? {
             different = common;

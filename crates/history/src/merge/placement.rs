@@ -1,11 +1,16 @@
 //! Gives each incoming commit its position and its set of ancestors in the log.
+//!
+//! A copy of another log arrives as the commits of each entry, followed by the entry's header. The
+//! headers form one sequence, which is also the source of those commits. One pair in a set of
+//! ancestors therefore covers the copy up to any header, however many merges it arrived in.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_tree::map_batch;
 
 use super::PARALLEL_ROW_COUNT;
-use crate::stamp::Stamp;
+use crate::stamp::{Sequence, Stamp};
 use crate::timeline::TimelineReader;
 use crate::{
     AcceptedCommit, Ancestors, Commit, CommitId, CommitKind, EntryReference, HistoryError, Parent,
@@ -18,32 +23,28 @@ pub(super) fn place_commits(
     commits: &[Commit],
     token_ids: &[Option<u64>],
 ) -> Result<Vec<AcceptedCommit>> {
-    let mut assigner =
-        PositionAssigner { reader, stamps: HashMap::new(), continued: HashSet::new() };
+    let mut assigner = PositionAssigner::new(reader, commits);
     let ids: HashSet<_> = commits.iter().map(Commit::id).collect();
     let look_up_independent = |commit: &Commit| {
         let is_independent = !commit.parents.iter().any(|parent| ids.contains(&parent.get_id()));
-        is_independent.then(|| assigner.look_up_commit(commit))
+        // A failure is repeated in order, when the grafts among `commits` are known.
+        is_independent.then(|| assigner.look_up_commit(commit).ok()).flatten()
     };
     let lookups: Vec<_> =
         map_batch(commits, commits.len(), PARALLEL_ROW_COUNT, look_up_independent);
-    let mut accepted = Vec::new();
     for (index, (commit, lookup)) in commits.iter().zip(lookups).enumerate() {
-        let position = reader.branch.end_position + accepted.len() as u64;
         if assigner.stamps.contains_key(&commit.id()) {
             continue;
         }
-        let lookup = lookup.unwrap_or_else(|| assigner.look_up_commit(commit))?;
-        if let Some(stamp) = assigner.place_commit(commit, lookup, position) {
-            accepted.push(AcceptedCommit {
-                commit: commit.clone(),
-                ancestors: stamp.ancestors,
-                token_id: token_ids.get(index).copied().flatten(),
-                sequence_offset: position - stamp.sequence,
-            });
+        match lookup.map_or_else(|| assigner.look_up_commit(commit), Ok)? {
+            Lookup::Entry => {}
+            Lookup::Present(stamp) => drop(assigner.stamps.insert(stamp.id, stamp)),
+            Lookup::Absent(parents) => {
+                assigner.append_commit(commit, parents, token_ids.get(index).copied().flatten());
+            }
         }
     }
-    Ok(accepted)
+    Ok(assigner.accepted)
 }
 
 /// What the log says about one incoming commit.
@@ -51,84 +52,207 @@ enum Lookup {
     /// The commit is an entry of the log.
     Entry,
     Present(Stamp),
-    Absent {
-        ancestors: Ancestors,
-        /// The parents that end their sequence in the log.
-        sequence_ends: Vec<Stamp>,
-    },
+    Absent(Parents),
+}
+
+/// The parents of one commit, as the log has them.
+struct Parents {
+    /// The position after the last parent that is an entry of the log itself.
+    prefix: u64,
+    /// The other parents.
+    commits: Vec<ParentCommit>,
+    /// The position and the sequence of each parent whose sequence the commit could continue.
+    sequence_ends: Vec<(u64, Sequence)>,
+}
+
+impl Parents {
+    fn collect_ancestors(&self) -> Ancestors {
+        let mut ancestors = Ancestors::from_prefix(self.prefix);
+        for ParentCommit { stamp, is_header } in &self.commits {
+            match is_header {
+                true => ancestors.add_copied(stamp),
+                false => ancestors.add_sequence(stamp),
+            }
+        }
+        ancestors
+    }
+}
+
+struct ParentCommit {
+    stamp: Stamp,
+    is_header: bool,
 }
 
 struct PositionAssigner<'a> {
     reader: &'a TimelineReader<'a>,
+    /// The commits of the entries whose headers are incoming. A header among them was copied by the
+    /// other log from a third.
+    copied_ids: HashSet<CommitId>,
     /// The stamps of the incoming commits so far, new or not.
     stamps: HashMap<CommitId, Stamp>,
+    /// The stamps of the new grafts, by the ID of the missing commit.
+    grafts: HashMap<CommitId, Stamp>,
+    /// The log is known to have no graft at this position or a later one.
+    graft_end_position: AtomicU64,
     /// The positions of the commits whose sequence an incoming commit continues.
     continued: HashSet<u64>,
+    accepted: Vec<AcceptedCommit>,
+    /// The parents of each of the last copied commits, whose header has not been placed yet.
+    parents_before_header: Vec<Vec<ParentCommit>>,
 }
 
-impl PositionAssigner<'_> {
-    /// Returns the stamp of `commit` at `position`, or `None` if the branch has the commit.
-    fn place_commit(&mut self, commit: &Commit, lookup: Lookup, position: u64) -> Option<Stamp> {
-        let id = commit.id();
-        match lookup {
-            Lookup::Entry => None,
-            Lookup::Present(stamp) => {
-                self.stamps.insert(id, stamp);
-                None
-            }
-            Lookup::Absent { ancestors, sequence_ends } => {
-                let parent = sequence_ends.iter().find(|end| self.continued.insert(end.position));
-                let sequence = parent.map_or(position, |parent| parent.sequence);
-                let stamp = Stamp { position, sequence, ancestors, time: commit.time, id };
-                self.stamps.insert(id, stamp.clone());
-                Some(stamp)
-            }
+impl<'a> PositionAssigner<'a> {
+    fn new(reader: &'a TimelineReader<'a>, commits: &[Commit]) -> Self {
+        let headers = commits.iter().filter(|commit| commit.is_header());
+        let copied = headers.flat_map(|header| header.parents.iter().skip(1));
+        Self {
+            reader,
+            copied_ids: copied.map(Parent::get_id).collect(),
+            stamps: HashMap::new(),
+            grafts: HashMap::new(),
+            graft_end_position: reader.branch.end_position.into(),
+            continued: HashSet::new(),
+            accepted: Vec::new(),
+            parents_before_header: Vec::new(),
         }
+    }
+
+    fn get_next_position(&self) -> u64 {
+        self.reader.branch.end_position + self.accepted.len() as u64
+    }
+
+    fn append_commit(&mut self, commit: &Commit, parents: Parents, token_id: Option<u64>) {
+        let (id, position) = (commit.id(), self.get_next_position());
+        let continued = parents.sequence_ends.iter().find(|(end, _)| self.continued.insert(*end));
+        let first = continued.map_or(position, |(_, sequence)| sequence.first);
+        let (ancestors, source) = match commit.is_header() {
+            true => self.place_header(commit, &parents, first),
+            false => (parents.collect_ancestors(), None),
+        };
+        match self.copied_ids.contains(&id) {
+            true => self.parents_before_header.push(parents.commits),
+            false => self.parents_before_header.clear(),
+        }
+        debug_assert!(ancestors.get_upper_bound() <= position, "{ancestors:?} at {position}");
+        let sequence = Sequence { first, source };
+        let stamp = Stamp { position, sequence, ancestors, time: commit.time, id };
+        self.accepted.push(AcceptedCommit::new(commit.clone(), &stamp, token_id));
+        if let CommitKind::Graft { missing } = commit.kind {
+            self.grafts.insert(missing, stamp.clone());
+        }
+        self.stamps.insert(id, stamp);
+    }
+
+    /// Returns the ancestors and the source of `header`, whose sequence starts at `first`. The
+    /// commits of its entry that directly precede it get the same source.
+    fn place_header(
+        &mut self,
+        header: &Commit,
+        parents: &Parents,
+        first: u64,
+    ) -> (Ancestors, Option<u64>) {
+        let positions: HashSet<_> = parents.commits.iter().map(|it| it.stamp.position).collect();
+        let (end, mut earlier) = (self.get_next_position(), Vec::from_iter(&parents.commits));
+        let mut start = end;
+        for commit_parents in self.parents_before_header.iter().rev() {
+            if !positions.contains(&(start - 1)) {
+                break;
+            }
+            start -= 1;
+            earlier.extend(commit_parents);
+        }
+        // In a complete log the previous header descends from all of these. The header is untrusted,
+        // and a graft leaves a part of the log out, so each is added unless it is covered.
+        earlier.retain(|parent| parent.stamp.position < start);
+        earlier.sort_by_key(|parent| (!parent.is_header, parent.stamp.position));
+        let mut ancestors = Ancestors::from_prefix(parents.prefix);
+        earlier.iter().for_each(|parent| ancestors.add_copied(&parent.stamp));
+
+        let first_index = self.accepted.len() - (end - start) as usize;
+        let preceding = &mut self.accepted[first_index..];
+        let prefix = preceding.iter().map(|accepted| accepted.ancestors.get_prefix()).max();
+        ancestors.add_range(0..prefix.unwrap_or(0));
+        if start <= ancestors.get_prefix() || self.copied_ids.contains(&header.id()) {
+            ancestors.add_range(start..end);
+            return (ancestors, None);
+        }
+        for accepted in preceding {
+            accepted.relative_sequence.source = Some(first);
+            let stamp = self.stamps.entry(accepted.commit.id());
+            stamp.and_modify(|stamp| stamp.sequence.source = Some(first));
+        }
+        ancestors.add_source(first, end - 1);
+        (ancestors, Some(first))
     }
 
     /// The incoming parents of `commit` must have been placed.
     fn look_up_commit(&self, commit: &Commit) -> Result<Lookup> {
         let id = commit.id();
-        let is_entry = match commit.kind {
-            CommitKind::Entry { index, .. } => {
-                if self.find_entry_end(&EntryReference { index, id })?.is_some() {
-                    return Ok(Lookup::Entry);
-                }
-                true
-            }
-            _ => false,
-        };
-        let mut ancestors = Ancestors::default();
-        let mut parent_commits = Vec::new();
-        for parent in &commit.parents {
-            if let Parent::Entry(entry) = parent
-                && let Some(end_position) = self.find_entry_end(entry)?
-            {
-                ancestors.add_all(&Ancestors::from_prefix(end_position));
-                continue;
-            }
-            let Some(stamp) = self.find_parent(&parent.get_id(), ancestors.get_prefix())? else {
-                return Err(HistoryError::UnknownParent { commit: id, parent: parent.get_id() });
-            };
-            ancestors.add_all(&stamp.ancestors);
-            // The commits of a copied log are adjacent, so ranges are the compact form for them.
-            if is_entry || matches!(parent, Parent::Entry(_)) {
-                ancestors.add_position(stamp.position);
-            } else {
-                ancestors.add_sequence(&stamp);
-                parent_commits.push(stamp);
-            }
+        if let Parent::Entry(entry) = commit.to_parent()
+            && self.find_entry_end(&entry)?.is_some()
+        {
+            return Ok(Lookup::Entry);
         }
-        if let Some(stamp) = self.reader.find_commit(&id, ancestors.get_upper_bound())? {
+        let mut parents = self.find_parents(commit)?;
+        if let Some(stamp) = self.reader.find_commit(&id, self.find_min_position(&parents)?)? {
             return Ok(Lookup::Present(stamp));
         }
-        let mut sequence_ends = Vec::new();
-        for parent in parent_commits {
-            if !self.reader.has_successor(&parent)? {
-                sequence_ends.push(parent);
+        for ParentCommit { stamp, is_header } in &parents.commits {
+            let can_continue = match commit.is_header() {
+                true => {
+                    stamp.sequence.is_source()
+                        && commit.parents[0].get_id() == stamp.id
+                        && !self.copied_ids.contains(&id)
+                }
+                false => !is_header && !stamp.sequence.is_source(),
+            };
+            if can_continue && !self.reader.has_successor(stamp)? {
+                parents.sequence_ends.push((stamp.position, stamp.sequence));
             }
         }
-        Ok(Lookup::Absent { ancestors, sequence_ends })
+        Ok(Lookup::Absent(parents))
+    }
+
+    /// Returns the first position that a commit with `parents` can have. It follows all of them,
+    /// unless a graft substituted for one that arrived later.
+    fn find_min_position(&self, parents: &Parents) -> Result<u64> {
+        let stamps = parents.commits.iter().map(|parent| &parent.stamp);
+        let last = stamps.filter(|it| it.position >= parents.prefix).max_by_key(|it| it.position);
+        let Some(last) = last else { return Ok(parents.prefix) };
+        // A commit does not descend from its own graft.
+        let graft_position = last.ancestors.get_prefix();
+        if graft_position < self.graft_end_position.load(Ordering::Relaxed) {
+            if self.reader.has_grafts(graft_position)? {
+                return Ok(graft_position);
+            }
+            self.graft_end_position.fetch_min(graft_position, Ordering::Relaxed);
+        }
+        Ok(last.position + 1)
+    }
+
+    fn find_parents(&self, commit: &Commit) -> Result<Parents> {
+        let mut parents = Parents { prefix: 0, commits: Vec::new(), sequence_ends: Vec::new() };
+        // The first parent is the last entry that the author had, and the others follow it.
+        let mut search_position = None;
+        for parent in &commit.parents {
+            let id = parent.get_id();
+            let stamp = if let Some(stamp) = self.stamps.get(&id) {
+                stamp.clone()
+            } else if let Parent::Entry(entry) = parent
+                && let Some(end_position) = self.find_entry_end(entry)?
+            {
+                parents.prefix = parents.prefix.max(end_position);
+                search_position.get_or_insert(end_position);
+                continue;
+            } else {
+                let stamp = self.find_parent(&id, search_position)?;
+                stamp.ok_or(HistoryError::UnknownParent { commit: commit.id(), parent: id })?
+            };
+            search_position.get_or_insert(stamp.position);
+            let is_header = matches!(parent, Parent::Entry(_));
+            parents.commits.push(ParentCommit { stamp, is_header });
+        }
+        Ok(parents)
     }
 
     /// Returns the position after `entry`, if it is an entry of the branch's own log.
@@ -137,21 +261,24 @@ impl PositionAssigner<'_> {
         Ok(found.filter(|(reference, _)| reference == entry).map(|(_, end_position)| end_position))
     }
 
-    /// A clone reads its log as far back as a lookup reaches, so this tries `prefix`, above which a
-    /// parent nearly always is, and then ever longer ends of the log.
-    fn find_parent(&self, id: &CommitId, prefix: u64) -> Result<Option<Stamp>> {
-        if let Some(stamp) = self.stamps.get(id) {
-            return Ok(Some(stamp.clone()));
-        }
+    /// Returns the stamp of the commit with `id`, or else of its graft. A clone reads its log as far
+    /// back as a lookup reaches, so this starts at `search_position` and tries ever longer ends.
+    fn find_parent(&self, id: &CommitId, search_position: Option<u64>) -> Result<Option<Stamp>> {
         let end_position = self.reader.branch.end_position;
-        let mut first_position = if prefix > 0 { prefix } else { end_position };
+        let search_position = search_position.filter(|&position| position > 0);
+        let mut first_position = search_position.unwrap_or(end_position).min(end_position);
         loop {
-            let stamp = self.reader.find_commit(id, first_position)?;
-            if stamp.is_some() || first_position == 0 {
-                return Ok(stamp);
+            let mut stamps = self.reader.list_commit_and_grafts(id, first_position)?;
+            if let Some(index) = stamps.iter().position(|stamp| stamp.id == *id) {
+                return Ok(Some(stamps.swap_remove(index)));
+            }
+            let graft = stamps.first().or(self.grafts.get(id));
+            let get_limit = |graft: &Stamp| search_position.unwrap_or(graft.ancestors.get_prefix());
+            if first_position <= graft.map_or(0, get_limit) {
+                return Ok(graft.cloned());
             }
             first_position =
-                first_position.saturating_sub(4 * end_position.saturating_sub(first_position) + 64);
+                first_position.saturating_sub(4 * (end_position - first_position) + 64);
         }
     }
 }

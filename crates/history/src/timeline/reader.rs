@@ -6,11 +6,12 @@ use anabranch_tree::NodeStore;
 use serde::de::DeserializeOwned;
 
 use super::records::{
-    encode_bulk_subject, encode_commit_subject, encode_observer_subject, encode_relocation_subject,
-    encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
+    GRAFT_SUBJECT, encode_bulk_subject, encode_commit_subject, encode_observer_subject,
+    encode_relocation_subject, encode_sequence_subject, encode_unlisted_subject,
+    encode_write_subject,
 };
 use super::{Layer, RecordVisitor, Timeline, scan_layers};
-use crate::stamp::Stamp;
+use crate::stamp::{Sequence, Stamp};
 use crate::{Branch, BulkWrite, CommitId, Result, RowWrite};
 
 const RECORD_NAME: &str = "history record";
@@ -23,7 +24,7 @@ pub(crate) struct WriteFilter<'a> {
     /// is written often.
     pub includes_overwrites: bool,
     /// Receives the position and the sequence of each write, before the write is decoded.
-    pub is_included: &'a dyn Fn(u64, u64) -> bool,
+    pub is_included: &'a dyn Fn(u64, Sequence) -> bool,
 }
 
 impl WriteFilter<'_> {
@@ -104,12 +105,22 @@ impl<'a> TimelineReader<'a> {
     }
 
     pub fn find_commit(&self, id: &CommitId, first_position: u64) -> Result<Option<Stamp>> {
-        Ok(self.scan(&encode_commit_subject(id), first_position)?.pop())
+        let stamps = self.list_commit_and_grafts(id, first_position)?;
+        Ok(stamps.into_iter().find(|stamp| stamp.id == *id))
+    }
+
+    /// Returns the stamps of the commit with `id` and of the grafts that substitute for it.
+    pub fn list_commit_and_grafts(&self, id: &CommitId, first_position: u64) -> Result<Vec<Stamp>> {
+        self.scan(&encode_commit_subject(id), first_position)
+    }
+
+    pub fn has_grafts(&self, first_position: u64) -> Result<bool> {
+        Ok(!self.scan::<()>(GRAFT_SUBJECT, first_position)?.is_empty())
     }
 
     /// Returns whether a later commit belongs to the sequence of `stamp`.
     pub fn has_successor(&self, stamp: &Stamp) -> Result<bool> {
-        let subject = encode_sequence_subject(stamp.sequence);
+        let subject = encode_sequence_subject(stamp.sequence.first);
         Ok(!self.scan::<()>(&subject, stamp.position + 1)?.is_empty())
     }
 

@@ -5,7 +5,8 @@
 //! | `W` version table key         | The stamp and the write of a commit to that row    |
 //! | `X` version table key         | The same, for an overwrite; it has no `W` record   |
 //! | `B` version table             | The stamp and the bulk write of a commit           |
-//! | `C` commit ID                 | The commit's stamp                                 |
+//! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
+//! | `G`                           | None: the commit at this position is a graft       |
 //! | `S` sequence                  | None: the sequence has a commit at this position   |
 //! | `O` version table key         | The written rows that had that row as an origin    |
 //! | `P` version table key         | The same for bulk writes, once that row is absent  |
@@ -21,10 +22,12 @@ use anabranch_table::{Key, RowId, SchemaVersion, TableId};
 use super::layer::RecordBlock;
 use crate::effect::Observer;
 use crate::stamp::Stamp;
-use crate::{Commit, CommitId, Entry, TableWrites};
+use crate::{Commit, CommitId, CommitKind, Entry, TableWrites};
 
 /// The written rows, with their versions, for each observer subject.
 type ObserverLists = BTreeMap<Vec<u8>, Vec<(SchemaVersion, RowId)>>;
+
+pub(super) const GRAFT_SUBJECT: &[u8] = b"G";
 
 fn encode_subject(tag: u8, version: SchemaVersion, table: TableId, key: &[u8]) -> Vec<u8> {
     [&[tag][..], &version.0.to_be_bytes(), &table.0.to_be_bytes(), key].concat()
@@ -74,8 +77,12 @@ pub(super) fn encode_unlisted_subject(version: SchemaVersion) -> Vec<u8> {
 pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBlock) {
     let position = stamp.position;
     records.add_record(&encode_commit_subject(&stamp.id), position, stamp);
-    if stamp.sequence != position {
-        records.add_record(&encode_sequence_subject(stamp.sequence), position, &());
+    if let CommitKind::Graft { missing } = &commit.kind {
+        records.add_record(&encode_commit_subject(missing), position, stamp);
+        records.add_record(GRAFT_SUBJECT, position, &());
+    }
+    if stamp.sequence.first != position {
+        records.add_record(&encode_sequence_subject(stamp.sequence.first), position, &());
     }
     let mut observers = ObserverLists::new();
     for changeset in &commit.changesets {

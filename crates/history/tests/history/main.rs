@@ -1,5 +1,6 @@
 //! Tests of commits, log entries and the merge through the public API.
 
+mod ancestry;
 mod cost;
 mod fixture;
 mod hostile;

@@ -41,7 +41,7 @@ pub(super) fn find_stale_scan(
     }
     let tables = scans.keys().map(|&table| (table, TableChanges::default())).collect();
     let (mut missed, mut byte_count) = (MissedChanges { version, tables, ..Default::default() }, 0);
-    let indexes = branch.get_first_held_index()..=branch.tip.index;
+    let indexes = branch.find_first_held_index(nodes)?..=branch.tip.index;
     let mut entries = branch.read_encoded_entries(nodes, indexes, Direction::Backward)?;
     while position > prefix {
         let Some(encoded) = entries.next().transpose()? else {

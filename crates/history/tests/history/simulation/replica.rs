@@ -191,7 +191,9 @@ impl Replica {
             &history.rewind(&appended, appended_index).unwrap(),
             &checker.oracle.commits[commit.nonce as usize].ancestors,
         );
-        if self.head.get_first_held_index() == 1 && self.head.get_oldest_held_version().0 == 0 {
+        if self.head.find_first_held_index(checker.history.get_nodes()).unwrap() == 1
+            && self.head.get_oldest_held_version().0 == 0
+        {
             checker
                 .check_branch(&merge(&history, &self.head, &[commit], &[]).branch, &self.commits);
         }

@@ -1,0 +1,96 @@
+//! The layout of encoded entries in a branch's log tree.
+//!
+//! An entry can have any size, since a clone merges its whole backlog as one entry, while a tree's
+//! values are limited. A long record is therefore split into parts. The key of the first part is the
+//! entry's index, and the keys of the others append a part number. The first part of a split record
+//! is short, so that reading the entry's leading fields costs little.
+
+use std::ops::{Bound, RangeInclusive};
+
+use anabranch_tree::{Cursor, Direction, Edit, NodeStore, Tree};
+use bytes::Bytes;
+
+use crate::{HistoryError, Result};
+
+const MAX_UNSPLIT_LENGTH: usize = 256 << 10;
+const FIRST_PART_LENGTH: usize = 128;
+const MAX_PART_LENGTH: usize = 1 << 20;
+
+/// Returns the key of the first part of the entry with `index`.
+pub(crate) fn encode_first_key(index: u64) -> [u8; 8] {
+    index.to_be_bytes()
+}
+
+fn encode_part_key(index: u64, part_number: u32) -> Vec<u8> {
+    [&encode_first_key(index)[..], &part_number.to_be_bytes()].concat()
+}
+
+/// Returns the index of the entry that `key` belongs to.
+pub(crate) fn decode_index(key: &[u8]) -> Result<u64> {
+    let index = key.first_chunk().copied().map(u64::from_be_bytes);
+    index.ok_or_else(|| HistoryError::Inconsistent(format!("the log has the invalid key {key:?}")))
+}
+
+/// Returns the sorted edits that store `record` as the entry with `index`.
+pub(crate) fn list_insertions(index: u64, mut record: Bytes) -> Vec<Edit> {
+    let length = if record.len() <= MAX_UNSPLIT_LENGTH { record.len() } else { FIRST_PART_LENGTH };
+    let mut edits = vec![Edit::put(encode_first_key(index).to_vec(), record.split_to(length))];
+    for (part_number, part) in (1..).zip(record.chunks(MAX_PART_LENGTH)) {
+        edits.push(Edit::put(encode_part_key(index, part_number), record.slice_ref(part)));
+    }
+    edits
+}
+
+/// Returns `log` without the entries with the given indexes.
+pub(crate) fn remove_records(
+    nodes: &NodeStore,
+    log: &Tree,
+    indexes: RangeInclusive<u64>,
+) -> Result<Tree> {
+    let (mut parts, mut edits) = (scan_parts(nodes, log, indexes, Direction::Forward), Vec::new());
+    while let Some(key) = parts.next_key()? {
+        edits.push(Edit { key: Bytes::copy_from_slice(key), value: None });
+    }
+    Ok(log.apply(nodes, &edits)?)
+}
+
+/// Returns the records that `log` has of the entries with the given indexes, in `direction`.
+pub(crate) fn read_records(
+    nodes: &NodeStore,
+    log: &Tree,
+    indexes: RangeInclusive<u64>,
+    direction: Direction,
+) -> impl Iterator<Item = Result<Bytes>> + use<> {
+    let mut parts = scan_parts(nodes, log, indexes, direction).into_entries().peekable();
+    let mut read_record = move || {
+        let Some((key, value)) = parts.next().transpose()? else { return Ok(None) };
+        let index = encode_first_key(decode_index(&key)?);
+        let mut values = Vec::new();
+        // An unreadable part may belong to this record.
+        while let Some(part) =
+            parts.next_if(|part| !part.as_ref().is_ok_and(|(key, _)| !key.starts_with(&index)))
+        {
+            values.push(part?.1);
+        }
+        if values.is_empty() {
+            return Ok(Some(value));
+        }
+        values.insert(0, value);
+        if direction == Direction::Backward {
+            values.reverse();
+        }
+        Ok(Some(values.concat().into()))
+    };
+    std::iter::from_fn(move || read_record().transpose())
+}
+
+fn scan_parts(
+    nodes: &NodeStore,
+    log: &Tree,
+    indexes: RangeInclusive<u64>,
+    direction: Direction,
+) -> Cursor {
+    let (first, last) =
+        (encode_first_key(*indexes.start()), encode_part_key(*indexes.end(), u32::MAX));
+    log.range(nodes, Bound::Included(&first[..]), Bound::Included(&last[..]), direction)
+}

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anabranch_base::{DecodeError, ErrorCode};
-use anabranch_sql::SqlError;
+use anabranch_sql::{SqlError, StatementError};
 use anabranch_table::{ChainHash, RowId, SchemaVersion, TableError};
 use anabranch_tree::TreeError;
 use serde::{Deserialize, Serialize};
@@ -179,5 +179,11 @@ fn format_failures(failures: &[RowFailure], total_count: u64) -> String {
     match total_count.saturating_sub(displayed.len() as u64) {
         0 => text,
         remaining_count => format!("{text}\n  and {remaining_count} more"),
+    }
+}
+
+impl From<StatementError> for MigrateError {
+    fn from(error: StatementError) -> Self {
+        SqlError::from(error).into()
     }
 }

@@ -96,11 +96,12 @@ fn parse_command(source: &str, tokens: &[Token<'_>]) -> Result<Command, SqlError
         };
         return Statement::parse(&text).map(Command::Sql);
     };
-    reader.expect_end().map(|()| command)
+    reader.expect_end()?;
+    Ok(command)
 }
 
 fn parse_name_or_all(reader: &mut TokenReader<'_, '_>) -> Result<Option<String>, SqlError> {
-    if reader.accept("ALL") { Ok(None) } else { reader.expect_identifier().map(Some) }
+    if reader.accept("ALL") { Ok(None) } else { Ok(Some(reader.expect_identifier()?)) }
 }
 
 fn translate_session_characteristics(
@@ -108,7 +109,8 @@ fn translate_session_characteristics(
     mut reader: TokenReader<'_, '_>,
 ) -> Result<String, SqlError> {
     if reader.accept("READ WRITE") {
-        return reader.expect_end().map(|()| "SET default_transaction_read_only = off".into());
+        reader.expect_end()?;
+        return Ok("SET default_transaction_read_only = off".into());
     }
     reader.expect("ISOLATION LEVEL")?;
     let level = get_source_text(source, reader.get_remaining());
@@ -177,30 +179,6 @@ fn find_simple_operand(tokens: &[Token<'_>]) -> Option<usize> {
     }
 }
 
-/// Returns the indexes of the parameters that `statement` compares with something.
-pub(crate) fn list_compared_parameters(statement: &Statement) -> Result<Vec<usize>, SqlError> {
-    let is_comparison = |token: &Token<'_>| {
-        token.is_any_keyword(&["BETWEEN", "IS", "IN"])
-            || ["=", "==", "<>", "!=", "<", "<=", ">", ">="]
-                .iter()
-                .any(|text| token.is_symbol(text))
-    };
-    let tokens = tokenize(statement.text())?;
-    let mut indexes = Vec::new();
-    // Whether only parameters and list punctuation stand between a comparison and this token.
-    let mut follows_comparison = false;
-    for (position, token) in tokens.iter().enumerate() {
-        if token.kind != TokenKind::Parameter {
-            let is_punctuation =
-                token.is_symbol("(") || token.is_symbol(",") || token.is_keyword("AND");
-            follows_comparison = is_comparison(token) || follows_comparison && is_punctuation;
-        } else if follows_comparison || tokens.get(position + 1).is_some_and(is_comparison) {
-            indexes.extend(token.text[1..].parse::<usize>().ok().and_then(|n| n.checked_sub(1)));
-        }
-    }
-    Ok(indexes)
-}
-
 #[cfg(test)]
 mod tests {
     use rand::prelude::*;
@@ -221,10 +199,7 @@ mod tests {
             let text: String =
                 (0..length).map(|_| *fragments.choose(&mut random).unwrap()).collect();
             for text in [format!("SELECT {text}"), text] {
-                for command in parse_commands(&text).unwrap_or_default() {
-                    accepted_count += 1;
-                    command.get_statement().map(list_compared_parameters);
-                }
+                accepted_count += parse_commands(&text).unwrap_or_default().len();
             }
         }
         assert!(accepted_count > 10_000, "{accepted_count}");

@@ -4,16 +4,16 @@
 //! [`DETERMINISTIC_FUNCTIONS`](crate::DETERMINISTIC_FUNCTIONS), and a date function fails if it would
 //! read the clock. Dependence on row order and on local tables is for the caller to refuse.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
-use anabranch_table::{ColumnId, Key, Row, Schema, Snapshot, TableId};
+use anabranch_frontend::{Catalog, ColumnReads, PrintedQuery, print_query, resolve_query};
+use anabranch_table::{Key, Row, Schema, Snapshot, TableId};
 use anabranch_tree::NodeStore;
 use bytes::Bytes;
 
 use crate::sqlite::{Connection, ConnectionOptions, Mode, Query, Scope};
-use crate::{ResultColumn, SqlError, translate_dialect};
+use crate::{ResultColumn, SqlError};
 
 /// The number of connections that an engine keeps. Each step of a migration has its own schema.
 const MAX_CONNECTION_COUNT: usize = 16;
@@ -67,9 +67,7 @@ pub struct QueryInfo {
     /// The result columns.
     pub columns: Vec<ResultColumn>,
     /// The columns that are read from each table. Reads of the source rows count for their table.
-    pub reads: BTreeMap<TableId, BTreeSet<ColumnId>>,
-    /// The names of the called functions and of operators such as `like`, in lower case.
-    pub functions: BTreeSet<String>,
+    pub reads: ColumnReads,
 }
 
 /// Runs deterministic queries on any schema. Use one engine per thread.
@@ -91,8 +89,19 @@ impl DeterministicEngine {
         schema: &Arc<Schema>,
         sql: &str,
         source_table: Option<TableId>,
-    ) -> Result<QueryInfo, SqlError> {
-        Ok(self.compile(schema, sql, source_table)?.1.info.clone())
+    ) -> Result<(), SqlError> {
+        let query = resolve_query(&Catalog { source_table, ..Catalog::new(schema) }, sql)?;
+        self.check_query(schema, &print_query(&query), source_table)
+    }
+
+    /// Fails unless SQLite accepts `query` and all its functions are deterministic.
+    pub fn check_query(
+        &mut self,
+        schema: &Arc<Schema>,
+        query: &PrintedQuery,
+        source_table: Option<TableId>,
+    ) -> Result<(), SqlError> {
+        self.compile(schema, query, source_table).map(drop)
     }
 
     /// Runs `sql` on `snapshot` and passes each row to `visit`. A value has its declared type if its
@@ -106,8 +115,24 @@ impl DeterministicEngine {
         limits: &QueryLimits,
         visit: &mut dyn FnMut(Row) -> ControlFlow<()>,
     ) -> Result<(), SqlError> {
+        let source_table = source.map(|source| source.table);
+        let query =
+            resolve_query(&Catalog { source_table, ..Catalog::new(&snapshot.schema) }, sql)?;
+        self.run_printed(nodes, snapshot, &print_query(&query), source, limits, visit)
+    }
+
+    /// Runs `query` on `snapshot` and passes each row to `visit`.
+    pub fn run_printed(
+        &mut self,
+        nodes: &NodeStore,
+        snapshot: &Snapshot,
+        query: &PrintedQuery,
+        source: Option<&SourceRows>,
+        limits: &QueryLimits,
+        visit: &mut dyn FnMut(Row) -> ControlFlow<()>,
+    ) -> Result<(), SqlError> {
         let (connection, query) =
-            self.compile(&snapshot.schema, sql, source.map(|source| source.table))?;
+            self.compile(&snapshot.schema, query, source.map(|source| source.table))?;
         let _scope = connection.enter_scope(Scope {
             read_set: None,
             data: Some((nodes.clone(), snapshot.clone())),
@@ -121,9 +146,9 @@ impl DeterministicEngine {
     fn compile(
         &mut self,
         schema: &Arc<Schema>,
-        sql: &str,
+        query: &PrintedQuery,
         source_table: Option<TableId>,
-    ) -> Result<(&Connection, Arc<Query>), SqlError> {
+    ) -> Result<(&Connection, Query), SqlError> {
         let is_match = |(table, connection): &(_, Connection)| {
             *table == source_table && connection.has_schema(schema)
         };
@@ -141,7 +166,7 @@ impl DeterministicEngine {
         if connection.is_cache_full() {
             connection.clear_cache();
         }
-        let query = connection.compile(&translate_dialect(sql)?)?;
+        let query = connection.compile_printed(query.clone())?;
         Ok((connection, query))
     }
 }

@@ -1,28 +1,20 @@
 //! Runs users' queries and DML statements.
 
-use std::collections::HashMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anabranch_table::{ColumnType, Schema, Snapshot, TableId, Value, View};
+use anabranch_frontend::{ValueType, quote_identifier};
+use anabranch_table::{ColumnType, Schema, Snapshot, Value, View};
 use anabranch_tree::{BulkContext, NodeStore};
 
-use crate::description::TypePredictor;
-use crate::dml::{DmlPlan, execute_dml};
-use crate::scan::get_size_class;
-use crate::sqlite::{Connection, ConnectionOptions, Mode, Query, Scope};
-use crate::syntax::{
-    align_select_list, find_explained_statement, quote_identifier, remove_alias,
-    translate_statement,
-};
+use crate::dml::execute_dml;
+use crate::session::{PlanAction, Session};
+use crate::sqlite::{ConnectionOptions, Scope};
 use crate::{
-    Description, Dml, ExternalFunction, ExternalTable, Outcome, QueryLimits, ReadSet, ResultColumn,
-    RowSink, SqlError, Statement, StatementKind, Transaction, tokenize,
+    Description, ExternalFunction, ExternalTable, Outcome, QueryLimits, ReadSet, ResultColumn,
+    RowSink, SqlError, Statement, Transaction,
 };
-
-/// The number of plans above which the cache is emptied.
-const MAX_CACHED_PLAN_COUNT: usize = 256;
 
 /// Cancels the statement that an [`Engine`] is running, from any thread.
 #[derive(Clone, Debug, Default)]
@@ -51,36 +43,6 @@ pub struct Engine {
     limits: QueryLimits,
     /// Opened by the first statement, and replaced when the schema changes.
     session: Option<Session>,
-}
-
-struct Session {
-    connection: Connection,
-    /// By the text of the statement.
-    plans: HashMap<String, Arc<Plan>>,
-}
-
-struct Plan {
-    /// The statement in SQLite's dialect.
-    sql: String,
-    parameter_count: usize,
-    action: PlanAction,
-    /// The size class that each table had when SQLite chose the plan.
-    size_classes: Vec<(TableId, u32)>,
-}
-
-enum PlanAction {
-    Query(Arc<Query>),
-    Dml(Box<DmlPlan>),
-}
-
-impl PlanAction {
-    /// Returns the query that reads the tables.
-    fn get_query(&self) -> &Query {
-        match self {
-            Self::Query(query) => query,
-            Self::Dml(plan) => &plan.selection,
-        }
-    }
 }
 
 impl Engine {
@@ -132,12 +94,17 @@ impl Engine {
         self.interrupt.0.store(false, Ordering::Relaxed);
         let mut scope = self.create_scope(&transaction.snapshot, transaction.get_start_time());
         scope.read_set = transaction.read_set.is_some().then(ReadSet::default);
-        let session = open_session(&mut self.session, &self.options, &transaction.snapshot)?;
+        let session = Session::open(&mut self.session, &self.options, &transaction.snapshot)?;
         let _scope = session.connection.enter_scope(scope);
-        let plan = session.get_plan(&transaction.snapshot, statement)?;
-        if parameters.len() < plan.parameter_count {
+        let plan = session.get_plan(
+            &transaction.snapshot,
+            statement,
+            parameters,
+            ValueType::from_parameter,
+        )?;
+        if parameters.len() < plan.parameters.len() {
             return Err(SqlError::ParameterCount {
-                expected: plan.parameter_count,
+                expected: plan.parameters.len(),
                 actual: parameters.len(),
             });
         }
@@ -175,7 +142,7 @@ impl Engine {
         declared_types: &[Option<ColumnType>],
     ) -> Result<Description, SqlError> {
         let scope = self.create_scope(snapshot, 0);
-        let session = open_session(&mut self.session, &self.options, snapshot)?;
+        let session = Session::open(&mut self.session, &self.options, snapshot)?;
         let _scope = session.connection.enter_scope(scope);
         session.describe(snapshot, statement, declared_types)
     }
@@ -194,115 +161,8 @@ pub fn describe_views(
     let (snapshot, mut session) = (Snapshot::new(schema.clone()), None);
     let describe = |view: &View| {
         let query = Statement::parse(&format!("SELECT * FROM {}", quote_identifier(&view.name)))?;
-        let session = open_session(&mut session, &ConnectionOptions::default(), &snapshot)?;
+        let session = Session::open(&mut session, &ConnectionOptions::default(), &snapshot)?;
         Ok(session.describe(&snapshot, &query, &[])?.columns)
     };
     views.iter().map(describe).collect()
-}
-
-fn open_session<'a>(
-    session: &'a mut Option<Session>,
-    options: &ConnectionOptions,
-    snapshot: &Snapshot,
-) -> Result<&'a mut Session, SqlError> {
-    session.take_if(|session| !session.connection.has_schema(&snapshot.schema));
-    Ok(match session {
-        Some(session) => session,
-        None => {
-            let connection = Connection::open(&snapshot.schema, Mode::Interactive, options)?;
-            session.insert(Session { connection, plans: HashMap::new() })
-        }
-    })
-}
-
-impl Session {
-    fn describe(
-        &mut self,
-        snapshot: &Snapshot,
-        statement: &Statement,
-        declared_types: &[Option<ColumnType>],
-    ) -> Result<Description, SqlError> {
-        let plan = self.get_plan(snapshot, statement)?;
-        let tokens = tokenize(&plan.sql)?;
-        let mut parameter_types = vec![None; plan.parameter_count];
-        let mut columns: Vec<_> = match &plan.action {
-            PlanAction::Query(query) => query.info.columns.clone(),
-            PlanAction::Dml(plan) => {
-                plan.infer_parameter_types(&mut parameter_types)?;
-                plan.returning.iter().flat_map(|query| query.info.columns.clone()).collect()
-            }
-        };
-        let resolver = self.connection.create_resolver(&tokens);
-        resolver.infer_parameter_types(&tokens, &mut parameter_types);
-        for (inferred, declared) in parameter_types.iter_mut().zip(declared_types) {
-            *inferred = declared.or(*inferred);
-        }
-        let predictor = TypePredictor { resolver: &resolver, parameter_types: &parameter_types };
-        for (item, index) in align_select_list(&tokens, columns.len()) {
-            let column_type = &mut columns[index].column_type;
-            *column_type = column_type.or_else(|| predictor.predict_type(remove_alias(item), 0));
-        }
-        Ok(Description { parameter_types, columns })
-    }
-
-    fn get_plan(
-        &mut self,
-        snapshot: &Snapshot,
-        statement: &Statement,
-    ) -> Result<Arc<Plan>, SqlError> {
-        let get_class =
-            |table: TableId| (table, get_size_class(snapshot.get_rows_tree(table).len()));
-        let cached = self.plans.get(statement.text());
-        if let Some(plan) =
-            cached.filter(|plan| plan.size_classes.iter().all(|class| get_class(class.0) == *class))
-        {
-            return Ok(plan.clone());
-        }
-        if cached.is_some()
-            || self.plans.len() > MAX_CACHED_PLAN_COUNT
-            || self.connection.is_cache_full()
-        {
-            self.plans.clear();
-            self.connection.clear_cache();
-        }
-        let translation = translate_statement(statement.text())?;
-        if translation.sql.contains(['+', '-']) {
-            let tokens = tokenize(&translation.sql)?;
-            self.connection.create_resolver(&tokens).check_arithmetic(&tokens)?;
-        }
-        let action = self.compile_action(statement, &translation.sql)?;
-        let query = action.get_query();
-        let size_classes = query.info.reads.keys().copied().map(get_class).collect();
-        let plan = Arc::new(Plan {
-            sql: translation.sql,
-            parameter_count: translation.parameter_count,
-            action,
-            size_classes,
-        });
-        self.plans.insert(statement.text().to_owned(), plan.clone());
-        Ok(plan)
-    }
-
-    /// Compiles `statement`, whose translation is `sql`.
-    fn compile_action(&self, statement: &Statement, sql: &str) -> Result<PlanAction, SqlError> {
-        Ok(match statement.kind() {
-            // Plain EXPLAIN also shows the plan, because SQLite's bytecode names none of the trees.
-            StatementKind::Query if let Some(explained) = find_explained_statement(sql)? => {
-                let action = self.compile_action(&explained, explained.text())?;
-                PlanAction::Query(
-                    self.connection
-                        .compile(&format!("EXPLAIN QUERY PLAN {}", action.get_query().sql))?,
-                )
-            }
-            StatementKind::Query => PlanAction::Query(self.connection.compile(sql)?),
-            StatementKind::Dml(_) => {
-                PlanAction::Dml(DmlPlan::compile(&self.connection, Dml::parse(sql)?)?.into())
-            }
-            _ => {
-                return Err(SqlError::Invalid(format!(
-                    "{sql:.40} is not a query or a DML statement"
-                )));
-            }
-        })
-    }
 }

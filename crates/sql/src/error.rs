@@ -1,6 +1,7 @@
 //! The errors of this crate.
 
 use anabranch_base::ErrorCode;
+use anabranch_frontend::StatementError;
 use anabranch_table::{TableError, Violation};
 use anabranch_tree::TreeError;
 
@@ -113,17 +114,8 @@ impl SqlError {
             Self::Evaluation(message) => message,
             other => return other,
         };
-        let strip = |prefix| {
-            message
-                .strip_prefix(prefix)
-                .map(|name: &str| name.trim_start_matches("main.").to_owned())
-        };
-        if let Some(name) = strip("no such table: ") {
-            Self::UnknownTable(name)
-        } else if let Some(name) = strip("no such column: ") {
-            Self::UnknownColumn(name)
-        } else if let Some(name) = strip("no such function: ") {
-            Self::UnknownFunction(name)
+        if let Some(name) = message.strip_prefix("no such function: ") {
+            Self::UnknownFunction(name.to_owned())
         } else if let Some(position) = message.strip_suffix(": syntax error") {
             Self::Syntax(position.to_owned())
         } else if message == "incomplete input" || message.starts_with("unrecognized token") {
@@ -156,6 +148,19 @@ impl From<rusqlite::Error> for SqlError {
             _ => ErrorCode::Internal,
         };
         Self::Sqlite { code, message }
+    }
+}
+
+impl From<StatementError> for SqlError {
+    fn from(error: StatementError) -> Self {
+        match error {
+            StatementError::Syntax(message) => Self::Syntax(message),
+            StatementError::UnknownTable(name) => Self::UnknownTable(name),
+            StatementError::UnknownColumn(name) => Self::UnknownColumn(name),
+            StatementError::Unsupported(subject) => Self::Unsupported(subject),
+            StatementError::Invalid(message) => Self::Invalid(message),
+            StatementError::Limit(message) => Self::Limit(message),
+        }
     }
 }
 

@@ -4,52 +4,39 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_table::{Key, Row, RowChange, Schema, TableId, TableSchema, Value, Violation};
+use anabranch_frontend::{
+    Expression, ExpressionKind, Operator, ValueType, resolve_constant, resolve_stored_check,
+};
+use anabranch_table::{Key, Row, RowChange, TableId, TableSchema, Value, Violation};
 
-use crate::sqlite::{BoundRow, Connection, ConnectionOptions, Mode, Query};
+use crate::SqlError;
+use crate::sqlite::{Connection, ConnectionOptions, Mode, Query};
 use crate::violation::create_check_violation;
-use crate::{SqlError, Token, TokenKind, tokenize, translate_dialect};
 
-/// Opens a connection whose schema has only `table`.
-fn open_connection(table: &TableSchema) -> Result<Connection, SqlError> {
-    let schema =
-        Schema { tables: [(table.id, Arc::new(table.clone()))].into(), ..Schema::default() };
-    Connection::open(&Arc::new(schema), Mode::Deterministic, &ConnectionOptions::default())
+/// Opens a connection that has no stored tables.
+fn open_connection() -> Result<Connection, SqlError> {
+    Connection::open(&Arc::default(), Mode::Deterministic, &ConnectionOptions::default())
 }
 
-/// Returns the query that yields `expression` for the bound row of `table`. Subqueries, aggregates,
-/// parameters and functions that are not deterministic are refused.
-fn compile_expression(
+/// Returns the query that yields 1 if `expression` is false for the bound row of `table`.
+fn compile_negation(
     connection: &Connection,
-    table: &TableSchema,
+    table: &Arc<TableSchema>,
     expression: &str,
-) -> Result<Arc<Query>, SqlError> {
-    let expression = format!("({})", translate_dialect(expression)?);
-    let tokens = tokenize(&expression)?;
-    // `x IN t` reads the table `t` without the keyword SELECT.
-    let is_table_operand = |pair: &[Token<'_>]| pair[0].is_keyword("IN") && !pair[1].is_symbol("(");
-    if tokens.windows(2).any(|pair| pair[1].is_keyword("SELECT") || is_table_operand(pair)) {
-        return Err(SqlError::Unsupported(format!("the subquery in {expression}")));
+) -> Result<Query, SqlError> {
+    let mut query = resolve_stored_check(table, expression)?;
+    for result in query.get_select_mut().into_iter().flat_map(|select| &mut select.results) {
+        let operands = vec![std::mem::take(&mut result.expression)];
+        let kind = ExpressionKind::Operation(Operator::Not);
+        result.expression = Expression::new(kind, operands, ValueType::TRUTH);
     }
-    if tokens.iter().any(|token| token.kind == TokenKind::Parameter) {
-        return Err(SqlError::Unsupported(format!("the parameter in {expression}")));
-    }
-    let from = if table.columns.is_empty() {
-        String::new()
-    } else {
-        let bound_row = BoundRow { table: table.id, has_excluded_row: false };
-        format!("FROM {}", connection.define_bound_row(bound_row, &table.name)?)
-    };
-    // SQLite refuses aggregate and window functions in WHERE.
-    connection.compile(&format!("SELECT 1 {from} WHERE 1 IN ({expression})"))?;
-    connection.compile(&format!("SELECT {expression} {from}"))
+    connection.compile(query)
 }
 
 /// Returns the value of a deterministic expression that reads no column.
 pub fn evaluate_constant(expression: &str) -> Result<Value, SqlError> {
-    let table = TableSchema::default();
-    let connection = open_connection(&table)?;
-    let query = compile_expression(&connection, &table, expression)?;
+    let connection = open_connection()?;
+    let query = connection.compile(resolve_constant(expression)?)?;
     Ok(connection
         .evaluate(&query, &[], Row::new())?
         .and_then(|mut row| row.pop())
@@ -58,22 +45,27 @@ pub fn evaluate_constant(expression: &str) -> Result<Value, SqlError> {
 
 /// The compiled CHECK constraints of a table. Use one evaluator per thread.
 pub struct CheckEvaluator {
-    table: TableSchema,
+    table: Arc<TableSchema>,
     /// Absent if the table has no constraint.
     connection: Option<Connection>,
     /// One for each constraint, so that an error in one does not hide the others.
-    queries: Vec<Arc<Query>>,
+    queries: Vec<Query>,
 }
 
 impl CheckEvaluator {
     /// Compiles the constraints of `table`. Without any, this opens no connection.
     pub fn new(table: &TableSchema) -> Result<Self, SqlError> {
-        let mut evaluator = Self { table: table.clone(), connection: None, queries: Vec::new() };
+        let mut evaluator =
+            Self { table: Arc::new(table.clone()), connection: None, queries: Vec::new() };
         if !table.checks.is_empty() {
-            let connection = evaluator.connection.insert(open_connection(table)?);
+            let connection = evaluator.connection.insert(open_connection()?);
+            connection.define_bound_rows(&evaluator.table)?;
             for check in &table.checks {
-                let negation = format!("NOT ({})", translate_dialect(&check.expression)?);
-                evaluator.queries.push(compile_expression(connection, table, &negation)?);
+                evaluator.queries.push(compile_negation(
+                    connection,
+                    &evaluator.table,
+                    &check.expression,
+                )?);
             }
         }
         Ok(evaluator)
@@ -127,7 +119,7 @@ pub(crate) fn find_row_violations(
     }
     EVALUATORS.with_borrow_mut(|evaluators| {
         let versions = evaluators.entry(table.id).or_default();
-        if let Some(evaluator) = versions.iter().rfind(|evaluator| evaluator.table == *table) {
+        if let Some(evaluator) = versions.iter().rfind(|evaluator| *evaluator.table == *table) {
             return evaluator.find_violations(key, row);
         }
         if versions.len() == MAX_VERSION_COUNT {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use anabranch_frontend::{Column, ValueType};
 use anabranch_table::{ColumnType, Row, Snapshot, Value};
 
 use crate::SqlError;
@@ -23,6 +24,20 @@ pub struct ExternalTable {
     pub parameters: Vec<String>,
     /// Starts a scan, given the statement's snapshot and one value per parameter (NULL if omitted).
     pub read: Arc<TableReader>,
+}
+
+impl ExternalTable {
+    /// Returns the columns, and after them the parameters as hidden columns.
+    pub(crate) fn list_columns(&self) -> Vec<Column> {
+        let columns = self.columns.iter().map(|(name, known)| (name, (*known).into(), false));
+        let parameters = self.parameters.iter().map(|name| (name, ValueType::UNKNOWN, true));
+        let create_column = |(name, value_type, is_hidden): (&String, _, _)| Column {
+            name: name.clone(),
+            value_type,
+            is_hidden,
+        };
+        columns.chain(parameters).map(create_column).collect()
+    }
 }
 
 /// A scalar function. It runs once for every evaluation, so it may have side effects.

@@ -1,24 +1,22 @@
 //! Queries and DML over a [`Snapshot`](anabranch_table::Snapshot).
 //!
-//! SQLite plans and runs queries over read-only virtual tables. A DML statement is rewritten as a
-//! query, and its rows are written in Rust, where defaults, keys and constraints are enforced.
+//! SQLite plans and runs queries over read-only virtual tables. The front end resolves each statement
+//! and lowers DML to a query, whose rows are written in Rust, where keys and constraints are enforced.
 //!
 //! | Task | Entry point |
 //! |---|---|
 //! | Split and classify a script | [`parse_statements`] |
 //! | Run a user's statement | [`Engine`], [`Transaction`] |
-//! | Run a migration's query | [`DeterministicEngine`], [`Dml`] |
+//! | Run a migration's query | [`DeterministicEngine`] |
 //! | Evaluate defaults and CHECK constraints | [`evaluate_constant`], [`find_check_violations`] |
 //! | Parse other statements | [`tokenize`], [`TokenReader`] |
 
-mod description;
 mod deterministic;
 mod dml;
 mod engine;
 mod error;
 mod evaluator;
 mod extension;
-mod inference;
 pub mod limits;
 mod optimizer;
 mod range_set;
@@ -26,13 +24,19 @@ mod read_log;
 mod read_set;
 mod result;
 mod scan;
+mod session;
 mod sqlite;
+mod statement;
 mod syntax;
 mod transaction;
 mod violation;
 
+pub use anabranch_frontend::{
+    ConflictPolicy, DmlVerb, KEY_COLUMN, SOURCE_TABLE, StatementError, Token, TokenKind,
+    TokenReader, contains_phrase, get_source_text, quote_identifier, split_list, split_statements,
+    tokenize,
+};
 pub use deterministic::{DeterministicEngine, QueryInfo, QueryLimits, RowSelection, SourceRows};
-pub use dml::Selection;
 pub use engine::{Engine, InterruptHandle, describe_views};
 pub use error::SqlError;
 pub use evaluator::{CheckEvaluator, evaluate_constant, find_check_violations};
@@ -41,11 +45,9 @@ pub use range_set::{MAX_RANGE_COUNT, RangeSet};
 pub use read_log::{ReadColumns, ReadLog};
 pub use read_set::{ReadSet, Scan, TableReads};
 pub use result::{Description, Outcome, ResultColumn, ResultSet, RowSink};
-pub use scan::{KEY_COLUMN, SOURCE_TABLE};
 pub use sqlite::DETERMINISTIC_FUNCTIONS;
+pub use statement::{Statement, StatementKind, parse_statements};
 pub use syntax::{
-    Assignment, ConflictPolicy, Dml, DmlAction, DmlVerb, InsertSource, Statement, StatementKind,
-    Token, TokenEdits, TokenKind, TokenReader, Upsert, contains_phrase, get_source_text,
-    parse_statements, quote_identifier, split_list, split_statements, tokenize, translate_dialect,
+    Assignment, Dml, DmlAction, InsertSource, Selection, TokenEdits, Upsert, translate_dialect,
 };
 pub use transaction::Transaction;

@@ -9,8 +9,7 @@ use crate::SqlError;
 pub struct ResultColumn {
     /// The alias, the column name or the text of the expression.
     pub name: String,
-    /// The type, if it is known before the statement runs. A compound query has the types of its
-    /// first arm, and another arm may still yield values of other types.
+    /// The type, if the statement determines one for all rows.
     pub column_type: Option<ColumnType>,
 }
 
@@ -61,6 +60,9 @@ pub struct Outcome {
 pub struct Description {
     /// One element per parameter: its type, if the statement implies one.
     pub parameter_types: Vec<Option<ColumnType>>,
+    /// The indexes of the parameters that have no type and are compared with something. For them, a
+    /// number and its text give different results.
+    pub ambiguous_parameters: Vec<usize>,
     /// The result columns. The type of a computed one is a prediction: a BOOLEAN may arrive as 0
     /// or 1, and a REAL as an INTEGER. DML without `RETURNING` has none.
     pub columns: Vec<ResultColumn>,

@@ -4,7 +4,7 @@ use std::fmt::{self, Write};
 
 use anabranch_base::ErrorCode;
 use anabranch_migrate::MigrateError;
-use anabranch_sql::SqlError;
+use anabranch_sql::{SqlError, StatementError};
 use anabranch_table::TableError;
 use anabranch_tree::TreeError;
 
@@ -121,5 +121,11 @@ impl TransferError {
             Self::RowsRejected { errors, .. } => errors.iter().find_map(|error| error.hint),
             _ => None,
         }
+    }
+}
+
+impl From<StatementError> for TransferError {
+    fn from(error: StatementError) -> Self {
+        SqlError::from(error).into()
     }
 }

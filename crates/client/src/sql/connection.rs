@@ -252,11 +252,11 @@ impl Connection {
             StatementKind::Query | StatementKind::Dml(_) => {}
             StatementKind::Show(name) => {
                 return Ok(Description {
-                    parameter_types: Vec::new(),
                     columns: vec![describe_setting(name)],
+                    ..Description::default()
                 });
             }
-            _ => return Ok(Description { parameter_types: Vec::new(), columns: Vec::new() }),
+            _ => return Ok(Description::default()),
         }
         let rows = match &self.transaction {
             Some(transaction) => {

@@ -1,10 +1,10 @@
 //! Parses DDL. SQLite's grammar lacks content keys, merge rules and most of `ALTER TABLE`.
 
-use anabranch_sql::{SqlError, Token, TokenKind, TokenReader, get_source_text};
+use anabranch_sql::{StatementError, Token, TokenKind, TokenReader, get_source_text};
 
 use super::*;
 
-type Result<T> = std::result::Result<T, SqlError>;
+type Result<T> = std::result::Result<T, StatementError>;
 
 /// The phrases that end the type or the default of a column.
 const COLUMN_CLAUSES: [&str; 17] = [
@@ -48,7 +48,7 @@ impl Parser<'_, '_> {
     /// Fails if one of `phrases`, which start the unsupported `feature`, is next.
     fn refuse(&self, phrases: &[&str], feature: &str) -> Result<()> {
         if self.reader.is_next(phrases) {
-            Err(SqlError::Unsupported(feature.into()))
+            Err(StatementError::Unsupported(feature.into()))
         } else {
             Ok(())
         }
@@ -202,7 +202,7 @@ impl Parser<'_, '_> {
         let name = words.map(|token| token.text).collect::<Vec<_>>().join(" ");
         ColumnType::from_sql_name(&name).ok_or_else(|| {
             let types = "INTEGER, REAL, TEXT, BLOB, BOOLEAN, TIMESTAMP, JSON or UUID";
-            SqlError::Syntax(format!("unknown column type {name:.60}; expected {types}"))
+            StatementError::Syntax(format!("unknown column type {name:.60}; expected {types}"))
         })
     }
 

@@ -22,7 +22,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use super::Session;
 use super::suspended::SuspendedResult;
 use crate::catalog::register_catalog;
-use crate::command::{Command, list_compared_parameters, parse_commands};
+use crate::command::{Command, parse_commands};
 use crate::error::{Result, WireError, sqlstate};
 use crate::results::ResultShape;
 use crate::values::{Format, WireType};
@@ -120,18 +120,14 @@ impl Session<'_> {
         let statement = command.as_ref().and_then(Command::get_statement);
         let declared_types: Vec<_> =
             types.iter().map(|known| Some(known.as_ref()?.column_type)).collect();
-        let Description { parameter_types: inferred_types, columns } = match statement {
-            Some(statement) => executor.connection.describe(statement, &declared_types)?,
-            None => Description::default(),
-        };
+        let Description { parameter_types: inferred_types, ambiguous_parameters, columns } =
+            match statement {
+                Some(statement) => executor.connection.describe(statement, &declared_types)?,
+                None => Description::default(),
+            };
         types.resize(types.len().max(inferred_types.len()), None);
         for (wire_type, inferred) in types.iter_mut().zip(inferred_types) {
             *wire_type = wire_type.or(inferred.map(WireType::from_column_type));
-        }
-        let mut ambiguous_parameters = Vec::new();
-        if let Some(statement) = statement.filter(|_| types.iter().any(Option::is_none)) {
-            ambiguous_parameters = list_compared_parameters(statement)?;
-            ambiguous_parameters.retain(|&index| types.get(index).is_some_and(Option::is_none));
         }
         let text_type = WireType::from_column_type(ColumnType::Text);
         let parameter_types = types.into_iter().map(|known| known.unwrap_or(text_type)).collect();

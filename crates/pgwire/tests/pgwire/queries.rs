@@ -48,9 +48,14 @@ async fn computed_columns_are_typed_before_they_run() {
     );
     assert_eq!((statement.columns()[0].name(), statement.params()), ("count", &[Type::INT8][..]));
     let mixed = "SELECT 1 UNION ALL SELECT 'text'";
-    assert_eq!(get_sqlstate(client.query(mixed, &[]).await), "42804");
+    let rows = client.query(mixed, &[]).await.unwrap();
+    assert_eq!(rows.iter().map(|row| row.get::<_, &str>(0)).collect_vec(), ["1", "text"]);
     assert_eq!(query_text(&client, mixed).await, "1, text");
-    let ambiguous = "SELECT * FROM (SELECT count(*) AS total FROM events) WHERE total > $1";
+    let overflowing = "SELECT 9223372036854775807 * 3";
+    assert_eq!(get_sqlstate(client.query(overflowing, &[]).await), "42804");
+    let nested = "SELECT * FROM (SELECT count(*) AS total FROM events) WHERE total > $1";
+    assert_eq!(client.query_one(nested, &[&5_i64]).await.unwrap().get::<_, i64>(0), 5000);
+    let ambiguous = "SELECT 1 FROM samples WHERE j ->> 'a' > $1";
     assert_eq!(get_sqlstate(client.query(ambiguous, &[&"5"]).await), "42P18");
 }
 
@@ -122,8 +127,8 @@ async fn portals_are_lazy_and_keep_their_snapshot() {
     let mut totals = [0_i64; 2];
     for round in 0..3 {
         let rows = transaction.query_portal(&endless, 2).await.unwrap();
-        let expected = [2 * round + 1, 2 * round + 2].map(|number| number.to_string());
-        assert_eq!(rows.iter().map(|row| row.get::<_, &str>(0)).collect_vec(), expected);
+        let expected = [2 * round + 1, 2 * round + 2];
+        assert_eq!(rows.iter().map(|row| row.get::<_, i64>(0)).collect_vec(), expected);
         for (portal, total) in [&events, &deleted].into_iter().zip(&mut totals) {
             let rows = transaction.query_portal(portal, 2000).await.unwrap();
             assert_eq!(rows.len(), if round < 2 { 2000 } else { 1000 });

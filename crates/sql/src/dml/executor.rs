@@ -11,8 +11,7 @@ use super::row_writer::{RowWriter, UniqueConflict, assign_cells};
 use crate::sqlite::Connection;
 use crate::violation::create_unique_violation;
 use crate::{
-    ConflictPolicy, DmlAction, InterruptHandle, Outcome, ReadColumns, RowSink, SqlError,
-    Transaction,
+    ConflictPolicy, DmlVerb, InterruptHandle, Outcome, ReadColumns, RowSink, SqlError, Transaction,
 };
 
 /// The number of deleted parents at which their actions run without waiting for the statement's end.
@@ -53,9 +52,9 @@ pub(crate) fn execute_dml(
     };
     connection.run(&plan.selection, parameters, |values| {
         interrupt.check()?;
-        match plan.statement.action {
-            DmlAction::Insert { .. } => executor.insert_row(values)?,
-            DmlAction::Update { .. } | DmlAction::Delete { .. } => executor.change_row(values)?,
+        match plan.verb {
+            DmlVerb::Insert => executor.insert_row(values)?,
+            DmlVerb::Update | DmlVerb::Delete => executor.change_row(values)?,
         }
         Ok(ControlFlow::Continue(()))
     })?;
@@ -78,8 +77,8 @@ struct Executor<'a> {
 
 impl Executor<'_> {
     fn insert_row(&mut self, values: &mut Row) -> Result<(), SqlError> {
-        let DmlPlan { table, statement, assigned_columns, reads, .. } = self.plan;
-        let policy = statement.conflict_policy;
+        let DmlPlan { table, assigned_columns, reads, .. } = self.plan;
+        let policy = self.plan.conflict_policy;
         let mut row = vec![Value::Null; table.columns.len()];
         assign_cells(table, &mut row, assigned_columns, values.drain(..))?;
         if let Some(index) = table.get_hidden_key_index() {
@@ -145,14 +144,14 @@ impl Executor<'_> {
 
     /// Updates or deletes the row whose key is the first of `values`.
     fn change_row(&mut self, values: &mut Row) -> Result<(), SqlError> {
-        let DmlPlan { table, statement, assigned_columns, reads, .. } = self.plan;
+        let DmlPlan { table, assigned_columns, reads, .. } = self.plan;
         let mut values = values.drain(..);
         let Some(Value::Blob(key)) = values.next() else { return Ok(()) };
         let key = Key(key.into());
         let Some(before) = self.writer.get_matched_row(table.id, &key)? else { return Ok(()) };
-        if let DmlAction::Update { .. } = statement.action {
+        if self.plan.verb == DmlVerb::Update {
             let after = self.compute_updated_row(&key, &before, assigned_columns, values)?;
-            return self.update_row(&key, before, after, statement.conflict_policy, reads);
+            return self.update_row(&key, before, after, self.plan.conflict_policy, reads);
         }
         self.report_row(&key, &before, reads)?;
         self.writer.delete_row(table, key, before)?;

@@ -8,10 +8,8 @@ mod executor;
 mod foreign_keys;
 mod plan;
 mod read_tracker;
-mod rewrite;
 mod row_writer;
 mod write_buffer;
 
 pub(crate) use executor::execute_dml;
 pub(crate) use plan::DmlPlan;
-pub use rewrite::Selection;

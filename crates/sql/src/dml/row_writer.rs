@@ -14,7 +14,6 @@ use anabranch_tree::BulkContext;
 
 use super::foreign_keys::ReferenceTracker;
 use super::read_tracker::ReadTracker;
-use super::rewrite::format_default;
 use super::write_buffer::WriteBuffer;
 use crate::evaluator::find_row_violations;
 use crate::sqlite::Connection;
@@ -85,8 +84,7 @@ impl<'a> RowWriter<'a> {
         table: &TableSchema,
         column_index: usize,
     ) -> Result<Value, SqlError> {
-        let query =
-            self.connection.compile(&format!("SELECT {}", format_default(table, column_index)?))?;
+        let query = self.connection.compile_default(table, column_index)?;
         let row = self.connection.evaluate(&query, &[], Row::new())?;
         let value = row.and_then(|mut row| row.pop()).unwrap_or_default();
         Ok(table.coerce_cell(column_index, value)?)

@@ -40,7 +40,7 @@ impl Estimator {
             return Self { row_count: DETERMINISTIC_ROW_COUNT, trees: None };
         };
         let row_count = snapshot.get_rows_tree(table.schema.id).len();
-        let is_decisive = has_order_tradeoff || state.observations.named_reads.len() > 1;
+        let is_decisive = has_order_tradeoff || state.planned_table_count > 1;
         let should_probe = row_count > MIN_ROW_COUNT && is_decisive && !has_unique_plan;
         let trees = snapshot.tables.get(&table.schema.id).filter(|_| should_probe);
         Self {

@@ -14,7 +14,6 @@ use rusqlite::vtab::Filters;
 
 use super::plan::{Operator, Term};
 use crate::SqlError;
-use crate::sqlite::{normalize_timestamp, normalize_uuid};
 
 /// The number of ranges beyond which a further IN list is left for SQLite to test.
 const MAX_RANGE_PRODUCT: usize = 10_000;
@@ -72,16 +71,11 @@ fn convert_text(text: &str, column_type: ColumnType) -> Operand {
         ColumnType::Json => Operand::Exact(Value::Json(text.to_owned())),
         ColumnType::Timestamp => {
             let get_value = |ordinal| Value::Timestamp(ordinal as i64 - TIMESTAMP_BOUND);
-            locate_text(
-                &normalize_timestamp(text),
-                column_type,
-                2 * TIMESTAMP_BOUND as u128,
-                get_value,
-            )
+            locate_text(text, column_type, 2 * TIMESTAMP_BOUND as u128, get_value)
         }
-        ColumnType::Uuid => locate_text(&normalize_uuid(text), column_type, u128::MAX, |ordinal| {
-            Value::Uuid(ordinal.to_be_bytes())
-        }),
+        ColumnType::Uuid => {
+            locate_text(text, column_type, u128::MAX, |ordinal| Value::Uuid(ordinal.to_be_bytes()))
+        }
         _ => match text.parse() {
             Ok(integer) => convert_operand(RawValue::Integer(integer), column_type),
             // Only SQLite knows exactly which number such a text denotes.
@@ -91,26 +85,22 @@ fn convert_text(text: &str, column_type: ColumnType) -> Operand {
     }
 }
 
-/// Locates normalized text among the values `get_value(0..=last_ordinal)`, whose spellings never descend.
+/// Locates `text` among the values `get_value(0..=last_ordinal)`, whose spellings never descend.
 /// A prefix such as `'2026-03'` is no value, but it is a usable bound.
 fn locate_text(
-    text: &[u8],
+    text: &str,
     column_type: ColumnType,
     last_ordinal: u128,
     get_value: impl Fn(u128) -> Value,
 ) -> Operand {
-    let parsed = str::from_utf8(text).ok().and_then(|text| column_type.parse_text(text).ok());
-    if let Some(value) = parsed.filter(|value| value.to_string().as_bytes() == text) {
+    let parsed = column_type.parse_text(text).ok();
+    if let Some(value) = parsed.filter(|value| value.to_string() == text) {
         return Operand::Exact(value);
     }
     let (mut low, mut high) = (0, last_ordinal);
     while low < high {
         let middle = low.midpoint(high);
-        if get_value(middle).to_string().as_bytes() < text {
-            low = middle + 1
-        } else {
-            high = middle
-        }
+        if get_value(middle).to_string().as_str() < text { low = middle + 1 } else { high = middle }
     }
     Operand::Adjacent(get_value(low))
 }

@@ -16,4 +16,3 @@ mod table;
 
 pub(crate) use estimate::get_size_class;
 pub(crate) use table::register_stored_table;
-pub use table::{KEY_COLUMN, SOURCE_TABLE};

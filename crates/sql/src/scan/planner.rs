@@ -2,7 +2,7 @@
 
 use std::ffi::c_int;
 
-use anabranch_table::{ColumnType, Value};
+use anabranch_table::Value;
 use anabranch_tree::Direction;
 use rusqlite::vtab::{IndexConstraintOp, IndexInfo};
 
@@ -11,7 +11,7 @@ use super::key_ranges::{Operand, convert_operand};
 use super::plan::{Operator, ROW_LOOKUP_COST, Route, ScanPlan, Term, compute_cost};
 use super::table::{StoredTable, TreeLayout};
 use crate::SqlError;
-use crate::sqlite::{Mode, get_collation};
+use crate::sqlite::Mode;
 
 /// The assumed length of an IN list.
 const IN_LIST_LENGTH: f64 = 4.0;
@@ -187,16 +187,8 @@ fn collect_constraints(table: &StoredTable, info: &IndexInfo) -> Result<Vec<Cons
         };
         let Some(column) = get_column_index(constraint.column()) else { continue };
         let column_type = table.definition.schema.columns[column].column_type;
-        let has_collation = |column_type| {
-            Ok::<_, SqlError>(
-                info.collation(position)?.eq_ignore_ascii_case(get_collation(column_type)),
-            )
-        };
-        // Text that is equal bytewise is equal under every collation.
-        if operator.has_operand()
-            && !has_collation(column_type)?
-            && !(operator.is_equality() && has_collation(ColumnType::Text)?)
-        {
+        // Keys are ordered bytewise.
+        if operator.has_operand() && !info.collation(position)?.eq_ignore_ascii_case("BINARY") {
             continue;
         }
         let literal = match (

@@ -6,6 +6,7 @@ use std::borrow::Cow;
 use std::ffi::{CStr, CString, c_int};
 use std::sync::{Arc, Mutex, PoisonError};
 
+use anabranch_frontend::{KEY_COLUMN, SOURCE_TABLE};
 use anabranch_table::{AccessPath, ColumnType, Index, TableSchema, TableTrees};
 use anabranch_tree::Tree;
 use rusqlite::vtab::{IndexInfo, Module, VTab, VTabConnection, sqlite3_vtab};
@@ -15,11 +16,6 @@ use super::plan::ScanPlan;
 use super::planner::choose_plan;
 use crate::SqlError;
 use crate::sqlite::{Context, Mode, declare_column};
-
-/// The hidden BLOB column of every table that holds the encoded primary key.
-pub const KEY_COLUMN: &str = "anabranch_key";
-/// The table that holds the [`SourceRows`](crate::SourceRows) of a deterministic query.
-pub const SOURCE_TABLE: &str = "anabranch_source";
 
 /// The source table claims few rows at a high cost, which makes it the outermost loop of a join.
 const SOURCE_COST: f64 = 1e4;
@@ -96,16 +92,7 @@ impl StoredTable {
     }
 
     fn plan_scan(&self, info: &mut IndexInfo) -> Result<(), SqlError> {
-        let Definition { schema, context, is_source, .. } = &self.definition;
-        // The last bit stands for all further columns, which the authorizer reports by name.
-        let used =
-            schema.columns.iter().zip(1..63).filter(|(_, bit)| info.col_used() & (1 << bit) != 0);
-        context
-            .lock()
-            .observations
-            .planned_reads
-            .extend(used.map(|(column, _)| (schema.id, column.id)));
-        if *is_source {
+        if self.definition.is_source {
             info.set_estimated_cost(SOURCE_COST);
             info.set_estimated_rows(SOURCE_ROW_COUNT);
             return Ok(());

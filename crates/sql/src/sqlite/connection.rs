@@ -1,32 +1,31 @@
 //! One in-memory SQLite connection for one schema.
 //!
-//! SQLite only ever runs read-only statements. Tables are eponymous virtual tables and views are
-//! created on first mention, so opening costs almost nothing per table.
+//! SQLite runs only queries that the front end printed, in which views are expanded. Tables are
+//! eponymous virtual tables, so opening costs almost nothing per table.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::ControlFlow;
 use std::sync::{Arc, Once};
 
-use anabranch_table::{AsValueRef, Row, Schema, TableId, Value, View};
+use anabranch_frontend::{
+    self as frontend, Catalog, Column, PrintedQuery, Resolved, Select, ValueType, find_reads,
+    print_query, print_query_with, resolve_default, resolve_statement,
+};
+use anabranch_table::{AsValueRef, Row, Schema, TableId, TableSchema, Value};
 use rusqlite::config::DbConfig;
-use rusqlite::hooks::{AuthAction, AuthContext, Authorization};
 use rusqlite::limits::Limit;
 use rusqlite::{CachedStatement, OpenFlags, ffi};
 
-use super::context::Observations;
+use super::conversions::unpack_row;
 use super::functions::{FunctionRegistry, check_function};
-use super::row_table::{register_bound_row, register_external_table};
-use super::types::{convert_value, parse_declared_type, register_collations};
-use super::{BoundRow, Context, Mode, Scope, SqliteValue};
-use crate::inference::TypeResolver;
+use super::row_table::{register_bound_rows, register_external_table};
+use super::types::{apply_type, convert_value};
+use super::{Context, Mode, Scope, SqliteValue};
 use crate::limits::MAX_COMPUTED_VALUE_BYTES;
-use crate::optimizer::rewrite_query;
-use crate::scan::{SOURCE_TABLE, register_stored_table};
-use crate::{
-    ExternalFunction, ExternalTable, QueryInfo, ResultColumn, SqlError, Token, quote_identifier,
-    tokenize, translate_dialect,
-};
+use crate::optimizer::replace_row_count;
+use crate::scan::register_stored_table;
+use crate::{ExternalFunction, ExternalTable, QueryInfo, ResultColumn, SqlError};
 
 /// The bounds of the query cache, which is emptied when it exceeds one.
 const MAX_CACHED_QUERY_COUNT: usize = 256;
@@ -37,7 +36,7 @@ const INSTRUCTIONS_PER_CHECK: u16 = 1000;
 /// What a connection offers besides the tables and views of its schema.
 #[derive(Clone, Default)]
 pub(crate) struct ConnectionOptions {
-    /// The table whose selected rows appear as [`SOURCE_TABLE`].
+    /// The table whose selected rows appear as [`crate::SOURCE_TABLE`].
     pub(crate) source_table: Option<TableId>,
     pub(crate) tables: Vec<Arc<ExternalTable>>,
     pub(crate) functions: Vec<ExternalFunction>,
@@ -46,19 +45,45 @@ pub(crate) struct ConnectionOptions {
 /// A query that SQLite has accepted.
 #[derive(Debug)]
 pub(crate) struct Query {
-    /// The text that SQLite prepares, which is also the key of its statement cache.
-    pub(crate) sql: String,
+    /// Its text is also the key of SQLite's statement cache.
+    pub(crate) printed: PrintedQuery,
     pub(crate) info: QueryInfo,
+}
+
+impl Query {
+    /// Replaces `values` with the result columns of `row`.
+    fn read_row(&self, row: &rusqlite::Row<'_>, values: &mut Row) -> Result<(), SqlError> {
+        let columns = &self.info.columns;
+        let mut packed_columns = &self.printed.packed_columns[..];
+        values.clear();
+        values.reserve(columns.len());
+        let mut index = 0;
+        while let Some(column) = columns.get(values.len()) {
+            let raw = row.get_ref(index)?;
+            match packed_columns {
+                [(packed_index, column_count), later @ ..] if *packed_index == index => {
+                    for value in unpack_row(raw, *column_count)? {
+                        values.push(apply_type(value, columns[values.len()].column_type)?);
+                    }
+                    packed_columns = later;
+                }
+                _ => values.push(convert_value(raw, column.column_type)?),
+            }
+            index += 1;
+        }
+        Ok(())
+    }
 }
 
 #[derive(Default)]
 struct Definitions {
-    /// By the text given to [`Connection::compile`].
-    queries: HashMap<String, Arc<Query>>,
+    /// The texts that were prepared since the cache was emptied, and their total length.
+    queries: HashSet<String>,
     query_bytes: usize,
-    views: BTreeSet<String>,
-    /// The table behind each name that is not in the schema.
-    table_aliases: BTreeMap<String, TableId>,
+    /// The tables whose bound rows are registered.
+    bound_tables: BTreeSet<TableId>,
+    /// By table and column index.
+    defaults: BTreeMap<(TableId, usize), Arc<Query>>,
 }
 
 pub(crate) struct Connection {
@@ -66,6 +91,8 @@ pub(crate) struct Connection {
     context: Context,
     schema: Arc<Schema>,
     mode: Mode,
+    source_table: Option<TableId>,
+    external_tables: Vec<Arc<ExternalTable>>,
     definitions: RefCell<Definitions>,
 }
 
@@ -99,12 +126,18 @@ impl Connection {
         for table in schema.tables.values() {
             register_stored_table(&sqlite, &context, table, mode, false)?;
         }
-        let mut definitions = Definitions::default();
         if let Some(table) = options.source_table {
             register_stored_table(&sqlite, &context, schema.require_table(table)?, mode, true)?;
-            definitions.table_aliases.insert(SOURCE_TABLE.into(), table);
         }
-        Ok(Self { sqlite, context, schema: schema.clone(), mode, definitions: definitions.into() })
+        Ok(Self {
+            sqlite,
+            context,
+            schema: schema.clone(),
+            mode,
+            source_table: options.source_table,
+            external_tables: options.tables.clone(),
+            definitions: RefCell::default(),
+        })
     }
 
     pub(crate) fn schema(&self) -> &Arc<Schema> {
@@ -141,57 +174,90 @@ impl Connection {
         definitions.query_bytes = 0;
     }
 
-    /// Returns the `FROM` item that reads the row given to [`Self::evaluate`] under `alias`.
-    pub(crate) fn define_bound_row(
-        &self,
-        bound_row: BoundRow,
-        alias: &str,
-    ) -> Result<String, SqlError> {
-        let name = bound_row.get_table_name();
-        if self
-            .definitions
-            .borrow_mut()
-            .table_aliases
-            .insert(name.clone(), bound_row.table)
-            .is_none()
-        {
-            register_bound_row(
-                &self.sqlite,
-                &self.context,
-                bound_row,
-                self.schema.require_table(bound_row.table)?,
-            )?;
+    /// Lets queries read the row of `table` that is given to [`Self::evaluate`].
+    pub(crate) fn define_bound_rows(&self, table: &Arc<TableSchema>) -> Result<(), SqlError> {
+        if self.definitions.borrow_mut().bound_tables.insert(table.id) {
+            register_bound_rows(&self.sqlite, &self.context, table)?;
         }
-        Ok(format!("{name} AS {}", quote_identifier(alias)))
+        Ok(())
     }
 
-    /// Prepares and analyzes `sql`, which is one query in SQLite's dialect.
-    pub(crate) fn compile(&self, sql: &str) -> Result<Arc<Query>, SqlError> {
-        if let Some(query) = self.definitions.borrow().queries.get(sql) {
+    /// Resolves the statement `text` against the tables of this connection.
+    pub(crate) fn resolve_statement(
+        &self,
+        text: &str,
+        parameter_types: &[ValueType],
+    ) -> Result<Resolved, SqlError> {
+        let find_table = |name: &str| {
+            let mut tables = self.external_tables.iter();
+            Some(tables.rfind(|table| table.name.eq_ignore_ascii_case(name))?.list_columns())
+        };
+        let (schema, source_table) = (&*self.schema, self.source_table);
+        let catalog = Catalog { schema, source_table, find_external_table: Some(&find_table) };
+        Ok(resolve_statement(&catalog, text, parameter_types)?)
+    }
+
+    /// Prints and prepares `query`.
+    pub(crate) fn compile(&self, query: frontend::Query) -> Result<Query, SqlError> {
+        let printed = match self.mode {
+            Mode::Interactive => print_query_with(&query, &replace_row_count),
+            Mode::Deterministic => print_query(&query),
+        };
+        let reads = find_reads(&query);
+        // SQLite's tree of a large statement can reuse the memory.
+        drop(query);
+        let mut compiled = self.compile_printed(printed)?;
+        compiled.info.reads = reads;
+        Ok(compiled)
+    }
+
+    /// Prepares `printed` and checks its functions. The result lists no reads.
+    pub(crate) fn compile_printed(&self, printed: PrintedQuery) -> Result<Query, SqlError> {
+        self.context.lock().planned_table_count = printed.tables.len();
+        self.prepare(&printed.sql)?;
+        printed.functions.iter().try_for_each(|name| check_function(name, self.mode))?;
+        let mut definitions = self.definitions.borrow_mut();
+        if definitions.queries.insert(printed.sql.clone()) {
+            definitions.query_bytes += printed.sql.len();
+        }
+        let columns = printed.columns.iter().map(|column| ResultColumn {
+            name: column.name.clone(),
+            column_type: column.value_type.get_column_type(),
+        });
+        Ok(Query {
+            info: QueryInfo { columns: columns.collect(), ..QueryInfo::default() },
+            printed,
+        })
+    }
+
+    /// Returns the query that yields the default of a column.
+    pub(crate) fn compile_default(
+        &self,
+        table: &TableSchema,
+        column_index: usize,
+    ) -> Result<Arc<Query>, SqlError> {
+        let key = (table.id, column_index);
+        if let Some(query) = self.definitions.borrow().defaults.get(&key) {
             return Ok(query.clone());
         }
-        let tokens = tokenize(sql)?;
-        self.define_views(&tokens)?;
-        let resolver = self.create_resolver(&tokens);
-        let rewritten = rewrite_query(sql, &tokens, &resolver, self.mode);
-        let (statement, observations) = self.prepare_observed(&rewritten)?;
-        let columns = statement.columns().map(|column| ResultColumn {
-            name: column.name().to_owned(),
-            column_type: column.decl_type().and_then(parse_declared_type),
-        });
-        let mut info = self.resolve_observations(observations)?;
-        info.columns = columns.collect();
-        resolver.complete_columns(sql, &tokens, &mut info.columns);
-        let query = Arc::new(Query { sql: rewritten, info });
-        let mut definitions = self.definitions.borrow_mut();
-        definitions.query_bytes += sql.len();
-        definitions.queries.insert(sql.to_owned(), query.clone());
+        let select = Select::new(vec![resolve_default(table, column_index)?.into()], Vec::new());
+        let query = Arc::new(self.compile(select.into())?);
+        self.definitions.borrow_mut().defaults.insert(key, query.clone());
         Ok(query)
     }
 
-    /// Returns a resolver over the tables that `tokens` mention.
-    pub(crate) fn create_resolver(&self, tokens: &[Token<'_>]) -> TypeResolver<'_> {
-        TypeResolver::new(&self.schema, tokens, &self.definitions.borrow().table_aliases)
+    /// Returns the query that yields the plan of `query`.
+    pub(crate) fn explain_query(&self, query: &Query) -> Result<Query, SqlError> {
+        let columns = ["id", "parent", "notused", "detail"].map(|name| Column {
+            name: name.into(),
+            value_type: if name == "detail" { ValueType::TEXT } else { ValueType::INTEGER },
+            is_hidden: false,
+        });
+        let sql = format!("EXPLAIN QUERY PLAN {}", query.printed.sql);
+        let printed = PrintedQuery { sql, columns: columns.into(), ..PrintedQuery::default() };
+        let mut explanation = self.compile_printed(printed)?;
+        explanation.info.reads.clone_from(&query.info.reads);
+        Ok(explanation)
     }
 
     /// Runs `query` and passes each row to `visit`, which may take the values.
@@ -201,7 +267,7 @@ impl Connection {
         parameters: &[Value],
         mut visit: impl FnMut(&mut Row) -> Result<ControlFlow<()>, SqlError>,
     ) -> Result<(), SqlError> {
-        let mut statement = self.prepare(&query.sql)?;
+        let mut statement = self.prepare(&query.printed.sql)?;
         let expected = statement.parameter_count();
         let parameters = parameters
             .get(..expected)
@@ -214,11 +280,7 @@ impl Connection {
         while let Some(row) =
             rows.next().map_err(|error| self.take_error().unwrap_or_else(|| error.into()))?
         {
-            values.clear();
-            values.reserve(query.info.columns.len());
-            for (index, column) in query.info.columns.iter().enumerate() {
-                values.push(convert_value(row.get_ref(index)?, column.column_type)?);
-            }
+            query.read_row(row, &mut values)?;
             if visit(&mut values)?.is_break() {
                 break;
             }
@@ -247,82 +309,9 @@ impl Connection {
     }
 
     fn prepare(&self, sql: &str) -> Result<CachedStatement<'_>, SqlError> {
-        self.sqlite.prepare_cached(sql).map_err(|error| self.convert_prepare_error(error))
-    }
-
-    fn convert_prepare_error(&self, error: rusqlite::Error) -> SqlError {
-        self.take_error().unwrap_or_else(|| SqlError::from_prepare_error(error))
-    }
-
-    /// Prepares `sql` and returns what SQLite reported meanwhile.
-    fn prepare_observed(&self, sql: &str) -> Result<(CachedStatement<'_>, Observations), SqlError> {
-        let observe = || {
-            self.context.lock().observations = Observations::default();
-            let statement = self.prepare(sql)?;
-            Ok((statement, std::mem::take(&mut self.context.lock().observations)))
-        };
-        let (statement, observations) = observe()?;
-        if observations.is_authorized {
-            return Ok((statement, observations));
-        }
-        // The statement came from the cache, so SQLite reported nothing.
-        statement.discard();
-        observe()
-    }
-
-    /// Creates the views that `tokens` mention, and those that they mention in turn.
-    fn define_views(&self, tokens: &[Token<'_>]) -> Result<(), SqlError> {
-        for view in
-            tokens.iter().filter_map(|token| self.schema.find_view(&token.get_identifier()?))
-        {
-            if !self.definitions.borrow_mut().views.insert(view.name.clone()) {
-                continue;
-            }
-            let result = self.define_view(view);
-            if result.is_err() {
-                self.definitions.borrow_mut().views.remove(&view.name);
-                return result;
-            }
-        }
-        Ok(())
-    }
-
-    fn define_view(&self, view: &View) -> Result<(), SqlError> {
-        let query = translate_dialect(&view.query)?;
-        let tokens = tokenize(&query)?;
-        self.define_views(&tokens)?;
-        let query = rewrite_query(&query, &tokens, &self.create_resolver(&tokens), self.mode);
-        let names: Vec<_> = view.column_names.iter().map(|name| quote_identifier(name)).collect();
-        let names =
-            if names.is_empty() { String::new() } else { format!("({})", names.join(", ")) };
-        let sql = format!("CREATE VIEW {}{names} AS {query}", quote_identifier(&view.name));
-        self.sqlite.execute(&sql, []).map(drop).map_err(|error| self.convert_prepare_error(error))
-    }
-
-    /// Checks the tables and functions that a statement uses, and maps names to IDs.
-    fn resolve_observations(&self, observations: Observations) -> Result<QueryInfo, SqlError> {
-        observations.functions.iter().try_for_each(|name| check_function(name, self.mode))?;
-        let mut info = QueryInfo { functions: observations.functions, ..QueryInfo::default() };
-        for (name, column_names) in observations.named_reads {
-            let table = match self.definitions.borrow().table_aliases.get(&name) {
-                Some(table) => self.schema.tables.get(table),
-                None => self.schema.find_table(&name),
-            };
-            if let Some(table) = table {
-                let indexes = column_names.iter().filter_map(|name| table.find_column_index(name));
-                info.reads
-                    .entry(table.id)
-                    .or_default()
-                    .extend(indexes.map(|index| table.columns[index].id));
-            } else if name.starts_with("sqlite_") || name.starts_with("pragma_") {
-                // These describe SQLite's own empty database, so their answers would be wrong.
-                return Err(SqlError::UnknownTable(name));
-            }
-        }
-        for (table, column) in observations.planned_reads {
-            info.reads.entry(table).or_default().insert(column);
-        }
-        Ok(info)
+        let convert_error =
+            |error| self.take_error().unwrap_or_else(|| SqlError::from_prepare_error(error));
+        self.sqlite.prepare_cached(sql).map_err(convert_error)
     }
 }
 
@@ -342,34 +331,12 @@ fn open_sqlite(context: &Context) -> rusqlite::Result<rusqlite::Connection> {
     sqlite.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     sqlite.set_limit(Limit::SQLITE_LIMIT_LENGTH, MAX_COMPUTED_VALUE_BYTES as i32)?;
     sqlite.set_prepared_statement_cache_capacity(2 * MAX_CACHED_QUERY_COUNT);
-    register_collations(&sqlite)?;
-    let (authorizer_context, progress_context) = (context.clone(), context.clone());
-    sqlite.authorizer(Some(move |request: AuthContext<'_>| {
-        observe_action(&authorizer_context, request.action)
-    }))?;
+    let progress_context = context.clone();
     sqlite.progress_handler(
         INSTRUCTIONS_PER_CHECK.into(),
         Some(move || should_stop(&progress_context)),
     )?;
     Ok(sqlite)
-}
-
-fn observe_action(context: &Context, action: AuthAction<'_>) -> Authorization {
-    let observations = &mut context.lock().observations;
-    observations.is_authorized = true;
-    match action {
-        AuthAction::Read { table_name, column_name } => {
-            let columns =
-                observations.named_reads.entry(table_name.to_ascii_lowercase()).or_default();
-            columns.insert(column_name.to_owned());
-        }
-        AuthAction::Function { function_name } => {
-            observations.functions.insert(function_name.to_ascii_lowercase());
-        }
-        AuthAction::Attach { .. } | AuthAction::Pragma { .. } => return Authorization::Deny,
-        _ => {}
-    }
-    Authorization::Allow
 }
 
 fn should_stop(context: &Context) -> bool {

@@ -1,9 +1,8 @@
 //! The state that a connection shares with its virtual tables, functions and hooks.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use anabranch_table::{ColumnId, Row, Snapshot, TableId};
+use anabranch_table::{Row, Snapshot, TableId};
 use anabranch_tree::NodeStore;
 
 use crate::{QueryLimits, ReadSet, RowSelection, SqlError, TableReads};
@@ -31,23 +30,12 @@ pub(crate) struct Scope {
     pub(crate) read_set: Option<ReadSet>,
 }
 
-/// What SQLite reported while it prepared a statement.
-#[derive(Default)]
-pub(crate) struct Observations {
-    /// Whether the authorizer ran, which it does for every statement that SQLite parses.
-    pub(crate) is_authorized: bool,
-    /// The column names that were read, by table or view name.
-    pub(crate) named_reads: BTreeMap<String, BTreeSet<String>>,
-    /// The columns that plans use. Only these include the columns of USING and NATURAL joins.
-    pub(crate) planned_reads: BTreeSet<(TableId, ColumnId)>,
-    pub(crate) functions: BTreeSet<String>,
-}
-
 #[derive(Default)]
 pub(crate) struct State {
     pub(crate) scope: Scope,
-    pub(crate) observations: Observations,
-    /// The one row of every [`BoundRow`](super::BoundRow) table.
+    /// The number of different tables and views in the query that SQLite is planning.
+    pub(crate) planned_table_count: usize,
+    /// The bound row, and after it the excluded row of an upsert.
     pub(crate) bound_row: Row,
     /// The typed cause of the error that SQLite is about to return.
     pub(crate) error: Option<SqlError>,

@@ -2,14 +2,15 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
-use anabranch_table::{ColumnType, TableId, Value};
+use anabranch_frontend::{CAST_FUNCTION, NORMALIZE_FUNCTION, PACK_FUNCTION};
+use anabranch_table::{TableId, Value};
 use regex::bytes::Regex;
 use rusqlite::functions::{Context as Call, FunctionFlags};
 use rusqlite::types::ValueRef as RawValue;
 
+use super::conversions::{cast_value, normalize_value, pack_row};
 use super::types::{FunctionResult, convert_value};
 use super::{Context, Mode};
-use crate::syntax::{CAST_FUNCTION, DATE_CAST};
 use crate::{ExternalFunction, SqlError};
 
 /// The function `(table ID)` that returns the number of rows in constant time.
@@ -89,7 +90,11 @@ impl FunctionRegistry<'_> {
 
     pub(super) fn register_builtin_functions(&self, mode: Mode) -> rusqlite::Result<()> {
         self.register("regexp", 2, true, |call, _| match_regexp(call))?;
-        self.register(CAST_FUNCTION, 2, true, |call, _| cast_value(call))?;
+        for argument_count in [2, 3] {
+            self.register(CAST_FUNCTION, argument_count, true, |call, _| cast_value(call))?;
+        }
+        self.register(NORMALIZE_FUNCTION, 2, true, |call, _| normalize_value(call))?;
+        self.register(PACK_FUNCTION, -1, true, |call, _| pack_row(call))?;
         for name in ["now", "current_timestamp"] {
             self.register(name, 0, true, |_, context| {
                 Ok(Value::Timestamp(context.lock().scope.start_time))
@@ -151,31 +156,6 @@ fn match_regexp(call: &Call<'_>) -> Result<Value, SqlError> {
         RawValue::Text(bytes) | RawValue::Blob(bytes) => regex.is_match(bytes),
         number => regex.is_match(convert_value(number, None)?.to_string().as_bytes()),
     }))
-}
-
-/// Converts as a column of the type would, and also rounds a REAL to an INTEGER as PostgreSQL does.
-fn cast_value(call: &Call<'_>) -> Result<Value, SqlError> {
-    const DAY_MICROSECONDS: i64 = 86_400_000_000;
-    let target = call.get_raw(1).as_str().unwrap_or_default();
-    let column_type = ColumnType::from_sql_name(target)
-        .ok_or_else(|| SqlError::Evaluation(format!("{CAST_FUNCTION} needs a type name")))?;
-    Ok(match (convert_value(call.get_raw(0), None)?, column_type) {
-        (Value::Real(real), ColumnType::Integer) => {
-            column_type.coerce(Value::Real(real.round()))?
-        }
-        (Value::Integer(integer), ColumnType::Real) => Value::Real(integer as f64),
-        (Value::Integer(integer), ColumnType::Boolean) => Value::Boolean(integer != 0),
-        (Value::Text(text), ColumnType::Blob) if text.starts_with("\\x") => {
-            column_type.parse_text(&text[2..])?
-        }
-        (Value::Text(text), ColumnType::Blob) => Value::Blob(text.into_bytes()),
-        (value, _) => match column_type.coerce(value)? {
-            Value::Timestamp(time) if target == DATE_CAST => {
-                Value::Timestamp(time - time.rem_euclid(DAY_MICROSECONDS))
-            }
-            converted => converted,
-        },
-    })
 }
 
 fn check_date_arguments(

@@ -2,6 +2,7 @@
 
 mod connection;
 mod context;
+mod conversions;
 mod functions;
 mod row_table;
 mod types;
@@ -10,7 +11,4 @@ pub(crate) use connection::{Connection, ConnectionOptions, Query};
 pub(crate) use context::{Context, Mode, Scope};
 pub use functions::DETERMINISTIC_FUNCTIONS;
 pub(crate) use functions::ROW_COUNT_FUNCTION;
-pub(crate) use row_table::{BoundRow, get_excluded_name};
-pub(crate) use types::{
-    SqliteValue, declare_column, get_collation, normalize_timestamp, normalize_uuid,
-};
+pub(crate) use types::{SqliteValue, declare_column};

@@ -5,7 +5,8 @@ use std::ffi::{CStr, CString, c_int};
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
-use anabranch_table::{AsValueRef, Row, TableId, TableSchema, Value};
+use anabranch_frontend::{TableRows, get_table_name};
+use anabranch_table::{AsValueRef, Row, TableSchema, Value};
 use rusqlite::vtab::{
     self, Filters, IndexConstraintOp, IndexInfo, Module, VTab, VTabConnection, VTabCursor,
     sqlite3_vtab, sqlite3_vtab_cursor,
@@ -15,61 +16,34 @@ use super::types::convert_value;
 use super::{Context, SqliteValue, declare_column};
 use crate::{ExternalRows, ExternalTable, SqlError};
 
-/// A table of one row that has the columns, affinities and collations of a stored table. CHECK,
-/// RETURNING and upsert expressions are queries over it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct BoundRow {
-    pub(crate) table: TableId,
-    /// Whether the row continues with a second row, whose hidden columns are named by
-    /// [`get_excluded_name`]. One table for both keeps unqualified names unambiguous.
-    pub(crate) has_excluded_row: bool,
-}
-
-impl BoundRow {
-    pub(crate) fn get_table_name(self) -> String {
-        format!("anabranch_{}_{}", if self.has_excluded_row { "upsert" } else { "row" }, self.table)
-    }
-}
-
-/// Returns the name of the column that holds `excluded.<column_name>`.
-pub(crate) fn get_excluded_name(column_name: &str) -> String {
-    format!("excluded.{column_name}")
+#[derive(Clone)]
+struct Definition {
+    rows: Rows,
+    context: Context,
 }
 
 #[derive(Clone)]
-struct Definition {
-    /// Those of a bound row. An external table declares its own when a statement first uses it.
-    columns: Vec<String>,
-    /// `None` for a bound row.
-    external: Option<Arc<ExternalTable>>,
-    context: Context,
+enum Rows {
+    /// One row with the columns of a stored table, which starts at this index of the bound row.
+    Bound(Arc<TableSchema>, usize),
+    External(Arc<ExternalTable>),
 }
 
 const MODULE: Module<RowTable> = Module::eponymous_only_module();
 
-pub(super) fn register_bound_row(
+/// Registers the tables of one row that CHECK, RETURNING and upsert expressions of `table` read.
+pub(super) fn register_bound_rows(
     connection: &rusqlite::Connection,
     context: &Context,
-    bound_row: BoundRow,
-    table: &TableSchema,
+    table: &Arc<TableSchema>,
 ) -> rusqlite::Result<()> {
-    let own = table
-        .columns
-        .iter()
-        .map(|column| declare_column(&column.name, column.column_type, column.is_hidden));
-    let excluded = table.columns.iter().filter(|_| bound_row.has_excluded_row);
-    let excluded = excluded
-        .map(|column| declare_column(&get_excluded_name(&column.name), column.column_type, true));
-    let definition = Definition {
-        columns: own.chain(excluded).collect(),
-        external: None,
-        context: context.clone(),
-    };
-    connection.create_module(
-        bound_row.get_table_name().as_str(),
-        &MODULE,
-        Some(AssertUnwindSafe(definition)),
-    )
+    for (rows, start) in [(TableRows::Bound, 0), (TableRows::Excluded, table.columns.len())] {
+        let name = get_table_name(table, rows);
+        let definition =
+            Definition { rows: Rows::Bound(table.clone(), start), context: context.clone() };
+        connection.create_module(name.as_str(), &MODULE, Some(AssertUnwindSafe(definition)))?;
+    }
+    Ok(())
 }
 
 pub(super) fn register_external_table(
@@ -77,17 +51,28 @@ pub(super) fn register_external_table(
     context: &Context,
     table: &Arc<ExternalTable>,
 ) -> rusqlite::Result<()> {
-    let definition =
-        Definition { columns: Vec::new(), external: Some(table.clone()), context: context.clone() };
+    let definition = Definition { rows: Rows::External(table.clone()), context: context.clone() };
     connection.create_module(table.name.as_str(), &MODULE, Some(AssertUnwindSafe(definition)))
 }
 
-fn declare_external_columns(table: &ExternalTable) -> Vec<String> {
-    let visible =
-        table.columns.iter().map(|(name, column_type)| declare_column(name, *column_type, false));
-    let hidden =
-        table.parameters.iter().map(|name| format!("{} HIDDEN", crate::quote_identifier(name)));
-    visible.chain(hidden).collect()
+impl Rows {
+    fn declare_columns(&self) -> Vec<String> {
+        match self {
+            Self::Bound(table, _) => {
+                let columns = table.columns.iter();
+                columns
+                    .map(|column| declare_column(&column.name, column.column_type, false))
+                    .collect()
+            }
+            Self::External(table) => {
+                let columns = table.columns.iter();
+                let visible =
+                    columns.map(|(name, column_type)| declare_column(name, *column_type, false));
+                let names = table.parameters.iter().map(|name| crate::quote_identifier(name));
+                visible.chain(names.map(|name| name + " HIDDEN")).collect()
+            }
+        }
+    }
 }
 
 #[repr(C)]
@@ -113,15 +98,14 @@ unsafe impl VTab for RowTable {
         _: &[&str],
     ) -> rusqlite::Result<(Cow<'static, CStr>, Self)> {
         let definition = definition.expect("the module is registered with a definition").0.clone();
-        let external_columns = definition.external.as_deref().map(declare_external_columns);
-        let columns = external_columns.as_ref().unwrap_or(&definition.columns).join(", ");
+        let columns = definition.rows.declare_columns().join(", ");
         let declaration = CString::new(format!("CREATE TABLE x({columns})"))?;
         Ok((declaration.into(), Self { base: sqlite3_vtab::default(), definition }))
     }
 
     /// Passes the arguments of a table-valued function. Bit `n` of the plan marks parameter `n`.
     fn best_index(&self, info: &mut IndexInfo) -> rusqlite::Result<bool> {
-        let Some(table) = &self.definition.external else {
+        let Rows::External(table) = &self.definition.rows else {
             info.set_estimated_cost(1.0);
             info.set_estimated_rows(1);
             return Ok(true);
@@ -200,9 +184,9 @@ unsafe impl VTabCursor for RowCursor<'_> {
         _: Option<&CStr>,
         values: &Filters<'_>,
     ) -> rusqlite::Result<()> {
-        let Definition { external, context, .. } = self.definition;
+        let Definition { rows, context } = self.definition;
         self.row_number = 0;
-        let Some(table) = external else {
+        let Rows::External(table) = rows else {
             self.row = Some(Row::new());
             return Ok(());
         };
@@ -225,15 +209,15 @@ unsafe impl VTabCursor for RowCursor<'_> {
     }
 
     fn column(&self, result: &mut vtab::Context, index: c_int) -> rusqlite::Result<()> {
-        let mut set_result = |row: &Row| {
+        let mut set_result = |row: &Row, start: usize| {
             let value = row
-                .get(index as usize)
+                .get(start + index as usize)
                 .ok_or(rusqlite::Error::InvalidColumnIndex(index as usize))?;
             result.set_result(SqliteValue(value.as_value_ref()))
         };
-        match (&self.definition.external, &self.row) {
-            (Some(_), Some(row)) => set_result(row),
-            _ => set_result(&self.definition.context.lock().bound_row),
+        match &self.definition.rows {
+            Rows::Bound(_, start) => set_result(&self.definition.context.lock().bound_row, *start),
+            Rows::External(_) => self.row.as_ref().map_or(Ok(()), |row| set_result(row, 0)),
         }
     }
 

@@ -1,14 +1,9 @@
 //! How column types appear in SQLite.
 //!
-//! BOOLEAN is 0 or 1. TIMESTAMP, UUID and JSON are text with TEXT affinity. TIMESTAMP and UUID columns
-//! also have a collation that compares the canonical spellings of both operands, so any spelling of
-//! a value equals the stored one.
+//! BOOLEAN is 0 or 1. TIMESTAMP, UUID and JSON are text with TEXT affinity. The canonical spellings
+//! of timestamps and of UUIDs are ordered bytewise as their values are.
 
-use std::borrow::Cow;
-
-use anabranch_table::{
-    AsValueRef, ColumnType, Value, ValueRef, format_timestamp, format_uuid, parse_timestamp,
-};
+use anabranch_table::{AsValueRef, ColumnType, Value, ValueRef, format_timestamp, format_uuid};
 use rusqlite::types::{Assign, ToSql, ValueRef as RawValue};
 
 use crate::{SqlError, quote_identifier};
@@ -73,62 +68,24 @@ pub(crate) fn convert_value(
     })
 }
 
-/// Returns the column definition for a virtual table. The first word of the type is read back by
-/// [`parse_declared_type`], and the last determines the affinity.
+/// Converts `value`, which [`convert_value`] returned without a type, as if it had `column_type`.
+pub(super) fn apply_type(value: Value, column_type: Option<ColumnType>) -> Result<Value, SqlError> {
+    match &value {
+        Value::Integer(integer) => convert_value(RawValue::Integer(*integer), column_type),
+        Value::Text(text) => convert_value(RawValue::Text(text.as_bytes()), column_type),
+        _ => Ok(value),
+    }
+}
+
+/// Returns the column definition for a virtual table.
 pub(crate) fn declare_column(name: &str, column_type: ColumnType, is_hidden: bool) -> String {
     let affinity = match column_type {
-        ColumnType::Boolean => " INTEGER",
-        ColumnType::Timestamp | ColumnType::Json | ColumnType::Uuid => " TEXT",
-        _ => "",
+        ColumnType::Boolean => ColumnType::Integer,
+        ColumnType::Timestamp | ColumnType::Json | ColumnType::Uuid => ColumnType::Text,
+        other => other,
     };
     let hidden = if is_hidden { " HIDDEN" } else { "" };
-    let collation = get_collation(column_type);
-    format!("{} {column_type}{affinity}{hidden} COLLATE {collation}", quote_identifier(name))
-}
-
-/// Returns the type of a column that [`declare_column`] defined.
-pub(crate) fn parse_declared_type(declared_type: &str) -> Option<ColumnType> {
-    ColumnType::from_sql_name(declared_type.split(' ').next()?)
-}
-
-/// Returns the name of the collation under which the keys of `column_type` are ordered.
-pub(crate) fn get_collation(column_type: ColumnType) -> &'static str {
-    match column_type {
-        ColumnType::Timestamp => "anabranch_timestamp",
-        ColumnType::Uuid => "anabranch_uuid",
-        _ => "BINARY",
-    }
-}
-
-/// Registers the collations. Each compares a function of its operands, so it is a total preorder
-/// even on text that is no timestamp or UUID.
-pub(crate) fn register_collations(connection: &rusqlite::Connection) -> rusqlite::Result<()> {
-    connection.create_collation(get_collation(ColumnType::Timestamp), |left, right| {
-        normalize_timestamp(left).cmp(&normalize_timestamp(right))
-    })?;
-    connection.create_collation(get_collation(ColumnType::Uuid), |left, right| {
-        normalize_uuid(left).cmp(&normalize_uuid(right))
-    })
-}
-
-/// Returns the canonical spelling of `text` if it is a timestamp, and otherwise `text`.
-pub(crate) fn normalize_timestamp(text: &str) -> Cow<'_, [u8]> {
-    if !has_timestamp_shape(text.as_bytes())
-        && let Ok(time) = parse_timestamp(text, None)
-    {
-        return Cow::Owned(format_timestamp(time).to_vec());
-    }
-    Cow::Borrowed(text.as_bytes())
-}
-
-/// Returns the canonical spelling of `text` if it is a UUID, and otherwise `text`.
-pub(crate) fn normalize_uuid(text: &str) -> Cow<'_, [u8]> {
-    if !has_uuid_shape(text.as_bytes())
-        && let Ok(Value::Uuid(uuid)) = ColumnType::Uuid.parse_text(text)
-    {
-        return Cow::Owned(format_uuid(&uuid).to_vec());
-    }
-    Cow::Borrowed(text.as_bytes())
+    format!("{} {affinity}{hidden}", quote_identifier(name))
 }
 
 fn has_timestamp_shape(bytes: &[u8]) -> bool {

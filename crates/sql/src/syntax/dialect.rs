@@ -5,20 +5,14 @@
 
 use std::collections::BTreeMap;
 
+use anabranch_frontend::{CAST_FUNCTION, DATE_CAST};
 use anabranch_table::ColumnType;
 
 use super::TokenEdits;
-use super::reader::{find_group_start, starts_with_phrase};
 use super::statement::check_parentheses;
 use super::{Token, TokenKind, TokenReader, quote_identifier, tokenize};
 use crate::SqlError;
 use crate::limits::{MAX_NESTING_DEPTH, MAX_PARAMETER_COUNT};
-
-/// The function `(value, type name)` that converts a value or fails.
-pub(crate) const CAST_FUNCTION: &str = "anabranch_cast";
-
-/// The target of a cast that yields the TIMESTAMP at the start of the day.
-pub(crate) const DATE_CAST: &str = "DATE";
 
 /// The types whose name may precede a string. SQLite would read a column with an alias.
 const LITERAL_TYPES: [&str; 10] = [
@@ -69,20 +63,8 @@ const OPERATOR_KEYWORDS: [&str; 31] = [
     "CHECK",
 ];
 
-/// A statement in SQLite's dialect, with every parameter spelled `?N`.
-#[derive(Debug)]
-pub(crate) struct Translation {
-    pub(crate) sql: String,
-    /// The largest parameter number.
-    pub(crate) parameter_count: usize,
-}
-
-/// Returns `sql`, a statement or an expression, in SQLite's dialect.
-pub fn translate_dialect(sql: &str) -> Result<String, SqlError> {
-    Ok(translate_statement(sql)?.sql)
-}
-
-pub(crate) fn translate_statement(source: &str) -> Result<Translation, SqlError> {
+/// Returns `source`, a statement or an expression, in SQLite's dialect.
+pub fn translate_dialect(source: &str) -> Result<String, SqlError> {
     let tokens = tokenize(source)?;
     check_parentheses(&tokens)?;
     let mut translator = Translator {
@@ -97,8 +79,7 @@ pub(crate) fn translate_statement(source: &str) -> Result<Translation, SqlError>
     while index < tokens.len() {
         index += translator.translate_token(index)?;
     }
-    let sql = translator.edits.apply(source, &tokens);
-    Ok(Translation { sql, parameter_count: translator.parameter_count })
+    Ok(translator.edits.apply(source, &tokens))
 }
 
 struct Translator<'t, 'a> {
@@ -339,6 +320,20 @@ fn parse_type(tokens: &[Token<'_>]) -> Result<(&'static str, usize), SqlError> {
     let target =
         if name.eq_ignore_ascii_case(DATE_CAST) { DATE_CAST } else { column_type.as_str() };
     Ok((target, tokens.len() - reader.get_remaining().len()))
+}
+
+/// Returns the index of the token that opens the group which `tokens[end]` closes.
+fn find_group_start(tokens: &[Token<'_>], end: usize, open: &str, close: &str) -> Option<usize> {
+    let mut depth = 0;
+    (0..=end).rev().find(|&index| {
+        depth += i32::from(starts_with_phrase(&tokens[index..], close));
+        depth -= i32::from(starts_with_phrase(&tokens[index..], open));
+        depth == 0
+    })
+}
+
+fn starts_with_phrase(tokens: &[Token<'_>], phrase: &str) -> bool {
+    TokenReader::new(tokens).is_next(&[phrase])
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@
 
 use super::statement::{check_parentheses, take_with_clause};
 use super::{Token, TokenReader, get_source_text, split_list, tokenize};
-use crate::SqlError;
+use crate::{ConflictPolicy, SqlError};
 
 /// The clauses of a DML statement. Names are unquoted; other strings are SQL text.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,17 +24,6 @@ pub struct Dml {
     pub order_and_limit: String,
     /// The result columns after `RETURNING`.
     pub returning: Option<String>,
-}
-
-/// What happens to a row that violates NOT NULL, CHECK or a unique key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ConflictPolicy {
-    /// The statement fails and changes nothing.
-    Abort,
-    /// The row is skipped.
-    Ignore,
-    /// The rows that hold its unique keys are deleted first.
-    Replace,
 }
 
 /// The clauses of a [`Dml`] that depend on its verb.
@@ -176,7 +165,7 @@ impl Parser<'_, '_> {
         } else if self.reader.accept("FAIL") || self.reader.accept("ROLLBACK") {
             Err(SqlError::Unsupported("OR FAIL or OR ROLLBACK (a statement is atomic)".into()))
         } else {
-            Err(self.reader.create_error("ABORT, IGNORE or REPLACE"))
+            Err(self.reader.create_error("ABORT, IGNORE or REPLACE").into())
         }
     }
 
@@ -208,7 +197,7 @@ impl Parser<'_, '_> {
     fn take_text(&mut self, terminators: &[&str]) -> Result<String, SqlError> {
         let tokens = self.reader.take_until(&[terminators, &SELECT_CLAUSES].concat());
         if tokens.is_empty() {
-            Err(self.reader.create_error("an expression"))
+            Err(self.reader.create_error("an expression").into())
         } else {
             Ok(self.get_text(tokens))
         }
@@ -290,7 +279,7 @@ impl Parser<'_, '_> {
                 InsertSource::Select(text)
             }
         } else {
-            return Err(self.reader.create_error("VALUES, SELECT or DEFAULT VALUES"));
+            return Err(self.reader.create_error("VALUES, SELECT or DEFAULT VALUES").into());
         };
         let mut upserts: Vec<Upsert> = Vec::new();
         // Only the last clause may omit its target.

@@ -128,9 +128,9 @@ fn missing_chunks_are_an_error_and_never_an_empty_result() {
 fn mutated_statements_never_panic() {
     let corpus = [
         "WITH a (x) AS (SELECT $1::int) SELECT max(at), CAST(x AS UUID), CASE WHEN 1 THEN 'é' END::text FROM t, a WHERE (at, id) > (?, ?)",
-        "INSERT OR IGNORE INTO t AS u (id, name) VALUES (1, DEFAULT), (:a, x'00') ON CONFLICT (id) DO UPDATE SET (name, at) = (excluded.name, now()) WHERE 1 RETURNING *",
-        "UPDATE t SET name = (SELECT count(*) FROM t), at = TIMESTAMP '2026-01-01' FROM t AS [o] WHERE o.id IS DISTINCT FROM t.id ORDER BY 1 LIMIT 2.5e0",
-        "DELETE FROM public.t WHERE id NOT BETWEEN 1 AND $2 AND \"name\" IN (?, 'a''b') RETURNING coalesce(at, now()) > 1",
+        "INSERT OR IGNORE INTO t AS u (id, name) VALUES (1, DEFAULT), (:a, hex(x'00')) ON CONFLICT (id) DO UPDATE SET (name, at) = (excluded.name, now()) WHERE 1 RETURNING *",
+        "UPDATE t SET name = (SELECT count(*) FROM t), at = TIMESTAMP '2026-01-01' FROM t AS [o] WHERE o.id IS DISTINCT FROM t.id ORDER BY 1 LIMIT 2.0e0",
+        "DELETE FROM public.t WHERE id NOT BETWEEN 1 AND $2 AND \"name\" IN (?, 'a''b') RETURNING coalesce(at, now()) > '2026'",
         "SET a.b TO 'c' ; ROLLBACK TO SAVEPOINT s",
     ];
     let statements =

@@ -6,7 +6,7 @@
 
 use std::borrow::Cow;
 
-use crate::SqlError;
+use crate::StatementError;
 
 /// The lexical class of a [`Token`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +97,7 @@ pub fn get_source_text<'a>(source: &'a str, tokens: &[Token<'_>]) -> &'a str {
 }
 
 /// Returns the tokens of `source`.
-pub fn tokenize(source: &str) -> Result<Vec<Token<'_>>, SqlError> {
+pub fn tokenize(source: &str) -> Result<Vec<Token<'_>>, StatementError> {
     Lexer::new(source).collect()
 }
 
@@ -107,7 +107,7 @@ pub fn split_statements<'t, 'a>(tokens: &'t [Token<'a>]) -> impl Iterator<Item =
 }
 
 /// An iterator over tokens. It ends after the first error.
-pub(crate) struct Lexer<'a> {
+pub struct Lexer<'a> {
     source: &'a str,
     offset: usize,
 }
@@ -117,7 +117,8 @@ const LONG_SYMBOLS: [&str; 14] =
 const BYTE_ORDER_MARK: &str = "\u{feff}";
 
 impl<'a> Lexer<'a> {
-    pub(crate) fn new(source: &'a str) -> Self {
+    /// Returns a lexer at the start of `source`.
+    pub fn new(source: &'a str) -> Self {
         Self { source, offset: 0 }
     }
 
@@ -137,7 +138,7 @@ impl<'a> Lexer<'a> {
 }
 
 impl<'a> Iterator for Lexer<'a> {
-    type Item = Result<Token<'a>, SqlError>;
+    type Item = Result<Token<'a>, StatementError>;
 
     fn next(&mut self) -> Option<Self::Item> {
         self.skip_whitespace_and_comments();
@@ -153,7 +154,7 @@ impl<'a> Iterator for Lexer<'a> {
                 self.offset = self.source.len();
                 let reason = result.err().unwrap_or("NUL character");
                 let excerpt: String = rest.chars().take(20).collect();
-                Err(SqlError::Syntax(format!("{reason} at {excerpt:?}")))
+                Err(StatementError::Syntax(format!("{reason} at {excerpt:?}")))
             }
         })
     }
@@ -274,7 +275,7 @@ mod tests {
             "'a", "'a''", "\"a", "[a", "x'0", "/* a", "1a", "a ^ b", "'a\0'", "$", "a\u{a0}b",
             "-- a\rb",
         ] {
-            assert!(matches!(tokenize(source), Err(SqlError::Syntax(_))), "{source:?}");
+            assert!(matches!(tokenize(source), Err(StatementError::Syntax(_))), "{source:?}");
         }
     }
 }

@@ -1,7 +1,7 @@
-//! Sequential access to tokens, for parsers that treat expressions as opaque token ranges.
+//! Sequential access to tokens, for the parsers of queries, DML, DDL and session commands.
 
 use super::{Token, TokenKind};
-use crate::SqlError;
+use crate::StatementError;
 
 /// A position in the tokens of one statement.
 #[derive(Clone, Debug)]
@@ -40,12 +40,12 @@ impl<'t, 'a> TokenReader<'t, 'a> {
     }
 
     /// Consumes `phrase` or returns a syntax error.
-    pub fn expect(&mut self, phrase: &str) -> Result<(), SqlError> {
+    pub fn expect(&mut self, phrase: &str) -> Result<(), StatementError> {
         if self.accept(phrase) { Ok(()) } else { Err(self.create_error(phrase)) }
     }
 
     /// Consumes an identifier and returns its name.
-    pub fn expect_identifier(&mut self) -> Result<String, SqlError> {
+    pub fn expect_identifier(&mut self) -> Result<String, StatementError> {
         let name = self.peek().and_then(Token::get_identifier);
         let name = name.ok_or_else(|| self.create_error("a name"))?;
         self.take(1);
@@ -53,7 +53,7 @@ impl<'t, 'a> TokenReader<'t, 'a> {
     }
 
     /// Consumes a parenthesized, comma-separated list of identifiers.
-    pub fn expect_identifier_list(&mut self) -> Result<Vec<String>, SqlError> {
+    pub fn expect_identifier_list(&mut self) -> Result<Vec<String>, StatementError> {
         self.expect("(")?;
         let mut names = vec![self.expect_identifier()?];
         while self.accept(",") {
@@ -64,12 +64,12 @@ impl<'t, 'a> TokenReader<'t, 'a> {
     }
 
     /// Like [`Self::expect_identifier_list`], if a parenthesis is next.
-    pub fn accept_identifier_list(&mut self) -> Result<Option<Vec<String>>, SqlError> {
+    pub fn accept_identifier_list(&mut self) -> Result<Option<Vec<String>>, StatementError> {
         self.is_next(&["("]).then(|| self.expect_identifier_list()).transpose()
     }
 
     /// Returns a syntax error unless every token is consumed.
-    pub fn expect_end(&self) -> Result<(), SqlError> {
+    pub fn expect_end(&self) -> Result<(), StatementError> {
         if self.tokens.is_empty() {
             Ok(())
         } else {
@@ -78,7 +78,7 @@ impl<'t, 'a> TokenReader<'t, 'a> {
     }
 
     /// Consumes a parenthesized group and returns the tokens inside it.
-    pub fn take_group(&mut self) -> Result<&'t [Token<'a>], SqlError> {
+    pub fn take_group(&mut self) -> Result<&'t [Token<'a>], StatementError> {
         self.expect("(")?;
         let inner = self.take_until(&[]);
         self.expect(")")?;
@@ -106,14 +106,14 @@ impl<'t, 'a> TokenReader<'t, 'a> {
     }
 
     /// Returns a syntax error that names `expected` and the next token.
-    pub fn create_error(&self, expected: &str) -> SqlError {
-        SqlError::Syntax(match self.peek() {
+    pub fn create_error(&self, expected: &str) -> StatementError {
+        StatementError::Syntax(match self.peek() {
             Some(token) => format!("expected {expected}, found {:.40}", token.text),
             None => format!("expected {expected}, found the end of the statement"),
         })
     }
 
-    fn take(&mut self, count: usize) -> &'t [Token<'a>] {
+    pub(crate) fn take(&mut self, count: usize) -> &'t [Token<'a>] {
         let (taken, remaining) = self.tokens.split_at(count);
         self.tokens = remaining;
         taken
@@ -121,7 +121,12 @@ impl<'t, 'a> TokenReader<'t, 'a> {
 }
 
 /// Returns whether `tokens` starts with `phrase`, a space-separated list of keywords and symbols.
-pub(crate) fn starts_with_phrase(tokens: &[Token<'_>], phrase: &str) -> bool {
+fn starts_with_phrase(tokens: &[Token<'_>], phrase: &str) -> bool {
+    // A parser tries many phrases at each token, and the first byte rejects nearly all of them.
+    let get_initial = |text: &str| text.bytes().next().map(|byte| byte.to_ascii_uppercase());
+    if tokens.first().is_none_or(|token| get_initial(token.text) != get_initial(phrase)) {
+        return false;
+    }
     phrase.split(' ').enumerate().all(|(index, part)| {
         tokens.get(index).is_some_and(|token| {
             matches!(token.kind, TokenKind::Word | TokenKind::Symbol)
@@ -143,19 +148,4 @@ pub fn split_list<'t, 'a>(tokens: &'t [Token<'a>]) -> Vec<&'t [Token<'a>]> {
         items.push(reader.take_until(&[","]));
     }
     items
-}
-
-/// Returns the index of the token that opens the group which `tokens[end]` closes.
-pub(crate) fn find_group_start(
-    tokens: &[Token<'_>],
-    end: usize,
-    open: &str,
-    close: &str,
-) -> Option<usize> {
-    let mut depth = 0;
-    (0..=end).rev().find(|&index| {
-        depth += i32::from(starts_with_phrase(&tokens[index..], close));
-        depth -= i32::from(starts_with_phrase(&tokens[index..], open));
-        depth == 0
-    })
 }

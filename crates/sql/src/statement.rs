@@ -1,7 +1,7 @@
 //! Splits a script into statements and classifies them without a schema.
 
-use super::lexer::Lexer;
-use super::{Token, TokenReader, get_source_text};
+use anabranch_frontend::{DmlVerb, Lexer, Token, TokenReader, get_source_text};
+
 use crate::SqlError;
 use crate::limits::{MAX_NESTING_DEPTH, MAX_STATEMENT_BYTES};
 
@@ -41,17 +41,6 @@ pub enum StatementKind {
     },
     /// `SHOW name`, with the name in lower case.
     Show(String),
-}
-
-/// The operation of a DML statement. `REPLACE` is an `Insert`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DmlVerb {
-    /// `INSERT` or `REPLACE`.
-    Insert,
-    /// `UPDATE`.
-    Update,
-    /// `DELETE`.
-    Delete,
 }
 
 /// One statement with balanced parentheses, within the limits on size and nesting.
@@ -135,21 +124,9 @@ pub(crate) fn take_with_clause<'t, 'a>(reader: &mut TokenReader<'t, 'a>) -> &'t 
     }
 }
 
-fn accept_explain(reader: &mut TokenReader<'_, '_>) -> bool {
-    reader.accept("EXPLAIN QUERY PLAN") || reader.accept("EXPLAIN")
-}
-
-/// Returns the statement that follows `EXPLAIN` or `EXPLAIN QUERY PLAN` in `text`, if one does.
-pub(crate) fn find_explained_statement(text: &str) -> Result<Option<Statement>, SqlError> {
-    let tokens: Vec<_> = Lexer::new(text).take(4).collect::<Result<_, _>>()?;
-    let mut reader = TokenReader::new(&tokens);
-    let first = if accept_explain(&mut reader) { reader.peek() } else { None };
-    first.map(|token| Statement::parse(&text[token.offset..])).transpose()
-}
-
 fn classify_statement(tokens: &[Token<'_>]) -> Result<StatementKind, SqlError> {
     let mut reader = TokenReader::new(tokens);
-    let is_explain = accept_explain(&mut reader);
+    let is_explain = reader.accept("EXPLAIN QUERY PLAN") || reader.accept("EXPLAIN");
     take_with_clause(&mut reader);
     let error = reader.create_error("a statement");
     let verb = reader.expect_identifier().unwrap_or_default().to_ascii_uppercase();
@@ -186,7 +163,7 @@ fn classify_statement(tokens: &[Token<'_>]) -> Result<StatementKind, SqlError> {
         | "GRANT" | "REVOKE" | "LISTEN" | "PREPARE" | "DECLARE" | "MERGE" | "DEALLOCATE" => {
             return Err(SqlError::Unsupported(verb));
         }
-        _ => return Err(error),
+        _ => return Err(error.into()),
     };
     reader.expect_end()?;
     Ok(kind)
@@ -237,7 +214,7 @@ fn parse_set(mut reader: TokenReader<'_, '_>) -> Result<StatementKind, SqlError>
     }
     let _ = reader.accept("=") || reader.accept("TO");
     if reader.peek().is_none() {
-        return Err(reader.create_error("a value"));
+        return Err(reader.create_error("a value").into());
     }
     Ok(StatementKind::Set { name: name.to_lowercase(), value: join_tokens(reader.get_remaining()) })
 }

@@ -1,0 +1,170 @@
+//! Finds the stored columns on which the result of a query can depend.
+//!
+//! A result column of a view or subquery counts only if something uses it, so `SELECT id FROM v`
+//! and `EXISTS (SELECT * ...)` do not read every column.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_table::{ColumnId, TableId};
+
+use crate::{
+    Arm, ColumnReference, CompoundOperator, Expression, ExpressionKind, Join, NodeId, Query,
+    Select, Source, SubqueryKind, TableRows,
+};
+
+/// The columns that are read from each table. A table of which only the existence of rows matters
+/// has an empty set.
+pub type ColumnReads = BTreeMap<TableId, BTreeSet<ColumnId>>;
+
+/// A part of the outermost SELECT of a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Clauses {
+    /// The clauses that select the rows, which are all but the result columns.
+    Selection,
+    /// The result columns. If they use an item other than the first, the FROM clause counts too.
+    Results,
+}
+
+/// Returns the columns that `query` reads, also through subqueries and views.
+pub fn find_reads(query: &Query) -> ColumnReads {
+    let mut collector = Collector::default();
+    collector.add_whole_query(query);
+    collector.into_reads()
+}
+
+/// Returns the columns that `clauses` of `query` read. Unless it is one SELECT, all clauses count.
+pub fn find_clause_reads(query: &Query, clauses: Clauses) -> ColumnReads {
+    let mut collector = Collector::default();
+    match (query.get_select(), clauses) {
+        (None, _) => collector.add_whole_query(query),
+        (Some(_), Clauses::Selection) => collector.add_selection(query),
+        (Some(select), Clauses::Results) => {
+            collector.pending.extend(select.results.iter().map(|result| &result.expression));
+            let (first, others) = select.from.split_at(select.from.len().min(1));
+            collector.add_joins(first);
+            collector.visit_pending();
+            if !collector.unknown_columns.is_empty() {
+                collector.add_joins(others);
+                let columns = std::mem::take(&mut collector.unknown_columns);
+                columns.into_iter().for_each(|column| collector.add_column(column));
+            }
+        }
+    }
+    collector.into_reads()
+}
+
+#[derive(Default)]
+struct Collector<'q> {
+    reads: ColumnReads,
+    sources: BTreeMap<NodeId, &'q Source>,
+    /// The expressions that are evaluated but not yet visited.
+    pending: Vec<&'q Expression>,
+    visited_columns: BTreeSet<ColumnReference>,
+    /// The columns that were used although their items are not in `sources`.
+    unknown_columns: Vec<ColumnReference>,
+}
+
+impl<'q> Collector<'q> {
+    fn into_reads(mut self) -> ColumnReads {
+        self.visit_pending();
+        self.reads
+    }
+
+    fn visit_pending(&mut self) {
+        while let Some(expression) = self.pending.pop() {
+            match &expression.kind {
+                ExpressionKind::Column(column) => self.add_column(*column),
+                ExpressionKind::Subquery(SubqueryKind::Exists, query) => self.add_selection(query),
+                ExpressionKind::Subquery(_, query) => self.add_whole_query(query),
+                _ => self.pending.extend(expression.list_children()),
+            }
+        }
+    }
+
+    fn add_whole_query(&mut self, query: &'q Query) {
+        self.add_selection(query);
+        if !selects_by_results(query) {
+            self.add_results(query);
+        }
+    }
+
+    /// Adds what determines the rows of `query` and their order.
+    fn add_selection(&mut self, query: &'q Query) {
+        for arm in &query.arms {
+            if let Arm::Select(select) = arm {
+                let Select { from, filter, group_by, having, .. } = &**select;
+                self.add_joins(from);
+                self.pending.extend(filter.iter().chain(group_by).chain(having));
+            }
+        }
+        self.pending.extend(query.order_by.iter().map(|term| &term.expression));
+        self.pending.extend(query.limit.as_deref().into_iter().chain(query.offset.as_deref()));
+        if selects_by_results(query) {
+            self.add_results(query);
+        }
+    }
+
+    fn add_results(&mut self, query: &'q Query) {
+        (0..query.get_column_count()).for_each(|index| self.add_result(query, index));
+    }
+
+    fn add_result(&mut self, query: &'q Query, index: usize) {
+        for arm in &query.arms {
+            match arm {
+                Arm::Select(select) => self.pending.push(&select.results[index].expression),
+                Arm::Values(rows) => self.pending.extend(rows.iter().map(|row| &row[index])),
+            }
+        }
+    }
+
+    fn add_joins(&mut self, joins: &'q [Join]) {
+        for Join { item, condition, .. } in joins {
+            if self.sources.insert(item.id, &item.source).is_some() {
+                continue;
+            }
+            self.pending.extend(condition);
+            match &item.source {
+                Source::Table(table, _) => _ = self.reads.entry(table.id).or_default(),
+                Source::Function { arguments, .. } => self.pending.extend(arguments),
+                Source::Joins(joins) => self.add_joins(joins),
+                source => {
+                    source.get_query().into_iter().for_each(|query| self.add_selection(query))
+                }
+            }
+            // The rows of each step are computed from any columns of the step before it.
+            if let Source::CommonTable(table) = &item.source
+                && table.is_recursive
+                && !selects_by_results(&table.query)
+            {
+                self.add_results(&table.query);
+            }
+        }
+    }
+
+    fn add_column(&mut self, column: ColumnReference) {
+        match self.sources.get(&column.item).copied() {
+            None => self.unknown_columns.push(column),
+            _ if !self.visited_columns.insert(column) => {}
+            Some(Source::Table(_, TableRows::Excluded)) => {}
+            Some(Source::Table(table, _)) => {
+                let id = table.columns.get(column.index).map(|stored| stored.id);
+                self.reads.entry(table.id).or_default().extend(id);
+            }
+            Some(source) => {
+                source
+                    .get_query()
+                    .into_iter()
+                    .for_each(|query| self.add_result(query, column.index));
+            }
+        }
+    }
+}
+
+/// Returns whether a result column can affect the rows of `query` or its other columns. In an
+/// aggregate query, `max` chooses the row from which a bare column comes.
+fn selects_by_results(query: &Query) -> bool {
+    let combines_rows =
+        |arm: &Arm| matches!(arm, Arm::Select(select) if select.is_distinct || select.is_aggregate);
+    query.arms.iter().any(combines_rows)
+        || query.operators.iter().any(|operator| *operator != CompoundOperator::UnionAll)
+}

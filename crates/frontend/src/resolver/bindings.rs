@@ -1,0 +1,255 @@
+//! The names that a FROM clause defines.
+//!
+//! As in SQLite, joins in parentheses are one operand. Its columns are those of the items inside it,
+//! which keep their table names, and one more for each `USING` column.
+
+use std::cell::Cell;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use crate::{
+    Column, ColumnReference, Expression, ExpressionKind, Item, JoinKind, NodeId, Operator, Output,
+    Result, StatementError,
+};
+
+/// The operands of a FROM clause, and how the expressions in its scope have used them.
+#[derive(Default)]
+pub(super) struct Bindings {
+    pub operands: Vec<Binding>,
+    /// The number of names that were resolved in this scope, also from subqueries.
+    pub reference_count: Cell<usize>,
+    /// The number of aggregates over the rows of this scope.
+    pub aggregate_count: Cell<usize>,
+    pub window_count: Cell<usize>,
+}
+
+/// One operand of a FROM clause.
+#[derive(Clone)]
+pub(super) struct Binding {
+    name: String,
+    item: NodeId,
+    columns: Arc<[Column]>,
+    /// For joins in parentheses, where each of `columns` comes from. Otherwise it is empty.
+    nested: Vec<NestedColumn>,
+    pub join_kind: JoinKind,
+    /// The names in the `USING` clause that joins this operand.
+    pub merged_names: Vec<String>,
+    /// Whether its columns are visible only as `name.column`, like those of `excluded`.
+    pub requires_qualifier: bool,
+}
+
+#[derive(Clone)]
+struct NestedColumn {
+    /// The name of its item, or `None` for a `USING` column.
+    table: Option<String>,
+    /// The name inside the parentheses, which may repeat, and the value.
+    output: Output,
+    /// Whether `*` omits it because a `USING` column stands for it.
+    is_merged: bool,
+}
+
+impl Binding {
+    pub fn new(item: &Item) -> Self {
+        Self {
+            name: item.name.clone(),
+            item: item.id,
+            columns: item.columns.clone(),
+            nested: Vec::new(),
+            join_kind: JoinKind::Inner,
+            merged_names: Vec::new(),
+            requires_qualifier: false,
+        }
+    }
+
+    /// Returns the binding of `item`, which is the joins of `inner` in parentheses.
+    pub fn from_nested(item: &Item, inner: &Bindings) -> Result<Self> {
+        let mut nested: Vec<NestedColumn> = Vec::new();
+        let mut merged_names = HashSet::new();
+        for (position, binding) in inner.operands.iter().enumerate() {
+            let next = inner.operands.get(position + 1);
+            for name in next.iter().flat_map(|next| &next.merged_names) {
+                let expression = inner.require_column(name)?;
+                let is_merged = !merged_names.insert(name.to_ascii_lowercase());
+                let output = Output { name: name.clone(), expression };
+                nested.push(NestedColumn { table: None, output, is_merged });
+            }
+            for (index, column) in binding.list_visible_columns() {
+                let mut copy = binding.nested.get(index).cloned().unwrap_or_else(|| NestedColumn {
+                    table: Some(binding.name.clone()),
+                    output: binding.create_output(index),
+                    is_merged: false,
+                });
+                copy.is_merged |= merged_names.contains(&column.name.to_ascii_lowercase());
+                nested.push(copy);
+            }
+        }
+        let columns = nested.iter().map(|NestedColumn { output, .. }| Column {
+            name: output.name.clone(),
+            value_type: output.expression.value_type,
+            is_hidden: false,
+        });
+        Ok(Self { columns: make_names_unique(columns.collect()), nested, ..Self::new(item) })
+    }
+
+    pub fn list_visible_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.is_hidden)
+    }
+
+    pub fn merges_column(&self, name: &str) -> bool {
+        self.merged_names.iter().any(|merged| merged.eq_ignore_ascii_case(name))
+    }
+
+    /// Returns the column `name` of the operand as a whole.
+    pub fn find_column(&self, name: &str, includes_hidden: bool) -> Option<Expression> {
+        let is_match = |column: &Column| {
+            column.name.eq_ignore_ascii_case(name) && (includes_hidden || !column.is_hidden)
+        };
+        self.columns.iter().position(is_match).map(|index| self.read_column(index))
+    }
+
+    fn read_column(&self, index: usize) -> Expression {
+        match self.nested.get(index) {
+            Some(nested) => nested.output.expression.clone(),
+            None => {
+                let kind = ExpressionKind::Column(ColumnReference { item: self.item, index });
+                Expression::new(kind, Vec::new(), self.columns[index].value_type)
+            }
+        }
+    }
+
+    fn create_output(&self, index: usize) -> Output {
+        Output { name: self.columns[index].name.clone(), expression: self.read_column(index) }
+    }
+
+    /// Returns the columns that `table.name` or `name` can denote.
+    fn list_matches(&self, table: Option<&str>, name: &str) -> Vec<Output> {
+        let mut matches = Vec::new();
+        for nested in &self.nested {
+            if nested.output.name.eq_ignore_ascii_case(name) && nested.has_table(table) {
+                matches.push(nested.output.clone());
+                // A `USING` column precedes the columns that it stands for.
+                if nested.table.is_none() {
+                    break;
+                }
+            }
+        }
+        let is_named = |table: &str| self.name.eq_ignore_ascii_case(table);
+        if matches.is_empty() && table.map_or(!self.requires_qualifier, is_named) {
+            let index =
+                self.columns.iter().position(|column| column.name.eq_ignore_ascii_case(name));
+            matches.extend(index.map(|index| self.create_output(index)));
+        }
+        matches
+    }
+}
+
+impl NestedColumn {
+    fn has_table(&self, table: Option<&str>) -> bool {
+        table.is_none_or(|table| {
+            self.table.as_ref().is_some_and(|own| own.eq_ignore_ascii_case(table))
+        })
+    }
+}
+
+impl Bindings {
+    /// Returns the column that `table.name` or `name` denotes, with its declared name.
+    pub fn find_column(&self, table: Option<&str>, name: &str) -> Result<Option<Output>> {
+        let mut inputs: Vec<Output> = Vec::new();
+        let mut is_ambiguous = false;
+        for binding in &self.operands {
+            for (index, column) in binding.list_matches(table, name).into_iter().enumerate() {
+                match binding.join_kind {
+                    _ if inputs.is_empty() => inputs.push(column),
+                    _ if index > 0 || !binding.merges_column(name) => is_ambiguous = true,
+                    JoinKind::Right => (inputs, is_ambiguous) = (vec![column], false),
+                    JoinKind::Full => inputs.push(column),
+                    JoinKind::Inner | JoinKind::Cross | JoinKind::Left => {}
+                }
+            }
+        }
+        if is_ambiguous {
+            let name = format_column_name(table, name);
+            return Err(StatementError::Invalid(format!("ambiguous column name: {name}")));
+        }
+        if inputs.len() < 2 {
+            return Ok(inputs.pop());
+        }
+        let expression = merge_columns(inputs.into_iter().map(|input| input.expression).collect());
+        Ok(Some(Output { name: name.to_owned(), expression }))
+    }
+
+    fn require_column(&self, name: &str) -> Result<Expression> {
+        let column = self.find_column(None, name)?;
+        Ok(column.ok_or_else(|| StatementError::UnknownColumn(name.to_owned()))?.expression)
+    }
+
+    /// Returns the columns of `*`.
+    pub fn expand_star(&self) -> Result<Vec<Output>> {
+        let mut outputs = Vec::new();
+        for (position, binding) in self.operands.iter().enumerate() {
+            let later = &self.operands[position + 1..];
+            let precedes_right_join = later.iter().any(|next| next.join_kind.keeps_right_rows());
+            for (index, Column { name, .. }) in binding.list_visible_columns() {
+                let is_merged = binding.nested.get(index).is_some_and(|nested| nested.is_merged);
+                if is_merged || binding.merges_column(name) || binding.requires_qualifier {
+                    continue;
+                }
+                let output = outputs.push_mut(binding.create_output(index));
+                if precedes_right_join && later.iter().any(|next| next.merges_column(name)) {
+                    output.expression = self.require_column(name)?;
+                }
+            }
+        }
+        if outputs.is_empty() {
+            return Err(StatementError::Invalid("* requires a FROM clause".into()));
+        }
+        Ok(outputs)
+    }
+
+    /// Returns the columns of `table.*`.
+    pub fn expand_table_star(&self, table: &str) -> Result<Vec<Output>> {
+        let mut outputs = Vec::new();
+        for binding in &self.operands {
+            let is_match = |&index: &usize| match binding.nested.get(index) {
+                Some(nested) => nested.has_table(Some(table)),
+                None => binding.name.eq_ignore_ascii_case(table),
+            };
+            let indexes = binding.list_visible_columns().map(|(index, _)| index).filter(is_match);
+            outputs.extend(indexes.map(|index| binding.create_output(index)));
+        }
+        if outputs.is_empty() {
+            return Err(StatementError::UnknownTable(table.to_owned()));
+        }
+        Ok(outputs)
+    }
+}
+
+/// Returns the first of `inputs` that is not NULL. There is at least one.
+pub(super) fn merge_columns(mut inputs: Vec<Expression>) -> Expression {
+    if inputs.len() == 1 {
+        return inputs.remove(0);
+    }
+    let value_type = inputs.iter().map(|input| input.value_type).collect();
+    Expression::new(ExpressionKind::Operation(Operator::MergedColumn), inputs, value_type)
+}
+
+pub(super) fn format_column_name(table: Option<&str>, name: &str) -> String {
+    table.map_or_else(|| name.to_owned(), |table| format!("{table}.{name}"))
+}
+
+/// Renames the columns of a query in a FROM clause as SQLite does: a repeated `id` becomes `id:1`.
+pub(super) fn make_names_unique(mut columns: Vec<Column>) -> Arc<[Column]> {
+    // The last suffix that was tried for each name, in lower case.
+    let mut suffixes: HashMap<String, usize> = HashMap::new();
+    for (index, Column { name, .. }) in columns.iter_mut().enumerate() {
+        if name.eq_ignore_ascii_case("true") || name.eq_ignore_ascii_case("false") {
+            *name = format!("column{}", index + 1);
+        }
+        while let Some(suffix) = suffixes.get_mut(&name.to_ascii_lowercase()) {
+            *suffix += 1;
+            *name = format!("{name}:{suffix}");
+        }
+        suffixes.insert(name.to_ascii_lowercase(), 0);
+    }
+    columns.into()
+}

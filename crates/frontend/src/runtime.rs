@@ -1,0 +1,38 @@
+//! What printed SQL requires of the SQLite connection that runs it.
+
+use anabranch_table::{ColumnType, TableSchema, Value};
+
+use crate::TableRows;
+
+/// The hidden BLOB column of every table that holds the encoded primary key.
+pub const KEY_COLUMN: &str = "anabranch_key";
+/// The table of the [`TableRows::Source`] rows.
+pub const SOURCE_TABLE: &str = "anabranch_source";
+
+/// The function `(value, target type[, type of the value])` that converts a value or fails. Stored
+/// views and constraints may call it by this name.
+pub const CAST_FUNCTION: &str = "anabranch_cast";
+/// The target of a cast that yields the TIMESTAMP at the start of the day.
+pub const DATE_CAST: &str = "DATE";
+/// The target of a cast that yields a REAL, and fails if that would round an integer.
+pub const NUMERIC_CAST: &str = "NUMERIC";
+/// The function `(value, type)` that implements [`Operator::Normalize`](crate::Operator::Normalize).
+pub const NORMALIZE_FUNCTION: &str = "anabranch_normalize";
+/// The function that encodes its arguments as one blob, because a subquery yields only one value.
+pub const PACK_FUNCTION: &str = "anabranch_pack";
+
+/// Returns the name under which printed SQL reads `rows` of `table`.
+pub fn get_table_name(table: &TableSchema, rows: TableRows) -> String {
+    match rows {
+        TableRows::All => table.name.clone(),
+        TableRows::Source => SOURCE_TABLE.into(),
+        TableRows::Bound => format!("anabranch_row_{}", table.id),
+        TableRows::Excluded => format!("anabranch_excluded_{}", table.id),
+    }
+}
+
+/// Returns the value of `column_type` that `text` spells, or else `text`. Comparing a function of
+/// each operand is transitive, and lets a prefix such as `'2026-03'` bound a range of timestamps.
+pub fn normalize_text(text: &str, column_type: ColumnType) -> Value {
+    column_type.parse_text(text).unwrap_or_else(|_| Value::Text(text.to_owned()))
+}

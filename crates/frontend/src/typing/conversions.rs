@@ -1,0 +1,265 @@
+//! The implicit conversions in comparisons, among alternative values and in conditions.
+
+use anabranch_table::{ColumnType, Value};
+
+use super::{Inference, ValueType, unite_types};
+use crate::{
+    CAST_FUNCTION, Expression, ExpressionKind, Operator, Result, Select, Source, StatementError,
+    SubqueryKind, normalize_text,
+};
+
+/// Makes the first of `operands` comparable with each of the others. An operand may be a row value
+/// or a query, whose columns are compared by position.
+pub(super) fn convert_compared(
+    inference: &mut Inference,
+    mut operands: Vec<&mut Expression>,
+) -> Result<()> {
+    let column_count = get_column_count(operands[0]);
+    // `(a, b) IS NULL` and operands of different widths are for SQLite to refuse.
+    if operands.iter().any(|operand| get_column_count(operand) != column_count) {
+        return Ok(());
+    }
+    // A conversion inside a query would change its DISTINCT or ORDER BY, so it gets an outer SELECT.
+    for operand in &mut operands {
+        if is_row_query(operand)
+            && let ExpressionKind::Subquery(_, query) = &mut operand.kind
+        {
+            **query = Select::from_subquery(std::mem::take(query)).into();
+        }
+    }
+    for index in 0..column_count {
+        let values = operands.iter_mut().filter_map(|operand| get_column(operand, index));
+        convert_compared_values(inference, &mut values.collect::<Vec<_>>())?;
+    }
+    operands.into_iter().filter(|operand| is_row_query(operand)).for_each(remove_unused_select);
+    Ok(())
+}
+
+fn get_column_count(operand: &Expression) -> usize {
+    match &operand.kind {
+        ExpressionKind::Operation(Operator::Row) => operand.operands.len(),
+        ExpressionKind::Subquery(kind, query) if *kind != SubqueryKind::Exists => {
+            query.get_column_count()
+        }
+        _ => 1,
+    }
+}
+
+/// Returns whether `operand` is a query that does not yield one value.
+fn is_row_query(operand: &Expression) -> bool {
+    matches!(operand.kind, ExpressionKind::Subquery(kind, _)
+        if kind == SubqueryKind::Set || get_column_count(operand) > 1)
+}
+
+fn get_column(operand: &mut Expression, index: usize) -> Option<&mut Expression> {
+    if !is_row_query(operand) && operand.kind != ExpressionKind::Operation(Operator::Row) {
+        return Some(operand);
+    }
+    match &mut operand.kind {
+        ExpressionKind::Subquery(_, query) => {
+            Some(&mut query.get_select_mut()?.results[index].expression)
+        }
+        _ => operand.operands.get_mut(index),
+    }
+}
+
+/// Undoes [`Select::from_subquery`] unless a column was converted.
+fn remove_unused_select(operand: &mut Expression) {
+    if let ExpressionKind::Subquery(_, query) = &mut operand.kind
+        && let Some(select) = query.get_select_mut()
+        && select.results.iter().all(|result| result.expression.operands.is_empty())
+        && let Source::Subquery(inner) = select.from.remove(0).item.source
+    {
+        *query = inner;
+    }
+}
+
+fn convert_compared_values(
+    inference: &mut Inference,
+    values: &mut [&mut Expression],
+) -> Result<()> {
+    let (subject, others) = (&*values[0], &values[1..]);
+    let mut target = None;
+    for other in others {
+        for (left, right) in [(subject, &**other), (&**other, subject)] {
+            check_compared_pair(inference, left, right)?;
+            target = target.or(find_text_target(left, right));
+        }
+    }
+    match target {
+        Some(target) => values.iter_mut().for_each(|value| normalize_value(value, target)),
+        None => convert_compared_booleans(inference, values)?,
+    }
+    Ok(())
+}
+
+/// Infers the type of `left` from `right`, and refuses a TIMESTAMP `left` if `right` is no time.
+fn check_compared_pair(
+    inference: &mut Inference,
+    left: &Expression,
+    right: &Expression,
+) -> Result<()> {
+    if let Some(column_type) = right.value_type.predict_column_type() {
+        inference.expect_type(left, column_type);
+    }
+    if let ExpressionKind::Parameter(index) = left.kind {
+        inference.parameters[index].is_compared |= !right.value_type.is_empty();
+    }
+    let description = match right.value_type {
+        _ if !left.value_type.contains(ValueType::TIMESTAMP) => return Ok(()),
+        // `coalesce(deleted_at, 0) = 0` compares two numbers where it matters.
+        _ if left.value_type.intersects(ValueType::ANY_NUMBER) => return Ok(()),
+        ValueType::DATE_PART => "the result of a date function that does not start with a year",
+        other if other.is_only(ValueType::ANY_NUMBER) => "a number",
+        _ => return Ok(()),
+    };
+    inference.refuse_types(StatementError::Invalid(format!(
+        "cannot compare a TIMESTAMP with {description}; apply the same function to both sides, such as unixepoch()"
+    )))
+}
+
+/// Returns the type, if SQLite holds it as text, in which `left` requires to be compared with `right`.
+fn find_text_target(left: &Expression, right: &Expression) -> Option<ColumnType> {
+    // Drivers bind a time in many spellings, of which `datetime()` has only one.
+    let is_bound_time = left.value_type == ValueType::DATE_TEXT
+        && is_parameter(right)
+        && right.value_type.contains(ValueType::TEXT);
+    // Normalizing the column would rule out its index, and the parameter can be taken as text.
+    let is_text_lookup = is_parameter(left)
+        && right.value_type == ValueType::TEXT
+        && matches!(right.kind, ExpressionKind::Column(_));
+    if left.value_type.contains(ValueType::TIMESTAMP) || is_bound_time {
+        Some(ColumnType::Timestamp)
+    } else {
+        (left.value_type.contains(ValueType::UUID) && !is_text_lookup).then_some(ColumnType::Uuid)
+    }
+}
+
+/// Converts the text that is compared with a BOOLEAN. Against a predicate or `TRUE`, which are also
+/// SQLite's integers, only literals and parameters are converted.
+fn convert_compared_booleans(
+    inference: &mut Inference,
+    values: &mut [&mut Expression],
+) -> Result<()> {
+    let (subject, others) = values.split_at_mut(1);
+    let other_types = unite_types(others.iter().map(|other| &**other));
+    let (boolean_type, texts) = match subject[0].value_type {
+        subject_type if subject_type.intersects(ValueType::ANY_BOOLEAN) => (subject_type, others),
+        _ if other_types.intersects(ValueType::ANY_BOOLEAN) => (other_types, subject),
+        _ => return Ok(()),
+    };
+    let is_declared = boolean_type.contains(ValueType::BOOLEAN);
+    let is_mixed = boolean_type.intersects(ValueType::ANY_TEXT);
+    for value in texts {
+        if let Some(text) = value.get_text().filter(|_| is_declared) {
+            let cause = match (parse_boolean(text), is_mixed) {
+                (Some(_), true) => "a value that can be a BOOLEAN or text; cast it to one type",
+                (None, false) if boolean_type.is_only(ValueType::ANY_BOOLEAN) => {
+                    "a BOOLEAN; write TRUE or FALSE"
+                }
+                _ => "",
+            };
+            if !cause.is_empty() {
+                let message = format!("cannot compare '{text:.40}' with {cause}");
+                inference.refuse_types(StatementError::Invalid(message))?;
+            }
+        }
+        if !is_mixed && (is_declared || is_untyped(value)) {
+            normalize_value(value, ColumnType::Boolean);
+        }
+    }
+    Ok(())
+}
+
+/// Gives the untyped ones among `values`, of which an expression or a result column yields one,
+/// the type of the others. Returns the type of the result. Text from a column is never changed.
+pub(crate) fn unify_alternatives(
+    inference: &mut Inference,
+    mut values: Vec<&mut Expression>,
+) -> ValueType {
+    let get_union = |filter: fn(&Expression) -> bool| {
+        unite_types(values.iter().map(|value| &**value).filter(|value| filter(value)))
+    };
+    let typed = get_union(|value| !is_untyped(value));
+    let literals = if typed.is_empty() { get_union(|value| !is_parameter(value)) } else { typed };
+    if let Some(column_type) = literals.predict_column_type() {
+        values.iter().for_each(|value| inference.expect_type(value, column_type));
+    }
+    let target = (typed - ValueType::DATE_TEXT).get_column_type();
+    let are_literals_valid = |column_type: ColumnType| {
+        let mut texts = values.iter().filter_map(|value| value.get_text());
+        typed.get_column_type().is_some() && texts.all(|text| column_type.parse_text(text).is_ok())
+    };
+    match target {
+        Some(target @ (ColumnType::Timestamp | ColumnType::Uuid)) => {
+            values.iter_mut().for_each(|value| normalize_value(value, target));
+        }
+        Some(target @ ColumnType::Boolean) if are_literals_valid(target) => {
+            values.iter_mut().for_each(|value| normalize_value(value, target));
+        }
+        Some(target @ ColumnType::Json) if are_literals_valid(target) => {
+            let literals = values.iter_mut().filter(|value| value.get_text().is_some());
+            literals.for_each(|literal| literal.value_type = ValueType::JSON);
+        }
+        _ => {}
+    }
+    unite_types(values.iter().map(|value| &**value))
+}
+
+/// Converts an expression whose truth is tested. SQLite would take the text `'true'` as false.
+pub(crate) fn convert_condition(inference: &mut Inference, condition: &mut Expression) {
+    inference.expect_type(condition, ColumnType::Boolean);
+    if is_untyped(condition) {
+        normalize_value(condition, ColumnType::Boolean);
+    }
+}
+
+/// Makes `value` yield the canonical form wherever it would yield a spelling of a `target`.
+fn normalize_value(value: &mut Expression, target: ColumnType) {
+    let spellings = match target {
+        ColumnType::Timestamp => ValueType::TEXT | ValueType::DATE_TEXT,
+        ColumnType::Uuid => ValueType::TEXT | ValueType::BLOB,
+        _ => ValueType::TEXT,
+    };
+    if !value.value_type.intersects(spellings) {
+        return;
+    }
+    *value = match value.get_text().map(|text| normalize_text(text, target)) {
+        Some(Value::Text(_)) => return,
+        Some(Value::Boolean(boolean)) => create_bit(boolean),
+        Some(typed) => {
+            Expression { value_type: target.into(), ..Expression::from_text(typed.to_string()) }
+        }
+        // A parameter that is no BOOLEAN fails, as a literal does.
+        None if target == ColumnType::Boolean && is_parameter(value) => {
+            let arguments = vec![std::mem::take(value), Expression::from_text(target.as_str())];
+            Expression::from_call(CAST_FUNCTION, arguments, ValueType::TRUTH)
+        }
+        None => {
+            let value_type =
+                (value.value_type - (spellings & ValueType::DATE_TEXT)) | target.into();
+            let kind = ExpressionKind::Operation(Operator::Normalize(target));
+            Expression::new(kind, vec![std::mem::take(value)], value_type)
+        }
+    };
+}
+
+/// Returns the literal 0 or 1. Unlike `FALSE` and `TRUE`, it does not make `IS` a truth test.
+pub(super) fn create_bit(is_set: bool) -> Expression {
+    let kind = ExpressionKind::Number(if is_set { "1" } else { "0" }.into());
+    Expression::new(kind, Vec::new(), ValueType::TRUTH)
+}
+
+fn parse_boolean(text: &str) -> Option<Value> {
+    ColumnType::Boolean.parse_text(text).ok()
+}
+
+fn is_parameter(value: &Expression) -> bool {
+    matches!(value.kind, ExpressionKind::Parameter(_))
+}
+
+/// Returns whether `value` is text that takes its type from its context, as in PostgreSQL.
+fn is_untyped(value: &Expression) -> bool {
+    (is_parameter(value) || value.get_text().is_some())
+        && value.value_type.contains(ValueType::TEXT)
+}

@@ -1,0 +1,157 @@
+//! The types of functions. One that is not listed here returns [`ValueType::UNKNOWN`].
+
+use anabranch_table::ColumnType;
+
+use super::conversions::{convert_compared, unify_alternatives};
+use super::operations::{infer_case, is_case_result};
+use super::{Inference, ValueType, select_operands};
+use crate::{CAST_FUNCTION, Call, Expression, ExpressionKind, NUMERIC_CAST, Operator, Result};
+
+/// Returns whether `name` is an aggregate when it has `argument_count` arguments and no window.
+pub(crate) fn is_aggregate(name: &str, argument_count: usize) -> bool {
+    match name {
+        "max" | "min" => argument_count == 1,
+        "avg" | "count" | "group_concat" | "json_group_array" | "json_group_object"
+        | "jsonb_group_array" | "jsonb_group_object" | "string_agg" | "sum" | "total" => true,
+        _ => false,
+    }
+}
+
+/// Returns whether the result of the function `name` can be its argument `index`, unchanged.
+pub(super) fn can_return(name: &str, index: usize, argument_count: usize) -> bool {
+    match name {
+        "coalesce" | "ifnull" | "max" | "min" => true,
+        "if" | "iif" => is_case_result(index, argument_count, false),
+        "lag" | "lead" => index != 1,
+        "first_value" | "last_value" | "likelihood" | "likely" | "nth_value" | "nullif"
+        | "unlikely" => index == 0,
+        _ => false,
+    }
+}
+
+/// Returns the typed node for `call`, whose `arguments` it converts as necessary.
+pub(crate) fn create_call(
+    inference: &mut Inference,
+    call: Box<Call>,
+    mut arguments: Vec<Expression>,
+) -> Result<Expression> {
+    let (name, argument_count) = (call.name.as_str(), arguments.len());
+    if let (CAST_FUNCTION, [_, target]) = (name, &arguments[..])
+        && let Some(column_type) = target.get_text().and_then(ColumnType::from_sql_name)
+    {
+        return Ok(create_strict_cast(inference, arguments, column_type));
+    }
+    for (index, argument) in arguments.iter().enumerate() {
+        if let Some(column_type) = get_argument_type(name, index) {
+            inference.expect_type(argument, column_type);
+        }
+    }
+    if matches!(name, "max" | "min" | "nullif") && argument_count > 1 {
+        convert_compared(inference, arguments.iter_mut().collect())?;
+    }
+    if let ("abs" | "avg" | "round" | "sign" | "sum" | "total", [first, ..]) =
+        (name, &arguments[..])
+    {
+        inference.check_arithmetic(first.value_type)?;
+    }
+    let is_returned = |index| can_return(name, index, argument_count);
+    let value_type = match name {
+        "if" | "iif" => infer_case(inference, &mut arguments, false)?,
+        _ if is_returned(0) => {
+            unify_alternatives(inference, select_operands(&mut arguments, is_returned))
+        }
+        _ => get_result_type(name, &arguments),
+    };
+    Ok(Expression::new(ExpressionKind::Call(call), arguments, value_type))
+}
+
+/// Returns the type of an argument for which a parameter of any other type would be a mistake.
+fn get_argument_type(name: &str, index: usize) -> Option<ColumnType> {
+    match (name, index) {
+        ("char" | "ntile" | "randomblob" | "zeroblob", _)
+        | ("substr" | "substring", 1..)
+        | ("lag" | "lead" | "nth_value" | "round", 1) => Some(ColumnType::Integer),
+        ("round", 0) => Some(ColumnType::Real),
+        ("glob" | "like" | "lower" | "ltrim" | "regexp" | "replace" | "rtrim" | "trim", _)
+        | ("upper", _) => Some(ColumnType::Text),
+        _ => None,
+    }
+}
+
+/// Returns the type of a function that computes a new value.
+fn get_result_type(name: &str, arguments: &[Expression]) -> ValueType {
+    let first_type = arguments.first().map_or(ValueType::UNKNOWN, |first| first.value_type);
+    let is_integral_modifier = |modifier: &Expression| {
+        modifier.get_text().is_some_and(|text| !text.to_ascii_lowercase().starts_with("subsec"))
+    };
+    match name {
+        "count"
+        | "dense_rank"
+        | "instr"
+        | "json_array_length"
+        | "json_error_position"
+        | "json_valid"
+        | "length"
+        | "ntile"
+        | "octet_length"
+        | "random"
+        | "rank"
+        | "row_number"
+        | "sign"
+        | "unicode" => ValueType::INTEGER,
+        "cume_dist" | "julianday" | "percent_rank" | "total" => ValueType::REAL,
+        "char" | "concat" | "concat_ws" | "format" | "group_concat" | "hex" | "json_insert"
+        | "json_patch" | "json_pretty" | "json_quote" | "json_remove" | "json_replace"
+        | "json_set" | "json_type" | "lower" | "ltrim" | "printf" | "quote" | "replace"
+        | "rtrim" | "soundex" | "sqlite_version" | "string_agg" | "trim" | "typeof" | "unistr"
+        | "upper" => ValueType::TEXT,
+        "randomblob" | "unhex" | "zeroblob" => ValueType::BLOB,
+        "json" | "json_array" | "json_group_array" | "json_group_object" | "json_object" => {
+            ValueType::JSON
+        }
+        "glob" | "like" | "regexp" => ValueType::TRUTH,
+        "current_timestamp" | "now" => ValueType::TIMESTAMP,
+        "current_date" | "date" | "datetime" => ValueType::DATE_TEXT,
+        "current_time" | "time" | "timediff" => ValueType::DATE_PART,
+        "strftime" => match arguments.first().and_then(Expression::get_text).map(str::as_bytes) {
+            Some([b'%', field, ..]) if !b"YFG".contains(field) => ValueType::DATE_PART,
+            _ => ValueType::TEXT,
+        },
+        "unixepoch" if arguments.iter().skip(1).all(is_integral_modifier) => ValueType::INTEGER,
+        "unixepoch" => ValueType::UNKNOWN_NUMBER,
+        "abs" | "sum" => first_type.to_number(),
+        "avg" | "round" if first_type == ValueType::REAL => ValueType::REAL,
+        "avg" | "round" => ValueType::DECIMAL,
+        "substr" | "substring" if first_type == ValueType::BLOB => ValueType::BLOB,
+        "substr" | "substring" => ValueType::TEXT | (first_type & ValueType::BLOB),
+        _ => ValueType::UNKNOWN,
+    }
+}
+
+/// Returns the call of [`CAST_FUNCTION`] whose `arguments` are a value and a name of `column_type`.
+fn create_strict_cast(
+    inference: &mut Inference,
+    mut arguments: Vec<Expression>,
+    column_type: ColumnType,
+) -> Expression {
+    if let ExpressionKind::Parameter(_) = arguments[0].kind {
+        inference.expect_type(&arguments[0], column_type);
+    }
+    // At run time a BOOLEAN looks like an INTEGER, and a `numeric` like a REAL.
+    let source = match arguments[0].value_type {
+        source if source.is_only(ValueType::ANY_BOOLEAN) => Some(ColumnType::Boolean),
+        source => (source & ValueType::ANY_REAL == ValueType::REAL).then_some(ColumnType::Real),
+    };
+    arguments.extend(source.map(|source| Expression::from_text(source.as_str())));
+    let is_numeric = arguments[1].get_text() == Some(NUMERIC_CAST);
+    let value_type = if is_numeric { ValueType::DECIMAL } else { column_type.into() };
+    let call = Expression::from_call(CAST_FUNCTION, arguments, value_type);
+    match column_type {
+        // SQLite's own cast gives the result the affinity of its type.
+        ColumnType::Integer | ColumnType::Real | ColumnType::Text => {
+            let kind = ExpressionKind::Operation(Operator::Cast(column_type));
+            Expression::new(kind, vec![call], value_type)
+        }
+        _ => call,
+    }
+}

@@ -1,0 +1,97 @@
+//! The types of operators.
+
+use anabranch_table::ColumnType;
+
+use super::conversions::{convert_compared, convert_condition, create_bit, unify_alternatives};
+use super::{Inference, ValueType, select_operands, unite_types};
+use crate::{Expression, ExpressionKind, Operator, Result};
+
+/// Returns the typed node for `operator`, whose `operands` it converts as necessary.
+pub(crate) fn create_operation(
+    inference: &mut Inference,
+    operator: Operator,
+    mut operands: Vec<Expression>,
+) -> Result<Expression> {
+    use Operator::*;
+    // SQLite reads `x IS TRUE` as a truth test only if no column is named `true`.
+    if let (Is | IsNot, [tested, keyword]) = (operator, &mut operands[..])
+        && let ExpressionKind::Boolean(is_true) = keyword.kind
+    {
+        *tested = create_operation(inference, Not, vec![std::mem::take(tested)])?;
+        *keyword = create_bit(!is_true);
+    }
+    let mut expect_operands = |column_type, result_type| {
+        operands.iter().for_each(|operand| inference.expect_type(operand, column_type));
+        result_type
+    };
+    let value_type = match operator {
+        Like | Glob | Regexp => expect_operands(ColumnType::Text, ValueType::TRUTH),
+        Concatenate => expect_operands(ColumnType::Text, ValueType::TEXT),
+        BitAnd | BitOr | BitNot | ShiftLeft | ShiftRight => {
+            expect_operands(ColumnType::Integer, ValueType::INTEGER)
+        }
+        And | Or | Not => {
+            operands.iter_mut().for_each(|operand| convert_condition(inference, operand));
+            ValueType::TRUTH
+        }
+        Equal | NotEqual | Is | IsNot | Less | LessOrEqual | Greater | GreaterOrEqual | Between
+        | InList | InQuery => {
+            convert_compared(inference, operands.iter_mut().collect())?;
+            ValueType::TRUTH
+        }
+        Add | Subtract | Multiply | Divide | Remainder | Negate => {
+            infer_arithmetic(inference, &operands)?
+        }
+        Case { has_base } => infer_case(inference, &mut operands, has_base)?,
+        Cast(column_type) => column_type.into(),
+        Normalize(column_type) => unite_types(&operands) | column_type.into(),
+        Plus | MergedColumn => unite_types(&operands),
+        ExtractJson => ValueType::TEXT,
+        ExtractValue | Row => ValueType::UNKNOWN,
+    };
+    Ok(Expression::new(ExpressionKind::Operation(operator), operands, value_type))
+}
+
+pub(super) fn is_arithmetic(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Add | Subtract | Multiply | Divide | Remainder | Negate | Plus)
+}
+
+fn infer_arithmetic(inference: &mut Inference, operands: &[Expression]) -> Result<ValueType> {
+    inference.check_arithmetic(unite_types(operands))?;
+    let list_types = || operands.iter().map(|operand| operand.value_type.to_number());
+    for (operand, other_type) in operands.iter().zip(list_types().rev()) {
+        if let Some(column_type) = other_type.predict_column_type() {
+            inference.expect_type(operand, column_type);
+        }
+    }
+    let all_types: ValueType = list_types().collect();
+    Ok(if list_types().any(|operand_type| operand_type == ValueType::REAL) {
+        ValueType::REAL
+    } else if list_types().any(|operand_type| operand_type.is_only(ValueType::ANY_REAL)) {
+        all_types & ValueType::ANY_REAL
+    } else {
+        all_types
+    })
+}
+
+/// Returns whether the operand `index` of a `CASE` or of `iif` is a result and not a condition.
+pub(super) fn is_case_result(index: usize, operand_count: usize, has_base: bool) -> bool {
+    index > 0 && index % 2 != usize::from(has_base) || index + 1 == operand_count
+}
+
+pub(super) fn infer_case(
+    inference: &mut Inference,
+    operands: &mut [Expression],
+    has_base: bool,
+) -> Result<ValueType> {
+    let operand_count = operands.len();
+    let is_result = |index| is_case_result(index, operand_count, has_base);
+    let conditions = select_operands(operands, |index| !is_result(index));
+    if has_base {
+        convert_compared(inference, conditions)?;
+    } else {
+        conditions.into_iter().for_each(|condition| convert_condition(inference, condition));
+    }
+    Ok(unify_alternatives(inference, select_operands(operands, is_result)))
+}

@@ -1,0 +1,135 @@
+//! The type of an expression.
+
+use anabranch_table::{ColumnType, Value};
+
+bitflags::bitflags! {
+    /// The kinds of value that an expression can have besides NULL.
+    ///
+    /// It is a set because SQLite lets the arms of a `CASE` or of a compound query differ. Integer
+    /// arithmetic counts as INTEGER, although SQLite returns a REAL when it overflows.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct ValueType: u16 {
+        /// An INTEGER.
+        const INTEGER = 1;
+        /// A REAL.
+        const REAL = 1 << 1;
+        /// A TEXT.
+        const TEXT = 1 << 2;
+        /// A BLOB.
+        const BLOB = 1 << 3;
+        /// A BOOLEAN, which SQLite holds as 0 or 1.
+        const BOOLEAN = 1 << 4;
+        /// A TIMESTAMP, which SQLite holds in its canonical spelling.
+        const TIMESTAMP = 1 << 5;
+        /// A JSON document, which SQLite holds as text.
+        const JSON = 1 << 6;
+        /// A UUID, which SQLite holds in its canonical spelling.
+        const UUID = 1 << 7;
+        /// The 0 or 1 of a predicate. It compares as a BOOLEAN and is returned as an INTEGER.
+        const TRUTH = 1 << 8;
+        /// A REAL that is `numeric` in PostgreSQL, such as `2.5`. Its ties round away from zero.
+        const DECIMAL = 1 << 9;
+        /// A point in time as `date()` and `datetime()` spell it.
+        const DATE_TEXT = 1 << 10;
+        /// Text from a date function that does not start with a year, as from `time()`.
+        const DATE_PART = 1 << 11;
+        /// Marks a set whose actual kind depends on data or parameters, so that none is predicted.
+        const DYNAMIC = 1 << 12;
+
+        /// The kinds that are true or false.
+        const ANY_BOOLEAN = Self::BOOLEAN.bits() | Self::TRUTH.bits();
+        /// The kinds that SQLite holds as an integer.
+        const ANY_INTEGER = Self::INTEGER.bits() | Self::ANY_BOOLEAN.bits();
+        /// The kinds that SQLite holds as a floating-point number.
+        const ANY_REAL = Self::REAL.bits() | Self::DECIMAL.bits();
+        /// The kinds that SQLite holds as a number.
+        const ANY_NUMBER = Self::ANY_INTEGER.bits() | Self::ANY_REAL.bits();
+        /// The kinds that are returned as TEXT.
+        const PLAIN_TEXT = Self::TEXT.bits() | Self::DATE_TEXT.bits() | Self::DATE_PART.bits();
+        /// The kinds that SQLite holds as text.
+        const ANY_TEXT = Self::PLAIN_TEXT.bits()
+            | Self::TIMESTAMP.bits()
+            | Self::JSON.bits()
+            | Self::UUID.bits();
+        /// A number of a kind that is known only at run time.
+        const UNKNOWN_NUMBER = Self::INTEGER.bits() | Self::ANY_REAL.bits() | Self::DYNAMIC.bits();
+        /// Any of SQLite's own values.
+        const UNKNOWN = Self::UNKNOWN_NUMBER.bits() | Self::TEXT.bits() | Self::BLOB.bits();
+    }
+}
+
+impl ValueType {
+    /// Returns the type of a parameter that is bound to `value`. It separates only the values that
+    /// give a statement different meanings, so that most bindings share one plan.
+    pub fn from_parameter(value: &Value) -> Self {
+        match value {
+            Value::Integer(_) | Value::Real(_) => Self::INTEGER | Self::REAL | Self::DYNAMIC,
+            Value::Boolean(_) => Self::TRUTH,
+            Value::Timestamp(_) => Self::TIMESTAMP,
+            Value::Uuid(_) => Self::UUID,
+            Value::Null | Value::Text(_) | Value::Json(_) | Value::Blob(_) => Self::UNKNOWN,
+        }
+    }
+
+    /// Returns whether there are values other than NULL, and all of them are of `kinds`.
+    pub fn is_only(self, kinds: Self) -> bool {
+        !self.is_empty() && kinds.contains(self - Self::DYNAMIC)
+    }
+
+    /// Returns the type in which the engine returns all values, if there is one.
+    pub fn get_column_type(self) -> Option<ColumnType> {
+        let candidates = [
+            (Self::INTEGER, ColumnType::Integer),
+            (Self::PLAIN_TEXT, ColumnType::Text),
+            (Self::TIMESTAMP, ColumnType::Timestamp),
+            (Self::ANY_REAL, ColumnType::Real),
+            (Self::ANY_BOOLEAN, ColumnType::Boolean),
+            (Self::UUID, ColumnType::Uuid),
+            (Self::JSON, ColumnType::Json),
+            (Self::BLOB, ColumnType::Blob),
+        ];
+        self.find_candidate(&candidates).filter(|_| self != Self::TRUTH)
+    }
+
+    /// Returns a type to which a client can convert all values, if one is known.
+    pub fn predict_column_type(self) -> Option<ColumnType> {
+        let candidates = [
+            (Self::ANY_BOOLEAN, ColumnType::Boolean),
+            (Self::ANY_INTEGER, ColumnType::Integer),
+            (Self::ANY_NUMBER, ColumnType::Real),
+            (Self::ANY_TEXT, ColumnType::Text),
+        ];
+        self.get_column_type().or_else(|| self.find_candidate(&candidates))
+    }
+
+    fn find_candidate(self, candidates: &[(Self, ColumnType)]) -> Option<ColumnType> {
+        let found = candidates.iter().find(|(kinds, _)| !self.is_empty() && kinds.contains(self));
+        found.map(|(_, column_type)| *column_type)
+    }
+
+    /// Returns the type of arithmetic on values of this type.
+    pub(crate) fn to_number(self) -> Self {
+        if !Self::ANY_NUMBER.contains(self - Self::DYNAMIC) {
+            Self::UNKNOWN_NUMBER
+        } else if self.intersects(Self::ANY_BOOLEAN) {
+            (self - Self::ANY_BOOLEAN) | Self::INTEGER
+        } else {
+            self
+        }
+    }
+}
+
+impl From<ColumnType> for ValueType {
+    fn from(column_type: ColumnType) -> Self {
+        match column_type {
+            ColumnType::Integer => Self::INTEGER,
+            ColumnType::Real => Self::REAL,
+            ColumnType::Text => Self::TEXT,
+            ColumnType::Blob => Self::BLOB,
+            ColumnType::Boolean => Self::BOOLEAN,
+            ColumnType::Timestamp => Self::TIMESTAMP,
+            ColumnType::Json => Self::JSON,
+            ColumnType::Uuid => Self::UUID,
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! Compiles users' statements for one schema, and caches their plans.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anabranch_frontend::{Action, Parameter, Resolved, ValueType};
+use anabranch_table::{ColumnType, Snapshot, TableId};
+
+use crate::dml::DmlPlan;
+use crate::optimizer::force_sort;
+use crate::scan::get_size_class;
+use crate::sqlite::{Connection, ConnectionOptions, Mode, Query};
+use crate::{Description, ResultColumn, SqlError, Statement, StatementKind};
+
+/// The number of statements above which the cache is emptied.
+const MAX_CACHED_STATEMENT_COUNT: usize = 256;
+/// The number of plans that one statement keeps for different types of its parameters.
+const MAX_PLAN_VARIANT_COUNT: usize = 16;
+/// How often the types of some parameters are used to infer those of others.
+const MAX_INFERENCE_ROUND_COUNT: usize = 3;
+
+pub(crate) struct Session {
+    pub(crate) connection: Connection,
+    /// By the text of the statement.
+    plans: HashMap<String, Vec<Arc<Plan>>>,
+}
+
+pub(crate) struct Plan {
+    pub(crate) action: PlanAction,
+    pub(crate) parameters: Vec<Parameter>,
+    /// The index and the assumed type of each parameter whose type can change the plan.
+    parameter_types: Vec<(usize, ValueType)>,
+    /// The size class that each table had when SQLite chose the plan.
+    size_classes: Vec<(TableId, u32)>,
+}
+
+pub(crate) enum PlanAction {
+    Query(Query),
+    Dml(Box<DmlPlan>),
+}
+
+impl PlanAction {
+    /// Returns the query that reads the tables.
+    fn get_query(&self) -> &Query {
+        match self {
+            Self::Query(query) => query,
+            Self::Dml(plan) => &plan.selection,
+        }
+    }
+}
+
+impl Session {
+    /// Returns the session in `slot`, after replacing one that has another schema than `snapshot`.
+    pub(crate) fn open<'a>(
+        slot: &'a mut Option<Self>,
+        options: &ConnectionOptions,
+        snapshot: &Snapshot,
+    ) -> Result<&'a mut Self, SqlError> {
+        slot.take_if(|session| !session.connection.has_schema(&snapshot.schema));
+        Ok(match slot {
+            Some(session) => session,
+            None => {
+                let connection = Connection::open(&snapshot.schema, Mode::Interactive, options)?;
+                slot.insert(Self { connection, plans: HashMap::new() })
+            }
+        })
+    }
+
+    pub(crate) fn describe(
+        &mut self,
+        snapshot: &Snapshot,
+        statement: &Statement,
+        declared_types: &[Option<ColumnType>],
+    ) -> Result<Description, SqlError> {
+        let mut get_plan = |types: &[Option<ColumnType>]| {
+            self.get_plan(snapshot, statement, types, |known| match known {
+                Some(ColumnType::Boolean) => ValueType::TRUTH,
+                known => known.map_or(ValueType::UNKNOWN, ValueType::from),
+            })
+        };
+        let mut plan = get_plan(declared_types)?;
+        let mut parameter_types = declared_types.to_vec();
+        parameter_types.resize(plan.parameters.len(), None);
+        for _ in 0..MAX_INFERENCE_ROUND_COUNT {
+            let pairs = parameter_types.iter().zip(&plan.parameters);
+            let completed = pairs.map(|(known, used)| known.or(used.inferred_type)).collect();
+            if std::mem::replace(&mut parameter_types, completed) == parameter_types {
+                break;
+            }
+            plan = get_plan(&parameter_types)?;
+        }
+        let result = match &plan.action {
+            PlanAction::Query(query) => Some(query),
+            PlanAction::Dml(plan) => plan.returning.as_ref(),
+        };
+        let columns = result.iter().flat_map(|query| &query.printed.columns).map(|column| {
+            let column_type = column.value_type.predict_column_type();
+            ResultColumn { name: column.name.clone(), column_type }
+        });
+        let ambiguous_parameters = (0..parameter_types.len())
+            .filter(|&index| parameter_types[index].is_none() && plan.parameters[index].is_compared)
+            .collect();
+        Ok(Description { parameter_types, ambiguous_parameters, columns: columns.collect() })
+    }
+
+    /// Returns the plan of `statement` for the types that `get_type` gives `parameters`.
+    pub(crate) fn get_plan<T>(
+        &mut self,
+        snapshot: &Snapshot,
+        statement: &Statement,
+        parameters: &[T],
+        get_type: impl Fn(&T) -> ValueType,
+    ) -> Result<Arc<Plan>, SqlError> {
+        let get_parameter_type =
+            |index: usize| (index, parameters.get(index).map_or(ValueType::UNKNOWN, &get_type));
+        let get_class = |table| (table, get_size_class(snapshot.get_rows_tree(table).len()));
+        let cached = self.plans.get(statement.text()).into_iter().flatten().find(|plan| {
+            plan.parameter_types.iter().all(|assumed| get_parameter_type(assumed.0) == *assumed)
+        });
+        if let Some(plan) =
+            cached.filter(|plan| plan.size_classes.iter().all(|class| get_class(class.0) == *class))
+        {
+            return Ok(plan.clone());
+        }
+        if cached.is_some()
+            || self.plans.len() > MAX_CACHED_STATEMENT_COUNT
+            || self.connection.is_cache_full()
+        {
+            self.plans.clear();
+            self.connection.clear_cache();
+        }
+        let types: Vec<_> = parameters.iter().map(&get_type).collect();
+        let (action, parameters) = self.compile_statement(statement, &types)?;
+        let relevant_indexes =
+            (0..parameters.len()).filter(|&index| parameters[index].affects_tree);
+        let plan = Arc::new(Plan {
+            parameter_types: relevant_indexes.map(get_parameter_type).collect(),
+            size_classes: action.get_query().info.reads.keys().copied().map(get_class).collect(),
+            action,
+            parameters,
+        });
+        let variants = self.plans.entry(statement.text().to_owned()).or_default();
+        variants.truncate(MAX_PLAN_VARIANT_COUNT - 1);
+        variants.insert(0, plan.clone());
+        Ok(plan)
+    }
+
+    fn compile_statement(
+        &self,
+        statement: &Statement,
+        parameter_types: &[ValueType],
+    ) -> Result<(PlanAction, Vec<Parameter>), SqlError> {
+        let (connection, text) = (&self.connection, statement.text());
+        if !matches!(statement.kind(), StatementKind::Query | StatementKind::Dml(_)) {
+            return Err(SqlError::Invalid(format!("{text:.40} is not a query or a DML statement")));
+        }
+        let Resolved { action, is_explain, parameters } =
+            connection.resolve_statement(text, parameter_types)?;
+        let mut action = match action {
+            Action::Query(mut query) => {
+                force_sort(&mut query);
+                PlanAction::Query(connection.compile(query)?)
+            }
+            Action::Mutation(mutation) => {
+                PlanAction::Dml(DmlPlan::compile(connection, *mutation)?.into())
+            }
+        };
+        // Plain EXPLAIN also shows the plan, because SQLite's bytecode names none of the trees.
+        if is_explain {
+            action = PlanAction::Query(connection.explain_query(action.get_query())?);
+        }
+        Ok((action, parameters))
+    }
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_protocol::Credentials;
-use anabranch_store::{BulkPriority, FileSystem, OsFileSystem};
+use anabranch_store::{BulkPriority, DEFAULT_LEASE_TIMEOUT, FileSystem, OsFileSystem};
 
 /// How far a long operation has come.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -63,6 +63,9 @@ pub struct Options {
     pub progress: Option<ProgressCallback>,
     /// Who collects garbage.
     pub garbage_collector: GarbageCollector,
+    /// How long a collection keeps the shared data of an unused clone that it cannot find, such as
+    /// one in another container. That clone later downloads the data again.
+    pub lease_timeout: Duration,
     /// The file system. Tests substitute one that simulates crashes.
     pub file_system: Arc<dyn FileSystem>,
     /// Returns the time of commits, in microseconds since the Unix epoch.
@@ -81,6 +84,7 @@ impl Default for Options {
             priority: None,
             progress: None,
             garbage_collector: GarbageCollector::default(),
+            lease_timeout: DEFAULT_LEASE_TIMEOUT,
             file_system: Arc::new(OsFileSystem),
             clock: Arc::new(read_system_clock),
         }

@@ -10,11 +10,11 @@ use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{Branch, CommitContent, CommitKind};
 use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH, RemoteClient};
 use anabranch_store::{ChunkStore, IoResultExt, StateFile};
-use anabranch_tree::NodeStore;
 use parking_lot::Mutex;
 
 use crate::storage::{
-    BranchState, CloneState, Fingerprint, Location, Stores, Update, Workspace, relocate_clone,
+    BranchState, CloneCache, CloneLock, CloneState, Location, MissingChunkPolicy, Stores,
+    Workspace, register_complete_clone, try_register_clone,
 };
 use crate::{Error, Options, Result};
 
@@ -35,19 +35,10 @@ pub struct Repository(
 struct Inner {
     directory: PathBuf,
     options: Options,
-    state_file: StateFile,
-    cache: Mutex<Cache>,
+    cache: CloneCache,
     /// Open connections, by URL.
     remote_clients: Mutex<HashMap<String, Arc<RemoteClient>>>,
     is_collecting_garbage: AtomicBool,
-}
-
-struct Cache {
-    stores: Stores,
-    /// Whether a workspace has been loaded through `stores`.
-    is_used: bool,
-    /// The workspace of one generation of the state file.
-    workspace: Option<(u64, Arc<Workspace>)>,
 }
 
 impl Repository {
@@ -69,31 +60,18 @@ impl Repository {
 
     /// Opens the clone in `directory`, or in the nearest directory above it that is a clone.
     pub fn open(directory: &Path, options: Options) -> Result<Self> {
-        let (repository, state) = Self::open_stores(directory, options, false)?;
-        let (stores, state_file) = (repository.get_stores(), repository.get_state_file());
-        let fingerprint = Fingerprint::read(&*stores.file_system, state_file)?;
-        if !state.location.matches(&fingerprint) {
-            repository.adopt_copy()?;
-        } else if stores.private.is_some()
-            && !stores.shared.contains_pin(&state.id.to_string(), state_file)?
-        {
-            repository.restore_pin(state.id)?;
-        }
+        let repository = Self::open_stores(directory, options, false)?;
+        try_register_clone(&repository, MissingChunkPolicy::Postpone)?;
         Ok(repository)
     }
 
     /// Like [`Repository::open`], but creates an empty store in place of a deleted one, so that
     /// [`Repository::repair`] can fill it.
     pub fn open_for_repair(directory: &Path, options: Options) -> Result<Self> {
-        Ok(Self::open_stores(directory, options, true)?.0)
+        Self::open_stores(directory, options, true)
     }
 
-    /// Returns the clone and its state.
-    fn open_stores(
-        directory: &Path,
-        options: Options,
-        should_create: bool,
-    ) -> Result<(Self, CloneState)> {
+    fn open_stores(directory: &Path, options: Options, should_create: bool) -> Result<Self> {
         let file_system = &options.file_system;
         let absolute = std::path::absolute(directory).with_path("resolve", directory)?;
         let mut candidates = absolute.ancestors();
@@ -112,7 +90,7 @@ impl Repository {
         let state = CloneState::from_record(&state_file.read()?.payload)?;
         let metadata_directory = directory.join(METADATA_DIRECTORY);
         let stores = Stores::open(
-            file_system,
+            &options,
             &metadata_directory,
             state.store_directory.as_deref(),
             should_create,
@@ -123,7 +101,7 @@ impl Repository {
             }
             _ => error,
         })?;
-        Ok((Self::assemble(directory, stores, state_file, options), state))
+        Ok(Self::assemble(directory, stores, state_file, options))
     }
 
     /// Creates the directories and stores of a new clone. A repeat continues an unfinished one.
@@ -146,9 +124,7 @@ impl Repository {
         file_system
             .create_directory_all(&metadata_directory)
             .with_path("create", &metadata_directory)?;
-        let stores =
-            Stores::open(file_system, &metadata_directory, store_directory.as_deref(), true)?;
-        Ok(configure_stores(&stores, options))
+        Stores::open(options, &metadata_directory, store_directory.as_deref(), true)
     }
 
     /// Writes the state file, which turns `directory` into a clone. The caller holds write guards,
@@ -181,21 +157,12 @@ impl Repository {
         let state_file =
             StateFile::create(file_system, &path, &state.list_roots(), &state.to_record())?;
         let repository = Self::assemble(&directory, stores, state_file, options);
-        repository.adopt_location().inspect_err(|_| {
+        let lock = CloneLock::acquire(&repository);
+        lock.and_then(|lock| register_complete_clone(&repository, &lock)).inspect_err(|_| {
             // The first error is the one to report.
             let _ = repository.remove_unused_state(&state);
         })?;
         Ok(repository)
-    }
-
-    /// Records where the clone is, and pins it under the resulting ID.
-    fn adopt_location(&self) -> Result<()> {
-        let mut update = Update::begin(self)?;
-        let (file_system, state_file) = (&*self.get_options().file_system, self.get_state_file());
-        let fingerprint = Fingerprint::create(file_system, state_file)?;
-        relocate_clone(&mut update.state, fingerprint, file_system);
-        update.stores.shared.register_pin(&update.state.id.to_string(), state_file)?;
-        update.save()
     }
 
     /// Lets a failed `init` or `clone` be repeated, unless another process has written to the clone.
@@ -211,12 +178,10 @@ impl Repository {
     }
 
     fn assemble(directory: &Path, stores: Stores, state_file: StateFile, options: Options) -> Self {
-        let stores = configure_stores(&stores, &options);
         let inner = Inner {
             directory: directory.to_owned(),
             options,
-            state_file,
-            cache: Mutex::new(Cache { stores, is_used: false, workspace: None }),
+            cache: CloneCache::new(stores, state_file),
             remote_clients: Mutex::default(),
             is_collecting_garbage: AtomicBool::new(false),
         };
@@ -226,21 +191,6 @@ impl Repository {
     /// Returns a handle that always reads `workspace`. It must not be used to write.
     pub(crate) fn pin_workspace(&self, workspace: Arc<Workspace>) -> Self {
         Self(Arc::clone(&self.0), Some(workspace))
-    }
-
-    /// Pins the clone as `id`, and restores what the shared store lost while the clone had no pin.
-    fn restore_pin(&self, id: CloneId) -> Result<()> {
-        let stores = self.get_stores();
-        let _guards = stores.begin_write()?;
-        stores.shared.register_pin(&id.to_string(), self.get_state_file())?;
-        self.restore_unpinned_chunks()
-    }
-
-    /// Gives a copied clone an ID and a pin of its own.
-    fn adopt_copy(&self) -> Result<()> {
-        let nonce = self.get_options().file_system.generate_nonce();
-        self.restore_pin(CloneId(anabranch_base::compute_hash(&nonce.to_le_bytes())))?;
-        self.adopt_location()
     }
 
     /// Returns the clone's directory.
@@ -254,18 +204,15 @@ impl Repository {
     }
 
     pub(crate) fn get_state_file(&self) -> &StateFile {
-        &self.0.state_file
+        &self.0.cache.state_file
     }
 
     pub(crate) fn get_stores(&self) -> Stores {
-        self.0.cache.lock().stores.clone()
+        self.0.cache.get_stores()
     }
 
-    /// Closes the files that garbage collection has deleted, unless a reader still uses them.
-    pub(crate) fn renew_stores(&self) -> Stores {
-        let mut cache = self.0.cache.lock();
-        (cache.stores, cache.workspace) = (cache.stores.get_current_view(), None);
-        cache.stores.clone()
+    pub(crate) fn get_cache(&self) -> &CloneCache {
+        &self.0.cache
     }
 
     pub(crate) fn get_remote_clients(&self) -> &Mutex<HashMap<String, Arc<RemoteClient>>> {
@@ -277,7 +224,7 @@ impl Repository {
     }
 
     pub(crate) fn read_state(&self) -> Result<CloneState> {
-        Ok(CloneState::from_record(&self.0.state_file.read()?.payload)?)
+        Ok(CloneState::from_record(&self.get_state_file().read()?.payload)?)
     }
 
     /// Returns the clone's current state. It stays readable however the clone changes later.
@@ -285,33 +232,11 @@ impl Repository {
         if let Some(workspace) = &self.1 {
             return Ok(Arc::clone(workspace));
         }
-        let cached = self.0.cache.lock().workspace.clone();
-        if let Some((generation, workspace)) = cached
-            && self.0.state_file.is_current(generation)?
-        {
-            return Ok(workspace);
-        }
-        let mut stored = self.0.state_file.read()?;
-        loop {
-            let mut cache = self.0.cache.lock();
-            match &cache.workspace {
-                Some((generation, workspace)) if *generation == stored.generation => {
-                    return Ok(Arc::clone(workspace));
-                }
-                _ if cache.is_used => cache.stores = cache.stores.get_current_view(),
-                _ => cache.is_used = true,
+        match self.0.cache.find_current_workspace()? {
+            Some(workspace) => Ok(workspace),
+            None => {
+                self.0.cache.load_workspace(try_register_clone(self, MissingChunkPolicy::Download)?)
             }
-            // The state pins its chunks. If it is still current after the view has opened every
-            // file, then the view holds all of them.
-            cache.stores.list_stores().try_for_each(|store| store.refresh())?;
-            let confirmed = self.0.state_file.read()?;
-            if confirmed.generation == stored.generation {
-                let state = CloneState::from_record(&stored.payload)?;
-                let workspace = Arc::new(Workspace::load(cache.stores.clone(), state)?);
-                cache.workspace = Some((stored.generation, Arc::clone(&workspace)));
-                return Ok(workspace);
-            }
-            stored = confirmed;
         }
     }
 
@@ -348,25 +273,4 @@ impl std::fmt::Debug for Repository {
 
 fn get_state_path(directory: &Path) -> PathBuf {
     directory.join(METADATA_DIRECTORY).join(STATE_FILE)
-}
-
-fn configure_stores(stores: &Stores, options: &Options) -> Stores {
-    let memory_shares = options.memory_limit.map(|memory_limit| {
-        let (cache_size, chunks) = (memory_limit / 8, Arc::clone(&stores.shared));
-        (NodeStore::with_cache_size(chunks, cache_size), memory_limit - cache_size)
-    });
-    stores.with_context(|mut context| {
-        if let Some((cache, job_memory)) = &memory_shares {
-            let nodes = cache.with_chunk_store(Arc::clone(context.nodes().get_chunk_store()));
-            context = context.with_nodes(&nodes).with_memory_limit(*job_memory);
-        }
-        if let Some(priority) = options.priority {
-            context = context.with_priority(priority);
-        }
-        if let Some(thread_count) = options.thread_count {
-            context = context.with_thread_count(thread_count);
-        }
-        let Some(callback) = options.progress.clone() else { return context };
-        context.with_progress(move |progress| callback(&progress.into()))
-    })
 }

@@ -22,8 +22,8 @@ pub use chunk::{Chunk, ChunkHash, MAX_CHUNK_LENGTH};
 pub use chunk_store::ChunkStore;
 pub use copy::{ChunkFetcher, CopyOptions, CopyReport, copy_missing_chunks};
 pub use disk::{
-    DiskStore, GcOptions, GcReport, InventoryStatus, Pin, Usage, VerifyReport, WriteGuard,
-    read_chunk_from_disk,
+    DEFAULT_LEASE_TIMEOUT, DiskStore, GcOptions, GcReport, InventoryStatus, Lease, LeaseStatus,
+    Pin, StoreFingerprint, Usage, VerifyReport, WriteGuard, read_chunk_from_disk,
 };
 pub use error::{IoResultExt, StoreError};
 pub use file_system::{

@@ -19,8 +19,8 @@ use crate::envelope::{self, Magic};
 use crate::error::ignore_not_found;
 use crate::file_system::{check_identity, create_file_atomically, open_existing};
 use crate::{
-    ChunkHash, File, FileIdentity, FileSystem, IoResultExt, Lock, LockMode, OpenMode, Result,
-    StoreError,
+    ChunkHash, File, FileIdentity, FileMetadata, FileSystem, IoResultExt, Lock, LockMode, OpenMode,
+    Result, StoreError,
 };
 
 /// The maximum length of a state's payload plus 32 bytes for each reference.
@@ -36,10 +36,12 @@ const COPY_CAPACITY: usize = MAX_STATE_LENGTH + PAGE_LENGTH;
 pub struct State {
     /// Starts at 1 and increases by one with each write.
     pub generation: u64,
-    /// The chunks that the file keeps alive in each store where it is registered as a pin.
+    /// The chunks that the file keeps alive in each store where it has a pin.
     pub references: Vec<ChunkHash>,
     /// Bytes that this crate does not interpret.
     pub payload: Vec<u8>,
+    #[serde(skip)]
+    checksum: u64,
 }
 
 /// An open state file. Writers must exclude each other, usually with [`StateFile::lock`].
@@ -48,6 +50,8 @@ pub struct StateFile {
     file_system: Arc<dyn FileSystem>,
     path: PathBuf,
     file: Arc<dyn File>,
+    /// The attributes when the file was opened.
+    metadata: FileMetadata,
 }
 
 impl StateFile {
@@ -72,7 +76,8 @@ impl StateFile {
     pub fn open(file_system: Arc<dyn FileSystem>, path: &Path) -> Result<Self> {
         let file = ignore_not_found(open_existing(&*file_system, path)).with_path("open", path)?;
         let file = file.ok_or_else(|| StoreError::NotFound(path.to_owned()))?;
-        Ok(Self { file_system, path: path.to_owned(), file })
+        let metadata = file.get_metadata().with_path("stat", path)?;
+        Ok(Self { file_system, path: path.to_owned(), file, metadata })
     }
 
     /// Returns the path that the file was opened with.
@@ -81,8 +86,13 @@ impl StateFile {
     }
 
     /// Returns the identity of the inode, which a move preserves and a copy does not.
-    pub fn get_identity(&self) -> Result<FileIdentity> {
-        Ok(self.file.get_metadata().with_path("stat", &self.path)?.identity)
+    pub fn get_identity(&self) -> FileIdentity {
+        self.metadata.identity
+    }
+
+    /// Returns whether the file had a second name when it was opened.
+    pub fn had_other_links(&self) -> bool {
+        self.metadata.link_count > 1
     }
 
     /// Takes the exclusive lock, or returns `None` if it is still held after `timeout`. The lock
@@ -91,7 +101,7 @@ impl StateFile {
         let file = self.file_system.open(&self.path, OpenMode::ReadWrite);
         let lock = file.and_then(|file| Lock::acquire(file, 0..1, LockMode::Exclusive, timeout));
         // The previous holder may have removed the file.
-        check_identity(&*self.file_system, &self.path, &*self.file)?;
+        check_identity(&*self.file_system, &self.path, self.get_identity())?;
         lock.with_path("lock", &self.path)
     }
 
@@ -100,11 +110,24 @@ impl StateFile {
         Ok(self.read_with_marker()?.0)
     }
 
-    /// Returns true only if `generation`, which [`StateFile::read`] returned, is still the newest.
-    /// It reads the one page that the next write changes first.
-    pub fn is_current(&self, generation: u64) -> Result<bool> {
-        let copy = self.read_copy(get_copy_offsets(generation.wrapping_add(1))[0])?;
-        Ok(copy.is_some_and(|state| state.generation == generation.wrapping_sub(1)))
+    /// Returns true only if `state`, which [`StateFile::read`] returned, is still the newest. Fails if
+    /// another program has removed or replaced the file.
+    pub fn is_current(&self, state: &State) -> Result<bool> {
+        check_identity(&*self.file_system, &self.path, self.get_identity())?;
+        // The next write changes the other slot first. After a restore, a generation can recur.
+        let previous = state.generation.wrapping_sub(1);
+        Ok(self.peek_copy(previous)?.1 == Some(previous)
+            && self.peek_copy(state.generation)?.0 == state.checksum)
+    }
+
+    /// Returns the checksum and the generation that the first copy in a slot claims, unverified.
+    fn peek_copy(&self, generation: u64) -> Result<(u64, Option<u64>)> {
+        let mut bytes = [0; envelope::HEADER_LENGTH + 10];
+        self.file
+            .read_at(&mut bytes, get_copy_offsets(generation)[0])
+            .with_path("read", &self.path)?;
+        let generation = anabranch_base::decode_prefix("state", &bytes[envelope::HEADER_LENGTH..]);
+        Ok((envelope::read_u64(&bytes, 0), generation.ok()))
     }
 
     /// Durably replaces the state and returns its generation. The chunks of `references` must
@@ -196,7 +219,7 @@ impl StateFile {
     /// Returns the generation in the marker, or 0 if the marker is not intact.
     fn read_marker(&self) -> Result<u64> {
         let body = self.read_record(MARKER_MAGIC, 0)?;
-        Ok(body.and_then(|body| body.try_into().ok()).map_or(0, u64::from_le_bytes))
+        Ok(body.and_then(|(_, body)| body.try_into().ok()).map_or(0, u64::from_le_bytes))
     }
 
     /// Returns the newest intact copy in the slot of `generation`.
@@ -210,10 +233,13 @@ impl StateFile {
 
     fn read_copy(&self, offset: u64) -> Result<Option<State>> {
         let body = self.read_record(STATE_MAGIC, offset)?;
-        Ok(body.and_then(|body| anabranch_base::decode("state", &body).ok()))
+        Ok(body.and_then(|(checksum, body)| {
+            Some(State { checksum, ..anabranch_base::decode("state", &body).ok()? })
+        }))
     }
 
-    fn read_record(&self, magic: Magic, offset: u64) -> Result<Option<Vec<u8>>> {
+    /// Returns the checksum and the body of an intact record.
+    fn read_record(&self, magic: Magic, offset: u64) -> Result<Option<(u64, Vec<u8>)>> {
         let mut bytes = vec![0; PAGE_LENGTH];
         self.file.read_at(&mut bytes, offset).with_path("read", &self.path)?;
         let length = envelope::get_declared_length(&bytes).unwrap_or(0).min(COPY_CAPACITY);
@@ -221,7 +247,8 @@ impl StateFile {
             bytes.resize(length, 0);
             self.file.read_at(&mut bytes, offset).with_path("read", &self.path)?;
         }
-        Ok(envelope::decode(magic, &bytes, &self.path)?.map(<[u8]>::to_vec))
+        let body = envelope::decode(magic, &bytes, &self.path)?;
+        Ok(body.map(|body| (envelope::read_u64(&bytes, 0), body.to_vec())))
     }
 }
 

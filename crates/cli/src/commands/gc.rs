@@ -3,17 +3,19 @@
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use serde_json::json;
 
 use crate::context::Context;
 use crate::error::Result;
-use crate::quantity::format_size;
+use crate::quantity::{format_size, parse_duration};
 
 const EXAMPLES: &str = "\
 Examples:
   anabranch gc --dry-run
   anabranch gc
+  anabranch gc --lease-timeout 1h
 
 Commands that write start a collection in the background when one is due.";
 
@@ -29,6 +31,9 @@ pub struct Arguments {
     /// Collect only if it is due, at a low priority and a limited rate
     #[arg(long, conflicts_with = "dry_run")]
     auto: bool,
+    /// Free the shared data of clones that cannot be found and were unused for this long [default: 7d]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    lease_timeout: Option<Duration>,
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
@@ -36,7 +41,9 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         // The collection is correct at any priority.
         rustix::process::setpriority_process(None, NICE_VALUE).ok();
     }
-    let (repository, output) = (context.open_repository()?, &mut context.output);
+    let mut options = context.create_options()?;
+    options.lease_timeout = arguments.lease_timeout.unwrap_or(options.lease_timeout);
+    let (repository, output) = (context.open_repository_with(options)?, &mut context.output);
     let report = match arguments.auto {
         true => repository.collect_due_garbage()?,
         false => repository.collect_garbage(arguments.dry_run)?,

@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anabranch_base::Record;
+use anabranch_base::{Record, decode};
 use anabranch_store::{ChunkStore, GcOptions};
 use anabranch_table::SchemaVersion;
 
-use crate::storage::{CloneState, Stores};
+use crate::storage::{CloneState, Stores, get_leased_version};
 use crate::sync::list_mirrors;
 use crate::upgrade::RunCache;
 use crate::{GarbageCollector, Repository, Result};
@@ -52,12 +52,12 @@ impl Repository {
 
     fn collect_stores(&self, options: GcOptions, is_automatic: bool) -> Result<GarbageReport> {
         // The handles are temporary, because a view would keep the removed segments open.
-        let stores = self.get_stores();
+        let (stores, lease_timeout) = (self.get_stores(), self.get_options().lease_timeout);
         if !options.dry_run {
-            release_unused_caches(&Stores {
-                shared: stores.shared.reopen()?.into(),
-                ..stores.clone()
-            })?;
+            release_unused_caches(
+                &Stores { shared: stores.shared.reopen()?.into(), ..stores.clone() },
+                lease_timeout,
+            )?;
         }
         let read_roots = || self.get_state_file().read_roots();
         let mut report = GarbageReport::default();
@@ -67,7 +67,8 @@ impl Repository {
             }
             let is_private = !std::ptr::eq(store, &*stores.shared);
             let lower_layer = is_private.then_some(&*stores.shared as &dyn ChunkStore);
-            let options = GcOptions { extra_roots: Some(&read_roots), lower_layer, ..options };
+            let options =
+                GcOptions { extra_roots: Some(&read_roots), lower_layer, lease_timeout, ..options };
             let collected = store.collect_garbage(&options)?;
             report.bytes_before += collected.bytes_before;
             report.bytes_after += collected.bytes_after;
@@ -78,7 +79,8 @@ impl Repository {
     /// Makes a collection due if no clone of the store is still on `version`. The live size then
     /// shrinks by up to a copy of the database, although the store does not grow.
     pub(crate) fn release_version(&self, stores: &Stores, version: SchemaVersion) {
-        if find_oldest_version(stores).is_ok_and(|oldest| oldest > Some(version)) {
+        let oldest = find_oldest_version(stores, self.get_options().lease_timeout);
+        if oldest.is_ok_and(|oldest| oldest > Some(version)) {
             stores.shared.request_garbage_collection().ok();
         }
     }
@@ -109,18 +111,17 @@ impl Repository {
 }
 
 /// Returns the oldest version of a remote that a clone of the store continues.
-fn find_oldest_version(stores: &Stores) -> Result<Option<SchemaVersion>> {
+fn find_oldest_version(stores: &Stores, lease_timeout: Duration) -> Result<Option<SchemaVersion>> {
     let states = stores.shared.read_pinned_payloads()?.into_iter();
     let states = states.filter_map(|payload| CloneState::from_record(&payload).ok());
-    let versions = states
-        .filter(|state| state.branch.upstream.is_some())
-        .map(|state| state.branch.published_version);
-    Ok(versions.min())
+    let payloads = stores.shared.read_lease_payloads(lease_timeout)?.into_iter().flatten();
+    let leased_versions = payloads.filter_map(|payload| decode("lease payload", &payload).ok());
+    Ok(states.map(|state| get_leased_version(&state)).chain(leased_versions).flatten().min())
 }
 
 /// Drops the mirrors and the migration results of versions that every clone of the store has left.
-fn release_unused_caches(stores: &Stores) -> Result<()> {
-    let Some(oldest) = find_oldest_version(stores)? else { return Ok(()) };
+fn release_unused_caches(stores: &Stores, lease_timeout: Duration) -> Result<()> {
+    let Some(oldest) = find_oldest_version(stores, lease_timeout)? else { return Ok(()) };
     for (name, range) in list_mirrors(stores)? {
         if range.oldest < oldest {
             stores.shared.delete_reference(&name)?;

@@ -1,6 +1,7 @@
 //! Restores what the remote also has, and rebuilds the clone's own work on it.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Commit, Parent};
@@ -8,8 +9,12 @@ use anabranch_store::{ChunkStore, CopyOptions, copy_missing_chunks};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
+use super::verify::verify_clone;
 use crate::merging::{MergeSource, Merging};
-use crate::storage::{BranchState, CloneState, Stores, Update, WorkingSet, Workspace};
+use crate::storage::{
+    BranchState, CloneLock, CloneState, Stores, Update, WorkingSet, Workspace,
+    register_complete_clone,
+};
 use crate::sync::{Mirror, MissingHistory, list_mirrors};
 use crate::upgrade::RunCache;
 use crate::{ConflictPolicy, Repository, Result, VerifyReport};
@@ -18,74 +23,83 @@ impl Repository {
     /// Verifies the clone and, if data is damaged or missing, downloads it again and rebuilds the
     /// clone's own work on it. The rows that the clone reads do not change.
     pub fn repair(&self) -> Result<VerifyReport> {
-        let stores = self.get_stores();
-        let _guards = stores.begin_write()?;
-        // Another clone may have filled a deleted store again, without this clone's pin.
-        stores.shared.register_pin(&self.read_state()?.id.to_string(), self.get_state_file())?;
-        match self.verify() {
-            Err(error) if matches!(error.get_code(), ErrorCode::Corrupt | ErrorCode::Missing) => {}
-            result => return result,
-        }
-        for (name, _) in list_mirrors(&stores)? {
-            stores.shared.delete_reference(&name)?;
-        }
-        RunCache::release_through(&stores, SchemaVersion(u32::MAX))?;
-        self.rebuild_branches()?;
-        Ok(VerifyReport { is_repaired: true, ..self.verify()? })
+        let lock = CloneLock::acquire(self)?;
+        let verify = || verify_clone(&lock.stores, self.get_state_file());
+        let report = match verify() {
+            Err(error) if is_data_loss(error.get_code()) => {
+                remove_caches(&lock.stores)?;
+                rebuild_branches(self, &lock)?;
+                VerifyReport { is_repaired: true, ..verify()? }
+            }
+            result => result?,
+        };
+        // This rewrites chunks that a running collection is about to remove.
+        has_shared_chunks(&lock.stores, &self.read_state()?)?;
+        register_complete_clone(self, &lock).map(|()| report)
     }
+}
 
-    /// Rebuilds the branches of a clone that had no pin, if the shared store has lost its chunks.
-    pub(crate) fn restore_unpinned_chunks(&self) -> Result<()> {
-        let (stores, state) = (self.get_stores(), self.read_state()?);
-        if stores.private.is_none() {
-            return Ok(());
-        }
-        let pins = state.list_shared_roots();
-        let references = stores.shared.list_references("")?;
-        let complete_roots: Vec<_> = references.into_iter().map(|(_, hash)| hash).collect();
-        let options = CopyOptions { complete_roots: &complete_roots, ..CopyOptions::default() };
-        match copy_missing_chunks(
-            stores.get_nodes().get_chunk_store(),
-            &*stores.shared as &dyn ChunkStore,
-            &pins,
-            &options,
-        ) {
-            Err(error) if error.get_code() == ErrorCode::Missing => self.rebuild_branches(),
-            result => Ok(result.map(drop)?),
-        }
+fn is_data_loss(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Corrupt | ErrorCode::Missing)
+}
+
+/// Removes the shared store's mirrors and migration results.
+fn remove_caches(stores: &Stores) -> Result<()> {
+    for (name, _) in list_mirrors(stores)? {
+        stores.shared.delete_reference(&name)?;
     }
+    RunCache::release_through(stores, SchemaVersion(u32::MAX))
+}
 
-    fn rebuild_branches(&self) -> Result<()> {
-        let mut current_mirror = None;
-        let mut update = Update::begin_with(self, || {
-            let (stores, mut state) = (self.get_stores().get_current_view(), self.read_state()?);
-            let mut branch = state.branch.clone();
-            current_mirror = Some(self.restore_published(&stores, &state, &mut branch)?);
-            (state.branch, state.stopped_merge) = (branch, None);
-            Workspace::load(stores, state)
-        })?;
-        if let Some(mirror) = current_mirror {
-            self.rebuild_on(&mut update, &mirror)?;
-        }
+/// Removes them if any lacks a chunk. This reads the whole store.
+pub(crate) fn remove_damaged_caches(stores: &Stores) -> Result<()> {
+    if stores.shared.verify(&[], None)?.is_intact() { Ok(()) } else { remove_caches(stores) }
+}
+
+/// Returns whether the shared store has every chunk that `state` needs there. They then stay for as
+/// long as the caller holds its write guards. Subtrees of the store's references are not read.
+pub(crate) fn has_shared_chunks(stores: &Stores, state: &CloneState) -> Result<bool> {
+    if stores.private.is_none() {
+        return Ok(true);
+    }
+    let references = stores.shared.list_references("")?;
+    let complete_roots: Vec<_> = references.into_iter().map(|(_, hash)| hash).collect();
+    let options = CopyOptions { complete_roots: &complete_roots, ..CopyOptions::default() };
+    let (source, roots) = (stores.get_nodes().get_chunk_store(), state.list_shared_roots());
+    match copy_missing_chunks(source, &*stores.shared as &dyn ChunkStore, &roots, &options) {
+        Err(error) if is_data_loss(error.get_code()) => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
+}
+
+/// Downloads the remote's states that the clone's branches continue, and rebuilds its work on them.
+pub(crate) fn rebuild_branches(repository: &Repository, lock: &Arc<CloneLock>) -> Result<()> {
+    let (stores, saved_state) = (lock.stores.get_current_view(), repository.read_state()?);
+    let mut state = CloneState { stopped_merge: None, ..saved_state.clone() };
+    let mirror = repository.restore_published(&stores, &saved_state, &mut state.branch)?;
+    let workspace = Workspace::load(stores, state)?;
+    let mut update = Update::new(repository, Arc::clone(lock), saved_state, workspace);
+    repository.rebuild_on(&mut update, &mirror)?;
+    update.store_objects()?;
+    let mut current = Workspace::clone(&update);
+    let mut branches = current.read_saved_branches()?;
+    for branch in branches.0.values_mut() {
+        let mirror = repository.restore_published(&current.stores, &current.state, branch)?;
+        update.set_stored_branch(
+            branch.clone(),
+            current.stores.get_nodes().get_object(&branch.head)?,
+        );
+        *update.edit_working_set() = WorkingSet::default();
+        repository.rebuild_on(&mut update, &mirror)?;
         update.store_objects()?;
-        let mut current = Workspace::clone(&update);
-        let mut branches = current.read_saved_branches()?;
-        for branch in branches.0.values_mut() {
-            let mirror = self.restore_published(&current.stores, &current.state, branch)?;
-            update.set_stored_branch(
-                branch.clone(),
-                current.stores.get_nodes().get_object(&branch.head)?,
-            );
-            *update.edit_working_set() = WorkingSet::default();
-            self.rebuild_on(&mut update, &mirror)?;
-            update.store_objects()?;
-            *branch = update.state.branch.clone();
-        }
-        current.write_saved_branches(&branches)?;
-        *update = current;
-        update.save()
+        *branch = update.state.branch.clone();
     }
+    current.write_saved_branches(&branches)?;
+    *update = current;
+    update.save()
+}
 
+impl Repository {
     /// Restores the remote's state that `branch` continues. A branch with nothing of its own
     /// becomes that state.
     fn restore_published(

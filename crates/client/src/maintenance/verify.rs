@@ -1,10 +1,11 @@
 //! Checks the chunks, rows, indexes and constraints of a clone.
 
-use anabranch_base::ErrorCode;
+use anabranch_base::{ErrorCode, Record};
+use anabranch_store::StateFile;
 use anabranch_table::RootHash;
 
 use crate::sql::find_first_violation;
-use crate::storage::Workspace;
+use crate::storage::{CloneState, MissingChunkPolicy, Stores, Workspace, try_register_clone};
 use crate::{Error, Repository, Result};
 
 /// What a verification covered.
@@ -26,58 +27,60 @@ impl Repository {
     /// Checks the hash of every chunk in the clone's stores, and every row, index and constraint of
     /// the working set. Any damage is an error that names it.
     pub fn verify(&self) -> Result<VerifyReport> {
-        let stores = self.get_stores().get_current_view();
-        let _guards = stores.begin_write()?;
-        let (state, mut chunk_count, mut byte_count) = (self.read_state()?, 0, 0);
-        let mut reports = Vec::new();
-        match &stores.private {
-            Some(private) => {
-                reports.push(private.verify(&state.list_roots(), Some(&*stores.shared))?);
-                let shared = stores.shared.verify(&state.list_shared_roots(), None)?;
-                reports.push(anabranch_store::VerifyReport {
-                    chunk_count: 0,
-                    byte_count: 0,
-                    ..shared
-                });
-            }
-            None => reports.push(stores.shared.verify(&state.list_roots(), None)?),
-        }
-        for report in reports {
-            let (corrupt, missing) = (&report.corrupt_chunks, &report.missing_chunks);
-            if let Some(first) = corrupt.iter().chain(missing).next() {
-                let code = if corrupt.is_empty() { ErrorCode::Missing } else { ErrorCode::Corrupt };
-                let message = format!(
-                    "{} chunk(s) are damaged and {} are missing; the first is {first}",
-                    corrupt.len(),
-                    missing.len()
-                );
-                return Err(Error::refuse(code, message));
-            }
-            chunk_count += report.chunk_count;
-            byte_count += report.byte_count;
-        }
-
-        let workspace = Workspace::load(stores, state)?;
-        let (snapshot, nodes) = (workspace.get_snapshot()?, workspace.stores.get_nodes());
-        let mut violations = snapshot.verify(workspace.get_history().get_context(), 1)?;
-        // Against `unchecked`, every row of a table with CHECK constraints is new.
-        let mut unchecked = snapshot.clone();
-        unchecked.tables.retain(|id, _| {
-            snapshot.schema.get_table(*id).is_none_or(|table| table.checks.is_empty())
-        });
-        violations.extend(find_first_violation(nodes, &unchecked, &snapshot)?);
-        if let Some(violation) = violations.first() {
-            return Err(Error::refuse(
-                ErrorCode::Corrupt,
-                format!("the stored rows are invalid: {violation}"),
-            ));
-        }
-        Ok(VerifyReport {
-            chunk_count,
-            byte_count,
-            row_count: snapshot.count_rows(),
-            root_hash: snapshot.compute_root_hash(),
-            is_repaired: false,
-        })
+        try_register_clone(self, MissingChunkPolicy::Download)?;
+        verify_clone(&self.get_stores(), self.get_state_file())
     }
+}
+
+pub(super) fn verify_clone(stores: &Stores, state_file: &StateFile) -> Result<VerifyReport> {
+    let stores = stores.get_current_view();
+    let _guards = stores.begin_write()?;
+    let state = CloneState::from_record(&state_file.read()?.payload)?;
+    let (mut chunk_count, mut byte_count) = (0, 0);
+    let mut reports = Vec::new();
+    match &stores.private {
+        Some(private) => {
+            reports.push(private.verify(&state.list_roots(), Some(&*stores.shared))?);
+            let shared = stores.shared.verify(&state.list_shared_roots(), None)?;
+            reports.push(anabranch_store::VerifyReport { chunk_count: 0, byte_count: 0, ..shared });
+        }
+        None => reports.push(stores.shared.verify(&state.list_roots(), None)?),
+    }
+    for report in reports {
+        let (corrupt, missing) = (&report.corrupt_chunks, &report.missing_chunks);
+        if let Some(first) = corrupt.iter().chain(missing).next() {
+            let code = if corrupt.is_empty() { ErrorCode::Missing } else { ErrorCode::Corrupt };
+            let message = format!(
+                "{} chunk(s) are damaged and {} are missing; the first is {first}",
+                corrupt.len(),
+                missing.len()
+            );
+            return Err(Error::refuse(code, message));
+        }
+        chunk_count += report.chunk_count;
+        byte_count += report.byte_count;
+    }
+
+    let workspace = Workspace::load(stores, state)?;
+    let (snapshot, nodes) = (workspace.get_snapshot()?, workspace.stores.get_nodes());
+    let mut violations = snapshot.verify(workspace.get_history().get_context(), 1)?;
+    // Against `unchecked`, every row of a table with CHECK constraints is new.
+    let mut unchecked = snapshot.clone();
+    unchecked
+        .tables
+        .retain(|id, _| snapshot.schema.get_table(*id).is_none_or(|table| table.checks.is_empty()));
+    violations.extend(find_first_violation(nodes, &unchecked, &snapshot)?);
+    if let Some(violation) = violations.first() {
+        return Err(Error::refuse(
+            ErrorCode::Corrupt,
+            format!("the stored rows are invalid: {violation}"),
+        ));
+    }
+    Ok(VerifyReport {
+        chunk_count,
+        byte_count,
+        row_count: snapshot.count_rows(),
+        root_hash: snapshot.compute_root_hash(),
+        is_repaired: false,
+    })
 }

@@ -46,7 +46,7 @@ impl Fingerprint {
         let path = state_file.path().with_file_name(SENTINEL_FILE);
         let sentinel = file_system.find_metadata(&path).with_path("stat", &path)?;
         Ok(Self {
-            state_file: state_file.get_identity()?,
+            state_file: state_file.get_identity(),
             modification_time: sentinel.map(|sentinel| sentinel.modification_time),
             change_time: sentinel.map(|sentinel| sentinel.change_time),
             boot_id: file_system.get_boot_id(),
@@ -71,7 +71,7 @@ impl Location {
     }
 
     /// Returns whether the clone at `current` cannot be the one that recorded this location.
-    pub fn excludes(&self, current: &Fingerprint, current_machine_id: Option<u64>) -> bool {
+    fn excludes(&self, current: &Fingerprint, current_machine_id: Option<u64>) -> bool {
         match *self {
             Self::Unrecorded => true,
             Self::Inode(inode) => inode != current.state_file.inode,

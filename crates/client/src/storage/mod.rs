@@ -4,19 +4,26 @@
 //! file and then immutable chunks. A writer takes the file's lock, makes new chunks durable, and
 //! then replaces the state with one `fdatasync`.
 
+mod cache;
 mod identity;
 mod push_progress;
+mod registration;
 mod state;
 mod stores;
 mod update;
 mod version_1;
 mod workspace;
 
-pub(crate) use identity::{Fingerprint, Location, relocate_clone};
+pub(crate) use cache::CloneCache;
+pub(crate) use identity::{Fingerprint, Location};
 pub(crate) use push_progress::PushProgress;
+pub(crate) use registration::{
+    MissingChunkPolicy, get_leased_version, register_clone, register_complete_clone,
+    try_register_clone,
+};
 pub(crate) use state::{
     BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches, Upstream,
 };
 pub(crate) use stores::{Stores, get_scratch_directory};
-pub(crate) use update::Update;
+pub(crate) use update::{CloneLock, Update, edit_configuration};
 pub(crate) use workspace::{Carried, LocalTables, WorkingSet, Workspace};

@@ -14,7 +14,7 @@ use anabranch_store::{
 };
 use anabranch_tree::{BulkContext, NodeStore};
 
-use crate::Result;
+use crate::{Options, Result};
 
 const STORE_DIRECTORY: &str = "store";
 const SCRATCH_DIRECTORY: &str = "scratch";
@@ -36,24 +36,48 @@ pub(crate) struct Stores {
 impl Stores {
     /// Opens the stores of the clone whose metadata is in `directory`, creating them on request.
     pub fn open(
-        file_system: &Arc<dyn FileSystem>,
+        options: &Options,
         directory: &Path,
         shared_directory: Option<&Path>,
         should_create: bool,
     ) -> Result<Self> {
         let open = |directory: &Path| -> Result<Arc<DiskStore>> {
             let open = if should_create { DiskStore::create } else { DiskStore::open };
-            Ok(Arc::new(open(Arc::clone(file_system), directory)?))
+            Ok(Arc::new(open(Arc::clone(&options.file_system), directory)?))
         };
         let own = open(&directory.join(STORE_DIRECTORY))?;
         let (shared, private) = match shared_directory {
             Some(shared_directory) => (open(shared_directory)?, Some(own)),
             None => (own, None),
         };
-        let nodes = NodeStore::new(Arc::clone(&shared) as _);
-        let context = BulkContext::new(&nodes)
-            .with_scratch_directory(Arc::clone(file_system), get_scratch_directory(&shared));
-        Ok(Self::assemble(Arc::clone(file_system), shared, private, &History::new(context)))
+        Ok(Self::new(options, shared, private))
+    }
+
+    /// Returns the same stores without any open file or cached node of this view.
+    pub fn reopen(&self, options: &Options) -> Result<Self> {
+        let private = self.private.as_ref().map(|private| private.reopen()).transpose()?;
+        Ok(Self::new(options, Arc::new(self.shared.reopen()?), private.map(Arc::new)))
+    }
+
+    fn new(options: &Options, shared: Arc<DiskStore>, private: Option<Arc<DiskStore>>) -> Self {
+        let (file_system, chunks) = (Arc::clone(&options.file_system), Arc::clone(&shared));
+        let mut context = match options.memory_limit {
+            Some(limit) => BulkContext::new(&NodeStore::with_cache_size(chunks, limit / 8))
+                .with_memory_limit(limit - limit / 8),
+            None => BulkContext::new(&NodeStore::new(chunks)),
+        };
+        context = context
+            .with_scratch_directory(Arc::clone(&file_system), get_scratch_directory(&shared));
+        if let Some(priority) = options.priority {
+            context = context.with_priority(priority);
+        }
+        if let Some(thread_count) = options.thread_count {
+            context = context.with_thread_count(thread_count);
+        }
+        if let Some(callback) = options.progress.clone() {
+            context = context.with_progress(move |progress| callback(&progress.into()));
+        }
+        Self::assemble(file_system, shared, private, &History::new(context))
     }
 
     /// Returns a view without the files that garbage collection has deleted. It shares the caches.
@@ -82,17 +106,6 @@ impl Stores {
             None => shared_history.clone(),
         };
         Self { file_system, shared, private, history, shared_history }
-    }
-
-    /// Returns the same view with `configure` applied to the context of large operations.
-    pub fn with_context(&self, configure: impl Fn(BulkContext) -> BulkContext) -> Self {
-        let configure =
-            |history: &History| history.with_context(configure(history.get_context().clone()));
-        Self {
-            history: configure(&self.history),
-            shared_history: configure(&self.shared_history),
-            ..self.clone()
-        }
     }
 
     pub fn get_nodes(&self) -> &NodeStore {

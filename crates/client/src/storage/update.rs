@@ -1,13 +1,61 @@
 //! An exclusive, atomic change of a clone.
 
 use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::time::Duration;
 
-use anabranch_base::{ErrorCode, Record};
+use anabranch_base::ErrorCode;
 use anabranch_store::{ChunkStore, Lock, WriteGuard};
 use anabranch_table::SchemaVersion;
 
-use super::{CloneState, Workspace};
+use super::cache::Fingerprints;
+use super::registration::write_state;
+use super::{CloneState, MissingChunkPolicy, Stores, Workspace, register_clone};
 use crate::{Error, Repository, Result};
+
+/// Excludes the other writers of a clone, and holds the write guards of its stores.
+pub(crate) struct CloneLock {
+    pub stores: Stores,
+    pub(super) fingerprints: Fingerprints,
+    _lock: Lock,
+    _guards: Vec<WriteGuard>,
+}
+
+impl CloneLock {
+    /// Waits for the lock, for at most the configured timeout.
+    pub fn acquire(repository: &Repository) -> Result<Arc<Self>> {
+        let timeout = repository.get_options().lock_timeout;
+        Self::try_acquire(repository, timeout)?.ok_or_else(|| {
+            let message = format!("another process has been writing to this clone for {timeout:?}");
+            Error::refuse(ErrorCode::Unavailable, message)
+        })
+    }
+
+    /// Returns `None` if the lock is still held after `timeout`.
+    pub fn try_acquire(repository: &Repository, timeout: Duration) -> Result<Option<Arc<Self>>> {
+        let Some(lock) = repository.get_state_file().lock(timeout)? else { return Ok(None) };
+        let fingerprints = repository.get_cache().revalidate(repository.get_options())?;
+        let stores = repository.get_stores();
+        Ok(Some(Arc::new(Self {
+            _guards: stores.begin_write()?,
+            stores,
+            fingerprints,
+            _lock: lock,
+        })))
+    }
+}
+
+/// Applies `edit`, which must change no root, to the clone's state. It needs none of its chunks.
+pub(crate) fn edit_configuration(
+    repository: &Repository,
+    edit: impl FnOnce(&mut CloneState) -> Result<()>,
+) -> Result<()> {
+    let lock = CloneLock::acquire(repository)?;
+    let old_state = repository.read_state()?;
+    let mut state = old_state.clone();
+    edit(&mut state)?;
+    Ok(write_state(&lock.stores, repository.get_state_file(), &old_state, &mut state)?)
+}
 
 /// A workspace that no other process can change. Dropping it discards what was not saved.
 pub(crate) struct Update {
@@ -16,49 +64,39 @@ pub(crate) struct Update {
     saved_state: CloneState,
     /// The oldest schema version that the clone used at the start.
     oldest_version: SchemaVersion,
-    _lock: Lock,
-    _guards: Vec<WriteGuard>,
+    lock: Arc<CloneLock>,
 }
 
 impl Update {
     /// Waits for the clone's lock, for at most the configured timeout.
     pub fn begin(repository: &Repository) -> Result<Self> {
-        Self::begin_with(repository, || Ok(Workspace::clone(&*repository.load_workspace()?)))
+        let lock = CloneLock::acquire(repository)?;
+        let stored = register_clone(repository, &lock, MissingChunkPolicy::Download)?;
+        let workspace = Workspace::clone(&*repository.get_cache().load_workspace(stored)?);
+        Ok(Self::new(repository, lock, workspace.state.clone(), workspace))
     }
 
-    /// Like [`Update::begin`], with the workspace that `load` returns once the lock is held.
-    pub fn begin_with(
+    /// Starts a change from `saved_state`, the clone's state under `lock`, to `workspace`.
+    pub fn new(
         repository: &Repository,
-        load: impl FnOnce() -> Result<Workspace>,
-    ) -> Result<Self> {
-        let timeout = repository.get_options().lock_timeout;
-        let lock = repository.get_state_file().lock(timeout)?.ok_or_else(|| {
-            let message = format!("another process has been writing to this clone for {timeout:?}");
-            Error::refuse(ErrorCode::Unavailable, message)
-        })?;
-        let guards = repository.get_stores().begin_write()?;
-        let (workspace, saved_state) = (load()?, repository.read_state()?);
-        Ok(Self {
-            repository: repository.clone(),
-            oldest_version: get_oldest_version(&workspace),
-            workspace,
-            saved_state,
-            _lock: lock,
-            _guards: guards,
-        })
+        lock: Arc<CloneLock>,
+        saved_state: CloneState,
+        workspace: Workspace,
+    ) -> Self {
+        let oldest_version = get_oldest_version(&workspace);
+        Self { repository: repository.clone(), oldest_version, workspace, saved_state, lock }
     }
 
     /// Makes the workspace the clone's durable state. Without a change, this writes nothing.
     pub fn save(&mut self) -> Result<()> {
         self.workspace.store_objects()?;
-        if self.workspace.state == self.saved_state {
-            // A process that was killed before its sync may have made the same change.
-            return Ok(self.repository.get_state_file().make_durable()?);
+        let Workspace { stores, state, .. } = &mut self.workspace;
+        // The workspace may have been replaced by a copy from before the last save.
+        state.ancestry.generation = self.saved_state.ancestry.generation;
+        if *state != self.saved_state {
+            stores.get_own_store().sync()?;
         }
-        self.workspace.stores.get_own_store().sync()?;
-        let state = &mut self.workspace.state;
-        state.ancestry.generation = self.saved_state.ancestry.generation + 1;
-        self.repository.get_state_file().write(&state.list_roots(), &state.to_record())?;
+        write_state(stores, self.repository.get_state_file(), &self.saved_state, state)?;
         self.saved_state = state.clone();
         Ok(())
     }
@@ -66,8 +104,8 @@ impl Update {
     /// Saves, releases the lock, and starts garbage collection if it is due.
     pub fn finish(mut self) -> Result<()> {
         self.save()?;
-        let Self { repository, workspace, oldest_version, _lock: lock, _guards: guards, .. } = self;
-        drop((lock, guards));
+        let Self { repository, workspace, oldest_version, lock, .. } = self;
+        drop(lock);
         if get_oldest_version(&workspace) > oldest_version {
             repository.release_version(&workspace.stores, oldest_version);
         }

@@ -55,7 +55,8 @@ impl Repository {
         let mut connection_pool = None;
         while !should_stop.load(Ordering::Relaxed) {
             connection_pool = connection_pool.or_else(|| client.start_connection_pool());
-            let stores = self.renew_stores();
+            self.get_cache().revalidate(self.get_options())?;
+            let stores = self.get_cache().renew_stores();
             match follower.apply_next_entries(&stores, self.get_options()) {
                 Err(error)
                     if matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::DiskFull) =>

@@ -15,7 +15,9 @@ use anabranch_table::SchemaVersion;
 
 use super::Mirrors;
 use super::leader_hint::{read_leader_hint, write_leader_hint};
-use crate::storage::{BranchState, CloneState, RemoteConfig, Stores, Update, Upstream, Workspace};
+use crate::storage::{
+    BranchState, CloneState, RemoteConfig, Stores, Update, Upstream, Workspace, edit_configuration,
+};
 use crate::{Error, Options, Repository, Result, VersionError};
 
 /// The name of the remote that `clone` creates and that commands use by default.
@@ -188,11 +190,13 @@ impl Repository {
     /// Changes the address of a remote that still serves the same database.
     pub fn set_remote_url(&self, name: &str, url: &str) -> Result<()> {
         let url = parse_database_url(url)?;
-        let mut update = Update::begin(self)?;
-        let config =
-            update.state.remotes.get_mut(name).ok_or_else(|| create_unknown_remote_error(name))?;
-        (config.url, config.leader_hint) = (url, None);
-        update.finish()
+        // A clone that has lost chunks needs the new address to download them.
+        edit_configuration(self, |state| {
+            let config =
+                state.remotes.get_mut(name).ok_or_else(|| create_unknown_remote_error(name))?;
+            (config.url, config.leader_hint) = (url, None);
+            Ok(())
+        })
     }
 
     /// Returns the name and the URL of each remote.

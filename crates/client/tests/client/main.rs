@@ -5,6 +5,7 @@ mod backups;
 mod branches;
 mod claims;
 mod conflicts;
+mod copies;
 mod crashes;
 mod garbage;
 mod keys;

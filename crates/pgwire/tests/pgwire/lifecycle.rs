@@ -69,9 +69,11 @@ async fn write_to_a_recreated_clone_is_refused_until_the_hinted_restart() {
         .unwrap()
         .execute_script(sql, options, &mut ResultSet::default())
         .unwrap();
-    for client in [earlier_client, server.connect().await] {
-        client.batch_execute("SELECT * FROM recreated").await.unwrap_err();
-        let error = client.batch_execute(WRITE).await.unwrap_err();
+    for error in [
+        earlier_client.batch_execute("SELECT * FROM recreated").await.unwrap_err(),
+        earlier_client.batch_execute(WRITE).await.unwrap_err(),
+        connect_with(&server.create_config()).await.unwrap_err(),
+    ] {
         let error = error.as_db_error().unwrap();
         assert_eq!(error.code().code(), "55000", "{error}");
         assert!(error.hint().unwrap().starts_with("reopen the clone: restart `anabranch serve`"));

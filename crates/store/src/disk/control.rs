@@ -102,7 +102,8 @@ impl ControlFile {
 
     /// Fails if the path no longer leads to the open file, as after a restore from a copy.
     pub fn check_identity(&self) -> Result<()> {
-        check_identity(&*self.file_system, &self.path, &*self.file)
+        let identity = self.file.get_metadata().with_path("stat", &self.path)?.identity;
+        check_identity(&*self.file_system, &self.path, identity)
     }
 
     fn read_field<const N: usize>(&self, field: &Field) -> Result<Option<[u64; N]>> {

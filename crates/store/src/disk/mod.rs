@@ -3,7 +3,7 @@
 //! Invariants:
 //!
 //! - Records are never modified. A segment is only appended to, or removed as a whole.
-//! - A chunk is durable before a reference or a pin refers to it.
+//! - A chunk is durable before a reference, a pin or a lease refers to it.
 //! - No state needs recovery: after a crash, opening does the same constant work as ever.
 //! - Reads and puts never wait for another process, and every lock dies with its process.
 
@@ -14,6 +14,7 @@ mod file_name;
 mod gc;
 mod index;
 mod inventory;
+mod lease;
 mod pins;
 mod record;
 mod references;
@@ -34,7 +35,8 @@ use control::ControlFile;
 pub use control::WriteGuard;
 pub use gc::{GcOptions, GcReport};
 pub use inventory::InventoryStatus;
-pub use pins::Pin;
+pub use lease::{DEFAULT_LEASE_TIMEOUT, Lease, LeaseStatus};
+pub use pins::{Pin, StoreFingerprint};
 use record::Record;
 pub use scrub::read_chunk_from_disk;
 use segment::{Segment, SegmentState};

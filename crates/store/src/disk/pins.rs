@@ -1,24 +1,32 @@
-//! Pins: state files outside the store whose references are roots.
+//! Pins: state files whose references are roots, and which are only ever copied, moved and mounted
+//! together with the store. Any other state file takes a [`Lease`](super::Lease).
 //!
-//! A pin is a hard link to the state file. It follows every write without further I/O, survives a
-//! move of the owner's directory, and is dead once the store holds the only links. Where a link is
-//! impossible, the pin is a file with the state file's path, and is dead once that path is gone.
+//! A pin holds the state file's path relative to the store, and is dead once that path is gone.
+//!
+//! Format version 1 pinned every state file, by a hard link or else by its absolute path. Such a
+//! pin stays until its clone is opened. A version 1 collector fails on any newer pin before it
+//! removes anything.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ffi::OsStr;
-use std::io::ErrorKind;
 use std::os::unix::ffi::OsStrExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 
 use super::file_name::{decode_name, encode_name};
 use super::{DiskStore, PINS_DIRECTORY};
 use crate::envelope::{self, Magic};
-use crate::error::ignore_not_found;
-use crate::{ChunkHash, FileMetadata, IoResultExt, Lock, Result, StateFile, StoreError};
+use crate::error::{ignore_kind, ignore_not_found};
+use crate::file_system::create_file_atomically;
+use crate::{
+    ChunkHash, FileIdentity, FileMetadata, IoResultExt, Lock, Result, StateFile, StoreError,
+};
 
 const PATH_MAGIC: Magic = *b"ABpp";
+const PATH_VERSION: u32 = 2;
 const PATH_EXTENSION: &str = "path";
+/// A pin without a path, which stops the collectors that know no leases. It is never modified.
+const SENTINEL_FILE: &str = "sentinel.path";
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A registered pin.
@@ -26,70 +34,57 @@ const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Pin {
     /// The ID that it was registered with.
     pub id: String,
-    /// Whether its state file still exists. Garbage collection removes dead pins.
+    /// Whether its state file may still exist. Garbage collection removes dead pins.
     pub is_alive: bool,
 }
 
-/// One file in the pin directory. A crash during registration can leave several for one ID.
+/// Changes when another program replaces or overwrites the files of a store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct StoreFingerprint {
+    identity: FileIdentity,
+    change_time: i64,
+}
+
+impl StoreFingerprint {
+    /// Returns whether the store is the same as when it had the fingerprint `old`.
+    pub(super) fn matches(&self, old: &Self) -> bool {
+        self.identity.has_same_inode(&old.identity) && self.change_time == old.change_time
+    }
+
+    pub(super) fn is_overwrite_of(&self, old: &Self) -> bool {
+        self.identity.has_same_inode(&old.identity) && self.change_time != old.change_time
+    }
+}
+
+/// One file in the pin directory. Format version 1 can have several for one ID.
 pub(super) struct PinFile {
     id: String,
-    path: PathBuf,
-    /// The path through which the state is read, or `None` if the pin is dead.
-    pub state_path: Option<PathBuf>,
+    pub path: PathBuf,
+    pub target: PinTarget,
+}
+
+#[derive(PartialEq)]
+pub(super) enum PinTarget {
+    /// The state is read through this path.
+    Visible(PathBuf),
+    /// The absolute path does not lead to the pinned clone, but may in another mount namespace.
+    Unknown,
+    Deleted,
 }
 
 impl DiskStore {
-    /// Durably makes the references of `state_file`, present and future, roots of this store.
-    /// Repeating the call costs two `stat` calls.
+    /// Durably makes the references of `state_file`, present and future, roots of this store. The
+    /// file must stay at the same path relative to the store.
     pub fn register_pin(&self, id: &str, state_file: &StateFile) -> Result<()> {
-        let file_system = &self.shared.file_system;
-        let path = self.directory().join(PINS_DIRECTORY).join(encode_name(id)?);
-        let identity = state_file.get_identity()?;
-        if self.get_optional_metadata(&path)?.is_some_and(|link| link.identity == identity) {
-            return Ok(());
-        }
         let _guard = self.begin_write()?;
         let busy = || StoreError::Busy(format!("another process is changing pin {id:?}"));
         let _lock = self.lock_pin(id, REGISTRATION_TIMEOUT)?.ok_or_else(busy)?;
-        // The link is a pin under either name, and gets its final one only once it is durable.
-        let new_link = path.with_extension(format!("{:016x}", file_system.generate_nonce()));
-        match file_system.create_hard_link(state_file.path(), &new_link) {
-            Ok(()) => {
-                self.sync_subdirectory(PINS_DIRECTORY)?;
-                file_system.rename(&new_link, &path).with_path("rename", &new_link)
-            }
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    ErrorKind::CrossesDevices
-                        | ErrorKind::PermissionDenied
-                        | ErrorKind::Unsupported
-                ) =>
-            {
-                self.write_path_pin(&path.with_extension(PATH_EXTENSION), state_file.path())
-            }
-            Err(error) => Err(error).with_path("link", state_file.path()),
-        }
-    }
-
-    /// Returns whether `state_file` is the pin `id`. It is not after the store was deleted and
-    /// created again, or after a move of a state file that is pinned by its path.
-    pub fn contains_pin(&self, id: &str, state_file: &StateFile) -> Result<bool> {
-        let path = self.directory().join(PINS_DIRECTORY).join(encode_name(id)?);
-        if let Some(link) = self.get_optional_metadata(&path)? {
-            return Ok(link.identity == state_file.get_identity()?);
-        }
-        let record = encode_path_pin(state_file.path())?;
-        let existing = self.shared.file_system.read_file(&path.with_extension(PATH_EXTENSION));
-        Ok(existing.is_ok_and(|existing| existing == record))
-    }
-
-    fn write_path_pin(&self, path: &Path, state_path: &Path) -> Result<()> {
-        let (file_system, record) = (&self.shared.file_system, encode_path_pin(state_path)?);
-        if file_system.read_file(path).is_ok_and(|existing| existing == record) {
+        let (path, record) = (self.get_pin_path(id)?, self.encode_pin(state_file)?);
+        let file_system = &self.shared.file_system;
+        if file_system.read_file(&path).is_ok_and(|existing| existing == record) {
             return self.sync_subdirectory(PINS_DIRECTORY);
         }
-        file_system.write_file_atomically(path, &record).with_path("write", path)
+        file_system.write_file_atomically(&path, &record).with_path("write", &path)
     }
 
     /// Removes a pin if it exists. A power loss may restore it.
@@ -104,36 +99,90 @@ impl DiskStore {
     pub fn list_pins(&self) -> Result<Vec<Pin>> {
         let mut pins = BTreeMap::new();
         for file in self.list_pin_files()? {
-            *pins.entry(file.id).or_default() |= file.state_path.is_some();
+            *pins.entry(file.id).or_default() |= file.target != PinTarget::Deleted;
         }
         Ok(pins.into_iter().map(|(id, is_alive)| Pin { id, is_alive }).collect())
     }
 
     /// Returns the payload of each pinned state file that can be read.
     pub fn read_pinned_payloads(&self) -> Result<Vec<Vec<u8>>> {
-        let paths = self.list_pin_files()?.into_iter().filter_map(|pin| pin.state_path);
-        let read_state =
-            |path: PathBuf| StateFile::open(self.shared.file_system.clone(), &path)?.read();
-        Ok(paths.filter_map(|path| read_state(path).ok()).map(|state| state.payload).collect())
+        let read_payload =
+            |pin: &PinFile| Some(self.open_pinned_file(pin).ok()??.read().ok()?.payload);
+        Ok(self.list_pin_files()?.iter().filter_map(read_payload).collect())
+    }
+
+    /// Returns whether `state_file` has a pin of format version 1.
+    pub fn has_version_1_pin(&self, state_file: &StateFile) -> Result<bool> {
+        Ok(!self.list_version_1_pins(state_file)?.is_empty())
+    }
+
+    /// Durably removes those pins, through which overwriting the store overwrites `state_file`. It
+    /// must have a newer pin or a lease.
+    pub fn remove_version_1_pins(&self, state_file: &StateFile) -> Result<()> {
+        let paths = self.list_version_1_pins(state_file)?;
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let _guard = self.begin_write()?;
+        // A running collector may have looked for the replacement before it existed.
+        self.retain_during_scan(&state_file.read_roots()?)?;
+        paths.iter().try_for_each(|path| self.remove_file(path))?;
+        self.sync_subdirectory(PINS_DIRECTORY)
+    }
+
+    fn list_version_1_pins(&self, state_file: &StateFile) -> Result<Vec<PathBuf>> {
+        let is_state_file = |path: &Path| {
+            let metadata = self.shared.file_system.get_metadata(path);
+            metadata.is_ok_and(|metadata| metadata.identity == state_file.get_identity())
+        };
+        let holds_absolute_path = |path: &Path| matches!(self.read_pin_record(path), Ok(Some((1, target))) if is_state_file(&target));
+        let paths = self.list_subdirectory(PINS_DIRECTORY)?.into_iter().map(|(_, path)| path);
+        let is_own_pin = |path: &PathBuf| {
+            is_state_file(path) || holds_absolute_path(path) && is_pinned_clone(path, state_file)
+        };
+        Ok(paths.filter(is_own_pin).collect())
+    }
+
+    /// Returns the fingerprint, which a store has from its first lease on.
+    pub fn read_fingerprint(&self) -> Result<Option<StoreFingerprint>> {
+        let metadata = self.get_optional_metadata(&self.get_sentinel_path())?;
+        Ok(metadata.map(|FileMetadata { identity, change_time, .. }| StoreFingerprint {
+            identity,
+            change_time,
+        }))
+    }
+
+    /// Durably creates the sentinel, unless it exists.
+    pub(super) fn create_sentinel(&self) -> Result<()> {
+        if self.read_fingerprint()?.is_none() {
+            let path = self.get_sentinel_path();
+            let record = envelope::encode_version(PATH_MAGIC, PATH_VERSION, &[]);
+            let result = create_file_atomically(&*self.shared.file_system, &path, &[(0, &record)]);
+            ignore_kind(std::io::ErrorKind::AlreadyExists, result).with_path("create", &path)?;
+        }
+        self.sync_subdirectory(PINS_DIRECTORY)
     }
 
     /// Returns the references of a pin, including those that a power loss can restore.
     pub(super) fn read_pinned_roots(&self, pin: &PinFile) -> Result<Vec<ChunkHash>> {
-        let Some(state_path) = &pin.state_path else { return Ok(Vec::new()) };
-        match StateFile::open(self.shared.file_system.clone(), state_path) {
-            Err(StoreError::NotFound(_)) => Ok(Vec::new()),
-            state_file => state_file?.read_roots(),
+        self.open_pinned_file(pin)?.map_or(Ok(Vec::new()), |state_file| state_file.read_roots())
+    }
+
+    fn open_pinned_file(&self, pin: &PinFile) -> Result<Option<StateFile>> {
+        let PinTarget::Visible(path) = &pin.target else { return Ok(None) };
+        match StateFile::open(self.shared.file_system.clone(), path) {
+            Err(StoreError::NotFound(_)) => Ok(None),
+            result => result.map(Some),
         }
     }
 
     /// Removes the dead pins and returns their number.
     pub(super) fn remove_dead_pins(&self) -> Result<usize> {
-        let mut removed_count = 0;
-        for pin in self.list_pin_files()?.iter().filter(|pin| pin.state_path.is_none()) {
+        let (mut removed_count, is_dead) = (0, |pin: &&PinFile| pin.target == PinTarget::Deleted);
+        for pin in self.list_pin_files()?.iter().filter(is_dead) {
             // Under the lock, no registration can replace the file between the test and its removal.
             let Some(_lock) = self.lock_pin(&pin.id, Duration::ZERO)? else { continue };
-            let is_dead = |other: &PinFile| other.path == pin.path && other.state_path.is_none();
-            if self.list_pin_files()?.iter().any(is_dead) {
+            if self.list_pin_files()?.iter().filter(is_dead).any(|other| other.path == pin.path) {
                 self.remove_file(&pin.path)?;
                 removed_count += 1;
             }
@@ -144,38 +193,84 @@ impl DiskStore {
     pub(super) fn list_pin_files(&self) -> Result<Vec<PinFile>> {
         let (mut pins, mut links) = (Vec::new(), Vec::new());
         for (name, path) in self.list_subdirectory(PINS_DIRECTORY)? {
-            let Some(id) = parse_pin_id(&name).filter(|_| !name.ends_with(".tmp")) else {
-                continue;
-            };
+            let is_pin = !name.ends_with(".tmp") && name != SENTINEL_FILE;
+            let Some(id) = parse_pin_id(&name).filter(|_| is_pin) else { continue };
             if path.extension() == Some(PATH_EXTENSION.as_ref()) {
-                pins.push(PinFile { id, state_path: self.read_path_pin(&path)?, path });
+                pins.push(PinFile { id, target: self.resolve_path_pin(&path)?, path });
             } else if let Some(metadata) = self.get_optional_metadata(&path)? {
                 links.push((id, path, metadata));
             }
         }
         // For each inode: its links in this directory, and its links anywhere.
-        let mut link_counts = std::collections::HashMap::<_, (u64, u64)>::new();
+        let mut link_counts = HashMap::<_, (u64, u64)>::new();
         for (_, _, metadata) in &links {
             let (own_count, total_count) = link_counts.entry(metadata.identity).or_default();
             (*own_count, *total_count) = (*own_count + 1, metadata.link_count.max(*total_count));
         }
         pins.extend(links.into_iter().map(|(id, path, metadata)| {
             let (own_count, total_count) = link_counts[&metadata.identity];
-            PinFile { id, state_path: (total_count > own_count).then(|| path.clone()), path }
+            let target = match total_count > own_count {
+                true => PinTarget::Visible(path.clone()),
+                false => PinTarget::Deleted,
+            };
+            PinFile { id, target, path }
         }));
         Ok(pins)
     }
 
-    /// Returns the path in a path pin, if both files exist.
-    fn read_path_pin(&self, path: &Path) -> Result<Option<PathBuf>> {
+    fn resolve_path_pin(&self, path: &Path) -> Result<PinTarget> {
+        let Some((version, target)) = self.read_pin_record(path)? else {
+            return Ok(PinTarget::Deleted);
+        };
+        if version == 1 && parse_clone_id(path).is_some() {
+            let state_file = StateFile::open(self.shared.file_system.clone(), &target);
+            let is_visible = state_file.is_ok_and(|state_file| is_pinned_clone(path, &state_file));
+            return Ok(if is_visible { PinTarget::Visible(target) } else { PinTarget::Unknown });
+        }
+        // The two differ if the store was opened through a symbolic link.
+        let physical_path = self.resolve_directory()?.join(target);
+        for candidate in [normalize_lexically(&physical_path), physical_path] {
+            if self.get_optional_metadata(&candidate)?.is_some() {
+                return Ok(PinTarget::Visible(candidate));
+            }
+        }
+        Ok(PinTarget::Deleted)
+    }
+
+    /// Returns the format version and the path in a path pin, unless there is none at `path`.
+    fn read_pin_record(&self, path: &Path) -> Result<Option<(u32, PathBuf)>> {
+        if path.extension() != Some(PATH_EXTENSION.as_ref()) {
+            return Ok(None);
+        }
         let bytes = ignore_not_found(self.shared.file_system.read_file(path));
         let Some(bytes) = bytes.with_path("read", path)? else { return Ok(None) };
-        let Some(body) = envelope::decode(PATH_MAGIC, &bytes, path)? else {
-            let reason = "the pin fails its checksum".into();
-            return Err(StoreError::CorruptFile { path: path.to_owned(), reason });
-        };
-        let target = PathBuf::from(OsStr::from_bytes(body));
-        Ok(self.get_optional_metadata(&target)?.map(|_| target))
+        match envelope::decode_versions(PATH_MAGIC, PATH_VERSION, &bytes, path)? {
+            Some((version, body)) => Ok(Some((version, OsStr::from_bytes(body).into()))),
+            None => {
+                let reason = "the pin fails its checksum".into();
+                Err(StoreError::CorruptFile { path: path.to_owned(), reason })
+            }
+        }
+    }
+
+    fn encode_pin(&self, state_file: &StateFile) -> Result<Vec<u8>> {
+        let target =
+            std::path::absolute(state_file.path()).with_path("resolve", state_file.path())?;
+        let relative_path = get_relative_path(&self.resolve_directory()?, &target);
+        Ok(envelope::encode_version(PATH_MAGIC, PATH_VERSION, relative_path.as_os_str().as_bytes()))
+    }
+
+    fn resolve_directory(&self) -> Result<PathBuf> {
+        std::path::absolute(self.directory()).with_path("resolve", self.directory())
+    }
+
+    fn get_pin_path(&self, id: &str) -> Result<PathBuf> {
+        let path = self.directory().join(PINS_DIRECTORY).join(encode_name(id)?);
+        Ok(path.with_extension(PATH_EXTENSION))
+    }
+
+    fn get_sentinel_path(&self) -> PathBuf {
+        self.directory().join(PINS_DIRECTORY).join(SENTINEL_FILE)
     }
 
     fn lock_pin(&self, id: &str, timeout: Duration) -> Result<Option<Lock>> {
@@ -183,15 +278,46 @@ impl DiskStore {
     }
 
     pub(super) fn get_optional_metadata(&self, path: &Path) -> Result<Option<FileMetadata>> {
-        ignore_not_found(self.shared.file_system.get_metadata(path)).with_path("stat", path)
+        self.shared.file_system.find_metadata(path).with_path("stat", path)
     }
 }
 
-fn encode_path_pin(state_path: &Path) -> Result<Vec<u8>> {
-    let target = std::path::absolute(state_path).with_path("resolve", state_path)?;
-    Ok(envelope::encode(PATH_MAGIC, target.as_os_str().as_bytes()))
+/// Returns the path from `directory` to `target`, or `target` if there is no lexical one.
+fn get_relative_path(directory: &Path, target: &Path) -> PathBuf {
+    let mut prefix = PathBuf::new();
+    for ancestor in directory.ancestors() {
+        match target.strip_prefix(ancestor) {
+            Ok(suffix) => return prefix.join(suffix),
+            Err(_) if ancestor.ends_with(Component::ParentDir) => break,
+            Err(_) => prefix.push(Component::ParentDir),
+        }
+    }
+    target.to_owned()
+}
+
+fn normalize_lexically(path: &Path) -> PathBuf {
+    let mut normalized = PathBuf::new();
+    for component in path.components() {
+        match component {
+            Component::ParentDir => _ = normalized.pop(),
+            _ => normalized.push(component),
+        }
+    }
+    normalized
 }
 
 fn parse_pin_id(file_name: &str) -> Option<String> {
     decode_name(file_name.split('.').next()?)
+}
+
+/// Returns the clone ID after which format version 1 named the pin at `path`.
+fn parse_clone_id(path: &Path) -> Option<[u8; 32]> {
+    Some(path.file_stem()?.to_str()?.parse::<ChunkHash>().ok()?.0)
+}
+
+/// Returns whether the version 1 pin at `path` belongs to the clone with `state_file`, whose
+/// payload starts with a version byte and the clone's ID.
+fn is_pinned_clone(path: &Path, state_file: &StateFile) -> bool {
+    let (Some(id), Ok(state)) = (parse_clone_id(path), state_file.read()) else { return false };
+    state.payload.get(1..).is_some_and(|fields| fields.starts_with(&id))
 }

@@ -41,13 +41,22 @@ impl DiskStore {
         let file_system = &self.shared.file_system;
         let _guard = self.begin_write()?;
         self.sync()?;
-        if self.shared.control.is_locked(BARRIER_LOCK)? {
-            let marker = self.directory().join(RETAINED_DIRECTORY).join(hash.to_string());
-            file_system.open(&marker, OpenMode::OpenOrCreate).with_path("create", &marker)?;
-        }
+        self.retain_during_scan(&[*hash])?;
         let file = file_system.open(&path, OpenMode::OpenOrCreate);
         file.and_then(|file| file.write_all_at(&envelope::encode(MAGIC, &hash.0), 0))
             .with_path("write", &path)
+    }
+
+    /// Adds `roots` to those of a collector that is scanning. The caller holds a write guard.
+    pub(super) fn retain_during_scan(&self, roots: &[ChunkHash]) -> Result<()> {
+        if self.shared.control.is_locked(BARRIER_LOCK)? {
+            for root in roots {
+                let marker = self.directory().join(RETAINED_DIRECTORY).join(root.to_string());
+                let file = self.shared.file_system.open(&marker, OpenMode::OpenOrCreate);
+                file.with_path("create", &marker)?;
+            }
+        }
+        Ok(())
     }
 
     /// Removes a reference if it exists. A power loss may restore it.

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::{Duration, UNIX_EPOCH};
 
 pub use os::OsFileSystem;
 pub use pacing::BulkPriority;
@@ -193,6 +194,11 @@ pub trait FileSystem: Send + Sync {
     /// Returns the bytes that can still be written on the disk of `path`, if they are known.
     fn get_free_bytes(&self, path: &Path) -> Option<u64>;
 
+    /// Returns the time since the Unix epoch.
+    fn get_time(&self) -> Duration {
+        UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
     /// Returns a number that changes when the page cache is lost, if the host has one.
     fn get_boot_id(&self) -> Option<u64>;
 
@@ -283,15 +289,14 @@ pub(crate) fn open_existing(
     })
 }
 
-/// Fails if `path` no longer leads to the open `file`, so that a write to it would be lost.
+/// Fails if `path` no longer leads to the open file with `identity`.
 pub(crate) fn check_identity(
     file_system: &dyn FileSystem,
     path: &Path,
-    file: &dyn File,
+    identity: FileIdentity,
 ) -> Result<(), StoreError> {
-    let opened = file.get_metadata().with_path("stat", path)?;
     match ignore_not_found(file_system.get_metadata(path)).with_path("stat", path)? {
-        Some(current) if current.identity == opened.identity => Ok(()),
+        Some(current) if current.identity == identity => Ok(()),
         _ => Err(StoreError::StaleHandle(path.to_owned())),
     }
 }

@@ -41,11 +41,10 @@ fn roots_survive_and_garbage_does_not() {
 }
 
 #[test]
-fn pin_survives_a_move_and_ends_with_its_file() {
+fn pin_survives_a_move_with_its_store_and_ends_with_its_file() {
     let process = SimulatedFileSystem::new(0);
-    let store = create_store(&process);
+    let store = DiskStore::create(process.to_shared(), Path::new("/clone/store")).unwrap();
     let root = put_tree(&store, create_leaves(0..8, 100));
-    process.create_directory(Path::new("/clone")).unwrap();
     let state_file =
         StateFile::create(process.to_shared(), Path::new("/clone/state"), &[root], b"").unwrap();
     for id in ["first", "first", "second", "third"] {
@@ -53,8 +52,9 @@ fn pin_survives_a_move_and_ends_with_its_file() {
     }
     store.unregister_pin("third").unwrap();
     process.rename(Path::new("/clone"), Path::new("/moved")).unwrap();
+    let store = DiskStore::open(process.to_shared(), Path::new("/moved/store")).unwrap();
     assert_eq!(collect(&store).live_chunk_count, 9);
-    process.remove_directory_all(Path::new("/moved")).unwrap();
+    process.remove_file(Path::new("/moved/state")).unwrap();
     assert_eq!(
         store.list_pins().unwrap(),
         ["first", "second"].map(|id| Pin { id: id.into(), is_alive: false })

@@ -15,6 +15,8 @@ use crate::support::*;
 struct Writer {
     store: DiskStore,
     pin: StateFile,
+    /// Whether collectors know the roots of `pin` only from a lease.
+    has_lease: bool,
     guard: Option<WriteGuard>,
     /// The roots that were read or relied on under the guard.
     held: Vec<ChunkHash>,
@@ -23,6 +25,12 @@ struct Writer {
 }
 
 impl Writer {
+    fn write_state(&self, roots: &[ChunkHash]) {
+        let write = || self.pin.write(roots, b"");
+        let lease = Lease::new(&self.store, &self.pin);
+        if self.has_lease { lease.update(roots, b"", write) } else { write() }.unwrap();
+    }
+
     fn take_step(&mut self, random: &mut StdRng, garbage: &ChunkHash, is_guarded: bool) {
         if self.guard.is_none() && is_guarded {
             self.guard = Some(self.store.begin_write().unwrap());
@@ -39,11 +47,11 @@ impl Writer {
             6..8 => self.store.write_reference("head", &publish(&self.held, random)).unwrap(),
             8..10 => {
                 let root = publish(if self.has_released { &[] } else { &self.held }, random);
-                self.pin.write(&[root], b"").unwrap();
+                self.write_state(&[root]);
             }
             10 => self.store.write_reference("head", &publish(&[], random)).unwrap(),
             11 => {
-                self.pin.write(&[], b"").unwrap();
+                self.write_state(&[]);
                 self.has_released = true;
             }
             12 => self.held.extend(self.store.contains_chunk(garbage).unwrap().then_some(*garbage)),
@@ -53,7 +61,7 @@ impl Writer {
 }
 
 /// Returns whether all roots are intact after a collection beside three writers.
-fn run_collection(seed: u64, is_guarded: bool) -> bool {
+fn run_collection(seed: u64, is_guarded: bool, has_lease: bool) -> bool {
     let disk = SimulatedFileSystem::new(seed);
     let store = create_store(&disk);
     let [garbage, head] = [0, 1].map(|value| put_tree(&store, vec![create_leaf(value, 8)]));
@@ -63,10 +71,17 @@ fn run_collection(seed: u64, is_guarded: bool) -> bool {
         let pin =
             StateFile::create(process.to_shared(), Path::new(&format!("/{id}")), &[root], b"")
                 .unwrap();
-        store.register_pin(&id.to_string(), &pin).unwrap();
+        if has_lease {
+            Lease::new(&store, &pin).acquire(&[root], b"").unwrap();
+            process.rename(pin.path(), Path::new(&format!("/hidden-{id}"))).unwrap();
+            process.rename(Path::new("/liveness"), Path::new(&format!("/liveness-{id}"))).unwrap();
+        } else {
+            store.register_pin(&id.to_string(), &pin).unwrap();
+        }
         Writer {
             store: open_store(&process),
             pin,
+            has_lease,
             guard: None,
             held: Vec::new(),
             has_released: false,
@@ -76,7 +91,7 @@ fn run_collection(seed: u64, is_guarded: bool) -> bool {
 
     // New writes start in a few bursts. They continue only while the collector waits for them.
     let mut random = StdRng::seed_from_u64(seed);
-    let bursts = [(); 8].map(|()| random.random_range(10..130));
+    let bursts = [(); 8].map(|()| random.random_range(10..if has_lease { 190 } else { 130 }));
     let state = Arc::new(Mutex::new((writers, random, 0)));
     let (collector, hook_state) = (disk.spawn_process(), state.clone());
     collector.set_operation_hook(move || {
@@ -114,7 +129,10 @@ fn collection_keeps_what_concurrent_writers_publish() {
     std::thread::scope(|scope| {
         for seeds in (0..8).map(|thread| thread * 1000..(thread + 1) * 1000) {
             scope.spawn(|| {
-                seeds.for_each(|seed| assert!(run_collection(seed, true), "seed {seed}"))
+                for seed in seeds {
+                    assert!(run_collection(seed, true, false), "pins, seed {seed}");
+                    assert!(run_collection(seed, true, true), "leases, seed {seed}");
+                }
             });
         }
     });
@@ -122,7 +140,9 @@ fn collection_keeps_what_concurrent_writers_publish() {
 
 #[test]
 fn interleaving_checker_fails_without_write_guards() {
-    assert!((0..1000).any(|seed| !run_collection(seed, false)));
+    for has_lease in [false, true] {
+        assert!((0..1000).any(|seed| !run_collection(seed, false, has_lease)));
+    }
 }
 
 #[test]

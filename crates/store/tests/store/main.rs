@@ -7,6 +7,7 @@ mod damage;
 mod garbage_collection;
 mod interleavings;
 mod inventory;
+mod leases;
 mod processes;
 mod state_file;
 mod support;

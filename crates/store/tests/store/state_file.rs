@@ -44,10 +44,8 @@ fn write_costs_one_sync_and_checks_the_limit() {
         file.write(&references, &[0; MAX_STATE_LENGTH]).unwrap_err().get_code(),
         ErrorCode::Limit
     );
-    assert_eq!(
-        open(&disk.lose_all_unsynced()).read().unwrap(),
-        State { generation: 2, references, payload }
-    );
+    let state = open(&disk.lose_all_unsynced()).read().unwrap();
+    assert_eq!((state.generation, state.references, state.payload), (2, references, payload));
 }
 
 #[test]
@@ -115,14 +113,15 @@ fn is_current_ends_as_soon_as_an_interrupted_write_is_readable() {
         let disk = SimulatedFileSystem::new(seed);
         let reader = create(&disk);
         let generation = (0..=seed % 3).map(|_| write_next(&reader).unwrap()).max().unwrap();
-        assert!(reader.is_current(generation).unwrap());
+        let state = reader.read().unwrap();
+        assert!(reader.is_current(&state).unwrap());
         for mutation_count in [seed % 5, seed / 5 % 8] {
             let process = disk.spawn_process();
             let writer = open(&process);
             process.kill_after(mutation_count);
             let _ = write_next(&writer);
             if read_generation(&reader) != generation {
-                assert!(!reader.is_current(generation).unwrap(), "seed {seed}");
+                assert!(!reader.is_current(&state).unwrap(), "seed {seed}");
                 replaced_count += 1;
             }
         }

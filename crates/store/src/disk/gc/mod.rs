@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use super::control::{COLLECTOR_LOCK, Threshold};
+use super::lease::{DEFAULT_LEASE_TIMEOUT, LeaseCollector};
 use super::segment::{Segment, SegmentState};
 use super::{DiskStore, Usage};
 use crate::{ChunkHash, ChunkStore, IoResultExt, Lock, LockMode, Result, StoreError};
@@ -53,6 +54,9 @@ pub struct GcOptions<'a> {
     /// Rewrites every condemned segment, not only those that are mostly dead. It gives the smallest
     /// store, but copies all live data, so it suits an explicit request (`journal/garbage-collection.md`).
     pub is_exhaustive: bool,
+    /// How long an unused [`Lease`](super::Lease) lasts if its holder is neither known to exist nor
+    /// to be deleted. It is at most an hour while the free space is under half the store's size.
+    pub lease_timeout: Duration,
     /// How long to wait for write guards. The calling thread must not hold one.
     pub writer_timeout: Duration,
     /// How long to wait for another collection to end.
@@ -76,6 +80,7 @@ impl Default for GcOptions<'_> {
             is_lost: None,
             dry_run: false,
             is_exhaustive: false,
+            lease_timeout: DEFAULT_LEASE_TIMEOUT,
             writer_timeout: Duration::from_secs(120),
             collector_timeout: Duration::ZERO,
             release_views: None,
@@ -124,7 +129,7 @@ pub struct GcReport {
     pub copied_bytes: u64,
     /// The number of segments removed.
     pub removed_segment_count: usize,
-    /// The number of dead pins removed.
+    /// The number of dead pins and ended leases removed.
     pub removed_pin_count: usize,
 }
 
@@ -158,8 +163,8 @@ impl DiskStore {
         self.shared.control.write_threshold(Threshold::default())
     }
 
-    /// Removes chunks that no reference, pin or extra root reaches. Absent chunks are ignored,
-    /// because a private store refers to chunks of a shared one.
+    /// Removes chunks that no reference, pin, lease or extra root reaches. Absent chunks are
+    /// ignored, because a private store refers to chunks of a shared one.
     ///
     /// # Errors
     ///
@@ -202,8 +207,11 @@ impl DiskStore {
                 condemned.push(segment.name);
             }
         }
-        let roots = self.scan_roots(options)?;
-        let marks = mark::mark_reachable(&self.view.refresh()?, roots, options)?;
+        let leases = LeaseCollector::new(self, options.lease_timeout)?;
+        report.removed_pin_count = leases.remove_ended_leases(options.dry_run)?;
+        let roots = self.scan_roots(&leases, options)?;
+        condemned.retain(|name| name.sequence >= roots.end_sequence);
+        let marks = mark::mark_reachable(&self.view.refresh()?, roots.hashes, options)?;
         report.live_bytes = marks.iter().map(|marks| marks.live_bytes).sum();
         report.live_chunk_count = marks.iter().map(|marks| marks.live_count).sum();
         let victims = compact::select_victims(&marks, &condemned, options.is_exhaustive)?;
@@ -213,11 +221,13 @@ impl DiskStore {
             report.bytes_after =
                 (report.bytes_before + report.copied_bytes).saturating_sub(removed_bytes);
             report.removed_segment_count = victims.len();
-            report.removed_pin_count = self.list_pins()?.iter().filter(|pin| !pin.is_alive).count();
+            report.removed_pin_count +=
+                self.list_pins()?.iter().filter(|pin| !pin.is_alive).count();
             return Ok(report);
         }
-        report.removed_pin_count = self.remove_dead_pins()?;
+        report.removed_pin_count += self.remove_dead_pins()?;
         if !victims.is_empty() {
+            leases.sync_removals()?;
             self.compact_segments(&marks, &victims, options, &mut report, removed)?;
         }
         report.bytes_after = self.get_usage()?.total_bytes;

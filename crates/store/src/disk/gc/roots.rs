@@ -7,9 +7,9 @@
 //!    the `retained` directory. Then the references are read. Every value that a reference has
 //!    from now on is thus either read or recorded.
 //! 2. After the second, every writer that may have read an older value has published its result.
-//!    Then the pins are read. A pin never regains chunks that it has released, so its later values
-//!    derive from the one that is read, from known reference values, and from chunks that are not
-//!    condemned.
+//!    Then the pins and leases are read. Neither regains chunks that it has released, so its later
+//!    values derive from the one that is read, from known reference values, and from chunks that are
+//!    not condemned.
 //! 3. After the third, every writer that may have read an older value of a pin has finished, and
 //!    the recorded references are read.
 //!
@@ -19,14 +19,19 @@ use std::time::{Duration, Instant};
 
 use super::GcOptions;
 use crate::disk::control::BARRIER_LOCK;
+use crate::disk::lease::{LeaseCollector, Roots};
 use crate::disk::{DiskStore, RETAINED_DIRECTORY};
 use crate::lock::wait_until;
 use crate::{ChunkHash, LockMode, Result, StoreError};
 
 impl DiskStore {
-    pub(super) fn scan_roots(&self, options: &GcOptions<'_>) -> Result<Vec<ChunkHash>> {
+    pub(super) fn scan_roots(
+        &self,
+        leases: &LeaseCollector,
+        options: &GcOptions<'_>,
+    ) -> Result<Roots> {
         let start = Instant::now();
-        let mut roots = Vec::new();
+        let mut roots = Roots::default();
         let pass_grace_period = |roots: &mut Vec<ChunkHash>| {
             if !options.dry_run {
                 self.wait_for_writers(
@@ -44,15 +49,16 @@ impl DiskStore {
             self.shared.control.lock(BARRIER_LOCK, LockMode::Exclusive, Duration::MAX)?
         };
 
-        pass_grace_period(&mut roots)?;
-        roots.extend(self.list_references("")?.into_iter().map(|(_, hash)| hash));
-        pass_grace_period(&mut roots)?;
+        pass_grace_period(&mut roots.hashes)?;
+        roots.hashes.extend(self.list_references("")?.into_iter().map(|(_, hash)| hash));
+        pass_grace_period(&mut roots.hashes)?;
         for pin in self.list_pin_files()? {
-            roots.extend(self.read_pinned_roots(&pin)?);
+            roots.hashes.extend(self.read_pinned_roots(&pin)?);
         }
+        leases.add_roots(&mut roots, options.dry_run)?;
         if !options.dry_run {
-            pass_grace_period(&mut roots)?;
-            roots.extend(self.take_retained_roots()?);
+            pass_grace_period(&mut roots.hashes)?;
+            roots.hashes.extend(self.take_retained_roots()?);
         }
         Ok(roots)
     }

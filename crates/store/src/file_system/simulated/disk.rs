@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -18,6 +19,7 @@ pub struct Disk {
     pub capacity: Option<u64>,
     pub is_capacity_reported: bool,
     pub is_sync_ignored: bool,
+    pub time: Duration,
     pub boot_id: u64,
     pub machine_id: Option<u64>,
     /// Directory operations that a sync of either of their directories made durable.
@@ -34,6 +36,7 @@ impl Disk {
             capacity: None,
             is_capacity_reported: false,
             is_sync_ignored: false,
+            time: Duration::ZERO,
             boot_id: 0,
             machine_id: None,
             durable_operations: BTreeMap::new(),
@@ -44,8 +47,8 @@ impl Disk {
     /// Returns a disk without processes on which the current files are durable.
     pub fn copy(&self, seed: u64) -> Self {
         let root = Inode::copy_tree(&self.root, &mut BTreeMap::new());
-        let Self { last_id, boot_id, machine_id, .. } = *self;
-        Self { root, last_id, boot_id, machine_id, ..Self::new(seed) }
+        let Self { last_id, time, boot_id, machine_id, .. } = *self;
+        Self { root, last_id, time, boot_id, machine_id, ..Self::new(seed) }
     }
 
     /// Returns a new ID for a process, inode, open file or operation.

@@ -11,6 +11,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use disk::Disk;
 use file::SimulatedFile;
@@ -97,6 +98,11 @@ impl SimulatedFileSystem {
     pub fn lose_all_unsynced(&self) -> Self {
         self.disk.lock().lose_power(Some(0.0));
         self.spawn_process()
+    }
+
+    /// Advances the result of [`FileSystem::get_time`], which otherwise stands still.
+    pub fn advance_time(&self, duration: Duration) {
+        self.disk.lock().time += duration;
     }
 
     /// Sets the result of [`FileSystem::get_machine_id`], which is `None` by default.
@@ -294,6 +300,10 @@ impl FileSystem for SimulatedFileSystem {
         let disk = self.disk.lock();
         let capacity = disk.capacity.filter(|_| disk.is_capacity_reported)?;
         Some(capacity.saturating_sub(disk.get_used_bytes()))
+    }
+
+    fn get_time(&self) -> Duration {
+        self.disk.lock().time
     }
 
     fn get_boot_id(&self) -> Option<u64> {

@@ -1,0 +1,169 @@
+//! Registers a clone with its store after it was created, copied, moved, restored or upgraded, or
+//! after the same happened to the store.
+//!
+//! A registered clone has its own ID, and a store that holds and keeps its chunks. Every write
+//! first ensures that under the clone's lock. Each step below can be repeated, and the state records
+//! the clone's location last, so a registration can be killed at any point.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_base::{ErrorCode, Record, encode};
+use anabranch_store::{Lease, LeaseStatus, State, StateFile};
+use anabranch_table::SchemaVersion;
+
+use super::cache::Fingerprints;
+use super::identity::relocate_clone;
+use super::{CloneLock, CloneState, Fingerprint, Stores};
+use crate::maintenance::{has_shared_chunks, rebuild_branches, remove_damaged_caches};
+use crate::{Repository, Result};
+
+/// The ID of a clone's pin in a store of its own, which other clones can name as their shared store.
+const PIN_ID: &str = "clone";
+
+/// How often a reader that waits for the clone's lock tests whether the holder has registered.
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What a registration does if the shared store may lack chunks of the clone.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum MissingChunkPolicy {
+    Download,
+    /// Leaves the clone unregistered. Its remotes can then still be changed.
+    Postpone,
+}
+
+/// Registers the clone if necessary, and returns its state.
+pub(crate) fn register_clone(
+    repository: &Repository,
+    lock: &Arc<CloneLock>,
+    policy: MissingChunkPolicy,
+) -> Result<State> {
+    let (stores, state_file) = (&lock.stores, repository.get_state_file());
+    let (stored, state, status) = check_registration(stores, state_file, &lock.fingerprints)?;
+    match status {
+        LeaseStatus::Valid => return Ok(stored),
+        LeaseStatus::RenewalDue => {
+            return Ok(Lease::new(&stores.shared, state_file).renew().map(|()| stored)?);
+        }
+        LeaseStatus::Inherited => {}
+        LeaseStatus::Absent if stores.shared.has_version_1_pin(state_file)? => {}
+        LeaseStatus::Absent | LeaseStatus::StoreOverwritten => {
+            // If the clone is where it was, then it is the store that has changed.
+            if status == LeaseStatus::StoreOverwritten
+                || state.location.matches(&lock.fingerprints.clone)
+            {
+                if policy == MissingChunkPolicy::Postpone {
+                    return Ok(stored);
+                }
+                remove_damaged_caches(stores)?;
+            }
+            match (has_shared_chunks(stores, &state)?, policy) {
+                (true, _) => {}
+                (false, MissingChunkPolicy::Download) => rebuild_branches(repository, lock)?,
+                (false, MissingChunkPolicy::Postpone) => return Ok(stored),
+            }
+        }
+    }
+    register_complete_clone(repository, lock)?;
+    Ok(state_file.read()?)
+}
+
+/// Registers a clone whose chunks are known to be in its stores.
+pub(crate) fn register_complete_clone(repository: &Repository, lock: &CloneLock) -> Result<()> {
+    let (stores, state_file) = (&lock.stores, repository.get_state_file());
+    state_file.make_durable()?;
+    let (old_state, fingerprint) =
+        (repository.read_state()?, Fingerprint::create(&*stores.file_system, state_file)?);
+    match stores.private {
+        Some(_) => Lease::new(&stores.shared, state_file)
+            .acquire(&old_state.list_shared_roots(), &encode(&get_leased_version(&old_state)))?,
+        None => stores.shared.register_pin(PIN_ID, state_file)?,
+    }
+    stores.shared.remove_version_1_pins(state_file)?;
+    repository.get_cache().forget_fingerprints();
+    let mut state = old_state.clone();
+    relocate_clone(&mut state, fingerprint, &*stores.file_system);
+    Ok(write_state(stores, state_file, &old_state, &mut state)?)
+}
+
+/// Like [`register_clone`], for a reader. It waits for the lock only if chunks may be missing, and
+/// carries on if it cannot write, as on a full or read-only disk.
+pub(crate) fn try_register_clone(
+    repository: &Repository,
+    policy: MissingChunkPolicy,
+) -> Result<State> {
+    let (options, start_time) = (repository.get_options(), Instant::now());
+    loop {
+        let fingerprints = repository.get_cache().revalidate(options)?;
+        let (stored, _, status) = check_registration(
+            &repository.get_stores(),
+            repository.get_state_file(),
+            &fingerprints,
+        )?;
+        if status == LeaseStatus::Valid {
+            return Ok(stored);
+        }
+        let must_wait =
+            status >= LeaseStatus::Absent && start_time.elapsed() < options.lock_timeout;
+        let timeout = if must_wait { POLL_INTERVAL } else { Duration::ZERO };
+        let register = |lock| register_clone(repository, &lock, policy);
+        match CloneLock::try_acquire(repository, timeout)
+            .and_then(|lock| lock.map(register).transpose())
+        {
+            Ok(Some(registered)) => return Ok(registered),
+            Ok(None) if must_wait => {}
+            Err(error) if !matches!(error.get_code(), ErrorCode::Io | ErrorCode::DiskFull) => {
+                return Err(error);
+            }
+            _ => return Ok(repository.get_state_file().read()?),
+        }
+    }
+}
+
+/// Returns the clone's state, and what its registration lacks.
+fn check_registration(
+    stores: &Stores,
+    state_file: &StateFile,
+    fingerprints: &Fingerprints,
+) -> Result<(State, CloneState, LeaseStatus)> {
+    let stored = state_file.read()?;
+    let state = CloneState::from_record(&stored.payload)?;
+    let mut status = match stores.private {
+        Some(_) => Lease::new(&stores.shared, state_file)
+            .check(&state.list_shared_roots(), fingerprints.store)?,
+        None => LeaseStatus::Valid,
+    };
+    // A process of release 0.1.0 can link the state file again during the first registration.
+    if !state.location.matches(&fingerprints.clone)
+        || state_file.had_other_links() && stores.shared.has_version_1_pin(state_file)?
+    {
+        status = status.max(LeaseStatus::Inherited);
+    }
+    Ok((stored, state, status))
+}
+
+/// Durably replaces `old_state` by `state`, whose chunks are durable. The caller holds the lock.
+pub(crate) fn write_state(
+    stores: &Stores,
+    state_file: &StateFile,
+    old_state: &CloneState,
+    state: &mut CloneState,
+) -> Result<(), anabranch_store::StoreError> {
+    if state == old_state {
+        // A process that was killed before its sync may have made the same change.
+        return state_file.make_durable();
+    }
+    state.ancestry.generation = old_state.ancestry.generation + 1;
+    let write = || state_file.write(&state.list_roots(), &state.to_record()).map(drop);
+    let [old_lease, lease] =
+        [old_state, state].map(|state| (state.list_shared_roots(), get_leased_version(state)));
+    match stores.private.is_none() || lease == old_lease {
+        true => write(),
+        false => Lease::new(&stores.shared, state_file).update(&lease.0, &encode(&lease.1), write),
+    }
+}
+
+/// Returns the version of a remote that the clone continues, which is the payload of its lease.
+pub(crate) fn get_leased_version(state: &CloneState) -> Option<SchemaVersion> {
+    state.branch.upstream.as_ref().map(|_| state.branch.published_version)
+}

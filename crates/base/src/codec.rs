@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::ErrorCode;
+use crate::metered::Meter;
 
 /// Bytes that are not a valid encoding of the expected record.
 #[derive(Debug, thiserror::Error)]
@@ -30,6 +31,14 @@ pub enum DecodeError {
         /// What the decoder found.
         reason: String,
     },
+    /// The decoded value needs more memory than the reader allows.
+    #[error("the decoded {record} exceeds the limit of {max_size} bytes of memory")]
+    TooLarge {
+        /// The name of the record type.
+        record: &'static str,
+        /// The limit.
+        max_size: usize,
+    },
 }
 
 impl DecodeError {
@@ -42,6 +51,7 @@ impl DecodeError {
     pub fn get_code(&self) -> ErrorCode {
         match self {
             Self::UnsupportedVersion { .. } => ErrorCode::UnsupportedFormat,
+            Self::TooLarge { .. } => ErrorCode::Limit,
             Self::Malformed { .. } => ErrorCode::Corrupt,
         }
     }
@@ -61,9 +71,7 @@ pub trait Record: Serialize + DeserializeOwned {
 
     /// Decodes the result of [`Record::to_record`] in this or an earlier release.
     fn from_record(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let Some((&version, body)) = bytes.split_first() else {
-            return Err(DecodeError::Malformed { record: Self::NAME, reason: "no bytes".into() });
-        };
+        let (version, body) = split_version::<Self>(bytes)?;
         match version.cmp(&Self::FORMAT_VERSION) {
             Ordering::Less => Self::decode_older_version(version, body),
             Ordering::Equal => decode(Self::NAME, body),
@@ -71,11 +79,33 @@ pub trait Record: Serialize + DeserializeOwned {
         }
     }
 
+    /// Decodes untrusted bytes of the current version to a value of at most `max_size` bytes of
+    /// memory. Also returns the value's size.
+    fn from_record_within(bytes: &[u8], max_size: usize) -> Result<(Self, usize), DecodeError> {
+        let (version, body) = split_version::<Self>(bytes)?;
+        if version != Self::FORMAT_VERSION {
+            return Err(DecodeError::from_unsupported_version::<Self>(version));
+        }
+        let meter = Meter { size: 0.into(), max_size };
+        let mut deserializer = postcard::Deserializer::from_bytes(body);
+        let value = Self::deserialize(meter.wrap(&mut deserializer));
+        if meter.is_exceeded() {
+            return Err(DecodeError::TooLarge { record: Self::NAME, max_size });
+        }
+        let decoded = value.and_then(|value| Ok((value, deserializer.finalize()?)));
+        Ok((require_end(Self::NAME, decoded)?, meter.size.get()))
+    }
+
     /// Decodes the bytes that an earlier release wrote after the version byte. A stored record
     /// whose [`Record::FORMAT_VERSION`] is above 1 must override it.
     fn decode_older_version(version: u8, _body: &[u8]) -> Result<Self, DecodeError> {
         Err(DecodeError::from_unsupported_version::<Self>(version))
     }
+}
+
+fn split_version<R: Record>(bytes: &[u8]) -> Result<(u8, &[u8]), DecodeError> {
+    let parts = bytes.split_first().map(|(&version, body)| (version, body));
+    parts.ok_or_else(|| DecodeError::Malformed { record: R::NAME, reason: "no bytes".into() })
 }
 
 /// Returns the encoding of `value` without a version, for use inside a versioned container.
@@ -90,7 +120,15 @@ pub fn append_encoded<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 
 /// Decodes the result of [`encode`]. `record` names the type in errors.
 pub fn decode<T: DeserializeOwned>(record: &'static str, bytes: &[u8]) -> Result<T, DecodeError> {
-    let reason = match postcard::take_from_bytes(bytes) {
+    require_end(record, postcard::take_from_bytes(bytes))
+}
+
+/// Returns the value of `decoded`, if no bytes remain after it.
+fn require_end<T>(
+    record: &'static str,
+    decoded: Result<(T, &[u8]), impl ToString>,
+) -> Result<T, DecodeError> {
+    let reason = match decoded {
         Ok((value, [])) => return Ok(value),
         Ok((_, remainder)) => format!("{} trailing bytes", remainder.len()),
         Err(error) => error.to_string(),
@@ -143,6 +181,25 @@ mod tests {
         let expected = Successor("ab".into());
         assert_eq!(Successor::from_record(&Sample(1, "ab".into()).to_record()).unwrap(), expected);
         assert_eq!(Successor::from_record(&expected.to_record()).unwrap(), expected);
+    }
+
+    #[test]
+    fn decoded_size_counts_elements_and_strings() {
+        #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+        struct Nested(Option<Vec<Result<Sample, std::collections::BTreeMap<u8, u64>>>>);
+
+        impl Record for Nested {
+            const NAME: &'static str = "nested";
+            const FORMAT_VERSION: u8 = 1;
+        }
+
+        let elements = vec![Ok(Sample(1, "abc".into())), Err([(1, 1), (2, 2)].into())];
+        let size = size_of_val(&elements[..]) + 3 + 2 * (1 + 8);
+        let value = Nested(Some(elements));
+        let bytes = value.to_record();
+        assert_eq!(Nested::from_record_within(&bytes, size).unwrap(), (value, size));
+        let error = Nested::from_record_within(&bytes, size - 1).unwrap_err();
+        assert_eq!(error.get_code(), ErrorCode::Limit);
     }
 
     #[test]

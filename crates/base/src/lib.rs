@@ -4,6 +4,7 @@ mod codec;
 mod environment;
 mod error_code;
 mod hash;
+mod metered;
 mod varint;
 
 pub use codec::{DecodeError, Record, append_encoded, decode, decode_prefix, encode};

@@ -34,7 +34,8 @@ impl Branch {
 
     /// Returns the entry with `index`.
     pub fn get_entry(&self, nodes: &NodeStore, index: u64) -> Result<Entry> {
-        let encoded = read_records(nodes, &self.log, index..=index, Direction::Forward).next();
+        let encoded =
+            read_records(nodes, &self.log, index..=index, Direction::Forward, usize::MAX).next();
         Ok(Entry::from_record(&encoded.ok_or(HistoryError::EntryNotHeld(index))??)?)
     }
 
@@ -82,11 +83,28 @@ impl Branch {
         indexes: RangeInclusive<u64>,
         direction: Direction,
     ) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
+        self.require_held(nodes, &indexes)?;
+        Ok(read_records(nodes, &self.log, indexes, direction, usize::MAX))
+    }
+
+    /// Returns the encoded entries with the given indexes, up to the first that is longer than
+    /// `max_length`. No more of that one is read.
+    pub fn read_short_entries(
+        &self,
+        nodes: &NodeStore,
+        indexes: RangeInclusive<u64>,
+        max_length: usize,
+    ) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
+        self.require_held(nodes, &indexes)?;
+        Ok(read_records(nodes, &self.log, indexes, Direction::Forward, max_length))
+    }
+
+    fn require_held(&self, nodes: &NodeStore, indexes: &RangeInclusive<u64>) -> Result<()> {
         let (first, last) = (*indexes.start().max(&1), *indexes.end());
         if first <= last.min(self.tip.index) && !self.holds_entry(nodes, first)? {
             return Err(HistoryError::EntryNotHeld(first));
         }
-        Ok(read_records(nodes, &self.log, first..=last, direction))
+        Ok(())
     }
 
     /// Returns the entries with the given indexes, in `direction`.
@@ -130,7 +148,8 @@ impl Branch {
         nodes: &NodeStore,
         last_index: u64,
     ) -> Result<impl Iterator<Item = Result<Entry>> + use<'a>> {
-        let mut records = read_records(nodes, &self.log, 1..=last_index, Direction::Backward);
+        let mut records =
+            read_records(nodes, &self.log, 1..=last_index, Direction::Backward, usize::MAX);
         Ok((0..=last_index.min(self.tip.index)).rev().map(move |index| {
             let record = records.next().ok_or(HistoryError::EntryNotHeld(index))??;
             let entry = Entry::from_record(&record)?;

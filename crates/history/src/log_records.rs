@@ -54,23 +54,31 @@ pub(crate) fn remove_records(
     Ok(log.apply(nodes, &edits)?)
 }
 
-/// Returns the records that `log` has of the entries with the given indexes, in `direction`.
+/// Returns the records that `log` has of the entries with the given indexes, in `direction`, up to
+/// the first that is longer than `max_length`.
 pub(crate) fn read_records(
     nodes: &NodeStore,
     log: &Tree,
     indexes: RangeInclusive<u64>,
     direction: Direction,
+    max_length: usize,
 ) -> impl Iterator<Item = Result<Bytes>> + use<> {
     let mut parts = scan_parts(nodes, log, indexes, direction).into_entries().peekable();
     let mut read_record = move || {
         let Some((key, value)) = parts.next().transpose()? else { return Ok(None) };
         let index = encode_first_key(decode_index(&key)?);
-        let mut values = Vec::new();
+        let (mut values, mut length) = (Vec::new(), value.len());
         // An unreadable part may belong to this record.
-        while let Some(part) =
-            parts.next_if(|part| !part.as_ref().is_ok_and(|(key, _)| !key.starts_with(&index)))
+        while length <= max_length
+            && let Some(part) =
+                parts.next_if(|part| !part.as_ref().is_ok_and(|(key, _)| !key.starts_with(&index)))
         {
-            values.push(part?.1);
+            let (_, part) = part?;
+            length += part.len();
+            values.push(part);
+        }
+        if length > max_length {
+            return Ok(None);
         }
         if values.is_empty() {
             return Ok(Some(value));
@@ -81,7 +89,7 @@ pub(crate) fn read_records(
         }
         Ok(Some(values.concat().into()))
     };
-    std::iter::from_fn(move || read_record().transpose())
+    std::iter::from_fn(move || read_record().transpose()).fuse()
 }
 
 fn scan_parts(

@@ -11,6 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, ServerError};
 
+/// With less, the pages and batches of ordinary clients would not fit.
+const MIN_REQUEST_MEMORY_MIB: usize = 128;
+/// The transport counts its bytes in 32 bits.
+const MAX_REQUEST_MEMORY_MIB: usize = 4095;
+
 /// The settings of one node. In a file, relative paths start at the file's directory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,6 +72,8 @@ pub struct Limits {
     pub max_connection_count: usize,
     /// The most pushes that wait for their verdict.
     pub max_pending_push_count: usize,
+    /// The memory for processing large requests. It also bounds the requests and replies in transit.
+    pub request_memory_mib: usize,
     /// The size of the cache of tree nodes.
     pub cache_mib: usize,
     /// The size of unwritten tree nodes at which a checkpoint starts.
@@ -88,6 +95,7 @@ impl Default for Limits {
         Self {
             max_connection_count: 16_384,
             max_pending_push_count: 8192,
+            request_memory_mib: 1024,
             cache_mib: 1024,
             checkpoint_mib: 256,
             checkpoint_entry_count: 20_000,
@@ -96,6 +104,13 @@ impl Default for Limits {
             upgrade_memory_mib: 1024,
             upgrade_thread_count: None,
         }
+    }
+}
+
+impl Limits {
+    /// Returns `request_memory_mib` in bytes.
+    pub(crate) fn get_request_memory(&self) -> usize {
+        self.request_memory_mib.clamp(MIN_REQUEST_MEMORY_MIB, MAX_REQUEST_MEMORY_MIB) << 20
     }
 }
 

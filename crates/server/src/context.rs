@@ -14,7 +14,7 @@ use crate::peer::ClusterHandle;
 use crate::pipeline::Pipeline;
 use crate::planted_fault::PlantedFault;
 use crate::replica::Replica;
-use crate::service::{Contacts, EntryCache};
+use crate::service::{Admission, Contacts, EntryCache};
 use crate::state::State;
 use crate::storage::Storage;
 use crate::upgrade::Builds;
@@ -34,6 +34,7 @@ pub(crate) struct Context {
     /// Writes checkpoints. It is small, so that they leave processors and the disk to pushes.
     pub checkpoint_threads: rayon::ThreadPool,
     pub builds: Builds,
+    pub admission: Admission,
     pub contacts: Contacts,
     pub entry_cache: EntryCache,
     /// Held while a branch is rewound for a download.

@@ -20,7 +20,7 @@ use crate::maintenance::start_maintenance;
 use crate::monitoring::serve_monitoring;
 use crate::pipeline::{JobQueue, Pipeline};
 use crate::replica::{Machine, Replica};
-use crate::service::ClientService;
+use crate::service::{Admission, ClientService};
 use crate::storage::{Repairer, Storage};
 use crate::upgrade::{Builds, coordinate_upgrades};
 
@@ -72,6 +72,7 @@ impl RunningNode {
         let limits = ServiceLimits {
             max_request_length: MAX_REQUEST_LENGTH,
             max_connection_count: context.config.limits.max_connection_count,
+            max_buffered_bytes: context.config.limits.get_request_memory() as u32,
             ..ServiceLimits::default()
         };
         server.register(Channel::Client, Arc::new(ClientService(Arc::clone(&context))), limits);
@@ -167,6 +168,7 @@ fn create_context(config: Config) -> Result<(Arc<Context>, JobQueue)> {
         storage: Storage::open(&config, repairer)?,
         replica: Replica::new(initial_token_hash),
         builds: Builds::new(config.data_directory.join("upgrades")),
+        admission: Admission::new(config.limits.get_request_memory()),
         contacts: Default::default(),
         entry_cache: Default::default(),
         rewind_lock: Default::default(),

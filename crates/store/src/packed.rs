@@ -43,6 +43,14 @@ impl PackedChunks {
         Ok(chunks)
     }
 
+    /// Returns the memory that the result of [`Self::unpack`] would take, in bytes.
+    pub fn get_unpacked_size(&self) -> usize {
+        let mut offset = 0;
+        let lengths = std::iter::from_fn(|| self.read_body(&mut offset).map(|(length, _)| length));
+        lengths
+            .fold(0, |size, length| size.saturating_add(length).saturating_add(size_of::<Chunk>()))
+    }
+
     /// Returns the length and the body of the chunk at `offset`, and advances `offset` past it.
     fn read_body(&self, offset: &mut usize) -> Option<(usize, Bytes)> {
         let mut read_length = || usize::try_from(read_varint(&self.0, offset)?).ok();

@@ -35,7 +35,8 @@ use crate::state::{Command, Proposal, State, UpgradeId};
 /// and larger entries under load.
 const MAX_PENDING_ROUND_COUNT: usize = 3;
 const MAX_ROUND_JOB_COUNT: usize = 512;
-const MAX_ROUND_BYTES: usize = 4 << 20;
+/// The decoded size of the pushes at which a round is full.
+const MAX_ROUND_BYTES: usize = 16 << 20;
 /// The commits of a longer proposal are freed on another thread.
 const LARGE_PROPOSAL_LENGTH: usize = 32 << 10;
 /// The most late commits in uncommitted rounds. Each passes through the migrations, so a burst
@@ -227,7 +228,7 @@ impl JobQueue {
         let (mut jobs, mut byte_count) = (Vec::new(), 0);
         for job in self.0.recv().into_iter().chain(self.0.try_iter()) {
             match &job {
-                Job::Push(push) => byte_count += push.request.length,
+                Job::Push(push) => byte_count += push.request.reservation.decoded_size,
                 Job::Change(_) => {}
                 Job::Stop => return None,
             }

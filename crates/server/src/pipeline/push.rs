@@ -15,6 +15,7 @@ use super::{Job, MAX_PENDING_LATE_COMMIT_COUNT, Reply, Round, catch_panic, wait_
 use crate::context::{Context, get_wall_time};
 use crate::error::{Result, ServerError};
 use crate::planted_fault::PlantedFault;
+use crate::service::Reservation;
 use crate::state::{BranchLog, Command, EncodedEntries, LogId, State, UpgradeId};
 
 /// A smaller batch is merged on the pipeline's thread, which saves two thread switches.
@@ -28,8 +29,7 @@ pub(crate) struct PushRequest {
     pub clone: CloneIdentity,
     pub token_hash: TokenHash,
     pub push: Push,
-    /// The length of the encoded request.
-    pub length: usize,
+    pub reservation: Reservation,
 }
 
 /// The log and the staged upgrade that a push was prepared with.
@@ -155,7 +155,10 @@ impl Round<'_> {
         let skips_quorum = PlantedFault::AcknowledgeBeforeQuorum.is_active()
             && self.state.get_log(path).is_ok_and(|log| log.branch.get_commit_count() > 0);
         let (mut pushes, mut replies) = (Vec::new(), Vec::new());
-        for PushJob { request: PushRequest { mut push, .. }, basis, reply, .. } in jobs {
+        for PushJob { request: PushRequest { mut push, reservation, .. }, basis, reply, .. } in jobs
+        {
+            // Replication holds copies of the commits until the round is committed.
+            self.completions.push(Box::new(|_| drop(reservation)));
             push.prepared.take_if(|_| basis != log_id.map(|log_id| (log_id, upgrade_id)));
             pushes.push(push);
             replies.push(reply);

@@ -4,11 +4,11 @@
 //! of a fixed length, so that all pulls share all blocks but their first and their last.
 
 use anabranch_protocol::EntryBlock;
-use anabranch_tree::{Direction, NodeStore};
+use anabranch_tree::NodeStore;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::error::{Result, ServerError};
+use crate::error::Result;
 use crate::state::{BranchLog, LogId};
 
 const BLOCK_ENTRY_COUNT: u64 = 64;
@@ -16,6 +16,8 @@ const BLOCK_ENTRY_COUNT: u64 = 64;
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// The compressed size at which a page ends.
 const MAX_PAGE_BYTES: usize = 4 << 20;
+/// A page ends before a longer entry.
+const MAX_ENTRY_BYTES: usize = 6 << 20;
 const CACHE_BYTES: u64 = 128 << 20;
 const ESTIMATED_BLOCK_COUNT: usize = 8192;
 
@@ -40,7 +42,8 @@ impl Default for EntryCache {
 }
 
 impl EntryCache {
-    /// Returns a prefix of the entries `first..=last`, which the committed `log` must have.
+    /// Returns a prefix of the entries `first..=last`, which the committed `log` must have. It is
+    /// empty if the first of them is long.
     pub fn read_page(
         &self,
         nodes: &NodeStore,
@@ -53,6 +56,9 @@ impl EntryCache {
             let end = last.min(first.next_multiple_of(BLOCK_ENTRY_COUNT));
             let read = || read_block(nodes, log, first, end);
             let block = self.0.get_or_insert_with(&(log.id, first, end), read)?;
+            if block.get_entry_count() == 0 {
+                break;
+            }
             first += block.get_entry_count();
             byte_count += block.get_compressed_length();
             blocks.push(block);
@@ -63,16 +69,13 @@ impl EntryCache {
 
 fn read_block(nodes: &NodeStore, log: &BranchLog, first: u64, last: u64) -> Result<EntryBlock> {
     let (mut records, mut byte_count) = (Vec::new(), 0);
-    for record in log.branch.read_encoded_entries(nodes, first..=last, Direction::Forward)? {
+    for record in log.branch.read_short_entries(nodes, first..=last, MAX_ENTRY_BYTES)? {
         let record = record?;
         byte_count += record.len();
         records.push(record);
         if byte_count >= MAX_BLOCK_BYTES {
             break;
         }
-    }
-    if records.is_empty() {
-        return Err(ServerError::from(anabranch_history::HistoryError::EntryNotHeld(first)));
     }
     Ok(EntryBlock::compress_records(&records))
 }

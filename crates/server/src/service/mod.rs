@@ -5,9 +5,11 @@
 //! without a quorum, and entries that answer a waiting pull at once.
 
 mod administration;
+mod admission;
 mod branches;
 mod contacts;
 mod entry_cache;
+mod pages;
 mod status;
 mod sync;
 mod transfer;
@@ -16,20 +18,20 @@ mod upgrade;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_base::{ErrorCode, Record, encode};
+use anabranch_base::{ErrorCode, encode};
 use anabranch_protocol::transport::{Refusal, Service};
 use anabranch_protocol::{Failure, Request, Role, TokenHash, compute_token_hash};
 use bytes::Bytes;
 use serde::Serialize;
 
+pub(crate) use self::admission::{Admission, Reservation};
 pub(crate) use self::contacts::Contacts;
 pub(crate) use self::entry_cache::EntryCache;
+use self::pages::{ChunkRequest, EntryRequest, reply_with_page};
 use crate::context::{Context, get_wall_time};
 use crate::error::{Result, ServerError};
 use crate::state::State;
 
-/// A longer request is decoded off the threads that serve connections.
-const MAX_INLINE_REQUEST_LENGTH: usize = 64 << 10;
 /// No request of the read role is longer, so a longer one is authorized before it is decoded.
 const MAX_READ_REQUEST_LENGTH: usize = 1 << 20;
 /// The time that the reply to a token's own revocation has before its connection closes.
@@ -103,17 +105,13 @@ impl Context {
     }
 
     async fn dispatch_request(self: &Arc<Self>, token: TokenHash, encoded: Bytes) -> Result<Bytes> {
-        let length = encoded.len();
-        if length > MAX_READ_REQUEST_LENGTH {
+        if encoded.len() > MAX_READ_REQUEST_LENGTH {
             self.check_state(|state| authorize(state, &token, Role::Write)).await?;
         }
-        let request = match length <= MAX_INLINE_REQUEST_LENGTH {
-            true => decode_request(&encoded)?,
-            false => self.run_blocking(move |_| decode_request(&encoded)).await?,
-        };
+        let (request, reservation) = self.admission.admit_request(encoded).await?;
         let role = request.get_required_role();
         match request {
-            Request::Sync(path, request) => self.sync(token, path, *request, length).await,
+            Request::Sync(path, request) => self.sync(token, path, *request, reservation).await,
             Request::GetNodeStatus => {
                 self.check_state(|state| authorize(state, &token, role)).await?;
                 Ok(encode_reply(&self.get_node_status()))
@@ -124,7 +122,7 @@ impl Context {
                 if role == Role::Admin && self.cluster.get_leadership().is_ok() {
                     tracing::info!(token_id, request = request.get_name(), "admin request");
                 }
-                self.dispatch_authorized(state, request).await
+                self.dispatch_authorized(state, request, reservation).await
             }
         }
     }
@@ -133,24 +131,30 @@ impl Context {
         self: &Arc<Self>,
         state: Arc<State>,
         request: Request,
+        reservation: Reservation,
     ) -> Result<Bytes> {
         use Request as R;
         match request {
             R::Sync(..) | R::GetNodeStatus => unreachable!("dispatch_request handles these"),
             R::GetEntries { path, first, last } => {
-                self.reply_blocking(move |c| c.get_entries(&state, &path, first, last)).await
+                let request = EntryRequest::new(&state, &path, first, last)?;
+                reply_with_page(self, request).await
             }
             R::GetBranch { path, version } => reply(self.lease_branch(state, path, version).await),
             R::GetBackup { database } => {
                 self.reply_blocking(move |c| c.lease_backup(&state, &database)).await
             }
             R::GetChunks { hashes, lease } => {
-                self.reply_blocking(move |c| c.get_chunks(&hashes, lease)).await
+                let request = ChunkRequest::new(&self.storage, hashes, lease)?;
+                reply_with_page(self, request).await
             }
             R::FindMissingChunks { hashes } => {
                 self.reply_blocking(move |c| c.find_missing_chunks(hashes)).await
             }
-            R::PutChunks { chunks } => self.reply_blocking(move |c| c.put_chunks(&chunks)).await,
+            R::PutChunks { chunks } => {
+                self.reply_blocking(move |c| c.put_chunks(&chunks).map(|()| drop(reservation)))
+                    .await
+            }
             R::RestoreDatabase { database, root } => {
                 reply(tokio::spawn(Arc::clone(self).restore_database(database, root)).await?)
             }
@@ -200,13 +204,6 @@ impl Context {
     ) -> Result<Bytes> {
         self.run_blocking(|context| reply(handle(context))).await
     }
-}
-
-fn decode_request(encoded: &[u8]) -> Result<Request> {
-    Request::from_record(encoded).map_err(|error| match error.get_code() {
-        ErrorCode::Corrupt => ServerError::refuse(ErrorCode::InvalidInput, error.to_string()),
-        code => ServerError::refuse(code, error.to_string()),
-    })
 }
 
 /// Returns the ID of the token with `hash`, if it may act in `role` now.

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference, Parent, Push};
 use anabranch_protocol::{
-    BranchPath, CloneId, DatabaseId, EntryBlock, Failure, MAX_HASH_COUNT, PullRequest, Pulled,
-    PushVerdict, Role, Settlement, SyncReply, SyncRequest, TokenHash,
+    BranchPath, CloneId, DatabaseId, Failure, MAX_HASH_COUNT, PullRequest, Pulled, PushVerdict,
+    Role, Settlement, SyncReply, SyncRequest, TokenHash,
 };
 use anabranch_table::SchemaVersion;
 use bytes::Bytes;
 
-use super::{authorize, check_limit, encode_reply};
+use super::{Reservation, authorize, check_limit, encode_reply};
 use crate::context::Context;
 use crate::error::{Result, ServerError};
 use crate::pipeline::{PushRequest, Round};
@@ -39,7 +39,7 @@ impl Context {
         token_hash: TokenHash,
         path: BranchPath,
         request: SyncRequest,
-        length: usize,
+        reservation: Reservation,
     ) -> Result<Bytes> {
         let SyncRequest { database_id, clone, commits, claim_guard, pull } = request;
         let scope = SyncScope { path, database_id, pull };
@@ -61,7 +61,8 @@ impl Context {
         })?;
         let push = Push { commits, claim_guard, token_id: Some(token_id), prepared: None };
         let (path, sender) = (scope.path.clone(), clone.clone());
-        let request = PushRequest { path, database_id, clone: sender, token_hash, push, length };
+        let request =
+            PushRequest { path, database_id, clone: sender, token_hash, push, reservation };
         let verdict = self.judge_push(&state, request).await?;
         let refusal = self.record_verdict(&verdict, start_time);
         self.contacts.record(&scope.path, &clone, refusal);
@@ -200,22 +201,6 @@ impl Context {
         }
         let row_count = self.storage.history.get_head(branch)?.count_rows();
         Ok(commit_count > row_count / COPIED_ROWS_PER_COMMIT)
-    }
-
-    pub(super) fn get_entries(
-        &self,
-        state: &State,
-        path: &BranchPath,
-        first: u64,
-        last: u64,
-    ) -> Result<Vec<EntryBlock>> {
-        let log = state.get_log(path)?;
-        let tip_index = log.branch.get_tip().index;
-        if !(1..=tip_index).contains(&first) {
-            let message = format!("the remote's {path} has entries 1 to {tip_index}, not {first}");
-            return Err(ServerError::refuse(ErrorCode::HistoryMismatch, message));
-        }
-        self.entry_cache.read_page(self.storage.get_nodes(), log, first, last.min(tip_index))
     }
 
     /// Raises the clone's push epoch and looks its commits up in the same round, so that no attempt

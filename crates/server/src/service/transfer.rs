@@ -5,10 +5,10 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_history::HistoryError;
 use anabranch_protocol::{
-    BackupLease, BranchLease, BranchPath, LeaseId, MAX_CHUNK_BATCH_LENGTH, MAX_HASH_COUNT,
+    BackupLease, BranchLease, BranchPath, MAX_CHUNK_BATCH_LENGTH, MAX_HASH_COUNT,
     validate_database_name,
 };
-use anabranch_store::{ChunkHash, ChunkStore, IoResultExt, PackedChunks, StoreError};
+use anabranch_store::{ChunkHash, ChunkStore, IoResultExt, PackedChunks};
 use anabranch_table::SchemaVersion;
 
 use super::check_limit;
@@ -83,28 +83,6 @@ impl Context {
             state.get_database(database)?.persist(self.storage.get_nodes(), &mut Vec::new())?;
         let lease = self.storage.leases.grant(LeasePurpose::Backup, vec![root]);
         Ok(BackupLease { root, status: self.get_database_status(&state, database)?, lease })
-    }
-
-    pub(super) fn get_chunks(
-        &self,
-        hashes: &[ChunkHash],
-        lease: Option<LeaseId>,
-    ) -> Result<PackedChunks> {
-        check_limit("hashes", hashes.len(), MAX_HASH_COUNT)?;
-        let has_lease = lease.is_none_or(|lease| self.storage.leases.renew(lease));
-        self.storage.read_chunks_with_repair(hashes, |error| {
-            if matches!(error, StoreError::Missing(_)) && !has_lease {
-                let message = "the node that served the download has failed or restarted";
-                return Err(ServerError::refuse(ErrorCode::Unavailable, message));
-            }
-            // The client chose the hash, so its absence on all nodes does not show damage.
-            match self.storage.repairer.repair_chunk(&self.storage.get_disk(), error) {
-                Err(error) if error.get_code() == ErrorCode::Missing => {
-                    Err(ServerError::refuse(ErrorCode::Missing, error.to_string()))
-                }
-                result => result,
-            }
-        })
     }
 
     pub(super) fn find_missing_chunks(&self, hashes: Vec<ChunkHash>) -> Result<Vec<ChunkHash>> {

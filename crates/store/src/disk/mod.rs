@@ -167,6 +167,13 @@ impl DiskStore {
         self.shared.control.is_polled_lock_held(name)
     }
 
+    /// Like [`ChunkStore::find_chunk`], but takes little more than `max_length` bytes of memory. A
+    /// chunk that is about as long, or longer, is not found.
+    pub fn find_short_chunk(&self, hash: &ChunkHash, max_length: usize) -> Option<Chunk> {
+        let record = self.view.find_short_record(hash, max_length as u64)?;
+        (record.get_chunk_length() <= max_length).then(|| record.into_chunk().ok())?
+    }
+
     /// Returns the current disk usage.
     pub fn get_usage(&self) -> Result<Usage> {
         let segments = self.view.refresh()?;

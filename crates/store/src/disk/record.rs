@@ -69,9 +69,12 @@ impl Record {
         self.has_references
     }
 
+    pub fn get_chunk_length(&self) -> usize {
+        read_u32(&self.bytes, CHUNK_LENGTH_OFFSET) as usize
+    }
+
     pub fn into_chunk(self) -> Result<Chunk> {
-        let hash = self.hash();
-        let chunk_length = read_u32(&self.bytes, CHUNK_LENGTH_OFFSET) as usize;
+        let (hash, chunk_length) = (self.hash(), self.get_chunk_length());
         Chunk::from_body(Some(hash), chunk_length, Bytes::from(self.bytes).slice(HEADER_LENGTH..))
     }
 }

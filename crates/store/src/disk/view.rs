@@ -101,17 +101,23 @@ impl View {
     /// Returns the newest intact copy of a chunk in the segments seen so far. If there is none,
     /// but there is a copy that is damaged or unreadable, returns that error.
     pub fn find_record(&self, hash: &ChunkHash) -> Result<Option<Location>> {
-        search_segments(&self.get_segments()?, hash)
+        search_segments(&self.get_segments()?, hash, u64::MAX)
     }
 
     /// Returns any intact copy of a chunk in the segments seen so far. The nodes of a tree are
     /// written together, so this tries the segment of the previous result first.
     pub fn find_any_record(&self, hash: &ChunkHash) -> Option<Record> {
+        self.find_short_record(hash, u64::MAX)
+    }
+
+    /// Like [`View::find_any_record`], but reads no record that may be longer than `max_length`.
+    pub fn find_short_record(&self, hash: &ChunkHash, max_length: u64) -> Option<Record> {
         let segments = self.get_segments().ok()?;
         let hint = self.last_segment_index.load(Ordering::Relaxed);
         let others = (0..segments.len()).filter(|&index| index != hint);
         std::iter::once(hint).chain(others).find_map(|index| {
-            let location = search_segments(segments.get(index..=index)?, hash).ok()??;
+            let location =
+                search_segments(segments.get(index..=index)?, hash, max_length).ok()??;
             if index != hint {
                 self.last_segment_index.store(index, Ordering::Relaxed);
             }
@@ -129,14 +135,19 @@ impl View {
     }
 }
 
-fn search_segments(segments: &[Arc<Segment>], hash: &ChunkHash) -> Result<Option<Location>> {
+fn search_segments(
+    segments: &[Arc<Segment>],
+    hash: &ChunkHash,
+    max_length: u64,
+) -> Result<Option<Location>> {
     let key = IndexKey::new(hash);
     let (mut candidates, mut outcome) = (Vec::new(), Ok(None));
     for segment in segments {
         if let Err(error) = segment.find_candidates(key, &mut candidates) {
             outcome = Err(error);
         }
-        for slot in candidates.drain(..).map(|candidate| candidate.slot) {
+        let slots = candidates.drain(..).map(|candidate| candidate.slot);
+        for slot in slots.filter(|slot| !slot.is_intact() || slot.get_max_length() <= max_length) {
             match segment.read_matching_record(slot, hash) {
                 Ok(Some(record)) => {
                     return Ok(Some(Location { segment: segment.clone(), slot, record }));

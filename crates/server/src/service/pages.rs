@@ -1,0 +1,132 @@
+//! The requests for a page of entries or of chunks.
+//!
+//! A page has a few megabytes, so any number of clients may read at once. One entry or chunk can be
+//! much longer. A page ends before it, and the request that starts with it waits for its turn.
+
+use std::sync::Arc;
+
+use anabranch_base::ErrorCode;
+use anabranch_protocol::{BranchPath, EntryBlock, LeaseId, MAX_HASH_COUNT};
+use anabranch_store::{ChunkHash, PackedChunks, StoreError};
+use anabranch_tree::Direction;
+use bytes::Bytes;
+use serde::Serialize;
+
+use super::{check_limit, encode_reply, reply};
+use crate::context::Context;
+use crate::error::{Result, ServerError};
+use crate::state::{BranchLog, State};
+use crate::storage::Storage;
+
+/// The uncompressed size at which a page of chunks ends. It also ends before a chunk of this size.
+const CHUNK_PAGE_BYTES: usize = 4 << 20;
+
+pub(super) trait PageRequest: Send + 'static {
+    type Page: Serialize;
+
+    /// Returns `None` if the first item is long, or is not readable as it is.
+    fn read_short_items(&self, context: &Context) -> Result<Option<Self::Page>>;
+
+    /// Returns at least the first item.
+    fn read_any_items(&self, context: &Context) -> Result<Self::Page>;
+}
+
+pub(super) async fn reply_with_page(
+    context: &Arc<Context>,
+    request: impl PageRequest,
+) -> Result<Bytes> {
+    let read_short = move |context: &Context| {
+        Ok((request.read_short_items(context)?.map(|page| encode_reply(&page)), request))
+    };
+    let (page, request) = context.run_blocking(read_short).await?;
+    if let Some(page) = page {
+        return Ok(page);
+    }
+    let permit = context.admission.admit_long_read().await;
+    let read_any = move |context: &Context| {
+        let _permit = permit;
+        reply(request.read_any_items(context))
+    };
+    context.run_blocking(read_any).await
+}
+
+pub(super) struct EntryRequest {
+    log: Arc<BranchLog>,
+    first: u64,
+    last: u64,
+}
+
+impl EntryRequest {
+    pub fn new(state: &State, path: &BranchPath, first: u64, last: u64) -> Result<Self> {
+        let log = Arc::clone(state.get_log(path)?);
+        let tip_index = log.branch.get_tip().index;
+        if !(1..=tip_index).contains(&first) {
+            let message = format!("the remote's {path} has entries 1 to {tip_index}, not {first}");
+            return Err(ServerError::refuse(ErrorCode::HistoryMismatch, message));
+        }
+        Ok(Self { log, first, last: last.min(tip_index) })
+    }
+}
+
+impl PageRequest for EntryRequest {
+    type Page = Vec<EntryBlock>;
+
+    fn read_short_items(&self, context: &Context) -> Result<Option<Self::Page>> {
+        let nodes = context.storage.get_nodes();
+        let blocks = context.entry_cache.read_page(nodes, &self.log, self.first, self.last)?;
+        Ok(Some(blocks).filter(|blocks| !blocks.is_empty() || self.first > self.last))
+    }
+
+    fn read_any_items(&self, context: &Context) -> Result<Self::Page> {
+        let (nodes, indexes) = (context.storage.get_nodes(), self.first..=self.first);
+        let records = self.log.branch.read_encoded_entries(nodes, indexes, Direction::Forward)?;
+        Ok(vec![EntryBlock::compress_records(&records.collect::<Result<Vec<_>, _>>()?)])
+    }
+}
+
+pub(super) struct ChunkRequest {
+    hashes: Vec<ChunkHash>,
+    /// False if the request names a lease that this node does not have.
+    has_lease: bool,
+}
+
+impl ChunkRequest {
+    /// Renews `lease`.
+    pub fn new(storage: &Storage, hashes: Vec<ChunkHash>, lease: Option<LeaseId>) -> Result<Self> {
+        check_limit("hashes", hashes.len(), MAX_HASH_COUNT)?;
+        Ok(Self { hashes, has_lease: lease.is_none_or(|lease| storage.leases.renew(lease)) })
+    }
+}
+
+impl PageRequest for ChunkRequest {
+    type Page = PackedChunks;
+
+    fn read_short_items(&self, context: &Context) -> Result<Option<PackedChunks>> {
+        let (disk, mut chunks, mut byte_count) = (context.storage.get_disk(), Vec::new(), 0);
+        while byte_count < CHUNK_PAGE_BYTES
+            && let Some(hash) = self.hashes.get(chunks.len())
+            && let Some(chunk) = disk.find_short_chunk(hash, CHUNK_PAGE_BYTES)
+        {
+            byte_count += chunk.bytes().len();
+            chunks.push(chunk);
+        }
+        Ok((!chunks.is_empty()).then(|| PackedChunks::pack(&chunks)))
+    }
+
+    fn read_any_items(&self, context: &Context) -> Result<PackedChunks> {
+        let storage = &context.storage;
+        storage.read_chunks_with_repair(&self.hashes, |error| {
+            if matches!(error, StoreError::Missing(_)) && !self.has_lease {
+                let message = "the node that served the download has failed or restarted";
+                return Err(ServerError::refuse(ErrorCode::Unavailable, message));
+            }
+            // The client chose the hash, so its absence on all nodes does not show damage.
+            match storage.repairer.repair_chunk(&storage.get_disk(), error) {
+                Err(error) if error.get_code() == ErrorCode::Missing => {
+                    Err(ServerError::refuse(ErrorCode::Missing, error.to_string()))
+                }
+                result => result,
+            }
+        })
+    }
+}

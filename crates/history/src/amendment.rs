@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Changeset, CommitId};
+use crate::{Changeset, Commit, CommitId, RowWrite, TableWrites};
 
 /// What an amendment does to the writes that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,4 +28,34 @@ pub struct Amendment {
     pub kind: AmendmentKind,
     /// A copy of the writes. An update lists only the cells that are amended.
     pub writes: Changeset,
+}
+
+impl Commit {
+    /// Returns the amendments with which a descendant undoes everything that this commit did.
+    pub fn list_undoing_amendments(&self) -> Vec<Amendment> {
+        let retract = |changeset: &Changeset| {
+            let mut writes = changeset.clone();
+            writes.tables.iter_mut().for_each(|(_, writes)| remove_observed_base(writes));
+            Amendment { target: self.id(), kind: AmendmentKind::Retract, writes }
+        };
+        let invert = |amendment: &Amendment| {
+            let kind = match amendment.kind {
+                AmendmentKind::Retract => AmendmentKind::Restore,
+                AmendmentKind::Restore => AmendmentKind::Retract,
+                AmendmentKind::Confirm => return None,
+            };
+            Some(Amendment { kind, ..amendment.clone() })
+        };
+        let retractions = self.changesets.iter().map(retract);
+        retractions.chain(self.amendments.iter().filter_map(invert)).collect()
+    }
+}
+
+fn remove_observed_base(writes: &mut TableWrites) {
+    match writes {
+        TableWrites::Rows(writes) => {
+            writes.iter_mut().for_each(|write: &mut RowWrite| write.observed_base = None);
+        }
+        TableWrites::Bulk(write) => (write.base, write.lineage) = Default::default(),
+    }
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use anabranch_base::compute_hash;
 use anabranch_migrate::Lineage;
 use anabranch_table::{
-    ColumnId, Key, Row, RowChange, RowId, SchemaVersion, TableId, TableSchema, Value,
+    ColumnId, Key, Row, RowChange, RowId, SchemaVersion, TableId, TableSchema, Value, diff_rows,
 };
 use anabranch_tree::{Edit, NodeStore, Tree};
 use bytes::Bytes;
+use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 
 use crate::{HistoryError, Result};
@@ -22,6 +23,16 @@ pub struct Changeset {
     pub tables: Vec<(TableId, TableWrites)>,
 }
 
+impl Changeset {
+    pub(crate) fn from_rows(version: SchemaVersion, rows: &BTreeMap<RowId, RowWrite>) -> Self {
+        let tables = rows.iter().chunk_by(|(row, _)| row.table);
+        let tables = tables.into_iter().map(|(table, writes)| {
+            (table, TableWrites::Rows(writes.map(|(_, write)| write.clone()).collect()))
+        });
+        Self { version, tables: tables.collect() }
+    }
+}
+
 /// The writes of one commit to one table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TableWrites {
@@ -29,6 +40,28 @@ pub enum TableWrites {
     Rows(Vec<RowWrite>),
     /// Too many rows to list.
     Bulk(BulkWrite),
+}
+
+impl TableWrites {
+    /// Returns the key and the delta of each written row, in key order.
+    pub fn list_deltas<'a>(
+        &'a self,
+        nodes: &NodeStore,
+        table: &'a TableSchema,
+    ) -> impl Iterator<Item = Result<(Key, RowDelta)>> + use<'a> {
+        let compute_delta = |RowChange { key, before, after }| {
+            Some((key, RowDelta::compute(table, before.as_ref(), after.as_ref())?))
+        };
+        match self {
+            Self::Rows(writes) => Either::Left(
+                writes.iter().map(|write| Ok((write.key.clone(), write.delta.clone()))),
+            ),
+            Self::Bulk(write) => {
+                let changes = diff_rows(nodes, table, &write.before, &write.after);
+                Either::Right(changes.map(|change| Ok(change?)).filter_map_ok(compute_delta))
+            }
+        }
+    }
 }
 
 /// A large write, given as the table's primary tree before and after it.
@@ -100,6 +133,18 @@ pub struct RowWrite {
 }
 
 impl RowWrite {
+    /// Returns an edit that read nothing and had no migrated row underneath it.
+    pub(crate) fn from_delta(key: Key, delta: RowDelta) -> Self {
+        Self {
+            key,
+            delta,
+            kind: WriteKind::Edit,
+            relative_columns: Vec::new(),
+            guarded_columns: Vec::new(),
+            observed_base: None,
+        }
+    }
+
     /// Returns whether this is an update of cells that all differed from the base for its author,
     /// so that an ancestor has written each of them at the same version.
     pub(crate) fn is_overwrite(&self) -> bool {
@@ -176,6 +221,23 @@ impl RowDelta {
             Self::Delete(_) => false,
         };
         columns.iter().filter(is_written).copied().collect()
+    }
+
+    /// Returns what can be amended separately: each column of an update, or `None` for the row.
+    pub fn list_amendable_parts(&self) -> Vec<Option<ColumnId>> {
+        match self {
+            Self::Update(cells) => cells.iter().map(|cell| Some(cell.column)).collect(),
+            Self::Insert(_) | Self::Delete(_) => vec![None],
+        }
+    }
+
+    /// Returns each of [`Self::list_amendable_parts`] with the delta of that part alone.
+    pub(crate) fn split(&self) -> Vec<(Option<ColumnId>, Self)> {
+        let split_cell = |cell: &CellChange| (Some(cell.column), Self::Update(vec![cell.clone()]));
+        match self {
+            Self::Update(cells) => cells.iter().map(split_cell).collect(),
+            Self::Insert(_) | Self::Delete(_) => vec![(None, self.clone())],
+        }
     }
 
     /// Returns the delta from `before` to `after`, or `None` if they are equal.

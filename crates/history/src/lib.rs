@@ -44,11 +44,11 @@ pub use error::{HistoryError, Result};
 pub use history::History;
 pub use log::{PARALLEL_ENTRY_COUNT, map_entries};
 pub use merge::{
-    Conflicted, MergeOutcome, MergeRequest, Merged, PreparedMerge, Upgrade, add_difference,
-    run_both,
+    Conflicted, MAX_CONFLICT_COUNT, MergeOutcome, MergeRequest, Merged, PreparedMerge, Upgrade,
+    add_difference, run_both,
 };
 pub use push::{BatchOutcome, Push, Verdict};
 pub use record::BULK_ROW_COUNT;
-pub use resolution::Resolution;
+pub use resolution::{ConflictedMerge, Resolution, ResolvingWrites, Side};
 pub use stamp::Ancestors;
 pub use timeline::{LogTimeline, RecordVisitor, StoredWriteIndex, Timeline, WriteIndex};

@@ -37,7 +37,7 @@ impl Push {
     }
 
     fn list_writes(&self) -> impl Iterator<Item = &(anabranch_table::TableId, TableWrites)> {
-        let changesets = self.commits.iter().flat_map(|commit| &commit.changesets);
+        let changesets = self.commits.iter().flat_map(|commit| commit.list_affected_changesets());
         changesets.flat_map(|changeset| &changeset.tables)
     }
 

@@ -5,15 +5,16 @@
 use std::collections::HashSet;
 
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitKind, Conflict, Conflicted, LogTimeline, MergeOutcome,
-    MergeRequest, Parent, Upgrade,
+    Branch, Commit, CommitContent, CommitKind, Conflict, LogTimeline, MergeOutcome, MergeRequest,
+    Parent, Upgrade,
 };
 use anabranch_store::ChunkHash;
-use anabranch_table::Snapshot;
+use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
 
 use super::source_log::SourceLog;
-use super::{MergeReport, MergeSource, Merging};
+use super::stop::Stop;
+use super::{MergeReport, MergeSource, Merging, Side};
 use crate::storage::{BranchState, Carried, Update, Workspace};
 use crate::sync::{
     Downloader, Mirrors, MissingHistory, find_tips, list_pending_commits, require_common_chain,
@@ -31,18 +32,6 @@ pub(super) enum Attempt {
     Stopped(Box<Stop>),
 }
 
-/// The conflicts of one stage, with the rows that resolving them chooses from.
-pub(super) struct Stop {
-    pub stage: usize,
-    pub conflicts: Vec<Conflict>,
-    /// The merged rows, with the values of the merge's target in conflicting cells.
-    pub conflicted: Branch,
-    pub ours: Branch,
-    /// Replaces the newest head of `ours`.
-    pub working_rows: Option<Snapshot>,
-    pub theirs: Branch,
-}
-
 /// The commits of one stage, and the branch that they are merged into.
 struct Stage<'a> {
     index: usize,
@@ -51,6 +40,10 @@ struct Stage<'a> {
     start_parents: Vec<Parent>,
     commits: &'a [Commit],
     upgrades: &'a [Upgrade],
+    /// The side that `commits` belong to, and its branch.
+    incoming: (Side, &'a Branch),
+    /// Conflicts that only the remote can find.
+    refusals: &'a [Conflict],
     /// The kind and the message of the commit that holds the stage's resolution.
     kind: CommitKind,
     message: String,
@@ -91,17 +84,15 @@ fn open_mirrors(update: &Update) -> Result<Mirrors> {
 }
 
 impl Merging<'_> {
-    /// Attempts the merge, fetching older versions and entries as it turns out to need them.
-    pub(super) fn attempt(&mut self) -> Result<Attempt> {
+    /// Runs `operation`, fetching older versions and entries as it turns out to need them.
+    pub(super) fn fetch_and_retry<T>(
+        &mut self,
+        operation: impl Fn(&mut Self) -> Result<T>,
+    ) -> Result<T> {
         let mut missing = MissingHistory::default();
         loop {
-            match self.attempt_once() {
-                Ok(Ok((workspace, report))) => {
-                    **self.update = workspace;
-                    self.update.state.stopped_merge = None;
-                    return Ok(Attempt::Merged(report));
-                }
-                Ok(Err(stop)) => return Ok(Attempt::Stopped(stop)),
+            match operation(self) {
+                Ok(result) => return Ok(result),
                 Err(error) => missing.add(error)?,
             }
             let MergeSource::Remote { mirror, .. } = &mut self.source else {
@@ -118,7 +109,19 @@ impl Merging<'_> {
         }
     }
 
-    fn attempt_once(&self) -> Result<OrStop<(Workspace, MergeReport)>> {
+    /// Merges with the resolutions so far.
+    pub(super) fn attempt_merge(&mut self) -> Result<Attempt> {
+        match self.merge_stages()? {
+            Ok((workspace, report)) => {
+                **self.update = workspace;
+                self.update.state.stopped_merge = None;
+                Ok(Attempt::Merged(report))
+            }
+            Err(stop) => Ok(Attempt::Stopped(stop)),
+        }
+    }
+
+    fn merge_stages(&self) -> Result<OrStop<(Workspace, MergeReport)>> {
         let old: &Workspace = self.update;
         let mut new = old.clone();
         let committed = match &self.source {
@@ -160,29 +163,16 @@ impl Merging<'_> {
             start_parents: vec![Parent::Entry(target.get_tip())],
             commits: &commits,
             upgrades: &upgrades,
+            incoming: (Side::Ours, head),
+            refusals,
             kind: CommitKind::Regular,
             message: "Resolve conflicts with the remote".to_owned(),
             needs_commit: false,
         };
-        let result = match self.merge_stage(&stage, head, &target)? {
+        let result = match self.merge_stage(&stage)? {
             Ok(result) => result,
             stop => return Ok(stop),
         };
-        let is_resolved =
-            |c: &&Conflict| c.rows.iter().any(|row| self.resolutions[0].contains(c.version, row));
-        let conflicts: Vec<_> =
-            refusals.iter().filter(|conflict| !is_resolved(conflict)).cloned().collect();
-        if !conflicts.is_empty() && !result.commits.is_empty() {
-            let (conflicted, ours) = (result.branch, head.clone());
-            return Ok(Err(Box::new(Stop {
-                stage: 0,
-                conflicts,
-                conflicted,
-                ours,
-                working_rows: None,
-                theirs: target,
-            })));
-        }
 
         let mut branch = BranchState::from_published(&target, mirror, state.upstream.clone());
         branch.tips = find_tips(&result.commits);
@@ -237,12 +227,19 @@ impl Merging<'_> {
             start_parents: old.state.branch.list_parents(),
             commits: &commits,
             upgrades: &[],
+            incoming: (Side::Theirs, &source),
+            refusals: &[],
             kind: CommitKind::Regular,
             message: format!("Merge {name}"),
             needs_commit: index < head.get_tip().index,
         };
-        let result = match self.merge_stage(&stage, head, &source)? {
+        let result = match self.merge_stage(&stage)? {
             Ok(result) if !result.commits.is_empty() => result,
+            Err(mut stop) if stop.get_version() < source.get_oldest_held_version() => {
+                stop.incoming_branch =
+                    load_older_version(self.update, &source, source_state, stop.get_version())?;
+                return Ok(Err(stop));
+            }
             other => return Ok(other),
         };
         let parents: HashSet<_> =
@@ -265,12 +262,14 @@ impl Merging<'_> {
     /// Merges the old workspace's uncommitted changes over the new head.
     fn merge_uncommitted(&self, new: &mut Workspace) -> Result<OrStop<()>> {
         let old: &Workspace = self.update;
-        let create_stage = |index, start, start_parents, commits| Stage {
+        let create_stage = |index, start, start_parents, commits, ours| Stage {
             index,
             start,
             start_parents,
             commits,
             upgrades: &[],
+            incoming: (Side::Ours, ours),
+            refusals: &[],
             kind: CommitKind::Carried,
             message: String::new(),
             needs_commit: false,
@@ -282,78 +281,113 @@ impl Merging<'_> {
         new.store_objects()?;
         let head = new.get_head().clone();
         if let Some(carried) = &old.get_working_set().carried {
-            let stage = create_stage(1, &head, new.state.branch.list_parents(), &carried.commits);
-            let StageResult { branch, commits, .. } =
-                match self.merge_stage(&stage, &carried.branch, &head)? {
-                    Ok(result) => result,
-                    Err(stop) => return Ok(Err(stop)),
-                };
+            let stage = create_stage(
+                1,
+                &head,
+                new.state.branch.list_parents(),
+                &carried.commits,
+                &carried.branch,
+            );
+            let StageResult { branch, commits, .. } = match self.merge_stage(&stage)? {
+                Ok(result) => result,
+                Err(stop) => return Ok(Err(stop)),
+            };
             new.edit_working_set().carried = Some(Carried { commits, branch });
         }
         let clean = new.get_clean_branch().clone();
-        let content =
-            self.update.repository.describe_commit(old.get_head(), CommitKind::Carried, "");
+        let content = self.signature.describe_commit(old.get_head(), CommitKind::Carried, "");
         let Some(commit) = old.record_commit(content)? else { return Ok(Ok(())) };
-        let commits = [commit];
-        let stage = create_stage(2, &clean, new.list_parents(), &commits);
-        match self.merge_stage(&stage, old.get_clean_branch(), &clean)? {
+        let commits = [commit.clone()];
+        let stage = create_stage(2, &clean, new.list_parents(), &commits, old.get_clean_branch());
+        match self.merge_stage(&stage)? {
             Ok(result) => new.set_synced_rows(&old.get_history().get_head(&result.branch)?).map(Ok),
-            Err(stop) => {
-                Ok(Err(Box::new(Stop { working_rows: Some(old.get_snapshot()?), ..*stop })))
+            Err(mut stop) => {
+                let rows = old.get_snapshot()?;
+                stop.incoming_branch =
+                    old.get_history().append_commit(&stop.incoming_branch, commit, &rows)?;
+                Ok(Err(stop))
             }
         }
     }
 
-    fn merge_stage(
-        &self,
-        stage: &Stage,
-        ours: &Branch,
-        theirs: &Branch,
-    ) -> Result<OrStop<StageResult>> {
-        let (repository, history) = (&self.update.repository, self.update.get_history());
+    fn merge_stage(&self, stage: &Stage) -> Result<OrStop<StageResult>> {
+        let history = self.update.get_history();
         let timeline = LogTimeline::default();
         let mut commits = history.list_missing_commits(stage.start, &timeline, stage.commits)?;
         let resolution = &self.resolutions[stage.index];
         let has_input = !commits.is_empty() || !stage.upgrades.is_empty();
         let needs_commit = has_input && (stage.needs_commit || !resolution.is_empty());
         let own_commit = needs_commit.then(|| {
-            let changesets = resolution.to_changesets();
+            let head = self.update.get_head();
+            let header = self.signature.describe_commit(head, stage.kind, &stage.message);
+            let content = resolution.to_commit_content(header);
             // A resolution below the clone's unpublished migrations must be pushable before them.
-            let written = changesets.iter().map(|changeset| changeset.version);
+            let written = content.list_affected_changesets().map(|changeset| changeset.version);
             let versions = commits.iter().map(|commit| commit.schema_version).chain(written);
             let schema_version = versions.fold(stage.start.get_version(), Ord::max);
-            let info = self.update.get_head().get_version_info(schema_version);
             Commit::new(CommitContent {
                 parents: [stage.start_parents.clone(), find_tips(&commits)].concat(),
-                changesets,
                 schema_version,
-                chain_hash: info.unwrap_or_default().chain_hash,
-                ..repository.describe_commit(self.update.get_head(), stage.kind, &stage.message)
+                chain_hash: head.get_version_info(schema_version).unwrap_or_default().chain_hash,
+                ..content
             })
         });
         commits.extend(own_commit.clone());
         let request = MergeRequest {
             commits: &commits,
             upgrades: stage.upgrades,
-            time: repository.get_time(),
+            time: self.update.repository.get_time(),
             keeps_conflicted_rows: true,
+            lists_all_conflicts: self.lists_all_conflicts,
             ..MergeRequest::default()
         };
-        let branch = match history.merge(stage.start, &timeline, request)? {
-            MergeOutcome::Merged(merged) => merged.branch,
-            MergeOutcome::Unchanged => stage.start.clone(),
-            MergeOutcome::Conflicted(conflicted) => {
-                let Conflicted { conflicts, branch } = *conflicted;
-                return Ok(Err(Box::new(Stop {
-                    stage: stage.index,
-                    conflicts,
-                    conflicted: branch.unwrap_or_else(|| stage.start.clone()),
-                    ours: ours.clone(),
-                    working_rows: None,
-                    theirs: theirs.clone(),
-                })));
-            }
+        let (branch, mut conflicts) = match history.merge(stage.start, &timeline, request)? {
+            MergeOutcome::Merged(merged) => (Some(merged.branch), Vec::new()),
+            MergeOutcome::Unchanged => (None, Vec::new()),
+            MergeOutcome::Conflicted(conflicted) => (conflicted.branch, conflicted.conflicts),
         };
-        Ok(Ok(StageResult { branch, commits, own_commit }))
+        let branch = branch.unwrap_or_else(|| stage.start.clone());
+        if conflicts.is_empty() && !commits.is_empty() {
+            let is_open =
+                |it: &&Conflict| !it.rows.iter().any(|row| resolution.contains(it.version, row));
+            conflicts.extend(stage.refusals.iter().filter(is_open).cloned());
+        }
+        if conflicts.is_empty() {
+            return Ok(Ok(StageResult { branch, commits, own_commit }));
+        }
+        Ok(Err(Box::new(Stop {
+            stage: stage.index,
+            conflicts,
+            start: stage.start.clone(),
+            timeline,
+            commits,
+            upgrades: stage.upgrades.to_vec(),
+            resolving_commit: own_commit.as_ref().map(Commit::id),
+            conflicted: branch,
+            incoming_side: stage.incoming.0,
+            incoming_branch: stage.incoming.1.clone(),
+        })))
+    }
+}
+
+/// Returns `branch`, which `state` describes, with the rows of the older `version`.
+fn load_older_version(
+    update: &Update,
+    branch: &Branch,
+    state: &BranchState,
+    version: SchemaVersion,
+) -> Result<Branch> {
+    let mirrors = update.repository.open_origin_mirrors(&update.stores, &update.state, state)?;
+    let pending =
+        list_pending_commits(update.stores.get_nodes(), branch, state, state.published.index)?;
+    let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+    let mut missing = MissingHistory { oldest_version: Some(version), first_index: None };
+    loop {
+        let start = mirrors.load_state(state.published, state.published_version, missing)?.branch;
+        let newest = branch.get_version();
+        match update.repository.merge_selection(update, &start, branch, &commits, newest) {
+            Ok((merged, _)) => return Ok(merged),
+            Err(error) => missing.add(error)?,
+        }
     }
 }

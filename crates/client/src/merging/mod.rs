@@ -1,38 +1,32 @@
 //! Merging the remote's state or another branch with the clone's work, and resolving conflicts.
 //!
-//! A merge that has conflicts changes nothing but the record of itself. Each resolution adds writes
+//! A merge that has conflicts changes nothing but the record of itself. Each resolution adds
 //! to that record and repeats the merge, and the clone moves once the merge succeeds.
 
 mod attempt;
 mod report;
 mod resolve;
 mod source_log;
+mod statements;
+mod stop;
 
-use anabranch_base::{ErrorCode, Record};
+use anabranch_base::ErrorCode;
+pub use anabranch_history::Side;
 use anabranch_history::{
     Branch, Commit, CommitId, Conflict, History, LogTimeline, MergeOutcome, MergeRequest,
     Resolution, Upgrade,
 };
 use anabranch_store::ChunkHash;
-use anabranch_tree::{Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::attempt::widen_branch;
-use self::attempt::{Attempt, STAGE_COUNT, Stop};
+use self::attempt::{Attempt, STAGE_COUNT};
 pub use self::report::{ConflictReport, NamedRow};
 pub(crate) use self::report::{name_key, name_row};
 pub use self::resolve::ResolveReport;
-use crate::storage::{BranchState, Update, Workspace};
+use self::stop::{Signature, Stop, StoppedMerge};
+use crate::storage::{BranchState, Update};
 use crate::{Error, Repository, Result};
-
-/// One side of a conflict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Side {
-    /// The clone's current branch and its uncommitted changes.
-    Ours,
-    /// The remote, or the branch that is being merged.
-    Theirs,
-}
 
 /// What a merge does with conflicts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,42 +63,25 @@ pub(crate) enum MergeSource {
     Branch { name: String, state: Box<BranchState> },
 }
 
-/// The record of a merge that stopped.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoppedMerge {
-    source: MergeSource,
-    resolutions: [Resolution; STAGE_COUNT],
-    /// The head and the working set that `resolutions` were made for.
-    resolved_objects: (ChunkHash, Option<ChunkHash>),
-    pub reports: Vec<ConflictReport>,
-}
-
-impl Record for StoppedMerge {
-    const NAME: &'static str = "stopped merge";
-    const FORMAT_VERSION: u8 = 1;
-}
-
-impl VisitTrees for StoppedMerge {
-    fn visit_trees(&self, _visit: &mut dyn FnMut(&Tree)) {}
-}
-
-impl Workspace {
-    pub(crate) fn read_stopped_merge(&self) -> Result<Option<StoppedMerge>> {
-        let object = self.state.stopped_merge.as_ref().map(|(object, _)| object);
-        Ok(object.map(|hash| self.stores.get_nodes().get_object(hash)).transpose()?)
-    }
-}
-
 /// One merge in a locked clone.
 pub(crate) struct Merging<'a> {
     update: &'a mut Update,
     source: MergeSource,
     resolutions: [Resolution; STAGE_COUNT],
+    signature: Signature,
+    lists_all_conflicts: bool,
 }
 
 impl<'a> Merging<'a> {
     pub fn new(update: &'a mut Update, source: MergeSource) -> Self {
-        Self { update, source, resolutions: Default::default() }
+        let signature = Signature::new(update);
+        Self {
+            update,
+            source,
+            resolutions: Default::default(),
+            signature,
+            lists_all_conflicts: false,
+        }
     }
 
     /// Continues the stopped merge. Its resolutions are discarded if the clone has changed since.
@@ -114,31 +91,43 @@ impl<'a> Merging<'a> {
             .ok_or_else(|| Error::refuse(ErrorCode::Usage, "there is no conflict to resolve"))?;
         let is_current =
             stopped.resolved_objects == (update.state.branch.head, update.state.working_set);
-        let resolutions = if is_current { stopped.resolutions } else { Default::default() };
-        Ok(Self { update, source: stopped.source, resolutions })
+        let mut merging = Self::new(update, stopped.source);
+        if is_current {
+            merging.resolutions = stopped.resolutions;
+            merging.signature = stopped.signature.unwrap_or(merging.signature);
+        }
+        Ok(merging)
     }
 
     /// Moves the workspace to the merged state, or records the conflicts in it and fails.
     pub fn run(mut self, policy: ConflictPolicy) -> Result<MergeReport> {
+        self.lists_all_conflicts = policy != ConflictPolicy::Stop;
         let mut resolved_conflict_count = 0;
         loop {
-            let stop = match self.attempt()? {
+            match self.fetch_and_retry(|merging| merging.apply_policy(policy))? {
                 Attempt::Merged(report) => {
                     return Ok(MergeReport { resolved_conflict_count, ..report });
                 }
-                Attempt::Stopped(stop) => stop,
-            };
-            let ConflictPolicy::Choose(side) = policy else {
-                self.record_stop(&stop)?;
-                let first = stop.conflicts[0].message.clone();
-                return Err(Error::Conflict { conflict_count: stop.conflicts.len(), first });
-            };
-            if let Err(error) = self.choose_side(&stop, &stop.conflicts, side) {
-                self.record_stop(&stop)?;
-                return Err(error);
+                Attempt::Stopped(stop) => resolved_conflict_count += stop.conflicts.len(),
             }
-            resolved_conflict_count += stop.conflicts.len();
         }
+    }
+
+    /// Attempts the merge. If it stops, this resolves the conflicts by `policy` or fails.
+    fn apply_policy(&mut self, policy: ConflictPolicy) -> Result<Attempt> {
+        let attempt = self.attempt_merge()?;
+        let Attempt::Stopped(stop) = &attempt else { return Ok(attempt) };
+        let result = match policy {
+            ConflictPolicy::Choose(side) => self.choose_side(stop, &stop.conflicts, side),
+            ConflictPolicy::Stop => {
+                let first = stop.conflicts[0].message.clone();
+                Err(Error::Conflict { conflict_count: stop.conflicts.len(), first })
+            }
+        };
+        if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Conflict) {
+            self.record_stop(stop)?;
+        }
+        result.map(|()| attempt)
     }
 
     fn record_stop(&mut self, stop: &Stop) -> Result<()> {
@@ -147,9 +136,11 @@ impl<'a> Merging<'a> {
             MergeSource::Remote { mirror, .. } => (Vec::new(), vec![*mirror]),
             MergeSource::Branch { state, .. } => (vec![state.head], state.pins.clone()),
         };
+        let is_signature_used = !self.resolutions[1..].iter().all(Resolution::is_empty);
         let stopped = StoppedMerge {
             source: self.source.clone(),
             resolutions: self.resolutions.clone(),
+            signature: is_signature_used.then(|| self.signature.clone()),
             resolved_objects: (self.update.state.branch.head, self.update.state.working_set),
             reports: stop.create_reports(self.update.get_history())?,
         };

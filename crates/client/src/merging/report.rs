@@ -1,11 +1,11 @@
 //! Conflicts as users see them: with names, keys and the rows of both sides.
 
-use anabranch_history::{Conflict, ConflictKind, History, HistoryError};
+use anabranch_history::{Conflict, ConflictKind, History, MAX_CONFLICT_COUNT};
 use anabranch_table::{Row, RowId, SchemaVersion, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 use super::Side;
-use super::attempt::Stop;
+use super::stop::Stop;
 use crate::{Error, Result};
 
 /// Column names with their values.
@@ -46,45 +46,12 @@ pub(crate) fn name_key(table: &TableSchema, key: &[u8]) -> Result<NamedRow> {
 }
 
 impl Stop {
-    /// Returns `row` of `version` as `side` has it. A side on an older version has the row that the
-    /// migration makes of the merged older rows.
-    pub fn get_side_row(
-        &self,
-        history: &History,
-        side: Side,
-        version: SchemaVersion,
-        row: &RowId,
-    ) -> Result<Option<Row>> {
-        let (branch, working_rows) = match side {
-            Side::Ours => (&self.ours, self.working_rows.as_ref()),
-            Side::Theirs => (&self.theirs, None),
-        };
-        if version > branch.get_version() {
-            return Ok(history.get_base_row(&self.conflicted, version, row)?);
-        }
-        let rows = match working_rows.filter(|rows| rows.schema.version == version) {
-            Some(rows) => rows.clone(),
-            None => history.get_head_at(branch, version)?,
-        };
-        Ok(rows.get_row(history.get_nodes(), row.table, &row.key)?)
-    }
-
-    /// Like [`Self::get_side_row`], but a row of a version that `side` does not hold is absent.
-    pub fn find_held_side_row(
-        &self,
-        history: &History,
-        side: Side,
-        version: SchemaVersion,
-        row: &RowId,
-    ) -> Result<Option<Row>> {
-        match self.get_side_row(history, side, version, row) {
-            Err(Error::History(HistoryError::VersionNotHeld(_))) => Ok(None),
-            result => result,
-        }
-    }
-
     pub fn create_reports(&self, history: &History) -> Result<Vec<ConflictReport>> {
-        self.conflicts.iter().map(|conflict| self.create_report(history, conflict)).collect()
+        self.conflicts
+            .iter()
+            .take(MAX_CONFLICT_COUNT)
+            .map(|conflict| self.create_report(history, conflict))
+            .collect()
     }
 
     fn create_report(&self, history: &History, conflict: &Conflict) -> Result<ConflictReport> {
@@ -98,7 +65,8 @@ impl Stop {
         let read_side = |side| {
             let Some(row_id) = conflict.rows.first() else { return Ok(None) };
             let table = schema.require_table(row_id.table)?;
-            let row = self.find_held_side_row(history, side, conflict.version, row_id)?;
+            let row =
+                self.to_merge(history).find_side_row(side, conflict.version, row_id)?.flatten();
             Ok::<_, Error>(row.map(|row| name_row(table, row)))
         };
         let (table, key) = rows.next().unwrap_or_default();

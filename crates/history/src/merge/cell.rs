@@ -3,6 +3,7 @@
 use anabranch_table::{Column, ColumnId, MergeRule, Row, TableSchema, Value};
 use itertools::Itertools;
 
+use super::amended::{AmendedWrite, WriteStatus};
 use crate::stamp::{Stamp, find_heads};
 use crate::{CellChange, Result, RowDelta, RowWrite};
 
@@ -83,6 +84,19 @@ pub(crate) struct Candidate {
     is_relative: bool,
 }
 
+/// What a cell inherits from the cells of older versions that it is a copy of.
+#[derive(Default)]
+pub(crate) struct Inherited {
+    pub candidates: Vec<Candidate>,
+    pub amended: Vec<AmendedWrite>,
+}
+
+impl Inherited {
+    pub fn is_empty(&self) -> bool {
+        self.candidates.is_empty() && self.amended.is_empty()
+    }
+}
+
 /// The writes to one cell at one version that no other write at that version supersedes.
 pub(crate) struct CellHeads<'a> {
     at: ColumnReference<'a>,
@@ -105,7 +119,7 @@ impl<'a> CellHeads<'a> {
         &self,
         mut inherited: Vec<Candidate>,
     ) -> (Vec<Candidate>, Vec<Candidate>) {
-        let is_seen = |stamp: &Stamp| self.heads.iter().any(|head| head.stamp.includes(stamp));
+        let is_seen = |stamp: &Stamp| self.has_seen(stamp);
         inherited.retain(|candidate| !candidate.stamp.as_ref().is_some_and(is_seen));
         let create_candidate = |head: &&DecodedWrite| {
             Some(Candidate {
@@ -117,12 +131,33 @@ impl<'a> CellHeads<'a> {
         (self.heads.iter().filter_map(create_candidate).collect(), inherited)
     }
 
+    fn has_seen(&self, stamp: &Stamp) -> bool {
+        self.heads.iter().any(|head| head.stamp.includes(stamp))
+    }
+
+    /// Returns whether the heads build on another status of the `amended` write to this cell, and
+    /// conflict with its current one. Under a rule, they stand against an undone update.
+    pub fn has_conflict_with(&self, amended: &AmendedWrite) -> bool {
+        amended.is_stale_in_view(|stamp| self.has_seen(stamp))
+            && (self.at.column.merge_rule.is_none()
+                || amended.get_status() == WriteStatus::Disputed)
+    }
+
     /// Merges the heads with the base cell and the older-version writes that produced it.
     /// Returns `None` for a conflict.
-    pub fn merge(&self, base: Option<&Value>, inherited: Vec<Candidate>) -> Option<Value> {
-        let (mut candidates, unseen) = self.list_candidates(inherited);
+    pub fn merge(&self, base: Option<&Value>, inherited: Inherited) -> Option<Value> {
+        if self.heads.is_empty() {
+            return base.cloned();
+        }
+        let is_stale = |amended: &AmendedWrite| amended.is_stale_in_view(|it| self.has_seen(it));
+        let is_base_amended = inherited.amended.iter().any(is_stale);
+        if is_base_amended && self.at.column.merge_rule.is_none() {
+            return None;
+        }
+        let (mut candidates, unseen) = self.list_candidates(inherited.candidates);
         if let Some(base) = base
             && unseen.is_empty()
+            && !is_base_amended
             && !self.heads.iter().any(|head| head.get_observed_value(self.at) == Some(base))
         {
             candidates.push(Candidate { stamp: None, value: base.clone(), is_relative: true });

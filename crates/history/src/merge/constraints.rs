@@ -7,7 +7,6 @@ use anabranch_table::{
 };
 use parking_lot::Mutex;
 
-use super::MAX_CONFLICT_COUNT;
 use super::validate::{list_batches, visit_batches};
 use crate::history::get_table;
 use crate::{Conflict, History, Result};
@@ -32,15 +31,15 @@ pub(super) fn find_difference_conflicts(
     before: &Snapshot,
     head: &Snapshot,
     table_id: TableId,
+    max_count: usize,
 ) -> Result<Vec<Conflict>> {
     let table = get_table(&head.schema, table_id)?;
     let (before, after) = (before.get_rows_tree(table_id), head.get_rows_tree(table_id));
     let context = history.get_context();
-    let violations =
-        Mutex::new(find_bulk_violations(context, head, table_id, &before, MAX_CONFLICT_COUNT)?);
+    let violations = Mutex::new(find_bulk_violations(context, head, table_id, &before, max_count)?);
     if !table.checks.is_empty() {
         let batches = list_batches(diff_rows(history.get_nodes(), table, &before, &after));
-        let batches = batches.take_while(|_| violations.lock().len() < MAX_CONFLICT_COUNT);
+        let batches = batches.take_while(|_| violations.lock().len() < max_count);
         visit_batches(batches, |batch| -> Result<()> {
             let changes = batch.into_iter().collect::<Result<Vec<_>, _>>()?;
             let found = find_check_violations(table, &changes)?;

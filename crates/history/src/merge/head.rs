@@ -15,7 +15,7 @@ use super::rebase::RebasedRows;
 use super::row::RowMerger;
 use super::validate::list_batches;
 use super::window::{BulkWrites, Window, scan_window};
-use super::{MAX_CONFLICT_COUNT, OrConflicts, PARALLEL_ROW_COUNT};
+use super::{OrConflicts, PARALLEL_ROW_COUNT};
 use crate::base_view::BaseView;
 use crate::changeset::{edit_rows, read_row};
 use crate::effect::{BaseEffect, ImpliedDeltas, TreeEffect, list_implied_deltas, list_overrides};
@@ -56,6 +56,7 @@ pub(super) struct HeadMerger<'a> {
     pub entry: &'a Entry,
     pub base: Option<&'a BaseEffect>,
     pub keeps_conflicted_rows: bool,
+    pub max_conflict_count: usize,
 }
 
 impl HeadMerger<'_> {
@@ -86,7 +87,13 @@ impl HeadMerger<'_> {
             let current_rows = current.get_rows_tree(table_id);
             let start_rows =
                 work.adopted_rows.clone().unwrap_or_else(|| start.get_rows_tree(table_id));
-            let table = TableMerger { rows: &self.rows, base, current_rows, start_rows };
+            let table = TableMerger {
+                rows: &self.rows,
+                base,
+                current_rows,
+                start_rows,
+                max_conflict_count: self.max_conflict_count,
+            };
             let mut conflicts = Vec::new();
             let merged = if work.is_streamed() {
                 Either::Right((table_id, table.merge_stream(work, is_unbounded, &mut conflicts)?))
@@ -122,7 +129,13 @@ impl HeadMerger<'_> {
                 map_batch(&listed, row_count, PARALLEL_ROW_COUNT, check_table);
             conflicts = found?.concat();
             for (table_id, _) in &streamed {
-                conflicts.extend(find_difference_conflicts(history, &start, &head, *table_id)?);
+                conflicts.extend(find_difference_conflicts(
+                    history,
+                    &start,
+                    &head,
+                    *table_id,
+                    self.max_conflict_count,
+                )?);
             }
             let get_identity =
                 |c: &Conflict| (c.kind, c.rows.iter().cloned().collect::<BTreeSet<_>>());
@@ -175,7 +188,8 @@ impl HeadMerger<'_> {
         } else if let Some((first_position, bulk_writes)) = self.find_adoptable_writes()? {
             // The author's tree is the result, except for rows that others have written.
             let unseen = scan_window(reader, version, first_position)?;
-            if !unseen.has_older_writes && unseen.bulk_writes.is_empty() {
+            let has_bulk_amendment = incoming.bulk_writes.len() > bulk_writes.len();
+            if !unseen.has_older_writes && unseen.bulk_writes.is_empty() && !has_bulk_amendment {
                 let is_adopted =
                     |row: &RowId| bulk_writes.iter().any(|(table, _)| *table == row.table);
                 add_rows(unseen.rows.into_iter().filter(is_adopted).collect(), false);
@@ -273,6 +287,7 @@ struct TableMerger<'a> {
     current_rows: Tree,
     /// The tree that the results are applied to.
     start_rows: Tree,
+    max_conflict_count: usize,
 }
 
 impl TableMerger<'_> {
@@ -286,7 +301,7 @@ impl TableMerger<'_> {
         let outcomes: Result<Vec<_>> = map_batch(keys, keys.len(), PARALLEL_ROW_COUNT, merge_key);
         let mut changes = Vec::with_capacity(keys.len());
         for (change, conflict) in outcomes? {
-            conflicts.extend(conflict.filter(|_| conflicts.len() < MAX_CONFLICT_COUNT));
+            conflicts.extend(conflict.filter(|_| conflicts.len() < self.max_conflict_count));
             if change.before != change.after {
                 changes.push(change);
             }

@@ -1,8 +1,8 @@
 //! Finds the older-version writes that a cell inherits through the migrations that copied it.
 
-use anabranch_table::{ColumnId, RowId, SchemaVersion};
+use anabranch_table::{ColumnId, RowId, SchemaVersion, TableSchema};
 
-use super::cell::{Candidate, CellHeads, ColumnReference};
+use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::row::RowMerger;
 use crate::Result;
 use crate::changeset::get_column_index;
@@ -16,11 +16,31 @@ impl RowMerger<'_> {
         row: &RowId,
         column: ColumnId,
         first_position: u64,
-    ) -> Result<Vec<Candidate>> {
+    ) -> Result<Inherited> {
         if first_position >= self.older_write_end_position {
-            return Ok(Vec::new());
+            return Ok(Inherited::default());
         }
         self.list_inherited_at(self.version, row, column, first_position)
+    }
+
+    /// Returns whether the base has `row` because of an amendment that one of `heads` did not see,
+    /// whose author had inserted the row instead.
+    pub fn is_restored_under_insert(
+        &self,
+        table: &TableSchema,
+        row: &RowId,
+        heads: &[&DecodedWrite],
+    ) -> Result<bool> {
+        for head in heads.iter().filter(|head| head.write.observed_base.is_none()) {
+            for column in &table.columns {
+                let first_position = head.stamp.ancestors.get_prefix();
+                let amended = self.list_inherited(row, column.id, first_position)?.amended;
+                if amended.iter().any(|write| write.column.is_none() && write.is_stale_for(head)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn list_inherited_at(
@@ -29,8 +49,8 @@ impl RowMerger<'_> {
         row: &RowId,
         column: ColumnId,
         first_position: u64,
-    ) -> Result<Vec<Candidate>> {
-        let mut candidates = Vec::new();
+    ) -> Result<Inherited> {
+        let mut result = Inherited::default();
         for source in self.get_lineage().list_sources(version, row)? {
             let copy = source.copied_columns.iter().find(|(target, _)| *target == column);
             let Some(&(_, column)) = copy else { continue };
@@ -38,16 +58,20 @@ impl RowMerger<'_> {
             let schema = self.history.get_schema(self.branch, version)?;
             let table = get_table(&schema, row.table)?;
             let index = get_column_index(table, column)?;
-            let writes = self.list_writes(version, table, &row.key, first_position)?;
+            let (writes, amended) =
+                self.get_writes().list_live(version, table, &row.key, first_position, |_| true)?;
             let at = ColumnReference { column: &table.columns[index], index };
             let mut inherited = self.list_inherited_at(version, row, column, first_position)?;
             if !inherited.is_empty() && !self.has_base_row(version, row, first_position)? {
-                inherited.clear();
+                inherited = Inherited::default();
             }
-            let (written, unseen) = CellHeads::find(&writes, at).list_candidates(inherited);
-            candidates.extend(written.into_iter().chain(unseen));
+            let (written, unseen) =
+                CellHeads::find(&writes, at).list_candidates(inherited.candidates);
+            result.candidates.extend(written.into_iter().chain(unseen));
+            result.amended.extend(amended.into_iter().filter(|write| write.is_writing(column)));
+            result.amended.extend(inherited.amended);
         }
-        Ok(candidates)
+        Ok(result)
     }
 
     /// Returns whether the base of `version` has `row`, one of whose sources was affected by a

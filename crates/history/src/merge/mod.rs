@@ -5,6 +5,7 @@
 //! migration into that version's base, where they meet its commits as concurrent writes; and so on.
 //! The first version that has conflicts ends the merge.
 
+mod amended;
 mod cell;
 mod claim;
 mod constraints;
@@ -16,31 +17,38 @@ mod placement;
 mod pool;
 mod rebase;
 mod rebased_row;
+mod rewound;
 mod row;
 mod update;
 mod validate;
 mod window;
+mod writes;
 
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
 use anabranch_table::{SchemaVersion, Snapshot};
 use anabranch_tree::{Tree, map_batch, persist_trees};
 use parking_lot::Mutex;
 
+pub(crate) use self::amended::{WriteStatus, list_amended_writes};
 pub use self::counter::add_difference;
 use self::head::HeadMerger;
 pub use self::pool::run_both;
 use self::rebase::{RebasedRows, Rebaser};
+use self::rewound::RewoundRows;
 use self::row::RowMerger;
+pub(crate) use self::window::visit_entries;
+pub(crate) use self::writes::WriteReader;
 use crate::effect::{BaseEffect, VersionEffect};
 use crate::timeline::{
     Layer, RecordBlock, TimelineReader, list_commit_records, list_effect_records,
+    list_entry_records,
 };
 use crate::{
     AcceptedCommit, Branch, ClaimGuard, Commit, Conflict, Entry, History, Result, Timeline,
 };
 
-/// A merge reports at most this many conflicts. Resolving them reveals the next ones.
-const MAX_CONFLICT_COUNT: usize = 10_000;
+/// By default, a merge reports at most this many conflicts. Resolving them reveals the next ones.
+pub const MAX_CONFLICT_COUNT: usize = 10_000;
 
 /// Outside a thread pool, fewer rows or commits than this are processed on the calling thread.
 const PARALLEL_ROW_COUNT: usize = 256;
@@ -74,6 +82,14 @@ pub struct MergeRequest<'a> {
     pub claim_guard: Option<&'a ClaimGuard>,
     /// Whether to build [`Conflicted::branch`].
     pub keeps_conflicted_rows: bool,
+    /// Whether to report more than [`MAX_CONFLICT_COUNT`] conflicts, to resolve all in one round.
+    pub lists_all_conflicts: bool,
+}
+
+impl MergeRequest<'_> {
+    fn get_max_conflict_count(&self) -> usize {
+        if self.lists_all_conflicts { usize::MAX } else { MAX_CONFLICT_COUNT }
+    }
 }
 
 /// The result of a merge.
@@ -165,6 +181,7 @@ impl History {
             map_batch(&stamped, stamped.len(), PARALLEL_ROW_COUNT, index_commit);
         let records = RecordBlock::concatenate(&records?);
         reader.incoming = Layer::new(records, entry.get_end_position());
+        validate::validate_amendment_targets(&reader, &stamped)?;
 
         let mut merger = Merger { history: self, reader: &reader, request, entry: &entry, output };
         let merged = match prepared {
@@ -187,7 +204,7 @@ impl History {
                 Ok(MergeOutcome::Merged(Box::new(Merged { branch, entry, staged_run, records })))
             }
             Err(mut conflicts) => {
-                conflicts.truncate(MAX_CONFLICT_COUNT);
+                conflicts.truncate(request.get_max_conflict_count());
                 let branch = request.keeps_conflicted_rows.then_some(branch);
                 Ok(MergeOutcome::Conflicted(Box::new(Conflicted { conflicts, branch })))
             }
@@ -222,7 +239,7 @@ impl History {
     }
 
     /// Propagates `run` to `input`. Rows that make the migration fail are conflicts.
-    fn propagate(
+    pub(crate) fn propagate(
         &self,
         plan: &Plan,
         run: &MigrationRun,
@@ -237,6 +254,23 @@ impl History {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// Returns the entry that merging `request` into `branch` would add, without effects, and a reader
+/// that has indexed it.
+pub(crate) fn index_commits<'a>(
+    history: &'a History,
+    branch: &'a Branch,
+    timeline: &'a dyn Timeline,
+    request: MergeRequest,
+) -> Result<(TimelineReader<'a>, Entry)> {
+    let mut reader = TimelineReader::new(history.get_nodes(), branch, timeline);
+    let commits = placement::place_commits(&reader, request.commits, request.token_ids)?;
+    let entry = Entry { commits, ..Entry::new(branch, request.time) };
+    let mut records = RecordBlock::default();
+    list_entry_records(&entry, &mut records);
+    reader.incoming = Layer::new(records, entry.get_end_position());
+    Ok((reader, entry))
 }
 
 /// A value, or the conflicts that prevent it.
@@ -321,7 +355,9 @@ impl Merger<'_> {
     ) -> Result<OrConflicts<VersionEffect>> {
         let has_older_writes = base.is_some();
         let observers = Mutex::default();
+        let rewound = RewoundRows::compute(self.history, self.reader, self.entry, version)?;
         let rows = RowMerger {
+            rewound: rewound.as_ref(),
             observers: &observers,
             history: self.history,
             branch: &self.output,
@@ -341,8 +377,13 @@ impl Merger<'_> {
             }
         }
         let keeps_conflicted_rows = self.request.keeps_conflicted_rows;
-        let merger =
-            HeadMerger { rows, entry: self.entry, base: base.as_ref(), keeps_conflicted_rows };
+        let merger = HeadMerger {
+            rows,
+            entry: self.entry,
+            base: base.as_ref(),
+            keeps_conflicted_rows,
+            max_conflict_count: self.request.get_max_conflict_count(),
+        };
         let (head, effects) = merger.merge(rebased, prepared_head)?;
         let root_hash = head.compute_root_hash();
         self.output.get_state_mut(version)?.head = head.tables;

@@ -9,7 +9,7 @@ use super::cell::DecodedWrite;
 use super::row::RowMerger;
 use crate::effect::Observer;
 use crate::history::get_table;
-use crate::stamp::find_heads;
+use crate::stamp::{Stamp, find_heads};
 use crate::{Origin, Result};
 
 fn list_origins(write: &DecodedWrite) -> impl Iterator<Item = &Origin> {
@@ -78,8 +78,10 @@ impl RowMerger<'_> {
         let schema = self.history.get_schema(self.branch, version)?;
         let (table, first_position) =
             (get_table(&schema, target.table)?, self.branch.get_first_position(version));
-        let writes = self.list_writes(version, table, &target.key, first_position)?;
-        let seen = writes.iter().filter(|write| head.stamp.includes(&write.stamp));
+        let has_seen = |stamp: &Stamp| head.stamp.includes(stamp);
+        let (writes, _) =
+            self.get_writes().list_live(version, table, &target.key, first_position, has_seen)?;
+        let seen = writes.iter().filter(|write| has_seen(&write.stamp));
         if find_heads(seen, |write| &write.stamp).iter().any(|w| w.write.observed_base.is_none()) {
             return Ok(false);
         }

@@ -30,7 +30,9 @@ impl RowMerger<'_> {
         let Some(previous_base) = self.find_previous_base(table, row_id)? else { return Ok(None) };
         let filter = WriteFilter::from_position(self.branch.get_first_position(self.version));
         let filter = WriteFilter { includes_overwrites: false, ..filter };
-        let initial_writes = self.select_writes(self.version, table, &row_id.key, filter)?;
+        // An overwrite can outlive the retraction of the write that preceded it.
+        let initial_writes =
+            self.get_writes().select_all(self.version, table, &row_id.key, filter)?;
         if initial_writes.iter().any(|write| write.is_bulk || !write.is_update()) {
             return Ok(None);
         }

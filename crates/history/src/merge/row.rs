@@ -3,23 +3,25 @@
 //! An incoming commit supersedes every write that it saw. So while a row's base is unchanged, only
 //! the cells that incoming commits write are evaluated, against the writes that they did not see.
 //! When an older version changes underneath a row, every write of the row's version is evaluated.
+//! So it is when a write in the log is amended, unless `rewound` has the row from before that write.
 //! `update` and `rebased_row` reach the same results from fewer writes where they can.
 
 use std::collections::BTreeSet;
 
-use anabranch_table::{Key, MergeRule, Row, RowChange, RowId, SchemaVersion, TableSchema};
+use anabranch_table::{Key, MergeRule, Row, RowId, SchemaVersion, TableSchema};
 use parking_lot::Mutex;
 
-use super::cell::{CellHeads, ColumnReference, DecodedWrite};
+use super::amended::{AmendedWrite, list_amended_writes, remove_retracted};
+use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::counter::{add_increments, merge_counter};
+use super::rewound::RewoundRows;
 use super::update::merge_updates;
+use super::writes::WriteReader;
 use crate::base_view::{BaseView, LineageView};
-use crate::changeset::read_row;
 use crate::effect::Observer;
-use crate::record::record_write;
 use crate::stamp::find_heads;
 use crate::timeline::{TimelineReader, WriteFilter};
-use crate::{Branch, Conflict, ConflictKind, History, Result, WriteKind};
+use crate::{Branch, Conflict, ConflictKind, History, Result};
 
 /// The merged row. With a conflict, conflicting cells keep the branch's values.
 pub(crate) struct RowOutcome {
@@ -36,6 +38,7 @@ pub(crate) struct RowMerger<'a> {
     pub version: SchemaVersion,
     /// No commit at this position or a later one writes to an older version.
     pub older_write_end_position: u64,
+    pub rewound: Option<&'a RewoundRows>,
     /// Collects [`crate::effect::VersionEffect::observers`].
     pub observers: &'a Mutex<BTreeSet<Observer>>,
 }
@@ -52,40 +55,65 @@ impl RowMerger<'_> {
     ) -> Result<RowOutcome> {
         let (table, end_position) = (base.table, self.reader.branch.end_position);
         let row_id = RowId { table: table.id, key: key.clone() };
-        let incoming = self.list_writes(self.version, table, key, end_position)?;
-        let first_position = match incoming.iter().map(|w| w.stamp.ancestors.get_prefix()).min() {
-            _ if is_rebased => self.branch.get_first_position(self.version),
-            Some(prefix) => prefix.min(end_position),
-            None => return Ok(RowOutcome { row: current.cloned(), conflict: None }),
-        };
+        let list_amended =
+            |position| list_amended_writes(self.reader, self.version, table, key, position);
+        let filter = WriteFilter::from_position(end_position);
+        let mut incoming = self.get_writes().select_all(self.version, table, key, filter)?;
+        let mut amended = list_amended(find_first_unseen_position(&incoming, end_position))?;
         let base_entry = base.get_row(key)?;
-        if let Some(current) = current.filter(|_| !is_rebased)
-            && let Some(row) = merge_updates(table, current, base_entry.as_ref(), &incoming)
-            && self.find_move(&row_id, &find_heads(incoming.iter(), |w| &w.stamp))?.is_none()
-        {
-            return Ok(RowOutcome { row: Some(row), conflict: None });
+        let is_affecting = |write: &AmendedWrite| {
+            write.is_amended_since(end_position) || incoming.iter().any(|it| write.is_stale_for(it))
+        };
+        if let Some(current) = current.filter(|_| !amended.iter().any(is_affecting)) {
+            if !is_rebased
+                && let Some(row) = merge_updates(table, current, base_entry.as_ref(), &incoming)
+                && self.find_move(&row_id, &find_heads(incoming.iter(), |w| &w.stamp))?.is_none()
+            {
+                return Ok(RowOutcome { row: Some(row), conflict: None });
+            }
+            if is_rebased
+                && let Some((base_row, _)) = &base_entry
+                && let Some(row) =
+                    self.merge_rebased_row(table, &row_id, current, base_row, &incoming)?
+            {
+                return Ok(RowOutcome { row: Some(row), conflict: None });
+            }
         }
-        if is_rebased
-            && let (Some(current), Some((base_row, _))) = (current, &base_entry)
-            && let Some(row) =
-                self.merge_rebased_row(table, &row_id, current, base_row, &incoming)?
-        {
-            return Ok(RowOutcome { row: Some(row), conflict: None });
+        let (base_row, base_digest) = base_entry.unzip();
+
+        // The writes from `start_position` on are evaluated over `start_row`.
+        let start = match is_rebased {
+            true => None,
+            false => self.find_start(table, key, current, &amended)?,
+        };
+        let version_position = self.branch.get_first_position(self.version);
+        let is_partial = start.is_some();
+        let (start_position, start_row) = start.unwrap_or_else(|| (0, base_row.clone()));
+        if is_partial && start_position < end_position {
+            let filter = WriteFilter::from_position(start_position);
+            incoming = self.get_writes().select_all(self.version, table, key, filter)?;
+        }
+        let (first_position, incoming_position) = match is_partial {
+            true => (find_first_unseen_position(&incoming, start_position), start_position),
+            false => (version_position, end_position),
+        };
+        if start_position < end_position {
+            amended = list_amended(first_position)?;
         }
         let is_included = &|position, sequence| {
             let has_seen =
                 |w: &DecodedWrite| w.stamp.ancestors.contains_position(position, sequence);
-            position < end_position && (is_rebased || !incoming.iter().all(has_seen))
+            position < incoming_position && !(is_partial && incoming.iter().all(has_seen))
         };
         // A delete has superseded every update of an absent row.
-        let filter =
-            WriteFilter { first_position, includes_overwrites: current.is_some(), is_included };
-        let mut writes = self.select_writes(self.version, table, key, filter)?;
-        let evaluated_index = if is_rebased { 0 } else { writes.len() };
+        let includes_overwrites = current.is_some() || !amended.is_empty();
+        let filter = WriteFilter { first_position, includes_overwrites, is_included };
+        let mut writes = self.get_writes().select_all(self.version, table, key, filter)?;
         writes.extend(incoming);
-        let (base_row, base_digest) = base_entry.unzip();
-        if writes.is_empty() {
-            return Ok(RowOutcome { row: base_row, conflict: None });
+        remove_retracted(&mut writes, &amended, |_| true);
+        let evaluated = &writes[writes.partition_point(|it| it.stamp.position < start_position)..];
+        if evaluated.is_empty() {
+            return Ok(RowOutcome { row: start_row, conflict: None });
         }
         let report_conflict = |kind, rows, reason: &str| {
             let conflict = self.create_conflict(table, kind, rows, Vec::new(), reason);
@@ -102,6 +130,10 @@ impl RowMerger<'_> {
         let exists = !heads[0].is_delete();
         if heads.iter().any(|head| head.is_delete() == exists)
             || (!is_base_seen && base_row.is_some() != exists)
+            || amended.iter().any(|it| heads.iter().any(|head| it.has_existence_conflict(head)))
+            || (exists
+                && base_row.is_some()
+                && self.is_restored_under_insert(table, &row_id, &heads)?)
         {
             return report_conflict(ConflictKind::Existence, vec![row_id], EXISTENCE_REASON);
         }
@@ -109,11 +141,9 @@ impl RowMerger<'_> {
             return Ok(RowOutcome { row: None, conflict: None });
         }
 
-        let evaluated = &writes[evaluated_index..];
         let is_reset = evaluated.iter().any(|write| !write.is_update());
-        let unevaluated_row = if is_rebased { base_row.as_ref() } else { current };
-        let inserted_row = || evaluated.iter().find_map(DecodedWrite::get_inserted_row);
-        let Some(mut row) = unevaluated_row.or_else(inserted_row).cloned() else {
+        let inserted_row = || evaluated.iter().find_map(DecodedWrite::get_inserted_row).cloned();
+        let Some(mut row) = start_row.or_else(inserted_row) else {
             return report_conflict(ConflictKind::Existence, vec![row_id], EXISTENCE_REASON);
         };
         let mut conflicting_columns = Vec::new();
@@ -123,7 +153,12 @@ impl RowMerger<'_> {
             }
             let at = ColumnReference { column, index };
             let base_cell = base_row.as_ref().map(|row| &row[index]);
+            let has_undo_conflict = || {
+                let heads = CellHeads::find(&writes, at);
+                amended.iter().any(|it| it.is_writing(column.id) && heads.has_conflict_with(it))
+            };
             let merged = match column.merge_rule {
+                _ if !amended.is_empty() && has_undo_conflict() => None,
                 Some(MergeRule::Sum) if is_reset => merge_counter(&writes, at, base_cell),
                 Some(MergeRule::Sum) => add_increments(&row[index], evaluated, column.id),
                 _ => {
@@ -132,7 +167,7 @@ impl RowMerger<'_> {
                         Some(_) => {
                             self.list_inherited(&row_id, column.id, heads.get_seen_prefix())?
                         }
-                        None => Vec::new(),
+                        None => Inherited::default(),
                     };
                     heads.merge(base_cell, inherited)
                 }
@@ -158,6 +193,30 @@ impl RowMerger<'_> {
         Ok(RowOutcome { row: Some(row), conflict })
     }
 
+    /// Returns a position and the merge of the row's writes before it, such that no later commit
+    /// amends one of those writes. Returns `None` if no such row is known.
+    fn find_start(
+        &self,
+        table: &TableSchema,
+        key: &Key,
+        current: Option<&Row>,
+        amended: &[AmendedWrite],
+    ) -> Result<Option<(u64, Option<Row>)>> {
+        let is_final_before = |amended: &[AmendedWrite], position| {
+            !amended.iter().any(|it| it.target.position < position && it.is_amended_since(position))
+        };
+        let end_position = self.reader.branch.end_position;
+        if is_final_before(amended, end_position) {
+            return Ok(Some((end_position, current.cloned())));
+        }
+        let Some(rewound) = self.rewound else { return Ok(None) };
+        let amended = list_amended_writes(self.reader, self.version, table, key, rewound.position)?;
+        if !is_final_before(&amended, rewound.position) {
+            return Ok(None);
+        }
+        Ok(rewound.find_row(self.reader.nodes, table, key)?.map(|row| (rewound.position, row)))
+    }
+
     /// Returns a conflict on `rows`, of which the first is a row of `table`.
     pub fn create_conflict(
         &self,
@@ -171,7 +230,7 @@ impl RowMerger<'_> {
         Conflict { version: self.version, kind, rows, columns, message }
     }
 
-    /// Returns the writes to one row, bulk writes included, oldest first.
+    /// Returns the writes to one row that are not retracted, bulk writes included, oldest first.
     pub fn list_writes(
         &self,
         version: SchemaVersion,
@@ -179,45 +238,21 @@ impl RowMerger<'_> {
         key: &Key,
         first_position: u64,
     ) -> Result<Vec<DecodedWrite>> {
-        self.select_writes(version, table, key, WriteFilter::from_position(first_position))
+        Ok(self.get_writes().list_live(version, table, key, first_position, |_| true)?.0)
     }
 
-    /// Like [`Self::list_writes`], for the writes that `filter` selects.
-    pub fn select_writes(
-        &self,
-        version: SchemaVersion,
-        table: &TableSchema,
-        key: &Key,
-        filter: WriteFilter,
-    ) -> Result<Vec<DecodedWrite>> {
-        let listed = self.reader.list_row_writes(version, table.id, key, filter)?;
-        let decode = |(stamp, write)| DecodedWrite::new(table, stamp, write, false);
-        let mut writes = listed.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
-        for (stamp, bulk) in
-            self.reader.list_bulk_writes(version, table.id, filter.first_position)?
-        {
-            if !(filter.is_included)(stamp.position, stamp.sequence) {
-                continue;
-            }
-            let get_row = |tree| read_row(self.reader.nodes, table, tree, key);
-            let (before, after) = (get_row(&bulk.before)?, get_row(&bulk.after)?);
-            let lineage = LineageView { lineage: &bulk.lineage, ..self.get_lineage() };
-            let base = BaseView { lineage, version, table, rows: bulk.base.clone() };
-            let change = RowChange { key: key.clone(), before, after };
-            if let Some(mut write) = record_write(&base, &change, &bulk.read_columns)? {
-                if bulk.is_legacy {
-                    write.kind = WriteKind::LegacyEdit;
-                }
-                let index = writes.partition_point(|other| other.stamp.position < stamp.position);
-                writes.insert(index, DecodedWrite::new(table, stamp, write, true)?);
-            }
-        }
-        Ok(writes)
+    pub fn get_writes(&self) -> WriteReader<'_> {
+        WriteReader { history: self.history, branch: self.branch, reader: self.reader }
     }
 
     pub fn get_lineage(&self) -> LineageView<'_> {
         LineageView::new(self.history, self.branch)
     }
+}
+
+/// Returns a position, at most `limit`, below which the authors of `writes` had every commit.
+fn find_first_unseen_position(writes: &[DecodedWrite], limit: u64) -> u64 {
+    writes.iter().map(|write| write.stamp.ancestors.get_prefix()).fold(limit, u64::min)
 }
 
 const EXISTENCE_REASON: &str = "was deleted on one side and written on the other";

@@ -13,9 +13,10 @@ use rayon::prelude::*;
 
 use super::window::visit_entries;
 use crate::stamp::Stamp;
+use crate::timeline::TimelineReader;
 use crate::{
-    Branch, BulkWrite, Changeset, Commit, CommitKind, History, HistoryError, Result, RowDelta,
-    RowWrite, TableWrites,
+    Amendment, Branch, BulkWrite, Changeset, Commit, CommitKind, History, HistoryError, Result,
+    RowDelta, RowWrite, TableWrites,
 };
 
 /// The number of rows that one task of a bulk check covers.
@@ -62,6 +63,24 @@ pub(super) fn validate_commit(
     })
 }
 
+/// Fails unless each of `commits` amends only its ancestors. `reader` must have indexed them.
+pub(super) fn validate_amendment_targets(
+    reader: &TimelineReader,
+    commits: &[(Stamp, &Commit)],
+) -> Result<()> {
+    for (stamp, commit) in commits {
+        for Amendment { target, .. } in &commit.amendments {
+            let found = reader.find_commit_near(target, stamp.position)?;
+            // A graft leaves ancestors out of the log.
+            if !found.is_some_and(|found| stamp.descends_from(&found)) && !reader.has_grafts(0)? {
+                let reason = format!("it amends commit {target:.12}, which is not its ancestor");
+                return Err(HistoryError::InvalidCommit { commit: commit.id(), reason });
+            }
+        }
+    }
+    Ok(())
+}
+
 struct Validator<'a> {
     history: &'a History,
     branch: &'a Branch,
@@ -72,14 +91,20 @@ struct Validator<'a> {
 impl Validator<'_> {
     fn validate_changesets(&self, commit: &Commit) -> Validation {
         let is_entry = matches!(commit.kind, CommitKind::Entry { .. });
-        require(!is_entry || commit.changesets.is_empty(), || "an entry header has writes".into())?;
+        let has_writes = commit.list_affected_changesets().next().is_some();
+        require(!is_entry || !has_writes, || "an entry header has writes".into())?;
         let versions = commit.changesets.iter().map(|changeset| changeset.version);
         let is_ordered =
             [SchemaVersion(0)].into_iter().chain(versions.clone()).is_sorted_by(|a, b| a < b);
         require(is_ordered && versions.max() <= Some(commit.schema_version), || {
             format!("its changesets are not ordered from version 1 to {}", commit.schema_version)
         })?;
-        for changeset in &commit.changesets {
+        for Amendment { writes: Changeset { version, .. }, .. } in &commit.amendments {
+            require((SchemaVersion(1)..=commit.schema_version).contains(version), || {
+                format!("it amends schema version {version} from version {}", commit.schema_version)
+            })?;
+        }
+        for changeset in commit.list_affected_changesets() {
             self.validate_changeset(changeset, commit.kind == CommitKind::Claim)?;
         }
         Ok(())

@@ -10,7 +10,7 @@ use crate::{Branch, BulkWrite, Entry, Result, TableWrites};
 
 pub(super) type BulkWrites = Vec<(TableId, BulkWrite)>;
 
-/// What the commits from some position on wrote at one version.
+/// What the commits from some position on wrote or amended at one version.
 #[derive(Default)]
 pub(super) struct Window {
     /// One element for each listed write.
@@ -21,7 +21,9 @@ pub(super) struct Window {
 
 impl Window {
     pub fn add_entry(&mut self, entry: &Entry, version: SchemaVersion) {
-        for changeset in entry.commits.iter().flat_map(|accepted| &accepted.commit.changesets) {
+        for changeset in
+            entry.commits.iter().flat_map(|accepted| accepted.commit.list_affected_changesets())
+        {
             self.has_older_writes |= changeset.version < version;
             if changeset.version != version {
                 continue;
@@ -52,7 +54,7 @@ pub(super) fn scan_window(
 }
 
 /// Visits the entries of `branch` backward, down to the one that has `first_position`.
-pub(super) fn visit_entries(
+pub(crate) fn visit_entries(
     nodes: &NodeStore,
     branch: &Branch,
     first_position: u64,

@@ -34,4 +34,9 @@ pub trait Timeline: Sync {
         first_position: u64,
         visit: RecordVisitor,
     ) -> Result<()>;
+
+    /// Returns whether the whole log is indexed, so that a scan costs only the records it visits.
+    fn is_complete(&self) -> bool {
+        false
+    }
 }

@@ -6,9 +6,9 @@ use anabranch_tree::NodeStore;
 use serde::de::DeserializeOwned;
 
 use super::records::{
-    GRAFT_SUBJECT, encode_bulk_subject, encode_commit_subject, encode_observer_subject,
-    encode_relocation_subject, encode_sequence_subject, encode_unlisted_subject,
-    encode_write_subject,
+    BulkAmendment, GRAFT_SUBJECT, RowAmendment, encode_amendment_subject, encode_bulk_subject,
+    encode_commit_subject, encode_observer_subject, encode_relocation_subject,
+    encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
 };
 use super::{Layer, RecordVisitor, Timeline, scan_layers};
 use crate::stamp::{Sequence, Stamp};
@@ -99,9 +99,52 @@ impl<'a> TimelineReader<'a> {
         table: TableId,
         first_position: u64,
     ) -> Result<Vec<(Stamp, BulkWrite)>> {
+        self.scan_bulk(&encode_bulk_subject(version, table), first_position)
+    }
+
+    /// Like [`Self::scan`], for a subject that only commits with trees have.
+    fn scan_bulk<T: DeserializeOwned>(
+        &self,
+        subject: &[u8],
+        first_position: u64,
+    ) -> Result<Vec<T>> {
         let is_timeline_empty = first_position >= self.branch.bulk_end_position;
         let skipped_position = if is_timeline_empty { self.branch.end_position } else { 0 };
-        self.scan(&encode_bulk_subject(version, table), first_position.max(skipped_position))
+        self.scan(subject, first_position.max(skipped_position))
+    }
+
+    pub fn list_row_amendments(
+        &self,
+        version: SchemaVersion,
+        table: TableId,
+        key: &Key,
+        first_position: u64,
+    ) -> Result<Vec<(Stamp, Vec<RowAmendment>)>> {
+        self.scan(&encode_amendment_subject(version, table, Some(key)), first_position)
+    }
+
+    pub fn list_bulk_amendments(
+        &self,
+        version: SchemaVersion,
+        table: TableId,
+        first_position: u64,
+    ) -> Result<Vec<(Stamp, Vec<BulkAmendment>)>> {
+        self.scan_bulk(&encode_amendment_subject(version, table, None), first_position)
+    }
+
+    /// Finds a commit, or else its graft. A clone reads its log as far back as a lookup reaches, so
+    /// this tries the positions from `position` on, and then ever longer ranges before it.
+    pub fn find_commit_near(&self, id: &CommitId, position: u64) -> Result<Option<Stamp>> {
+        let position = position.min(self.branch.end_position);
+        let mut first_position = position;
+        loop {
+            let stamps = self.list_commit_and_grafts(id, first_position)?;
+            let stamp = stamps.into_iter().max_by_key(|stamp| stamp.id == *id);
+            if stamp.is_some() || first_position == 0 {
+                return Ok(stamp);
+            }
+            first_position = first_position.saturating_sub(position - first_position + 1);
+        }
     }
 
     pub fn find_commit(&self, id: &CommitId, first_position: u64) -> Result<Option<Stamp>> {

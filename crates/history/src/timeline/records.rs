@@ -7,6 +7,8 @@
 //! | `B` version table             | The stamp and the bulk write of a commit           |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
 //! | `G`                           | None: the commit at this position is a graft       |
+//! | `A` version table key         | The stamp and a commit's amendments of that row    |
+//! | `D` version table             | The same for its amendments of whole bulk writes   |
 //! | `S` sequence                  | None: the sequence has a commit at this position   |
 //! | `O` version table key         | The written rows that had that row as an origin    |
 //! | `P` version table key         | The same for bulk writes, once that row is absent  |
@@ -17,12 +19,19 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_table::{Key, RowId, SchemaVersion, TableId};
+use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId};
+use anabranch_tree::Tree;
 
 use super::layer::RecordBlock;
 use crate::effect::Observer;
 use crate::stamp::Stamp;
-use crate::{Commit, CommitId, CommitKind, Entry, TableWrites};
+use crate::{Amendment, AmendmentKind, Commit, CommitId, CommitKind, Entry, TableWrites};
+
+/// The target, the kind and [`crate::RowDelta::list_amendable_parts`] of an amendment of one row.
+pub(super) type RowAmendment = (CommitId, AmendmentKind, Vec<Option<ColumnId>>);
+
+/// The target, the kind and the trees before and after an amended bulk write.
+pub(super) type BulkAmendment = (CommitId, AmendmentKind, Tree, Tree);
 
 /// The written rows, with their versions, for each observer subject.
 type ObserverLists = BTreeMap<Vec<u8>, Vec<(SchemaVersion, RowId)>>;
@@ -44,6 +53,18 @@ pub(super) fn encode_write_subject(
 
 pub(super) fn encode_bulk_subject(version: SchemaVersion, table: TableId) -> Vec<u8> {
     encode_subject(b'B', version, table, &[])
+}
+
+/// Without `key`, the subject is that of the amendments of whole bulk writes.
+pub(super) fn encode_amendment_subject(
+    version: SchemaVersion,
+    table: TableId,
+    key: Option<&Key>,
+) -> Vec<u8> {
+    match key {
+        Some(key) => encode_subject(b'A', version, table, &key.0),
+        None => encode_subject(b'D', version, table, &[]),
+    }
 }
 
 pub(super) fn encode_commit_subject(id: &CommitId) -> Vec<u8> {
@@ -84,6 +105,7 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
     if stamp.sequence.first != position {
         records.add_record(&encode_sequence_subject(stamp.sequence.first), position, &());
     }
+    list_amendment_records(stamp, commit, records);
     let mut observers = ObserverLists::new();
     for changeset in &commit.changesets {
         let version = changeset.version;
@@ -109,6 +131,32 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
         }
     }
     observers.iter().for_each(|(subject, rows)| records.add_record(subject, position, rows));
+}
+
+fn list_amendment_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBlock) {
+    let mut listed: BTreeMap<_, Vec<RowAmendment>> = BTreeMap::new();
+    let mut bulk: BTreeMap<_, Vec<BulkAmendment>> = BTreeMap::new();
+    for &Amendment { target, kind, ref writes } in &commit.amendments {
+        for (table, table_writes) in &writes.tables {
+            let encode_subject = |key| encode_amendment_subject(writes.version, *table, key);
+            match table_writes {
+                TableWrites::Rows(row_writes) => {
+                    for write in row_writes {
+                        let amendment = (target, kind, write.delta.list_amendable_parts());
+                        listed.entry(encode_subject(Some(&write.key))).or_default().push(amendment);
+                    }
+                }
+                TableWrites::Bulk(write) => {
+                    let amendment = (target, kind, write.before.clone(), write.after.clone());
+                    bulk.entry(encode_subject(None)).or_default().push(amendment);
+                }
+            }
+        }
+    }
+    listed
+        .iter()
+        .for_each(|(subject, it)| records.add_record(subject, stamp.position, &(stamp, it)));
+    bulk.iter().for_each(|(subject, it)| records.add_record(subject, stamp.position, &(stamp, it)));
 }
 
 /// Appends the records of one entry.

@@ -126,6 +126,10 @@ impl WriteIndex {
 }
 
 impl Timeline for WriteIndex {
+    fn is_complete(&self) -> bool {
+        true
+    }
+
     fn scan(
         &self,
         nodes: &NodeStore,

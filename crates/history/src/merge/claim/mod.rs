@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use anabranch_table::{ColumnId, RowId, Schema};
 use itertools::Itertools;
 
+use super::amended::{AmendedWrite, list_amended_writes, remove_retracted};
 use super::row::RowMerger;
 use crate::base_view::BaseView;
 use crate::changeset::get_column_index;
@@ -80,7 +81,11 @@ fn check_row(
         position < claim.position && !claim.ancestors.contains_position(position, sequence)
     };
     let filter = WriteFilter { is_included, ..WriteFilter::from_position(prefix) };
-    let unseen = rows.select_writes(rows.version, table, &row.key, filter)?;
+    let mut unseen = rows.get_writes().select_all(rows.version, table, &row.key, filter)?;
+    let mut amended = list_amended_writes(rows.reader, rows.version, table, &row.key, prefix)?;
+    remove_retracted(&mut unseen, &amended, |_| true);
+    let is_stale = |write: &AmendedWrite| write.is_stale_in_view(|stamp| claim.includes(stamp));
+    amended.retain(is_stale);
     let base_row = base.get_row(&row.key)?.map(|(row, _)| row);
 
     let reset = unseen.iter().find(|write| !write.is_update());
@@ -93,8 +98,14 @@ fn check_row(
             &format!("was {verb} by another commit first"),
         );
     }
+    if amended.iter().any(|write| write.column.is_none()) {
+        let reason = "had its insert or delete undone by another commit first";
+        return report_conflict(guard.is_matched, Vec::new(), reason);
+    }
     let is_written = |column: ColumnId| -> Result<bool> {
-        if unseen.iter().any(|write| write.is_writing(column)) {
+        if unseen.iter().any(|write| write.is_writing(column))
+            || amended.iter().any(|write| write.is_writing(column))
+        {
             return Ok(true);
         }
         let Some((base_row, observed)) = base_row.as_ref().zip(guard.base_cells.as_ref()) else {
@@ -102,8 +113,11 @@ fn check_row(
         };
         let digest = compute_cell_digest(&base_row[get_column_index(table, column)?]);
         let inherited = rows.list_inherited(row, column, prefix)?;
-        let mut stamps = inherited.iter().filter_map(|candidate| candidate.stamp.as_ref());
-        Ok(observed.get(&column) != Some(&digest) || stamps.any(|it| !claim.descends_from(it)))
+        let mut stamps =
+            inherited.candidates.iter().filter_map(|candidate| candidate.stamp.as_ref());
+        Ok(observed.get(&column) != Some(&digest)
+            || stamps.any(|it| !claim.descends_from(it))
+            || inherited.amended.iter().any(is_stale))
     };
     for (is_lost, columns) in [(true, &guard.matched_columns), (false, &guard.read_columns)] {
         let written = select_columns(columns, is_written)?;

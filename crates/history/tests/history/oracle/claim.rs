@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_history::ConflictKind;
 
+use super::amendment::AmendedWrite;
 use super::schema::{ColumnNumber, RowName};
 use super::{CommitSet, Conflict, Oracle, WriteKind};
 
@@ -23,6 +24,8 @@ impl Oracle {
         let (claim, state) = (&self.commits[claim], self.compute_state(earlier, version));
         let observed = self.compute_observed_base(claim, version);
         let unseen = self.collect_writes(&(earlier - &claim.ancestors), version);
+        let amended = self.collect_amended_writes(earlier, version);
+        let is_stale = |write: &AmendedWrite| write.is_stale(&self.commits, &claim.ancestors);
         let mut conflicts = BTreeSet::new();
         for (name, columns) in matched_rows {
             let (base, observed) = (state.base.rows.get(name), observed.base.rows.get(name));
@@ -30,6 +33,11 @@ impl Oracle {
             let conflict = Conflict::new(ConflictKind::Claim, [name.clone()]);
             if base.is_some() != observed.is_some()
                 || unseen.clone().any(|write| write.write.kind != WriteKind::Update)
+                || amended
+                    .get(name)
+                    .into_iter()
+                    .flatten()
+                    .any(|it| it.column.is_none() && is_stale(it))
             {
                 conflicts.insert(conflict);
                 continue;
@@ -37,7 +45,9 @@ impl Oracle {
             let is_written = |column: &ColumnNumber| {
                 let inherited = state.inherited.get(name).and_then(|heads| heads.get(column));
                 let mut writers = inherited.into_iter().flatten().filter_map(|old| old.commit);
+                let amended = state.amended_cells.get(name).and_then(|cells| cells.get(column));
                 unseen.clone().any(|write| write.is_writing(*column))
+                    || amended.into_iter().flatten().any(is_stale)
                     || base.map(|cells| &cells[column]) != observed.map(|cells| &cells[column])
                     || writers.any(|number| !claim.ancestors.contains(&number))
             };

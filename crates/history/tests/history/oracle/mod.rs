@@ -3,6 +3,7 @@
 //! It is deliberately naive: every state is recomputed from the whole set, ancestors are explicit
 //! sets, and no merge or migration code of the engine is used.
 
+pub mod amendment;
 pub mod claim;
 pub mod migration;
 mod row;
@@ -15,8 +16,9 @@ use std::rc::Rc;
 
 use anabranch_history::{CommitId, ConflictKind};
 
+use self::amendment::{AmendedWrite, Amendment};
 use self::migration::{Migrated, run_migration};
-use self::row::{CellHeads, ObservedWrite, find_heads, merge_cells, merge_existence};
+use self::row::{AmendedRow, CellHeads, ObservedWrite, find_heads, merge_cells, merge_existence};
 use self::schema::{Cells, ColumnNumber, RowName, Rows, Schema, TableNumber, find_violations};
 use self::step::Step;
 
@@ -51,9 +53,16 @@ pub struct Commit {
     pub time: i64,
     pub ancestors: CommitSet,
     pub writes: Writes,
+    pub amendments: Vec<Amendment>,
 }
 
 impl Commit {
+    /// Returns whether the commit writes or amends a row of `version` or of an older one.
+    fn affects_version(&self, version: u32) -> bool {
+        let amended = self.amendments.iter().map(|amendment| amendment.version);
+        self.writes.keys().copied().chain(amended).any(|other| other <= version)
+    }
+
     /// Returns the commit and its ancestors.
     pub fn list_seen(&self) -> CommitSet {
         self.ancestors.iter().copied().chain([self.number]).collect()
@@ -82,6 +91,8 @@ impl Conflict {
     }
 }
 
+type AmendedCells = BTreeMap<RowName, BTreeMap<ColumnNumber, Vec<AmendedWrite>>>;
+
 /// The rows at `version`. With conflicts, `version` is the oldest that has any.
 #[derive(Debug, Default)]
 pub struct State {
@@ -92,6 +103,8 @@ pub struct State {
     /// For each base row, the older-version writes that its copied cells have.
     inherited: BTreeMap<RowName, CellHeads>,
     cell_heads: BTreeMap<RowName, CellHeads>,
+    /// For each cell, the amended writes to it and to the cells that it is a copy of.
+    amended_cells: AmendedCells,
     /// The rows that have a newest write without a migrated row underneath it.
     independent_rows: BTreeSet<RowName>,
 }
@@ -111,8 +124,7 @@ impl Oracle {
         if version == 0 {
             return Rc::default();
         }
-        let is_relevant =
-            |number: &usize| self.commits[*number].writes.keys().any(|&v| v <= version);
+        let is_relevant = |number: &usize| self.commits[*number].affects_version(version);
         let key = (commits.iter().copied().filter(is_relevant).collect(), version);
         if let Some(state) = self.cache.borrow().get(&key) {
             return Rc::clone(state);
@@ -142,10 +154,27 @@ impl Oracle {
                     };
                 }
             };
-        let (version, inherited) = (previous.version + 1, inherit_cell_heads(previous, &base));
+        let (version, inherited) =
+            (previous.version + 1, inherit_cells(&previous.cell_heads, &base));
         let (rows, cell_heads) = (base.rows.clone(), inherited.clone());
         let mut state = State { version, rows, base, inherited, cell_heads, ..State::default() };
+        let inherited_amended = inherit_cells(&previous.amended_cells, &state.base);
+        let amended_rows = self.collect_amended_writes(commits, version);
+        state.amended_cells = inherited_amended.clone();
+        for (name, amended) in &amended_rows {
+            for column in state.base.schema[&name.0].list_value_columns() {
+                let writes =
+                    amended.iter().filter(|write| write.column.is_none_or(|c| c == column));
+                let cells = state.amended_cells.entry(name.clone()).or_default();
+                cells.entry(column).or_default().extend(writes.cloned());
+            }
+        }
         for (name, writes) in self.collect_writes(commits, version) {
+            let amended = AmendedRow {
+                commits: &self.commits,
+                writes: amended_rows.get(&name).cloned().unwrap_or_default(),
+                inherited: inherited_amended.get(&name).cloned().unwrap_or_default(),
+            };
             let (base, heads) = (state.rows.remove(&name), find_heads(writes.iter()));
             if heads.iter().any(|head| head.observed_base.is_none()) {
                 state.independent_rows.insert(name.clone());
@@ -162,14 +191,14 @@ impl Oracle {
                     .insert(Conflict { targets, ..Conflict::new(ConflictKind::Moved, [name]) });
                 continue;
             }
-            match merge_existence(base.as_ref(), &heads) {
+            match merge_existence(base.as_ref(), &heads, &amended) {
                 None => _ = state.conflicts.insert(Conflict::new(ConflictKind::Existence, [name])),
                 Some(false) => {}
                 Some(true) => {
                     let table = &state.base.schema[&name.0];
                     let cell_heads = state.cell_heads.entry(name.clone()).or_default();
                     let (mut cells, columns) =
-                        merge_cells(&self.commits, table, base.as_ref(), cell_heads, &writes);
+                        merge_cells(&amended, table, base.as_ref(), cell_heads, &writes);
                     cells.extend(table.key.iter().copied().zip(name.1.iter().cloned()));
                     state.rows.insert(name.clone(), cells);
                     if !columns.is_empty() {
@@ -191,7 +220,7 @@ impl Oracle {
     /// Returns the base of `version` that the author of `commit` saw.
     fn compute_observed_base(&self, commit: &Commit, version: u32) -> Rc<State> {
         // Without the commit's writes to `version`, whose evaluation needs this result.
-        let is_older = |number: &usize| self.commits[*number].writes.keys().any(|&v| v < version);
+        let is_older = |number: &usize| self.commits[*number].affects_version(version - 1);
         let seen: CommitSet = commit.list_seen().into_iter().filter(is_older).collect();
         let key = (seen, version + OBSERVED_VERSION_OFFSET);
         if let Some(state) = self.cache.borrow().get(&key) {
@@ -208,16 +237,48 @@ impl Oracle {
         state
     }
 
+    fn collect_amended_writes(
+        &self,
+        commits: &CommitSet,
+        version: u32,
+    ) -> BTreeMap<RowName, Vec<AmendedWrite>> {
+        let mut decisions: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for commit in commits.iter().map(|&number| &self.commits[number]) {
+            for amendment in commit.amendments.iter().filter(|it| it.version == version) {
+                let write = (amendment.row.clone(), amendment.target, amendment.column);
+                decisions.entry(write).or_default().push((commit.number, amendment.kind));
+            }
+        }
+        let mut rows: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for ((row, target, column), amendments) in decisions {
+            rows.entry(row).or_default().push(AmendedWrite { target, column, amendments });
+        }
+        rows
+    }
+
+    /// Returns the writes of `commits` to `version` that they have not retracted.
     fn collect_writes(
         &self,
         commits: &CommitSet,
         version: u32,
     ) -> BTreeMap<RowName, Vec<ObservedWrite<'_>>> {
+        let amended = self.collect_amended_writes(commits, version);
         let mut writes: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for commit in commits.iter().map(|&number| &self.commits[number]) {
             let Some(changeset) = commit.writes.get(&version) else { continue };
             let observed = self.compute_observed_base(commit, version);
             for (name, write) in changeset {
+                let is_retracted = |column| {
+                    amended.get(name).into_iter().flatten().any(|other| {
+                        (other.target, other.column) == (commit.number, column)
+                            && other.is_retracted(&self.commits, None)
+                    })
+                };
+                let (mut write, had_cells) = (write.clone(), !write.cells.is_empty());
+                write.cells.retain(|&column, _| !is_retracted(Some(column)));
+                if is_retracted(None) || (had_cells && write.cells.is_empty()) {
+                    continue;
+                }
                 let observed_base = observed.base.rows.get(name).cloned();
                 writes.entry(name.clone()).or_default().push(ObservedWrite {
                     commit,
@@ -270,13 +331,15 @@ impl Oracle {
 const OBSERVED_VERSION_OFFSET: u32 = 1000;
 
 /// A copied cell keeps its writes, so it merges as if there were no migration.
-fn inherit_cell_heads(previous: &State, base: &Migrated) -> BTreeMap<RowName, CellHeads> {
-    let mut inherited: BTreeMap<RowName, CellHeads> = BTreeMap::new();
+fn inherit_cells<T: Clone>(
+    previous: &BTreeMap<RowName, BTreeMap<ColumnNumber, Vec<T>>>,
+    base: &Migrated,
+) -> BTreeMap<RowName, BTreeMap<ColumnNumber, Vec<T>>> {
+    let mut inherited: BTreeMap<_, BTreeMap<_, Vec<T>>> = BTreeMap::new();
     for (target, sources) in &base.sources {
         for source in sources {
             for (column, source_column) in &source.copied_columns {
-                let heads =
-                    previous.cell_heads.get(&source.row).and_then(|heads| heads.get(source_column));
+                let heads = previous.get(&source.row).and_then(|heads| heads.get(source_column));
                 let cell = inherited.entry(target.clone()).or_default().entry(*column).or_default();
                 cell.extend(heads.into_iter().flatten().cloned());
             }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{MergeRule, Value};
 
+use super::amendment::AmendedWrite;
 use super::schema::{Cells, ColumnNumber, Table, to_integer};
 use super::{Commit, RowWrite, WriteKind};
 
@@ -11,8 +12,17 @@ use super::{Commit, RowWrite, WriteKind};
 #[derive(Clone)]
 pub struct ObservedWrite<'a> {
     pub commit: &'a Commit,
-    pub write: &'a RowWrite,
+    pub write: RowWrite,
     pub observed_base: Option<Cells>,
+}
+
+/// The amended writes that concern one row.
+pub struct AmendedRow<'a> {
+    pub commits: &'a [Commit],
+    /// Those of the row's own version.
+    pub writes: Vec<AmendedWrite>,
+    /// Those of older versions, for each copied cell.
+    pub inherited: BTreeMap<ColumnNumber, Vec<AmendedWrite>>,
 }
 
 /// A candidate value of one cell. `commit` is `None` for a value that a migration computed.
@@ -48,7 +58,30 @@ pub fn find_heads<'a, 'b: 'a>(
 }
 
 /// Returns whether the row exists after the merge, or `None` for a conflict.
-pub fn merge_existence(base: Option<&Cells>, heads: &[&ObservedWrite]) -> Option<bool> {
+pub fn merge_existence(
+    base: Option<&Cells>,
+    heads: &[&ObservedWrite],
+    amended: &AmendedRow,
+) -> Option<bool> {
+    for (head, write) in heads.iter().flat_map(|head| amended.writes.iter().map(move |w| (head, w)))
+    {
+        let (is_update, is_deleted) =
+            (write.column.is_some(), head.write.kind == WriteKind::Delete);
+        if write.is_stale(amended.commits, &head.commit.list_seen())
+            && (is_update == is_deleted || (!is_update && write.is_disputed(amended.commits, None)))
+        {
+            return None;
+        }
+    }
+    // A row cannot be both inserted again and restored.
+    for head in heads.iter().filter(|head| head.observed_base.is_none()) {
+        let mut older = amended.inherited.values().flatten().filter(|write| write.column.is_none());
+        if head.write.kind != WriteKind::Delete
+            && older.any(|write| write.is_stale(amended.commits, &head.commit.list_seen()))
+        {
+            return None;
+        }
+    }
     let mut existence: BTreeSet<_> =
         heads.iter().map(|head| head.write.kind != WriteKind::Delete).collect();
     if heads.iter().all(|head| head.observed_base.as_ref() != base) {
@@ -59,7 +92,7 @@ pub fn merge_existence(base: Option<&Cells>, heads: &[&ObservedWrite]) -> Option
 
 /// Returns the non-key cells that merge and the columns that conflict, and updates `cell_heads`.
 pub fn merge_cells(
-    commits: &[Commit],
+    amended: &AmendedRow,
     table: &Table,
     base: Option<&Cells>,
     cell_heads: &mut CellHeads,
@@ -76,8 +109,19 @@ pub fn merge_cells(
         }
         // The heads of a counter do not determine its value, but a claim loses against them.
         let heads = cell_heads.entry(column).or_default();
-        *heads = find_cell_heads(column, base, heads, &writes);
-        let merged = match table.columns[&column].rule {
+        let (commits, rule) = (amended.commits, table.columns[&column].rule);
+        let seen = find_heads(writes.iter()).iter().flat_map(|w| w.commit.list_seen()).collect();
+        let is_stale = |write: &&AmendedWrite| write.is_stale(commits, &seen);
+        let older = amended.inherited.get(&column).into_iter().flatten().filter(is_stale);
+        let own = amended.writes.iter().filter(|write| write.column.is_none_or(|c| c == column));
+        *heads = find_cell_heads(column, base, heads, &writes, older.clone().count() > 0);
+        // Under a rule, a write stands against the undoing of an earlier one.
+        let has_undo_conflict = match rule {
+            None => own.filter(is_stale).chain(older).count() > 0,
+            Some(_) => own.filter(is_stale).any(|write| write.is_disputed(commits, None)),
+        };
+        let merged = match rule {
+            _ if has_undo_conflict => None,
             Some(MergeRule::Sum) => merge_counter(column, base, &writes),
             rule => select_value(commits, heads, rule),
         };
@@ -95,6 +139,7 @@ fn find_cell_heads(
     base: Option<&Value>,
     inherited: &[CellWrite],
     writes: &[ObservedWrite],
+    is_base_amended: bool,
 ) -> Vec<CellWrite> {
     let heads = find_heads(writes.iter());
     let convert = |head: &&ObservedWrite| CellWrite {
@@ -109,7 +154,7 @@ fn find_cell_heads(
         inherited.iter().filter(|old| old.commit.is_some_and(|number| !is_seen(number))).collect();
     let is_base_seen =
         !candidates.is_empty() && heads.iter().any(|head| head.get_observed_value(column) == base);
-    if let Some(base) = base.filter(|_| unseen.is_empty() && !is_base_seen) {
+    if let Some(base) = base.filter(|_| unseen.is_empty() && !is_base_seen && !is_base_amended) {
         candidates.push(CellWrite { commit: None, value: base.clone(), is_relative: true });
     }
     candidates.extend(unseen.into_iter().cloned());

@@ -8,6 +8,7 @@ mod checker;
 mod claim;
 mod remote;
 mod replica;
+mod resolver;
 mod statement;
 
 use std::collections::HashSet;
@@ -31,7 +32,7 @@ use crate::oracle::CommitSet;
 
 const DEFAULT_SEEDS: &str = "0..2000";
 const MAX_THREAD_COUNT: usize = 12;
-const ACTION_COUNT: usize = 50;
+const ACTION_COUNT: usize = 54;
 const REPLICA_COUNT: usize = 4;
 
 /// Prints a line of the history if the test runs one seed.
@@ -144,7 +145,7 @@ impl Simulation {
         let (index, other) = (indexes[0], self.replicas[indexes[1]].clone());
         let (remote_index, version) =
             (self.replicas[index].remote_index, self.replicas[index].head.get_version());
-        match self.random.random_range(0..100) {
+        match self.random.random_range(0..108) {
             0..38 => _ = self.commit_edits(index, CommitKind::Regular),
             // The last clone stays behind for longer, so that its commits cross several versions.
             38..52 if index + 1 < REPLICA_COUNT || self.random.random_bool(0.3) => {
@@ -160,6 +161,11 @@ impl Simulation {
                 self.remotes[remote_index].advance_upgrade(&self.checker);
             }
             88..94 => self.remotes[remote_index].run_maintenance(&self.checker, &mut self.random),
+            100.. => {
+                trace!("clone {index} reverts a commit");
+                let remote = &self.remotes[remote_index];
+                self.replicas[index].revert_commit(&mut self.checker, &mut self.random, remote);
+            }
             94.. if other.head.get_version() <= version => {
                 trace!("clone {index} merges clone {}", indexes[1]);
                 self.replicas[index].merge_replica(
@@ -271,6 +277,6 @@ fn random_histories_match_the_oracle() {
     println!("{statistics:#?}");
     assert!(!has_failed.into_inner(), "a history differs from the oracle");
     if get_seeds().len() >= 500 {
-        assert_eq!(statistics.len(), 22, "the histories do not cover every kind of event");
+        assert_eq!(statistics.len(), 26, "the histories do not cover every kind of event");
     }
 }

@@ -3,21 +3,23 @@
 use std::collections::{BTreeSet, HashSet};
 
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitKind, ConflictKind, Conflicted, HistoryError, LogTimeline,
-    MergeOutcome, MergeRequest, Parent, Resolution, TableWrites, Upgrade,
+    Branch, Commit, CommitContent, CommitKind, ConflictedMerge, HistoryError, LogTimeline,
+    MergeOutcome, MergeRequest, Parent, Side, TableWrites, Upgrade,
 };
 use anabranch_sql::{Engine, Transaction};
 use anabranch_table::{ColumnId, MergeRule, SchemaVersion, Value};
 use itertools::Itertools;
 use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 
 use super::checker::{Checker, find_column};
 use super::claim::{Claim, Execution};
 use super::remote::{Remote, replay_entries};
-use super::statement::{generate_query, generate_statement, generate_value};
+use super::resolver::Resolver;
+use super::statement::{generate_query, generate_statement};
 use crate::fixture::{describe_commit, merge};
-use crate::oracle::schema::{Cells, RowName, Table, to_integer};
+use crate::oracle::schema::{Cells, Table, to_integer};
 use crate::oracle::{self, CommitSet, RowWrite, WriteKind, Writes};
 
 /// Each round writes a row of every conflict, and generated databases have few rows.
@@ -32,6 +34,14 @@ pub struct Replica {
     pub pending: Vec<Commit>,
     pub commits: CommitSet,
     pub head: Branch,
+}
+
+/// What one side brings to a merge.
+struct Incoming<'a> {
+    side: Side,
+    branch: &'a Branch,
+    commits: &'a [Commit],
+    upgrades: &'a [Upgrade],
 }
 
 /// Returns the commits of `commits` that none of the others names as a parent.
@@ -51,22 +61,25 @@ fn create_commit(
     let (number, ancestors) = (checker.oracle.commits.len(), ancestors.clone());
     super::trace!("  commit {number} at time {} after {ancestors:?}: {writes:?}", content.time);
     let commit = Commit::new(CommitContent { nonce: number as u64, ..content });
+    let amendments = checker.convert_amendments(&commit);
+    amendments.iter().for_each(|amendment| super::trace!("    {amendment:?}"));
     checker.oracle.commits.push(oracle::Commit {
         number,
         id: commit.id(),
         time: commit.time,
         ancestors,
         writes,
+        amendments,
     });
     commit
 }
 
-fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
+pub fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
     RowWrite { kind, cells, relative_columns: BTreeSet::new() }
 }
 
 /// Returns the value that an update from `before` to `after` has in the oracle.
-fn compute_written_value(table: &Table, column: usize, before: &Value, after: &Value) -> Value {
+pub fn compute_written_value(table: &Table, column: usize, before: &Value, after: &Value) -> Value {
     match table.columns[&column].rule {
         Some(MergeRule::Sum) => Value::Integer(to_integer(after) - to_integer(before)),
         _ => after.clone(),
@@ -240,7 +253,18 @@ impl Replica {
             mirror.prepend_entries(checker.history.get_nodes(), held_entries).unwrap();
             held_entries.iter().for_each(|entry| mirror.retain_trees(entry));
             checker.check_branch(&mirror, &state.commits);
-            match pulled.merge_commits(checker, random, remote, &mirror, &self.pending, &upgrades) {
+            match pulled.merge_commits(
+                checker,
+                random,
+                remote,
+                &mirror,
+                Incoming {
+                    side: Side::Ours,
+                    branch: &self.head,
+                    commits: &self.pending,
+                    upgrades: &upgrades,
+                },
+            ) {
                 Ok(merged) => return merged.into_iter().for_each(|merged| *self = merged),
                 Err(HistoryError::VersionNotHeld(version)) if version < oldest_version => {
                     checker.count_event("fetched version");
@@ -257,6 +281,42 @@ impl Replica {
         }
     }
 
+    /// Returns the head with every version and the whole log.
+    fn build_whole_head(&self, checker: &Checker, remote: &Remote) -> Branch {
+        let head = remote.states[self.published].branch.clone();
+        let upgrades =
+            &checker.upgrades[head.get_version().0 as usize..self.head.get_version().0 as usize];
+        match self.pending.is_empty() && upgrades.is_empty() {
+            true => head,
+            false => merge(&checker.history, &head, &self.pending, upgrades).branch,
+        }
+    }
+
+    /// Undoes one of the last commits, unless that conflicts.
+    pub fn revert_commit(&mut self, checker: &mut Checker, random: &mut StdRng, remote: &Remote) {
+        let commits = [remote.list_commits(0, self.published), self.pending.clone()].concat();
+        let recent = commits.iter().rev().filter(|commit| commit.is_visible()).take(5);
+        let Some(reverted) = recent.choose(random) else { return };
+        let content = CommitContent {
+            amendments: reverted.list_undoing_amendments(),
+            ..self.describe_commit(remote, random, &self.pending)
+        };
+        let commits = [create_commit(checker, content, &self.commits, Writes::new())];
+        let (head, numbers) = (
+            self.build_whole_head(checker, remote),
+            &self.commits | &checker.list_numbers(&commits),
+        );
+        let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
+        let outcome = checker.history.merge(&head, &LogTimeline::default(), request).unwrap();
+        checker.check_outcome(&outcome, &numbers, head.get_version());
+        let MergeOutcome::Merged(merged) = outcome else {
+            return checker.count_event("revert with conflicts");
+        };
+        checker.count_event("revert");
+        (self.head, self.commits) = (merged.branch, numbers);
+        self.pending.extend(commits);
+    }
+
     /// Merges the commits of `other`, with those of its remote's entries that `remote` may lack.
     pub fn merge_replica(
         &mut self,
@@ -270,15 +330,22 @@ impl Replica {
         let mut commits = remotes[other.remote_index]
             .list_commits(first_index.min(other.published), other.published);
         commits.extend(other.pending.iter().cloned());
-        let mut head = remote.states[self.published].branch.clone();
-        let upgrades =
-            &checker.upgrades[head.get_version().0 as usize..self.head.get_version().0 as usize];
-        if !self.pending.is_empty() || !upgrades.is_empty() {
-            head = merge(&checker.history, &head, &self.pending, upgrades).branch;
-        }
+        let head = self.build_whole_head(checker, remote);
         let merging = Self { commits: &self.commits | &other.commits, ..self.clone() };
-        if let Some(mut merged) =
-            merging.merge_commits(checker, random, remote, &head, &commits, &[]).unwrap()
+        if let Some(mut merged) = merging
+            .merge_commits(
+                checker,
+                random,
+                remote,
+                &head,
+                Incoming {
+                    side: Side::Theirs,
+                    branch: &other.head,
+                    commits: &commits,
+                    upgrades: &[],
+                },
+            )
+            .unwrap()
         {
             merged.pending = self.pending.iter().cloned().chain(merged.pending).collect();
             *self = merged;
@@ -291,32 +358,31 @@ impl Replica {
     }
 
     /// Merges `commits` into `start` and resolves the conflicts. The result has the commits that
-    /// `start` lacked as `pending`. It is `None` if a migration fails without naming a row.
+    /// `start` lacked as `pending`. It is `None` if the resolver gives up.
     fn merge_commits(
         &self,
         checker: &mut Checker,
         random: &mut StdRng,
         remote: &Remote,
         start: &Branch,
-        commits: &[Commit],
-        upgrades: &[Upgrade],
+        incoming: Incoming,
     ) -> Result<Option<Self>, HistoryError> {
+        let Incoming { commits, upgrades, .. } = incoming;
         let (history, timeline) = (checker.history.clone(), LogTimeline::default());
         let missing = history.list_missing_commits(start, &timeline, commits)?;
         let mut content =
             self.describe_commit(remote, random, &[&self.pending[..], &missing].concat());
         // The commit's ID changes in each round, so it must not break a tie of `MERGE LATEST`.
         content.time += checker.oracle.commits.len() as i64 + 1;
-        let mut resolver = Resolver::default();
+        let mut resolver = Resolver::new(random);
         for _ in 0..MAX_RESOLUTION_ROUND_COUNT {
             let mut merged = Self { pending: missing.clone(), head: start.clone(), ..self.clone() };
+            let mut resolving_commit = None;
             if !resolver.resolution.is_empty() {
-                let content = CommitContent {
-                    changesets: resolver.resolution.to_changesets(),
-                    ..content.clone()
-                };
-                let commit =
-                    create_commit(checker, content, &self.commits, resolver.writes.clone());
+                let content = resolver.resolution.to_commit_content(content.clone());
+                let writes = checker.convert_resolving_writes(&content);
+                let commit = create_commit(checker, content, &self.commits, writes);
+                resolving_commit = Some(commit.id());
                 merged.commits.insert(commit.nonce as usize);
                 merged.pending.push(commit);
             }
@@ -333,91 +399,24 @@ impl Replica {
                     return Ok(Some(Self { head: result.branch, ..merged }));
                 }
                 MergeOutcome::Unchanged => return Ok(Some(merged)),
-                MergeOutcome::Conflicted(result)
-                    if result.conflicts.iter().any(|c| c.rows.is_empty()) =>
-                {
-                    return Ok(None);
+                MergeOutcome::Conflicted(result) => {
+                    let merge = ConflictedMerge {
+                        history: &history,
+                        branch: start,
+                        timeline: &timeline,
+                        request,
+                        resolving_commit,
+                        merged: result.branch.as_ref().unwrap(),
+                        incoming_side: incoming.side,
+                        // A pull is resolved with only what the remote knows of it.
+                        incoming_branch: (incoming.side == Side::Theirs).then_some(incoming.branch),
+                    };
+                    if !resolver.resolve(checker, random, &merge, &result.conflicts)? {
+                        return Ok(None);
+                    }
                 }
-                MergeOutcome::Conflicted(result) => resolver.resolve(checker, random, &result)?,
             }
         }
         panic!("{MAX_RESOLUTION_ROUND_COUNT} rounds of resolution left conflicts");
-    }
-}
-
-/// One resolving commit, in the engine's form and in the oracle's.
-#[derive(Default)]
-struct Resolver {
-    resolution: Resolution,
-    writes: Writes,
-}
-
-impl Resolver {
-    /// Writes one row of each conflict. A row that conflicts again is deleted.
-    fn resolve(
-        &mut self,
-        checker: &Checker,
-        random: &mut StdRng,
-        conflicted: &Conflicted,
-    ) -> Result<(), HistoryError> {
-        let (branch, version) =
-            (conflicted.branch.as_ref().unwrap(), conflicted.conflicts[0].version);
-        let rows = checker.read_rows(&checker.history.get_head_at(branch, version)?);
-        let writes = self.writes.entry(version.0).or_default();
-        for conflict in conflicted.conflicts.iter().unique_by(|conflict| &conflict.rows[0]) {
-            let row = &conflict.rows[0];
-            let name: RowName = checker.get_row_name(version, row);
-            let (table, merged) =
-                (&checker.oracle.schemas[version.0 as usize][&name.0], rows.get(&name));
-            let is_repeated = writes.contains_key(&name);
-            assert!(
-                !is_repeated || conflict.kind > ConflictKind::Moved,
-                "a resolution left {conflict:?}"
-            );
-            let mut chosen: Cells = table
-                .columns
-                .keys()
-                .map(|&c| (c, generate_value(random, table, c, &rows)))
-                .collect();
-            chosen.extend(table.key.iter().copied().zip(name.1.iter().cloned()));
-            let mut columns = table.list_value_columns();
-            if conflict.kind == ConflictKind::Cell {
-                columns.retain(|&column| {
-                    conflict.columns.iter().any(|name| name == table.get_name(column))
-                });
-            }
-            let has_counter =
-                columns.iter().any(|column| table.columns[column].rule == Some(MergeRule::Sum));
-            let needs_whole_row =
-                matches!(conflict.kind, ConflictKind::Existence | ConflictKind::Moved)
-                    || (conflict.kind == ConflictKind::Cell && has_counter);
-            let write = match merged {
-                _ if is_repeated || random.random_bool(0.25) => {
-                    create_write(WriteKind::Delete, Cells::new())
-                }
-                Some(merged) if !needs_whole_row => {
-                    let cells = columns
-                        .iter()
-                        .map(|&c| (c, compute_written_value(table, c, &merged[&c], &chosen[&c])));
-                    create_write(WriteKind::Update, cells.collect())
-                }
-                _ => create_write(WriteKind::Restore, chosen.clone()),
-            };
-            let indexes =
-                table.columns.keys().positions(|column| columns.contains(column)).collect_vec();
-            let chosen =
-                (write.kind != WriteKind::Delete).then(|| chosen.into_values().collect_vec());
-            let indexes = (write.kind == WriteKind::Update).then_some(&indexes[..]);
-            self.resolution.set_row(
-                &checker.history,
-                branch,
-                version,
-                row,
-                chosen.as_ref(),
-                indexes,
-            )?;
-            writes.insert(name, write);
-        }
-        Ok(())
     }
 }

@@ -11,24 +11,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::base_view::BaseView;
 use crate::history::get_table;
-use crate::{
-    Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, TableWrites, WriteKind,
-};
+use crate::{Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, WriteKind};
 
 /// The writes collected so far, at any versions.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Resolution {
+pub struct ResolvingWrites {
     writes: BTreeMap<SchemaVersion, BTreeMap<RowId, RowWrite>>,
 }
 
-impl Resolution {
-    /// Returns whether nothing has been resolved.
-    pub fn is_empty(&self) -> bool {
+impl ResolvingWrites {
+    pub(super) fn is_empty(&self) -> bool {
         self.writes.is_empty()
     }
 
-    /// Returns whether `row` of `version` has been written.
-    pub fn contains(&self, version: SchemaVersion, row: &RowId) -> bool {
+    pub(super) fn contains(&self, version: SchemaVersion, row: &RowId) -> bool {
         self.writes.get(&version).is_some_and(|writes| writes.contains_key(row))
     }
 
@@ -91,15 +87,8 @@ impl Resolution {
     }
 
     /// Returns the writes as a commit's changesets.
-    pub fn to_changesets(&self) -> Vec<Changeset> {
-        let create_changeset = |(&version, writes): (_, &BTreeMap<RowId, RowWrite>)| {
-            let tables = writes.iter().chunk_by(|(row, _)| row.table);
-            let tables = tables.into_iter().map(|(table, writes)| {
-                (table, TableWrites::Rows(writes.map(|(_, write)| write.clone()).collect()))
-            });
-            Changeset { version, tables: tables.collect() }
-        };
-        self.writes.iter().map(create_changeset).collect()
+    pub(super) fn to_changesets(&self) -> Vec<Changeset> {
+        self.writes.iter().map(|(&version, rows)| Changeset::from_rows(version, rows)).collect()
     }
 }
 

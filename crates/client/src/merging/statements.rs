@@ -1,0 +1,155 @@
+//! Resolves conflicts with the rows that SQL statements write.
+
+use std::collections::BTreeMap;
+
+use anabranch_base::ErrorCode;
+use anabranch_history::{Conflict, ConflictKind};
+use anabranch_sql::{Engine, ResultSet, StatementKind, Transaction, parse_statements};
+use anabranch_table::{MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
+
+use super::Merging;
+use super::stop::Stop;
+use crate::{Error, Result};
+
+/// Returns whether the conflict is about whether rows exist, so that only a write of the whole row
+/// resolves it. Concurrent inserts of a counter are such a conflict too.
+fn needs_whole_row(conflict: &Conflict, table: &TableSchema) -> bool {
+    let is_counter = |index: usize| table.columns[index].merge_rule == Some(MergeRule::Sum);
+    match conflict.kind {
+        ConflictKind::Existence | ConflictKind::Moved => true,
+        ConflictKind::Cell => list_columns(conflict, table).into_iter().any(is_counter),
+        _ => false,
+    }
+}
+
+fn list_columns(conflict: &Conflict, table: &TableSchema) -> Vec<usize> {
+    conflict.columns.iter().filter_map(|name| table.find_column_index(name)).collect()
+}
+
+fn list_differing_columns(left: &Row, right: &Row) -> Vec<usize> {
+    (0..left.len()).filter(|&index| left[index] != right[index]).collect()
+}
+
+impl Merging<'_> {
+    /// Records the writes of `sql` and returns the number of conflicts that they concern.
+    pub(super) fn apply_sql(&mut self, stop: &Stop, sql: &str) -> Result<usize> {
+        let (history, version) = (self.update.get_history(), stop.conflicts[0].version);
+        let nodes = history.get_nodes();
+        let merged = history.get_head_at(&stop.conflicted, version)?;
+        let Transaction { snapshot: edited, reads, .. } = self.run_statements(&merged, sql)?;
+        let mut changes: BTreeMap<RowId, RowChange> = BTreeMap::new();
+        for table in merged.schema.tables.values().filter(|table| !table.is_local) {
+            for change in merged.diff_table(nodes, table, &edited) {
+                let change = change?;
+                changes.insert(RowId { table: table.id, key: change.key.clone() }, change);
+            }
+        }
+        // A statement can choose the very value that the merged row shows. It then changes nothing,
+        // but gives the same result when it starts from the other side's row.
+        let edited_other = self.run_statements(&self.build_other_side(stop, &merged)?, sql);
+        let edited_other = edited_other.ok().map(|transaction| transaction.snapshot);
+        let mut columns: BTreeMap<RowId, Option<Vec<usize>>> = BTreeMap::new();
+        for (row, RowChange { before, after, .. }) in &changes {
+            columns.insert(
+                row.clone(),
+                before.as_ref().zip(after.as_ref()).map(|(a, b)| list_differing_columns(a, b)),
+            );
+        }
+        let (mut resolved_count, mut rejected_deletes) = (0, BTreeMap::new());
+        for conflict in &stop.conflicts {
+            let is_changed = conflict.rows.iter().any(|row| changes.contains_key(row));
+            let is_write_conflict = conflict.kind <= ConflictKind::Moved;
+            let Some(row) = conflict.rows.first().filter(|_| is_write_conflict) else {
+                resolved_count += usize::from(is_changed);
+                continue;
+            };
+            let table = merged.schema.require_table(row.table)?;
+            let conflicting = list_columns(conflict, table);
+            let read_cells = |rows: &Snapshot| -> Result<Option<Row>> {
+                let found = rows.get_row(nodes, row.table, &row.key)?;
+                Ok(found
+                    .map(|found| conflicting.iter().map(|&index| found[index].clone()).collect()))
+            };
+            let result = read_cells(&edited)?;
+            let is_decided = match conflict.kind {
+                ConflictKind::Cell => result != read_cells(&merged)?,
+                _ => is_changed,
+            };
+            if is_decided
+                || edited_other.as_ref().map(read_cells).transpose()?.as_ref() == Some(&result)
+            {
+                resolved_count += 1;
+                let written = columns.entry(row.clone()).or_insert(Some(Vec::new()));
+                let keeps_row = conflict.kind == ConflictKind::Existence
+                    && result.is_some()
+                    && version <= stop.start.get_version();
+                match written {
+                    // Writing the whole row again would supersede concurrent writes to its cells.
+                    Some(_) if keeps_row => drop(rejected_deletes.insert(row, conflict.clone())),
+                    Some(written) if !needs_whole_row(conflict, table) => {
+                        written.extend(&conflicting)
+                    }
+                    _ => *written = None,
+                }
+            }
+        }
+        if columns.is_empty() {
+            return Err(Error::refuse(
+                ErrorCode::Usage,
+                "the statements write none of the conflicting rows",
+            ));
+        }
+        let resolution = &mut self.resolutions[stop.stage];
+        let conflicts: Vec<_> = rejected_deletes.values().cloned().collect();
+        resolution.choose_side(
+            &stop.to_merge(history),
+            &conflicts,
+            stop.incoming_side.to_opposite(),
+        )?;
+        for (row, columns) in columns.iter().filter(|(_, it)| it.as_deref() != Some(&[])) {
+            let chosen = edited.get_row(nodes, row.table, &row.key)?;
+            let branch =
+                if rejected_deletes.contains_key(row) { &stop.start } else { &stop.conflicted };
+            let writes = &mut resolution.writes;
+            writes.set_row(history, branch, version, row, chosen.as_ref(), columns.as_deref())?;
+            let read = reads.get_read_columns(row);
+            writes.record_reads(version, row, &read.filter | &read.assignment);
+        }
+        Ok(resolved_count)
+    }
+
+    /// Returns `merged` with each row of a write conflict as the side has it that `merged` does not show.
+    fn build_other_side(&self, stop: &Stop, merged: &Snapshot) -> Result<Snapshot> {
+        let (history, version) = (self.update.get_history(), merged.schema.version);
+        let merge = stop.to_merge(history);
+        let mut other = merged.clone();
+        let write_conflicts =
+            stop.conflicts.iter().filter(|conflict| conflict.kind <= ConflictKind::Moved);
+        for row in write_conflicts.filter_map(|conflict| conflict.rows.first()) {
+            let before = other.get_row(history.get_nodes(), row.table, &row.key)?;
+            let change = RowChange {
+                key: row.key.clone(),
+                before,
+                after: merge.find_side_row(stop.incoming_side, version, row)?.flatten(),
+            };
+            other.apply_changes(history.get_nodes(), &[(row.table, [change])])?;
+        }
+        Ok(other)
+    }
+
+    fn run_statements(&self, rows: &Snapshot, sql: &str) -> Result<Transaction> {
+        let mut engine = Engine::new(self.update.stores.get_nodes().clone());
+        let mut transaction = Transaction::new(rows.clone(), &self.update.state.id.0);
+        for statement in parse_statements(sql)? {
+            if !matches!(statement.kind(), StatementKind::Dml(_)) {
+                let message = format!(
+                    "a resolution has only INSERT, UPDATE and DELETE, not `{}`",
+                    statement.text()
+                );
+                return Err(Error::refuse(ErrorCode::Usage, message));
+            }
+            engine.execute(&mut transaction, &statement, &[], &mut ResultSet::default())?;
+        }
+        Ok(transaction)
+    }
+}

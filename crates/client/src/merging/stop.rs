@@ -1,0 +1,148 @@
+//! A merge that has stopped at conflicts, in memory and as the clone stores it.
+
+use anabranch_base::{DecodeError, Record, decode};
+use anabranch_history::{
+    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, ConflictKind, ConflictedMerge,
+    History, LogTimeline, MergeRequest, Resolution, ResolvingWrites, Upgrade,
+};
+use anabranch_store::ChunkHash;
+use anabranch_table::{RowId, SchemaVersion};
+use anabranch_tree::{Tree, VisitTrees};
+use serde::{Deserialize, Serialize};
+
+use super::attempt::STAGE_COUNT;
+use super::{ConflictReport, MergeSource, Side};
+use crate::Result;
+use crate::storage::{BranchState, Update, Workspace};
+
+/// The conflicts of one stage, with the merge that found them. See [`ConflictedMerge`].
+pub(super) struct Stop {
+    pub stage: usize,
+    pub conflicts: Vec<Conflict>,
+    pub start: Branch,
+    pub timeline: LogTimeline,
+    pub commits: Vec<Commit>,
+    pub upgrades: Vec<Upgrade>,
+    pub resolving_commit: Option<CommitId>,
+    /// The merged rows, with the values of `start` in conflicting cells.
+    pub conflicted: Branch,
+    pub incoming_side: Side,
+    pub incoming_branch: Branch,
+}
+
+impl Stop {
+    /// Returns the version whose rows conflict.
+    pub fn get_version(&self) -> SchemaVersion {
+        self.conflicts[0].version
+    }
+
+    pub fn to_merge<'a>(&'a self, history: &'a History) -> ConflictedMerge<'a> {
+        let (commits, upgrades) = (&self.commits, &self.upgrades);
+        ConflictedMerge {
+            history,
+            branch: &self.start,
+            timeline: &self.timeline,
+            request: MergeRequest { commits, upgrades, ..MergeRequest::default() },
+            resolving_commit: self.resolving_commit,
+            merged: &self.conflicted,
+            incoming_side: self.incoming_side,
+            incoming_branch: Some(&self.incoming_branch),
+        }
+    }
+}
+
+/// The fields of a merge's own commits that would otherwise differ in each attempt. The resolution
+/// of uncommitted changes amends those commits, so their IDs must not change.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Signature {
+    author: String,
+    time: i64,
+    nonce: u64,
+}
+
+impl Signature {
+    pub fn new(update: &Update) -> Self {
+        let CommitContent { author, time, nonce, .. } =
+            update.repository.describe_commit(update.get_head(), CommitKind::Regular, "");
+        Self { author, time, nonce }
+    }
+
+    /// Returns the fields of a commit at the newest version of `branch`, without parents or writes.
+    pub fn describe_commit(
+        &self,
+        branch: &Branch,
+        kind: CommitKind,
+        message: &str,
+    ) -> CommitContent {
+        let Self { author, time, nonce } = self.clone();
+        let (schema_version, chain_hash) = (branch.get_version(), branch.get_chain_hash());
+        let message = message.to_owned();
+        CommitContent {
+            kind,
+            schema_version,
+            chain_hash,
+            author,
+            time,
+            nonce,
+            message,
+            ..CommitContent::default()
+        }
+    }
+}
+
+/// The record of a merge that stopped.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoppedMerge {
+    pub(super) source: MergeSource,
+    pub(super) resolutions: [Resolution; STAGE_COUNT],
+    /// Present once `resolutions` depend on it.
+    pub(super) signature: Option<Signature>,
+    /// The head and the working set that `resolutions` were made for.
+    pub(super) resolved_objects: (ChunkHash, Option<ChunkHash>),
+    pub reports: Vec<ConflictReport>,
+}
+
+type Version1Conflict = (SchemaVersion, ConflictKind, Vec<RowId>, Vec<String>, String);
+
+#[derive(Deserialize)]
+enum Version1Source {
+    Remote(ChunkHash, Vec<Version1Conflict>),
+    Branch(String, Box<BranchState>),
+}
+
+impl Record for StoppedMerge {
+    const NAME: &'static str = "stopped merge";
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        let (source, writes, resolved_objects, reports): (_, [ResolvingWrites; STAGE_COUNT], _, _) =
+            decode(Self::NAME, body)?;
+        let convert_conflict = |(version, kind, rows, columns, message)| Conflict {
+            version,
+            kind,
+            rows,
+            columns,
+            message,
+        };
+        let source = match source {
+            Version1Source::Remote(mirror, refusals) => {
+                let refusals = refusals.into_iter().map(convert_conflict).collect();
+                MergeSource::Remote { mirror, refusals }
+            }
+            Version1Source::Branch(name, state) => MergeSource::Branch { name, state },
+        };
+        let resolutions = writes.map(Resolution::from);
+        Ok(Self { source, resolutions, signature: None, resolved_objects, reports })
+    }
+}
+
+impl VisitTrees for StoppedMerge {
+    fn visit_trees(&self, _visit: &mut dyn FnMut(&Tree)) {}
+}
+
+impl Workspace {
+    pub(crate) fn read_stopped_merge(&self) -> Result<Option<StoppedMerge>> {
+        let object = self.state.stopped_merge.as_ref().map(|(object, _)| object);
+        Ok(object.map(|hash| self.stores.get_nodes().get_object(hash)).transpose()?)
+    }
+}

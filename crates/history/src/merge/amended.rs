@@ -1,0 +1,164 @@
+//! Derives the status of a write from its amendments.
+//!
+//! The newest amendments decide. An author who had a write with another status than it has now
+//! built on something that has been undone: that author's view is *stale*.
+
+use std::collections::BTreeMap;
+
+use anabranch_table::{ColumnId, Key, SchemaVersion, TableSchema};
+
+use super::cell::DecodedWrite;
+use crate::changeset::read_row;
+use crate::stamp::{Stamp, find_heads};
+use crate::timeline::TimelineReader;
+use crate::{AmendmentKind, CommitId, Result, RowDelta};
+
+/// Whether a write counts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WriteStatus {
+    Live,
+    Retracted,
+    /// Concurrent amendments disagree. The write counts, and conflicts until that is resolved.
+    Disputed,
+}
+
+/// An insert, a delete or one cell of an update, with all of its amendments.
+pub(crate) struct AmendedWrite {
+    pub target: Stamp,
+    /// The updated column, or `None` for an insert or a delete.
+    pub column: Option<ColumnId>,
+    /// In position order.
+    amendments: Vec<(Stamp, AmendmentKind)>,
+}
+
+impl AmendedWrite {
+    pub fn get_status(&self) -> WriteStatus {
+        self.get_status_in_view(|_| true)
+    }
+
+    /// Returns the status for an author who had the commits that `has_seen` accepts.
+    pub fn get_status_in_view(&self, has_seen: impl Fn(&Stamp) -> bool) -> WriteStatus {
+        let seen = self.amendments.iter().filter(|(stamp, _)| has_seen(stamp));
+        let heads = find_heads(seen, |(stamp, _)| stamp);
+        match heads.iter().filter(|(_, kind)| *kind == AmendmentKind::Retract).count() {
+            0 => WriteStatus::Live,
+            count if count == heads.len() => WriteStatus::Retracted,
+            _ => WriteStatus::Disputed,
+        }
+    }
+
+    /// Returns whether the view that `has_seen` describes is stale.
+    pub fn is_stale_in_view(&self, has_seen: impl Fn(&Stamp) -> bool) -> bool {
+        if !has_seen(&self.target) {
+            return false;
+        }
+        let (seen, current) = (self.get_status_in_view(has_seen), self.get_status());
+        seen != current && (seen, current) != (WriteStatus::Disputed, WriteStatus::Live)
+    }
+
+    pub fn is_stale_for(&self, write: &DecodedWrite) -> bool {
+        self.is_stale_in_view(|stamp| write.stamp.includes(stamp))
+    }
+
+    pub fn is_amended_since(&self, position: u64) -> bool {
+        self.amendments.last().is_some_and(|(stamp, _)| stamp.position >= position)
+    }
+
+    pub fn is_writing(&self, column: ColumnId) -> bool {
+        self.column.is_none_or(|amended| amended == column)
+    }
+
+    /// Returns whether this write's status and `head` disagree on whether the row exists.
+    pub fn has_existence_conflict(&self, head: &DecodedWrite) -> bool {
+        self.is_stale_for(head)
+            && match self.column {
+                Some(_) => head.is_delete(),
+                None => !head.is_delete() || self.get_status() == WriteStatus::Disputed,
+            }
+    }
+}
+
+type AmendmentLists = BTreeMap<(CommitId, Option<ColumnId>), Vec<(Stamp, AmendmentKind)>>;
+
+/// Returns the writes to one row that a commit at `first_position` or later amends.
+pub(crate) fn list_amended_writes(
+    reader: &TimelineReader,
+    version: SchemaVersion,
+    table: &TableSchema,
+    key: &Key,
+    first_position: u64,
+) -> Result<Vec<AmendedWrite>> {
+    let mut writes = Vec::new();
+    for ((id, column), amendments) in read_amendments(reader, version, table, key, first_position)?
+    {
+        // A log that was restored from a backup can have a graft in place of the target.
+        if let Some(target) = reader.find_commit_near(&id, amendments[0].0.position)?
+            && target.id == id
+        {
+            writes.push(AmendedWrite { target, column, amendments });
+        }
+    }
+    // Earlier amendments of the same writes lie between their targets and `first_position`.
+    let oldest_position = writes.iter().map(|write| write.target.position).min();
+    if let Some(position) = oldest_position.filter(|&position| position < first_position) {
+        let mut all = read_amendments(reader, version, table, key, position)?;
+        for write in &mut writes {
+            write.amendments = all.remove(&(write.target.id, write.column)).unwrap_or_default();
+            debug_assert!(!write.amendments.is_empty(), "a longer scan lost an amendment");
+        }
+    }
+    Ok(writes)
+}
+
+fn read_amendments(
+    reader: &TimelineReader,
+    version: SchemaVersion,
+    table: &TableSchema,
+    key: &Key,
+    first_position: u64,
+) -> Result<AmendmentLists> {
+    let mut records = reader.list_row_amendments(version, table.id, key, first_position)?;
+    for (stamp, amendments) in reader.list_bulk_amendments(version, table.id, first_position)? {
+        for (target, kind, before, after) in amendments {
+            let get_row = |tree| read_row(reader.nodes, table, tree, key);
+            let (before, after) = (get_row(&before)?, get_row(&after)?);
+            if let Some(delta) = RowDelta::compute(table, before.as_ref(), after.as_ref()) {
+                records.push((stamp.clone(), vec![(target, kind, delta.list_amendable_parts())]));
+            }
+        }
+    }
+    records.sort_by_key(|(stamp, _)| stamp.position);
+    let mut lists = AmendmentLists::new();
+    for (stamp, amendments) in records {
+        for (target, kind, columns) in amendments {
+            for column in columns {
+                lists.entry((target, column)).or_default().push((stamp.clone(), kind));
+            }
+        }
+    }
+    Ok(lists)
+}
+
+/// Removes from `writes`, which are in position order, what is retracted in the view `has_seen`.
+pub(crate) fn remove_retracted(
+    writes: &mut Vec<DecodedWrite>,
+    amended: &[AmendedWrite],
+    has_seen: impl Fn(&Stamp) -> bool,
+) {
+    let mut retracted: BTreeMap<u64, Vec<Option<ColumnId>>> = BTreeMap::new();
+    for write in amended {
+        if write.get_status_in_view(&has_seen) == WriteStatus::Retracted {
+            retracted.entry(write.target.position).or_default().push(write.column);
+        }
+    }
+    writes.retain_mut(|write| {
+        match (retracted.get(&write.stamp.position), &mut write.write.delta) {
+            (Some(columns), _) if columns.contains(&None) => false,
+            (Some(columns), RowDelta::Update(cells)) => {
+                cells.retain(|cell| !columns.contains(&Some(cell.column)));
+                !cells.is_empty()
+            }
+            _ => true,
+        }
+    });
+}

@@ -1,0 +1,76 @@
+//! Reads the history of one row, with bulk writes expanded.
+
+use anabranch_table::{Key, RowChange, SchemaVersion, TableSchema};
+
+use super::amended::{AmendedWrite, list_amended_writes, remove_retracted};
+use super::cell::DecodedWrite;
+use crate::base_view::{BaseView, LineageView};
+use crate::changeset::read_row;
+use crate::record::record_write;
+use crate::stamp::Stamp;
+use crate::timeline::{TimelineReader, WriteFilter};
+use crate::{Branch, History, Result, WriteKind};
+
+/// Every lookup returns writes in position order.
+#[derive(Clone, Copy)]
+pub(crate) struct WriteReader<'a> {
+    pub history: &'a History,
+    /// Supplies the migration chain.
+    pub branch: &'a Branch,
+    pub reader: &'a TimelineReader<'a>,
+}
+
+impl WriteReader<'_> {
+    /// Returns the writes at `first_position` or later that are not retracted for an author who had
+    /// the commits that `has_seen` accepts, and the writes that were amended since that position.
+    pub fn list_live(
+        &self,
+        version: SchemaVersion,
+        table: &TableSchema,
+        key: &Key,
+        first_position: u64,
+        has_seen: impl Fn(&Stamp) -> bool,
+    ) -> Result<(Vec<DecodedWrite>, Vec<AmendedWrite>)> {
+        let filter = WriteFilter::from_position(first_position);
+        let mut writes = self.select_all(version, table, key, filter)?;
+        let amended = list_amended_writes(self.reader, version, table, key, first_position)?;
+        remove_retracted(&mut writes, &amended, has_seen);
+        Ok((writes, amended))
+    }
+
+    /// Returns the writes that `filter` selects, retracted or not.
+    pub fn select_all(
+        &self,
+        version: SchemaVersion,
+        table: &TableSchema,
+        key: &Key,
+        filter: WriteFilter,
+    ) -> Result<Vec<DecodedWrite>> {
+        let listed = self.reader.list_row_writes(version, table.id, key, filter)?;
+        let decode = |(stamp, write)| DecodedWrite::new(table, stamp, write, false);
+        let mut writes = listed.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
+        for (stamp, bulk) in
+            self.reader.list_bulk_writes(version, table.id, filter.first_position)?
+        {
+            if !(filter.is_included)(stamp.position, stamp.sequence) {
+                continue;
+            }
+            let get_row = |tree| read_row(self.reader.nodes, table, tree, key);
+            let (before, after) = (get_row(&bulk.before)?, get_row(&bulk.after)?);
+            let lineage = LineageView {
+                lineage: &bulk.lineage,
+                ..LineageView::new(self.history, self.branch)
+            };
+            let base = BaseView { lineage, version, table, rows: bulk.base.clone() };
+            let change = RowChange { key: key.clone(), before, after };
+            if let Some(mut write) = record_write(&base, &change, &bulk.read_columns)? {
+                if bulk.is_legacy {
+                    write.kind = WriteKind::LegacyEdit;
+                }
+                let index = writes.partition_point(|other| other.stamp.position < stamp.position);
+                writes.insert(index, DecodedWrite::new(table, stamp, write, true)?);
+            }
+        }
+        Ok(writes)
+    }
+}

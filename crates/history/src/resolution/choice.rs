@@ -1,0 +1,315 @@
+//! Resolves conflicts in favor of one side.
+//!
+//! The rule is to undo what only the losing side did to the conflicting cells, at the newest version
+//! where it did anything. Its writes that depended on that conflict in the next round, and are
+//! undone in turn. A write that supersedes both sides is used where that is equivalent and cheaper,
+//! and where the losing write is at a retired version.
+
+use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
+
+use super::causes::CauseSearch;
+use super::sides::{Cells, SideWrite, Sides};
+use super::{ConflictedMerge, Resolution, Side};
+use crate::changeset::get_column_index;
+use crate::history::get_table;
+use crate::merge::{index_commits, visit_entries};
+use crate::{AmendmentKind, CommitKind, Conflict, ConflictKind, Result};
+
+/// Adds to `resolution` what makes `winner` win `conflicts`, as far as that is possible.
+pub(super) fn choose_side(
+    resolution: &mut Resolution,
+    merge: &ConflictedMerge,
+    conflicts: &[Conflict],
+    winner: Side,
+) -> Result<()> {
+    let Some(version) = conflicts.first().map(|conflict| conflict.version) else { return Ok(()) };
+    let (reader, entry) =
+        index_commits(merge.history, merge.branch, merge.timeline, merge.request)?;
+    let mut commits = entry.commits.iter().map(|accepted| &accepted.commit);
+    let versions = commits.clone().filter_map(|commit| commit.get_oldest_written_version());
+    let choice = Choice {
+        merge,
+        sides: Sides::new(merge, &reader, &entry),
+        merged_rows: merge.history.get_head_at(merge.merged, version)?,
+        version,
+        winner,
+        oldest_written_version: versions.fold(version, Ord::min),
+        is_private: merge.incoming_side == Side::Ours
+            && commits.all(|commit| commit.is_visible() || commit.kind == CommitKind::Carried),
+    };
+    choice.resolve(resolution, conflicts)
+}
+
+struct Choice<'a> {
+    merge: &'a ConflictedMerge<'a>,
+    sides: Sides<'a>,
+    /// The version of the conflicts.
+    version: SchemaVersion,
+    merged_rows: Snapshot,
+    winner: Side,
+    oldest_written_version: SchemaVersion,
+    /// Whether a clone's own commits meet its remote. Otherwise two branches meet, and the other one
+    /// may resolve the same conflicts.
+    is_private: bool,
+}
+
+/// How one conflict is resolved.
+enum Decision {
+    Undo(Vec<SideWrite>),
+    Supersede,
+    /// The lineage leads to no write of the losing side.
+    SearchCauses,
+    Unresolved,
+}
+
+impl Choice<'_> {
+    fn resolve(&self, resolution: &mut Resolution, conflicts: &[Conflict]) -> Result<()> {
+        let (mut undone, mut superseded, mut untraced) = (Vec::new(), Vec::new(), Vec::new());
+        for conflict in conflicts {
+            match self.decide_conflict(conflict)? {
+                Decision::Undo(writes) => undone.extend(writes),
+                Decision::Supersede => superseded.push(conflict),
+                Decision::SearchCauses => untraced.push(conflict),
+                Decision::Unresolved => continue,
+            }
+            self.confirm_winner(resolution, conflict)?;
+        }
+        if undone.is_empty() && !untraced.is_empty() {
+            undone = self.search_causes(&untraced)?;
+            if undone.is_empty() {
+                untraced.iter().try_for_each(|it| self.write_winning_rows(resolution, it))?;
+            }
+        }
+        // A write records the base underneath it, which an amendment of an older version changes.
+        if undone.iter().all(|write| write.version == self.version) {
+            superseded.iter().try_for_each(|it| self.supersede_writes(resolution, it))?;
+        }
+        undone.into_iter().for_each(|write| resolution.amend_write(write.undo, write));
+        Ok(())
+    }
+
+    fn decide_conflict(&self, conflict: &Conflict) -> Result<Decision> {
+        let losing = self.list_conflicting_writes(self.winner.to_opposite(), conflict)?;
+        if self.winner == Side::Ours {
+            let winning = self.list_conflicting_writes(self.winner, conflict)?;
+            match conflict.kind {
+                // Retracting their insert would also discard its cells that do not conflict.
+                ConflictKind::Cell
+                    if (self.is_private || !losing.iter().all(SideWrite::is_update))
+                        && winning.iter().all(|write| write.is_own)
+                        && !self.has_counter(conflict)? =>
+                {
+                    return Ok(Decision::Supersede);
+                }
+                ConflictKind::Existence
+                    if self.is_private && self.is_removed(conflict, &winning)? =>
+                {
+                    return Ok(Decision::Supersede);
+                }
+                // Nobody deleted the parent, so its children must not be discarded.
+                ConflictKind::ForeignKey
+                    if !self.is_parent_written(conflict, &losing, &winning) =>
+                {
+                    return Ok(Decision::Unresolved);
+                }
+                _ => {}
+            }
+        }
+        Ok(if losing.is_empty() { Decision::SearchCauses } else { Decision::Undo(losing) })
+    }
+
+    fn has_counter(&self, conflict: &Conflict) -> Result<bool> {
+        let table = get_table(&self.merged_rows.schema, conflict.rows[0].table)?;
+        let mut columns = table.columns.iter().filter(|it| conflict.columns.contains(&it.name));
+        Ok(columns.any(|column| column.merge_rule == Some(MergeRule::Sum)))
+    }
+
+    /// Returns whether the row of `conflict` is absent after the `winning` writes.
+    fn is_removed(&self, conflict: &Conflict, winning: &[SideWrite]) -> Result<bool> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        Ok(winning.iter().all(|write| write.is_own)
+            && match winning.iter().rfind(|write| write.version == self.version) {
+                Some(newest) => newest.is_removal(),
+                None => history.get_base_row(merged, self.version, &conflict.rows[0])?.is_none(),
+            })
+    }
+
+    /// Returns whether a side deleted the parent of a foreign key conflict, or changed the referenced
+    /// cells of a parent that still exists.
+    fn is_parent_written(
+        &self,
+        conflict: &Conflict,
+        left: &[SideWrite],
+        right: &[SideWrite],
+    ) -> bool {
+        left.iter().chain(right).any(|write| {
+            write.is_removal()
+                || (write.version == self.version && write.row.table != conflict.rows[0].table)
+        })
+    }
+
+    /// Returns the cells whose values make up `conflict`.
+    fn list_cells(&self, conflict: &Conflict) -> Result<Vec<Cells>> {
+        let (schema, nodes) = (&self.merged_rows.schema, self.merge.history.get_nodes());
+        let select_cells = |row: &RowId| {
+            let subject = get_table(schema, conflict.rows[0].table)?;
+            let named = subject.columns.iter().filter(|it| conflict.columns.contains(&it.name));
+            let mut columns: Vec<ColumnId> =
+                named.filter(|_| row.table == subject.id).map(|column| column.id).collect();
+            if conflict.kind == ConflictKind::ForeignKey {
+                let keys = subject.foreign_keys.iter().filter(|it| it.parent_table == row.table);
+                columns.extend(keys.flat_map(|key| &key.parent_columns));
+                if self.merged_rows.get_row(nodes, row.table, &row.key)?.is_none() {
+                    columns.clear();
+                }
+            }
+            Ok(Cells { row: row.clone(), columns: (!columns.is_empty()).then_some(columns) })
+        };
+        let row_count = if conflict.kind == ConflictKind::Moved { 1 } else { usize::MAX };
+        conflict.rows.iter().take(row_count).map(select_cells).collect()
+    }
+
+    fn list_conflicting_writes(&self, side: Side, conflict: &Conflict) -> Result<Vec<SideWrite>> {
+        let mut writes = Vec::new();
+        for cells in self.list_cells(conflict)? {
+            let all = self.sides.list_writes(side, self.version, &cells)?;
+            writes.extend(select_decisive_writes(all, conflict.kind == ConflictKind::Existence));
+        }
+        // A migration names the columns of its failing statement, which may be computed from others.
+        if conflict.kind == ConflictKind::Migration
+            && writes.is_empty()
+            && !conflict.columns.is_empty()
+        {
+            return self.list_conflicting_writes(
+                side,
+                &Conflict { columns: Vec::new(), ..conflict.clone() },
+            );
+        }
+        Ok(writes)
+    }
+
+    /// Returns the losing side's writes that cause `conflicts` through lookups and aggregates.
+    fn search_causes(&self, conflicts: &[&Conflict]) -> Result<Vec<SideWrite>> {
+        let ConflictedMerge { history, branch, merged, incoming_side, .. } = *self.merge;
+        let loser = self.winner.to_opposite();
+        let (mut version, mut targets) = (self.version, Vec::new());
+        if conflicts[0].kind == ConflictKind::Migration {
+            version.0 += 1;
+        } else {
+            for conflict in conflicts {
+                targets.extend(self.list_cells(conflict)?);
+            }
+        }
+        let oldest_version = branch.first_live_version.max(SchemaVersion(1));
+        if version <= oldest_version {
+            return Ok(Vec::new());
+        }
+        let (before, after) = if loser == incoming_side {
+            (branch.clone(), merged)
+        } else {
+            let (mut index, position) = (branch.tip.index, self.sides.get_first_position(loser));
+            visit_entries(history.get_nodes(), branch, position, |it| index = it.previous.index)?;
+            let oldest = branch.get_version_info(oldest_version).unwrap_or_default();
+            (history.rewind(branch, index.max(oldest.entry_index))?, branch)
+        };
+        let search = CauseSearch { merge: self.merge, before: &before, after };
+        let mut writes = Vec::new();
+        while version > oldest_version && writes.is_empty() {
+            targets = search.find_causes(version, &targets)?;
+            version.0 -= 1;
+            for cells in &targets {
+                let all = self.sides.list_writes(loser, version, cells)?;
+                writes.extend(select_decisive_writes(all, false));
+            }
+            if targets.is_empty() {
+                break;
+            }
+        }
+        Ok(writes)
+    }
+
+    /// Confirms the winner's newest write, so that the opposite resolution conflicts with this one.
+    fn confirm_winner(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<()> {
+        if self.is_private {
+            return Ok(());
+        }
+        let mut winning = self.list_conflicting_writes(self.winner, conflict)?;
+        winning.retain(|write| write.is_own && write.version >= self.oldest_written_version);
+        let newest_position = winning.iter().map(|write| write.stamp.position).max();
+        winning.retain(|write| Some(write.stamp.position) == newest_position);
+        winning.into_iter().for_each(|write| resolution.amend_write(AmendmentKind::Confirm, write));
+        Ok(())
+    }
+
+    /// Writes the winner's values of the conflicting cells again, or its delete of the row.
+    fn supersede_writes(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<()> {
+        let ConflictedMerge { history, merged, incoming_side, .. } = *self.merge;
+        let (version, row) = (self.version, &conflict.rows[0]);
+        let merged_row = self.merged_rows.get_row(history.get_nodes(), row.table, &row.key)?;
+        let Some(mut chosen) = merged_row.filter(|_| conflict.kind == ConflictKind::Cell) else {
+            return resolution.writes.set_row(history, merged, version, row, None, None);
+        };
+        let table = get_table(&self.merged_rows.schema, row.table)?;
+        let (mut indexes, mut read_columns) = (Vec::new(), Vec::new());
+        for column in self.list_cells(conflict)?.swap_remove(0).columns.unwrap_or_default() {
+            let cells = Cells { row: row.clone(), columns: Some(vec![column]) };
+            let writes = self.sides.list_writes(self.winner, version, &cells)?;
+            let newest = writes.iter().max_by_key(|write| (write.version, write.stamp.position));
+            let winning_row = match newest.filter(|write| write.version == version) {
+                // A conflicting cell of the merged row has the value of the branch.
+                _ if self.winner != incoming_side => None,
+                Some(write) => write.delta.apply(table, &row.key, Some(chosen.clone()))?,
+                None => history.get_base_row(merged, version, row)?,
+            };
+            let index = get_column_index(table, column)?;
+            if let Some(mut winning_row) = winning_row {
+                chosen[index] = winning_row.swap_remove(index);
+            }
+            indexes.push(index);
+            read_columns.extend(newest.filter(|write| write.is_relative).map(|_| column));
+        }
+        let indexes = (!self.has_counter(conflict)?).then_some(&indexes[..]);
+        resolution.writes.set_row(history, merged, version, row, Some(&chosen), indexes)?;
+        resolution.writes.record_reads(version, row, read_columns);
+        Ok(())
+    }
+
+    /// Resolves a write conflict whose losing write cannot be undone.
+    fn write_winning_rows(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<()> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        match conflict.kind {
+            ConflictKind::Cell => self.supersede_writes(resolution, conflict),
+            ConflictKind::Existence | ConflictKind::Moved => {
+                for row in &conflict.rows {
+                    let Some(chosen) = self.merge.find_side_row(self.winner, self.version, row)?
+                    else {
+                        break;
+                    };
+                    resolution.writes.set_row(
+                        history,
+                        merged,
+                        self.version,
+                        row,
+                        chosen.as_ref(),
+                        None,
+                    )?;
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Selects from the result of [`Sides::list_writes`] the writes that decide the cells: those of the
+/// newest version, without updates that a later insert or delete replaced. With `spans_versions`, an
+/// insert or a delete brings along those of older versions, as it would without a migration.
+fn select_decisive_writes(mut writes: Vec<SideWrite>, spans_versions: bool) -> Vec<SideWrite> {
+    let Some(version) = writes.first().map(|write| write.version) else { return writes };
+    let has_replacement = writes.iter().any(|write| write.version == version && !write.is_update());
+    writes.retain(|write| write.version == version || (spans_versions && has_replacement));
+    let replacements = writes.iter().filter(|write| !write.is_update());
+    let first_position = replacements.map(|write| write.stamp.position).min();
+    writes.retain(|write| Some(write.stamp.position) >= first_position);
+    writes
+}

@@ -1,0 +1,169 @@
+//! Resolving conflicts.
+//!
+//! A resolution is one more commit of the merge, which descends from both sides. It amends their
+//! writes or supersedes them, and no other commit changes. Whoever can run the merge can therefore
+//! resolve it: add to the [`Resolution`], merge again with its commit, and repeat until no conflict
+//! remains.
+
+mod causes;
+mod choice;
+mod sides;
+mod writes;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_table::{ColumnId, Row, RowId, SchemaVersion};
+use serde::{Deserialize, Serialize};
+
+use self::sides::SideWrite;
+pub use self::writes::ResolvingWrites;
+use crate::{
+    Amendment, AmendmentKind, Branch, Changeset, CommitContent, CommitId, Conflict, History,
+    MergeRequest, Result, RowDelta, RowWrite, Timeline,
+};
+
+/// One side of a conflict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// The clone's current branch and its uncommitted changes.
+    Ours,
+    /// The remote, or the branch that is being merged.
+    Theirs,
+}
+
+impl Side {
+    /// Returns the other side.
+    pub fn to_opposite(self) -> Self {
+        match self {
+            Self::Ours => Self::Theirs,
+            Self::Theirs => Self::Ours,
+        }
+    }
+}
+
+/// A call of [`History::merge`] that found conflicts.
+#[derive(Clone, Copy)]
+pub struct ConflictedMerge<'a> {
+    /// The history that merged.
+    pub history: &'a History,
+    /// The branch that the commits were merged into.
+    pub branch: &'a Branch,
+    /// The timeline of `branch`.
+    pub timeline: &'a dyn Timeline,
+    /// The incoming commits and upgrades.
+    pub request: MergeRequest<'a>,
+    /// The one of those commits that holds the resolution so far.
+    pub resolving_commit: Option<CommitId>,
+    /// [`crate::Conflicted::branch`] of the result.
+    pub merged: &'a Branch,
+    /// The side that the incoming commits belong to.
+    pub incoming_side: Side,
+    /// The branch that they come from. Without it, they cannot win against a delete or a change of
+    /// key at a retired version.
+    pub incoming_branch: Option<&'a Branch>,
+}
+
+impl ConflictedMerge<'_> {
+    /// Returns `row` of `version` as `side` has it, or `None` if that side's rows are not held. A
+    /// side on an older version has the row that the migration makes of the merged older rows.
+    pub fn find_side_row(
+        &self,
+        side: Side,
+        version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<Option<Option<Row>>> {
+        let branch =
+            if side == self.incoming_side { self.incoming_branch } else { Some(self.branch) };
+        let Some(branch) = branch.filter(|it| version >= it.get_oldest_held_version()) else {
+            return Ok(None);
+        };
+        if version > branch.get_version() {
+            return self.history.get_base_row(self.merged, version, row).map(Some);
+        }
+        let rows = self.history.get_head_at(branch, version)?;
+        Ok(Some(rows.get_row(self.history.get_nodes(), row.table, &row.key)?))
+    }
+}
+
+/// The version, the commit, the row and the updated column of an amended write.
+type AmendedPart = (SchemaVersion, CommitId, RowId, Option<ColumnId>);
+
+/// The content of a resolving commit so far.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resolution {
+    /// The writes that supersede those of both sides.
+    pub writes: ResolvingWrites,
+    amendments: BTreeMap<AmendedPart, (AmendmentKind, RowDelta)>,
+    /// The rows of the conflicts for which a side was chosen.
+    decided_rows: BTreeSet<(SchemaVersion, RowId)>,
+}
+
+impl From<ResolvingWrites> for Resolution {
+    fn from(writes: ResolvingWrites) -> Self {
+        Self { writes, ..Self::default() }
+    }
+}
+
+impl Resolution {
+    /// Returns whether nothing has been resolved.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty() && self.amendments.is_empty()
+    }
+
+    /// Returns whether `row` of `version` has been written, or a side has been chosen for it.
+    pub fn contains(&self, version: SchemaVersion, row: &RowId) -> bool {
+        self.writes.contains(version, row) || self.decided_rows.contains(&(version, row.clone()))
+    }
+
+    /// Makes `winner` win `conflicts`, which are some or all of those of `merge`. Returns `false`,
+    /// and changes nothing, if that is possible for none of them.
+    pub fn choose_side(
+        &mut self,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+        winner: Side,
+    ) -> Result<bool> {
+        let mut next = self.clone();
+        choice::choose_side(&mut next, merge, conflicts, winner)?;
+        if next == *self {
+            return Ok(false);
+        }
+        for Conflict { version, rows, .. } in conflicts {
+            next.decided_rows.extend(rows.iter().map(|row| (*version, row.clone())));
+        }
+        *self = next;
+        Ok(true)
+    }
+
+    fn amend_write(&mut self, kind: AmendmentKind, write: SideWrite) {
+        let [column] = write.delta.list_amendable_parts()[..] else {
+            unreachable!("the write of a side is one insert, delete or cell");
+        };
+        let part = (write.version, write.stamp.id, write.row, column);
+        self.amendments.insert(part, (kind, write.delta));
+    }
+
+    /// Returns `header` with this resolution as its content. Its parents must cover both sides.
+    pub fn to_commit_content(&self, header: CommitContent) -> CommitContent {
+        let mut groups: BTreeMap<_, BTreeMap<RowId, RowWrite>> = BTreeMap::new();
+        for ((version, target, row, _), (kind, delta)) in &self.amendments {
+            let writes = groups.entry((*version, *target, *kind)).or_default();
+            match (writes.get_mut(row).map(|write| &mut write.delta), delta) {
+                (Some(RowDelta::Update(cells)), RowDelta::Update(more)) => {
+                    cells.extend_from_slice(more)
+                }
+                _ => drop(
+                    writes
+                        .insert(row.clone(), RowWrite::from_delta(row.key.clone(), delta.clone())),
+                ),
+            }
+        }
+        let amendments = groups.into_iter().map(|((version, target, kind), writes)| Amendment {
+            target,
+            kind,
+            writes: Changeset::from_rows(version, &writes),
+        });
+        let changesets = self.writes.to_changesets();
+        CommitContent { changesets, amendments: amendments.collect(), ..header }
+    }
+}

@@ -1,0 +1,188 @@
+//! Finds the writes that only one side of a merge has.
+
+use std::collections::BTreeMap;
+
+use anabranch_table::{ColumnId, RowId, SchemaVersion};
+
+use super::{ConflictedMerge, Side};
+use crate::base_view::LineageView;
+use crate::history::get_table;
+use crate::merge::{WriteReader, WriteStatus, list_amended_writes};
+use crate::stamp::{Stamp, find_heads};
+use crate::timeline::{TimelineReader, WriteFilter};
+use crate::{AmendmentKind, Entry, Origin, Result, RowDelta};
+
+/// Some cells of one row.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Cells {
+    pub row: RowId,
+    /// `None` for all of them.
+    pub columns: Option<Vec<ColumnId>>,
+}
+
+/// An insert, a delete or one cell of an update that has another status without one side.
+pub(super) struct SideWrite {
+    pub version: SchemaVersion,
+    pub row: RowId,
+    pub stamp: Stamp,
+    pub delta: RowDelta,
+    /// Whether its statements read one of the requested cells.
+    pub is_relative: bool,
+    /// Whether the side made the write. Otherwise it amended a write that both sides have.
+    pub is_own: bool,
+    /// The amendment that undoes what the side did.
+    pub undo: AmendmentKind,
+}
+
+impl SideWrite {
+    pub fn is_update(&self) -> bool {
+        matches!(self.delta, RowDelta::Update(_))
+    }
+
+    /// Returns whether the side removed the row with this write or with its retraction.
+    pub fn is_removal(&self) -> bool {
+        matches!(
+            (&self.delta, self.undo),
+            (RowDelta::Delete(_), AmendmentKind::Retract)
+                | (RowDelta::Insert(_), AmendmentKind::Restore)
+        )
+    }
+}
+
+/// Attributes writes to the sides of one merge.
+pub(super) struct Sides<'a> {
+    merge: &'a ConflictedMerge<'a>,
+    writes: WriteReader<'a>,
+    /// The incoming commits without descendants, leaving out the resolving commit.
+    incoming_tips: Vec<Stamp>,
+}
+
+impl<'a> Sides<'a> {
+    /// `reader` has indexed `incoming`, the entry of `merge`.
+    pub fn new(merge: &'a ConflictedMerge, reader: &'a TimelineReader, incoming: &Entry) -> Self {
+        let stamps = incoming.list_stamped_commits().map(|(stamp, _)| stamp);
+        let stamps: Vec<_> = stamps.filter(|it| Some(it.id) != merge.resolving_commit).collect();
+        let incoming_tips = find_heads(stamps.iter(), |it| it).into_iter().cloned().collect();
+        let writes = WriteReader { history: merge.history, branch: merge.merged, reader };
+        Self { merge, writes, incoming_tips }
+    }
+
+    /// Returns a position below which no commit belongs to `side` alone.
+    pub fn get_first_position(&self, side: Side) -> u64 {
+        let end_position = self.merge.branch.end_position;
+        let prefix = self.incoming_tips.iter().map(|tip| tip.ancestors.get_prefix()).max();
+        prefix.filter(|_| side != self.merge.incoming_side).unwrap_or(u64::MAX).min(end_position)
+    }
+
+    fn find_side(&self, stamp: &Stamp) -> Option<Side> {
+        let incoming_side = self.merge.incoming_side;
+        if stamp.position >= self.merge.branch.end_position {
+            return (Some(stamp.id) != self.merge.resolving_commit).then_some(incoming_side);
+        }
+        let is_common = self.incoming_tips.iter().any(|tip| tip.descends_from(stamp));
+        (!is_common).then_some(incoming_side.to_opposite())
+    }
+
+    /// Returns the writes of `side` to `cells` of `version` and to the cells of older live versions
+    /// that they were migrated from. Newer versions are first, and each is in position order.
+    pub fn list_writes(
+        &self,
+        side: Side,
+        mut version: SchemaVersion,
+        cells: &Cells,
+    ) -> Result<Vec<SideWrite>> {
+        let (mut found, mut origins, mut pending) = (Vec::new(), Vec::new(), vec![cells.clone()]);
+        while version >= self.merge.branch.first_live_version && !pending.is_empty() {
+            let mut sources = Vec::new();
+            for cells in &pending {
+                self.add_writes(side, version, cells, &mut found, &mut origins)?;
+                self.add_sources(version, cells, &origins, &mut sources)?;
+            }
+            sources.sort();
+            sources.dedup();
+            (version, pending) = (SchemaVersion(version.0 - 1), sources);
+        }
+        Ok(found)
+    }
+
+    /// Adds the writes of `side` at `version` alone, and the origins that either side's writes name.
+    fn add_writes(
+        &self,
+        side: Side,
+        version: SchemaVersion,
+        Cells { row, columns }: &Cells,
+        found: &mut Vec<SideWrite>,
+        origins: &mut Vec<Origin>,
+    ) -> Result<()> {
+        let schema = self.merge.history.get_schema(self.merge.merged, version)?;
+        let table = get_table(&schema, row.table)?;
+        let first_position = self.get_first_position(self.merge.incoming_side.to_opposite());
+        let amended =
+            list_amended_writes(self.writes.reader, version, table, &row.key, first_position)?;
+        let amended: BTreeMap<_, _> =
+            amended.iter().map(|write| ((write.target.position, write.column), write)).collect();
+        let positions = amended.keys().map(|(position, _)| *position);
+        let filter = WriteFilter::from_position(positions.fold(first_position, u64::min));
+        let is_requested = |column| columns.as_ref().is_none_or(|all| all.contains(&column));
+        let is_own = |stamp: &Stamp| self.find_side(stamp) == Some(side);
+        for write in self.writes.select_all(version, table, &row.key, filter)? {
+            for origin in write.write.observed_base.iter().flat_map(|base| &base.origins) {
+                if !origins.contains(origin) {
+                    origins.push(origin.clone());
+                }
+            }
+            for (column, delta) in write.write.delta.split() {
+                let amended = amended.get(&(write.stamp.position, column));
+                let status = amended.map_or(WriteStatus::Live, |it| it.get_status());
+                let other_status = amended.map(|it| it.get_status_in_view(|it| !is_own(it)));
+                let (undo, undone_status) =
+                    match is_own(&write.stamp) || other_status == Some(WriteStatus::Retracted) {
+                        true => (AmendmentKind::Retract, WriteStatus::Retracted),
+                        false => (AmendmentKind::Restore, WriteStatus::Live),
+                    };
+                if status != undone_status && column.is_none_or(is_requested) {
+                    found.push(SideWrite {
+                        version,
+                        row: row.clone(),
+                        stamp: write.stamp.clone(),
+                        delta,
+                        is_relative: write.write.relative_columns.iter().copied().any(is_requested),
+                        is_own: is_own(&write.stamp),
+                        undo,
+                    });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the cells of the previous version that either side or the merge migrated to `cells`.
+    fn add_sources(
+        &self,
+        version: SchemaVersion,
+        Cells { row, columns }: &Cells,
+        origins: &[Origin],
+        sources: &mut Vec<Cells>,
+    ) -> Result<()> {
+        let ConflictedMerge { history, branch, merged, incoming_branch, .. } = *self.merge;
+        let branches = [merged, branch].into_iter().chain(incoming_branch);
+        for branch in branches.filter(|branch| version <= branch.get_version()) {
+            for source in LineageView::new(history, branch).list_sources(version, row)? {
+                // A column that a migration computes in place usually depends on its old value.
+                let find_source_column = |&column: &ColumnId| {
+                    let copy = source.copied_columns.iter().find(|(target, _)| *target == column);
+                    let same_column = (source.row.table == row.table).then_some(column);
+                    copy.map(|&(_, source)| source).or(same_column)
+                };
+                let columns = columns.as_ref().map(|all| all.iter().filter_map(find_source_column));
+                sources
+                    .push(Cells { columns: columns.map(Vec::from_iter), row: source.row.clone() });
+            }
+        }
+        if columns.is_none() {
+            let origins = origins.iter().filter(|it| it.version == version && it.target == *row);
+            sources.extend(origins.map(|it| Cells { row: it.source.clone(), columns: None }));
+        }
+        Ok(())
+    }
+}

@@ -61,12 +61,14 @@ impl Repository {
                 "import into a new database, which `anabranch init` creates",
             ));
         }
-        let database = SqliteDatabase::open(path)?;
+        let mut database = SqliteDatabase::open(path)?;
         let migration = database.get_migration().clone();
         transaction.change_workspace(|workspace| self.migrate_workspace(workspace, &migration))?;
         let context = transaction.get_workspace().get_history().get_context().clone();
         let tables = database.import_rows(&context, &mut transaction.rows)?;
+        let mut notices = database.get_notices().to_vec();
+        notices.extend(database.compare_views(context.nodes(), &transaction.rows, &tables));
         transaction.commit()?;
-        Ok(SqliteImportReport { migration, notices: database.get_notices().to_vec(), tables })
+        Ok(SqliteImportReport { migration, notices, tables })
     }
 }

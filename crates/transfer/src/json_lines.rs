@@ -13,7 +13,9 @@ use serde_json::value::RawValue;
 
 use crate::blocks::find_last_line_end;
 use crate::collector::{PartialRow, RowCollector};
-use crate::columns::{Columns, quote_text};
+use crate::columns::{
+    Columns, MAX_FIELD_COUNT, check_digits, create_field_count_error, quote_text,
+};
 use crate::import::RecordParser;
 use crate::{Result, RowError};
 
@@ -33,7 +35,7 @@ impl<'de> Visitor<'de> for MemberVisitor<'_, 'de> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<(), A::Error> {
         while let Some(member) = members.next_entry()? {
-            self.0.push(member);
+            self.0.extend(Some(member).filter(|_| self.0.len() <= MAX_FIELD_COUNT));
         }
         Ok(())
     }
@@ -75,6 +77,9 @@ impl JsonLinesParser<'_> {
             hint: error.is_eof().then_some(HINT),
             ..create_syntax_error(error)
         })?;
+        if members.len() > MAX_FIELD_COUNT {
+            return Err(create_field_count_error());
+        }
         for (key, value) in members {
             let name = read_string(key)?.unwrap_or_default();
             if let Some(index) = self.columns.resolve_name(&name)?
@@ -94,6 +99,7 @@ impl JsonLinesParser<'_> {
             None => {
                 let table = self.columns.table;
                 let value = table.columns[column_index].column_type.coerce(raw.get().into());
+                let value = value.and_then(|value| check_digits(value, raw.get()));
                 Ok(value.map_err(|cause| table.create_cell_error(column_index, cause))?)
             }
         }

@@ -51,7 +51,7 @@ impl FromStr for Format {
 pub struct ImportOptions {
     /// The format.
     pub format: Format,
-    /// A further spelling of NULL, such as `\N` or `n/a`.
+    /// The spelling of NULL, such as `\N` or `n/a`. With it, an empty CSV field is empty text.
     pub null_text: Option<String>,
     /// The CSV delimiter. By default it is the comma, semicolon, tab or bar that the header uses.
     pub delimiter: Option<u8>,

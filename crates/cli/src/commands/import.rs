@@ -47,7 +47,7 @@ struct Syntax {
     /// The format [default: by the file's extension]
     #[arg(long)]
     format: Option<FileFormat>,
-    /// A further spelling of NULL, such as \N
+    /// The spelling of NULL, such as \N. With it, an empty field of a text column is empty text
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     null: Option<String>,
     /// The CSV delimiter [default: the comma, semicolon, tab or bar of the header]

@@ -5,7 +5,7 @@ mod syntax;
 use std::cmp::Reverse;
 use std::io::Read;
 
-use anabranch_table::Value;
+use anabranch_table::{ColumnType, Value};
 pub(crate) use syntax::write_field;
 use syntax::{Dialect, Field, RecordReader};
 
@@ -32,9 +32,9 @@ pub(crate) struct CsvParser<'a> {
     columns: Columns<'a>,
     dialect: Dialect,
     targets: Vec<Target>,
-    /// Whether a record of empty fields is a row of NULLs. If the table cannot hold one, it is
+    /// Whether a record of empty fields is a row. If the table cannot hold one, it is
     /// spreadsheet padding.
-    accepts_null_row: bool,
+    accepts_empty_row: bool,
 }
 
 impl<'a> CsvParser<'a> {
@@ -67,18 +67,23 @@ impl<'a> CsvParser<'a> {
         let targets = resolve_header(&columns, &reader.fields, notices);
         let targets = targets.map_err(|error| error.with_line(line))?;
         blocks.consume(reader.offset);
-        let is_nullable = |target: &Target| match *target {
-            Target::Column(index) => columns.table.columns[index].is_nullable,
+        let accepts_empty_field = |target: &Target| match *target {
+            Target::Column(index) => {
+                let column = &columns.table.columns[index];
+                let has_empty_value =
+                    matches!(column.column_type, ColumnType::Text | ColumnType::Blob);
+                column.is_nullable || has_empty_value && columns.options.null_text.is_some()
+            }
             Target::Ignored | Target::Unnamed => true,
         };
-        let accepts_null_row =
-            columns.table.get_hidden_key_index().is_some() && targets.iter().all(is_nullable);
-        Ok(Self { columns, dialect, targets, accepts_null_row })
+        let accepts_empty_row = columns.table.get_hidden_key_index().is_some()
+            && targets.iter().all(accepts_empty_field);
+        Ok(Self { columns, dialect, targets, accepts_empty_row })
     }
 
     fn is_padding(&self, fields: &[Field<'_>]) -> bool {
-        let is_null_row = self.accepts_null_row && fields.len() == self.targets.len();
-        !is_null_row && fields.iter().all(|field| !field.is_quoted && field.is_blank())
+        let is_empty_row = self.accepts_empty_row && fields.len() == self.targets.len();
+        !is_empty_row && fields.iter().all(|field| !field.is_quoted && field.is_blank())
     }
 
     fn parse_fields(&self, fields: &[Field<'_>], cells: &mut PartialRow) -> Result<(), RowError> {
@@ -109,7 +114,8 @@ impl<'a> CsvParser<'a> {
     }
 
     fn parse_field(&self, column_index: usize, field: &Field<'_>) -> Result<Value, RowError> {
-        if !field.is_quoted && (field.text.is_empty() || self.columns.is_null_text(&field.text)) {
+        let null_text = self.columns.options.null_text.as_deref().unwrap_or_default();
+        if !field.is_quoted && field.text == null_text {
             return Ok(Value::Null);
         }
         self.columns.parse_cell(column_index, &field.text)

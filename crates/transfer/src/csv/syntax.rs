@@ -8,6 +8,7 @@ use std::io::{self, Write};
 
 use crate::RowError;
 use crate::blocks::{count_line_ends, find_last_line_end};
+use crate::columns::{MAX_FIELD_COUNT, create_field_count_error};
 
 const QUOTE: u8 = b'"';
 
@@ -68,7 +69,11 @@ impl Dialect {
     /// quotes, since it runs under the lock that all parsing threads share.
     pub fn find_last_record_end(self, bytes: &[u8]) -> Option<usize> {
         // The start of each unquoted span, then its end.
-        let mut boundaries = vec![0];
+        let (mut boundaries, mut earlier_end) = (vec![0], None);
+        let find_end = |boundaries: &[usize]| {
+            let mut spans = boundaries.as_chunks().0.iter().rev();
+            spans.find_map(|&[start, end]| Some(start + find_last_line_end(&bytes[start..end])?))
+        };
         visit_quotes(bytes, |quote| {
             let is_in_quotes = boundaries.len() % 2 == 0;
             if is_in_quotes {
@@ -78,11 +83,14 @@ impl Dialect {
                 boundaries.pop();
             } else if self.is_field_start(&bytes[..quote]) {
                 boundaries.push(quote);
+                if boundaries.len() > MAX_FIELD_COUNT {
+                    earlier_end = find_end(&boundaries).or(earlier_end);
+                    boundaries.splice(.., [quote, quote]);
+                }
             }
         });
         boundaries.push(bytes.len());
-        let mut spans = boundaries.as_chunks().0.iter().rev();
-        spans.find_map(|&[start, end]| Some(start + find_last_line_end(&bytes[start..end])?))
+        find_end(&boundaries).or(earlier_end)
     }
 }
 
@@ -136,6 +144,10 @@ impl<'a> RecordReader<'a> {
             self.offset +=
                 usize::from(self.dialect.is_padded && bytes.get(self.offset) == Some(&b' '));
             result = result.and(self.read_field());
+            if self.fields.len() > MAX_FIELD_COUNT {
+                self.fields.pop();
+                result = result.and_then(|()| Err(create_field_count_error()));
+            }
         }
         let line_end_length = if bytes[self.offset..].starts_with(b"\r\n") { 2 } else { 1 };
         self.offset = bytes.len().min(self.offset + line_end_length);

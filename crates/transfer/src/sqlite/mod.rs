@@ -6,6 +6,7 @@
 
 mod schema;
 mod types;
+mod views;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 use anabranch_migrate::MigrationFile;
 use anabranch_sql::{SqlError, Transaction, quote_identifier};
 use anabranch_table::{Schema, TableSchema, find_table_violations};
-use anabranch_tree::BulkContext;
+use anabranch_tree::{BulkContext, NodeStore};
 use rusqlite::{Connection, OpenFlags};
 
 use crate::collector::load_rows;
@@ -81,6 +82,20 @@ impl SqliteDatabase {
         }
         *transaction = loading;
         Ok(reports)
+    }
+
+    /// Returns a notice for each view whose rows in `transaction` are not those in the file.
+    pub fn compare_views(
+        &mut self,
+        nodes: &NodeStore,
+        transaction: &Transaction,
+        reports: &[ImportReport],
+    ) -> Vec<String> {
+        let row_count = reports.iter().map(|report| report.row_count).sum();
+        let compare = |name: &String| {
+            views::compare_view(&mut self.connection, nodes, transaction, name, row_count)
+        };
+        self.translation.view_names.iter().filter_map(compare).collect()
     }
 
     fn import_table(

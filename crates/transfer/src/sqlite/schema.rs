@@ -18,6 +18,7 @@ pub(super) struct Translation {
     pub migration: MigrationFile,
     pub notices: Vec<String>,
     pub table_names: Vec<String>,
+    pub view_names: Vec<String>,
 }
 
 struct SourceColumn {
@@ -35,6 +36,8 @@ struct Translator<'a> {
     /// The schema after `statements`.
     schema: Arc<Schema>,
     statements: Vec<String>,
+    /// The name and the source of each view.
+    views: Vec<(String, String)>,
     notices: Vec<String>,
 }
 
@@ -48,11 +51,14 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
         connection,
         schema: Arc::default(),
         statements: Vec::new(),
+        views: Vec::new(),
         notices: Vec::new(),
     };
     let objects: Vec<(String, String, String)> =
         translator.query(OBJECTS, [], |row| row.try_into())?;
-    let mut table_names = Vec::new();
+    let views = objects.iter().filter(|(kind, ..)| kind == "view");
+    translator.views = views.map(|(_, name, sql)| (name.clone(), sql.clone())).collect();
+    let (mut table_names, mut view_names) = (Vec::new(), Vec::new());
     for (kind, name, sql) in objects {
         match kind.as_str() {
             "table" => {
@@ -61,8 +67,13 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
             }
             // The storage of a virtual table, which has its own notice.
             "shadow" => {}
-            "virtual" => translator.add_optional_statement(&format!("virtual table {name}"), sql),
-            _ => translator.add_optional_statement(&format!("{kind} {name}"), sql),
+            "virtual" => {
+                _ = translator.add_optional_statement(&format!("virtual table {name}"), sql)
+            }
+            _ => {
+                let is_added = translator.add_optional_statement(&format!("{kind} {name}"), sql);
+                view_names.extend((is_added && kind == "view").then_some(name));
+            }
         }
     }
     table_names.iter().try_for_each(|name| translator.translate_foreign_keys(name))?;
@@ -78,15 +89,40 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
     let text = comments.chain(statements).collect::<String>().trim_start().to_owned();
     let migration = create_migration(SchemaVersion(1), text);
     Plan::compile(&Arc::default(), &migration)?;
-    Ok(Translation { migration, notices, table_names })
+    Ok(Translation { migration, notices, table_names, view_names })
 }
 
 fn create_migration(version: SchemaVersion, text: String) -> MigrationFile {
     MigrationFile { version, name: "import_sqlite".into(), text }
 }
 
+/// Returns an expression with the text that `default` has in SQLite, whatever the column's type.
+fn translate_default(default: &str) -> &str {
+    if default.eq_ignore_ascii_case("CURRENT_TIMESTAMP") {
+        "datetime(CURRENT_TIMESTAMP)"
+    } else {
+        default
+    }
+}
+
 fn format_table(name: &str, definitions: &[String]) -> String {
     format!("CREATE TABLE {} (\n  {}\n)", quote_identifier(name), definitions.join(",\n  "))
+}
+
+/// Returns the CHECK constraints in the `source` of a table, which no pragma reports.
+fn list_checks(source: &str) -> Result<Vec<String>> {
+    let (tokens, mut checks) = (tokenize(source)?, Vec::new());
+    for mut reader in (0..tokens.len()).map(|start| TokenReader::new(&tokens[start..])) {
+        if reader.accept("CHECK") {
+            checks.push(format!("CHECK ({})", get_source_text(source, reader.take_group()?)));
+        }
+    }
+    Ok(checks)
+}
+
+fn has_identifier(source: &str, name: &str) -> bool {
+    let mut tokens = tokenize(source).unwrap_or_default().into_iter();
+    tokens.any(|token| token.get_identifier().is_some_and(|it| it.eq_ignore_ascii_case(name)))
 }
 
 impl Translator<'_> {
@@ -133,11 +169,11 @@ impl Translator<'_> {
         self.notices.push(format!("{subject} is left out: {reason}"));
     }
 
-    fn add_optional_statement(&mut self, subject: &str, sql: String) {
-        if let Some(schema) = self.try_definition(subject, &sql) {
-            self.schema = schema;
-            self.statements.push(sql);
-        }
+    fn add_optional_statement(&mut self, subject: &str, sql: String) -> bool {
+        let Some(schema) = self.try_definition(subject, &sql) else { return false };
+        self.schema = schema;
+        self.statements.push(sql);
+        true
     }
 
     fn translate_table(&mut self, name: &str, source: &str) -> Result<()> {
@@ -156,10 +192,11 @@ impl Translator<'_> {
             })
         })?;
         let surveys = self.survey_columns(name, &columns)?;
+        let checks = list_checks(source)?;
         let mut definitions: Vec<_> = columns
             .iter()
             .zip(&surveys)
-            .map(|(column, survey)| self.translate_column(name, column, survey))
+            .map(|(column, survey)| self.translate_column(name, column, survey, &checks))
             .collect();
         definitions.extend(self.translate_primary_key(name, &columns, &surveys));
         self.compile(&format_table(name, &definitions))?;
@@ -170,15 +207,15 @@ impl Translator<'_> {
             .filter_map(|(i, column)| Some((i, column.default.as_ref()?)));
         for (index, default) in defaults {
             let mut extended = definitions.clone();
-            extended[index] += &format!(" DEFAULT ({default})");
+            extended[index] += &format!(" DEFAULT ({})", translate_default(default));
             let subject = format!("the default of column {name}.{}", columns[index].name);
             if self.try_definition(&subject, &format_table(name, &extended)).is_some() {
                 definitions = extended;
             }
         }
-        for constraint in
-            self.list_unique_constraints(name)?.into_iter().chain(self.list_checks(name, source)?)
-        {
+        self.record_unsupported_clauses(name, source)?;
+        let checks = self.remove_collated_checks(name, &columns, checks);
+        for constraint in self.list_unique_constraints(name)?.into_iter().chain(checks) {
             let subject = format!("{constraint} of table {name}");
             definitions.push(constraint);
             if self.try_definition(&subject, &format_table(name, &definitions)).is_none() {
@@ -212,8 +249,19 @@ impl Translator<'_> {
         table: &str,
         column: &SourceColumn,
         survey: &TypeSurvey,
+        checks: &[String],
     ) -> String {
-        let ((column_type, reason), name) = (survey.choose_type(), &column.name);
+        let name = &column.name;
+        // A namesake in another table can only make this column keep its values as they are.
+        let view = self.views.iter().find(|(_, source)| has_identifier(source, name));
+        let check = checks.iter().find(|check| has_identifier(check, name));
+        let dependent = check.cloned().or(view.map(|(view, _)| format!("view {view}")));
+        let (column_type, reason) = survey.choose_type(dependent.as_deref());
+        if survey.is_changed_by(column_type) {
+            let notice =
+                format!("column {table}.{name} spells some values differently as {column_type}");
+            self.notices.push(notice);
+        }
         if let Some(reason) = reason {
             self.notices.push(format!("column {table}.{name} is {column_type}, because {reason}"));
         }
@@ -246,7 +294,7 @@ impl Translator<'_> {
             return Some(format!("UNIQUE ({names})"));
         }
         if let [(column, survey)] = key[..]
-            && survey.choose_type().0 == ColumnType::Integer
+            && survey.choose_type(None).0 == ColumnType::Integer
         {
             self.notices.push(format!(
                 "column {table}.{} is not assigned automatically: supply it in inserts, or REKEY the table",
@@ -268,28 +316,48 @@ impl Translator<'_> {
         constraints.collect()
     }
 
-    /// Returns the CHECK constraints in the `source` of a table, which no pragma reports, and
-    /// records the other clauses that only the source shows.
-    fn list_checks(&mut self, table: &str, source: &str) -> Result<Vec<String>> {
+    /// Leaves out the `checks` that present rows violate without the collation of a column.
+    fn remove_collated_checks(
+        &mut self,
+        table: &str,
+        columns: &[SourceColumn],
+        mut checks: Vec<String>,
+    ) -> Vec<String> {
+        let names = columns.iter().map(|column| quote_identifier(&column.name));
+        let cells: Vec<_> = names.map(|name| format!("{name} COLLATE BINARY AS {name}")).collect();
+        let (cells, quoted_table) = (cells.join(", "), quote_identifier(table));
+        checks.retain(|check| {
+            let condition = check.trim_start_matches("CHECK");
+            let query = format!(
+                "SELECT 1 FROM (SELECT {cells} FROM {quoted_table}) AS {quoted_table} WHERE NOT {condition}"
+            );
+            // The migration compiler explains a condition that cannot be evaluated.
+            let is_violated = self.connection.query_row(&query, [], |_| Ok(())).is_ok();
+            if is_violated {
+                let reason = "some rows violate it when text compares byte by byte";
+                self.record_omission(&format!("{check} of table {table}"), reason);
+            }
+            !is_violated
+        });
+        checks
+    }
+
+    /// Records the clauses that only the `source` of a table shows.
+    fn record_unsupported_clauses(&mut self, table: &str, source: &str) -> Result<()> {
         const UNSUPPORTED: [(&str, &str); 4] = [
             ("COLLATE NOCASE", "text compares byte by byte"),
             ("COLLATE RTRIM", "text compares byte by byte"),
             ("ON CONFLICT", "a violation is an error unless the statement says otherwise"),
             ("INITIALLY DEFERRED", "foreign keys are checked at the end of each statement"),
         ];
-        let (tokens, mut checks) = (tokenize(source)?, Vec::new());
+        let tokens = tokenize(source)?;
         let list_readers = || (0..tokens.len()).map(|start| TokenReader::new(&tokens[start..]));
-        for mut reader in list_readers() {
-            if reader.accept("CHECK") {
-                checks.push(format!("CHECK ({})", get_source_text(source, reader.take_group()?)));
-            }
-        }
         for (phrase, effect) in UNSUPPORTED {
             if list_readers().any(|mut reader| reader.accept(phrase)) {
                 self.record_omission(&format!("{phrase} in table {table}"), effect);
             }
         }
-        Ok(checks)
+        Ok(())
     }
 
     fn translate_foreign_keys(&mut self, table: &str) -> Result<()> {

@@ -3,21 +3,40 @@
 use anabranch_table::{ColumnType, TableError, Value};
 use rusqlite::types::ValueRef;
 
-/// Converts an SQLite value to `column_type`. A BLOB takes any value, as the bytes of its text.
-pub(super) fn convert_value(
-    value: ValueRef<'_>,
-    column_type: ColumnType,
-) -> Result<Value, TableError> {
-    let value = match value {
-        ValueRef::Null => return Ok(Value::Null),
+/// Returns an SQLite value in its own storage class.
+pub(super) fn read_value(value: ValueRef<'_>) -> Value {
+    match value {
+        ValueRef::Null => Value::Null,
         ValueRef::Integer(integer) => Value::Integer(integer),
         ValueRef::Real(real) => Value::Real(real),
         ValueRef::Text(bytes) => {
             str::from_utf8(bytes).map_or_else(|_| Value::Blob(bytes.into()), Value::from)
         }
         ValueRef::Blob(bytes) => Value::Blob(bytes.into()),
-    };
-    if column_type == ColumnType::Blob && !matches!(value, Value::Blob(_)) {
+    }
+}
+
+/// Returns whether an expression cannot tell `converted` from `original`.
+fn is_unchanged(original: ValueRef<'_>, converted: &Value) -> bool {
+    match (original, converted) {
+        (ValueRef::Integer(_), Value::Integer(_) | Value::Boolean(_))
+        | (ValueRef::Real(_), Value::Real(_))
+        | (ValueRef::Text(_), Value::Text(_) | Value::Json(_))
+        | (ValueRef::Blob(_), Value::Blob(_)) => true,
+        (ValueRef::Text(bytes), Value::Timestamp(_) | Value::Uuid(_)) => {
+            converted.to_string().as_bytes() == bytes
+        }
+        _ => false,
+    }
+}
+
+/// Converts an SQLite value to `column_type`. A BLOB takes any value, as the bytes of its text.
+pub(super) fn convert_value(
+    value: ValueRef<'_>,
+    column_type: ColumnType,
+) -> Result<Value, TableError> {
+    let value = read_value(value);
+    if column_type == ColumnType::Blob && !matches!(value, Value::Blob(_) | Value::Null) {
         return Ok(Value::Blob(value.to_string().into_bytes()));
     }
     column_type.coerce(value)
@@ -28,6 +47,10 @@ pub(super) struct TypeSurvey {
     declared_type: Option<ColumnType>,
     /// Why the declared type cannot hold the first value that it cannot hold.
     mismatch: Option<TableError>,
+    /// Whether the declared type spells some value differently, as it does `2025-06-01` or 7.
+    changes_values: bool,
+    /// Whether the column is NUMERIC or DECIMAL without a scale, and so may be meant for integers.
+    is_unscaled_number: bool,
     /// The types that hold every value so far without reinterpreting text, in order of preference.
     fallback_types: Vec<ColumnType>,
     has_value: bool,
@@ -37,7 +60,11 @@ pub(super) struct TypeSurvey {
 impl TypeSurvey {
     pub fn new(declared_name: &str) -> Self {
         use ColumnType::{Blob, Integer, Real, Text};
+        let name = declared_name.to_ascii_uppercase().replace(' ', "");
         Self {
+            is_unscaled_number: (name.starts_with("NUMERIC") || name.starts_with("DECIMAL"))
+                && name.split_once(',').is_none_or(|(_, scale)| scale == "0)"),
+            changes_values: false,
             declared_type: ColumnType::from_sql_name(declared_name),
             mismatch: None,
             fallback_types: vec![Integer, Real, Text, Blob],
@@ -53,7 +80,11 @@ impl TypeSurvey {
         }
         self.has_value = true;
         if let (Some(declared_type), None) = (self.declared_type, &self.mismatch) {
-            self.mismatch = convert_value(value, declared_type).err();
+            match convert_value(value, declared_type) {
+                Ok(_) if self.changes_values => {}
+                Ok(converted) => self.changes_values = !is_unchanged(value, &converted),
+                Err(error) => self.mismatch = Some(error),
+            }
         }
         self.fallback_types.retain(|&column_type| match (column_type, value) {
             (ColumnType::Blob, _) => true,
@@ -65,13 +96,31 @@ impl TypeSurvey {
         });
     }
 
-    /// Returns the type, and the reason if it is not the declared one.
-    pub fn choose_type(&self) -> (ColumnType, Option<String>) {
-        let fallback = if self.has_value { self.fallback_types[0] } else { ColumnType::Text };
-        match (self.declared_type, &self.mismatch) {
-            (Some(declared_type), None) => (declared_type, None),
-            (_, Some(mismatch)) => (fallback, Some(mismatch.to_string())),
-            (None, None) => (fallback, Some("it has no supported declared type".into())),
-        }
+    /// Returns the type, and the reason if it is not the declared one. `dependent` names a view or
+    /// a constraint that uses the column, and whose meaning can depend on how values are spelled.
+    pub fn choose_type(&self, dependent: Option<&str>) -> (ColumnType, Option<String>) {
+        use ColumnType::{Integer, Real, Text, Timestamp};
+        let fallback = if self.has_value { self.fallback_types[0] } else { Text };
+        let reason = match (self.declared_type, &self.mismatch, dependent) {
+            (_, Some(mismatch), _) => mismatch.to_string(),
+            (None, ..) => "it has no supported declared type".into(),
+            _ if self.is_unscaled_number && fallback == Integer => "it holds only integers".into(),
+            // A column that is meant for fractions must still accept them.
+            (Some(Real), ..) => return (Real, None),
+            (Some(declared_type), _, Some(dependent))
+                if self.changes_values || declared_type == Timestamp && !self.has_value =>
+            {
+                format!("{dependent} uses it, and {declared_type} spells its values differently")
+            }
+            (Some(declared_type), ..) => return (declared_type, None),
+        };
+        (fallback, Some(reason))
+    }
+
+    /// Returns whether values read differently in `column_type`, apart from the spelling of times.
+    pub fn is_changed_by(&self, column_type: ColumnType) -> bool {
+        self.changes_values
+            && self.declared_type == Some(column_type)
+            && column_type != ColumnType::Timestamp
     }
 }

@@ -180,3 +180,42 @@ fn large_file_gives_the_same_rows_and_errors_on_any_thread_count() {
     });
     assert!(exports[0] == exports[1]);
 }
+
+#[test]
+fn empty_field_is_empty_text_when_null_has_a_spelling() {
+    let mut database =
+        Database::new("CREATE TABLE t (required TEXT NOT NULL, optional TEXT, n INTEGER)");
+    let options = ImportOptions { null_text: Some("\\N".into()), ..ImportOptions::default() };
+    database.import_with("required,optional,n\n,,\na,\\N,\\N\n", &options).unwrap();
+    assert_eq!(database.query_literals("SELECT * FROM t"), "'','',NULL;'a',NULL,NULL");
+}
+
+#[test]
+fn record_with_too_many_fields_is_refused() {
+    let mut database = Database::new(DDL);
+    database.import(format!("id,title\n1{}\n", ",".repeat(16_383)), Csv).unwrap();
+    for field in [",", ",\"\""] {
+        let message = database
+            .describe_rejection(format!("id,title\n2{}\n3,c\n", field.repeat(3_000_000)), Csv);
+        assert_eq!(message, "line 2: the record has more than 16384 fields");
+    }
+}
+
+#[test]
+fn integer_that_a_real_would_round_is_refused() {
+    let mut database = Database::new("CREATE TABLE t (r REAL)");
+    let inputs = [
+        ("r\n-9007199254740993\n", Csv),
+        ("{\"r\": 9007199254740993}", anabranch_transfer::Format::JsonLines),
+    ];
+    for (input, format) in inputs {
+        let message = database.describe_rejection(input, format);
+        assert!(
+            message.contains("9007199254740993' is not a valid REAL: it would be rounded"),
+            "{message}"
+        );
+    }
+    database
+        .import("r\n9007199254740992\n123456789012345680000\n0.12345678901234567890\n", Csv)
+        .unwrap();
+}

@@ -11,11 +11,13 @@ fn import_script(script: &str) -> (Database, Vec<String>) {
     connection
         .execute_batch(&format!("PRAGMA foreign_keys = OFF; PRAGMA synchronous = OFF; {script}"))
         .unwrap();
-    let source = SqliteDatabase::open(&path).unwrap();
+    let mut source = SqliteDatabase::open(&path).unwrap();
     let mut database = Database::new(&source.get_migration().text);
-    source.import_rows(&database.context, &mut database.transaction).unwrap();
+    let reports = source.import_rows(&database.context, &mut database.transaction).unwrap();
     assert_eq!(database.transaction.snapshot.verify(&database.context, 1).unwrap(), []);
-    (database, source.get_notices().to_vec())
+    let view_notices =
+        source.compare_views(database.context.nodes(), &database.transaction, &reports);
+    (database, [source.get_notices(), &view_notices].concat())
 }
 
 #[test]
@@ -95,6 +97,67 @@ fn carriage_return_in_a_literal_is_never_changed_silently() {
     assert!(notices.iter().any(is_explained), "{notices:#?}");
     assert!(!notices.iter().any(|notice| notice.contains("t.b")), "{notices:#?}");
     assert_eq!(database.query_literals("SELECT hex(a), hex(b) FROM t"), "'0D0A','0D'");
+}
+
+#[test]
+fn columns_that_views_and_checks_use_keep_their_spelling() {
+    let (mut database, notices) = import_script(
+        "CREATE TABLE t (
+           id TEXT PRIMARY KEY, day DATE CHECK (length(day) = 10), due_on DATE, closed_at DATETIME,
+           created_at DATETIME DEFAULT CURRENT_TIMESTAMP, is_urgent BOOLEAN, seen_at DATETIME);
+         INSERT INTO t VALUES
+           ('a', '2025-11-02', '2025-06-01', '', '2025-05-01 09:00:00', 'yes', '2025-01-01'),
+           ('b', NULL, '2025-12-31', '2025-05-02 15:00:00', '2025-05-02 10:00:00', 'no', NULL);
+         CREATE VIEW closed AS SELECT * FROM t WHERE closed_at > \"Created_At\";
+         CREATE VIEW hourly AS SELECT * FROM t WHERE created_at LIKE '2025-05-01 09:%';
+         CREATE VIEW due AS SELECT id FROM t WHERE due_on >= datetime('2025-06-01');
+         CREATE VIEW urgent AS SELECT id FROM t WHERE is_urgent LIKE 'y%';",
+    );
+    assert!(notices.iter().all(|notice| notice.contains(" is TEXT, because ")), "{notices:#?}");
+    for (view, expected) in
+        [("closed", "'b'"), ("hourly", "'a'"), ("due", "'b'"), ("urgent", "'a'")]
+    {
+        assert_eq!(database.query_literals(&format!("SELECT id FROM {view}")), expected, "{view}");
+    }
+    let row = database.query_literals("SELECT day, seen_at FROM t WHERE day = '2025-11-02'");
+    assert_eq!(row, "'2025-11-02','2025-01-01T00:00:00.000000Z'");
+    let default = database.query_literals("INSERT INTO t (id) VALUES ('c') RETURNING created_at");
+    assert_eq!(default, "'2023-11-14 22:13:20'");
+}
+
+#[test]
+fn numeric_column_keeps_its_integers_and_its_foreign_key() {
+    let (mut database, _) = import_script(
+        "CREATE TABLE items (id NUMERIC PRIMARY KEY, quantity DECIMAL(9, 0), price DECIMAL(9, 2));
+         CREATE TABLE tags (item_id INTEGER REFERENCES items (id));
+         INSERT INTO items VALUES (1, 7, 7);",
+    );
+    let row = database.query_literals("SELECT 'item-' || id, quantity / 2, price FROM items");
+    assert_eq!(row, "'item-1',3,7.0");
+    let schema = &database.transaction.snapshot.schema;
+    assert_eq!(schema.find_table("tags").unwrap().foreign_keys.len(), 1);
+}
+
+#[test]
+fn view_or_check_whose_meaning_changes_has_a_notice() {
+    let (_, notices) = import_script(
+        "CREATE TABLE t (name TEXT COLLATE NOCASE CHECK (name IN ('a', 'b')), amount NUMERIC);
+         INSERT INTO t VALUES ('A', 7), ('b', 0.5);
+         CREATE VIEW named AS SELECT 1 AS one FROM t WHERE name = 'a';
+         CREATE VIEW halves AS SELECT amount / 2 AS half FROM t;
+         CREATE VIEW same AS SELECT name, amount > 1 AS is_large FROM t;
+         CREATE VIEW endless AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT i FROM n;",
+    );
+    let expected = [
+        "column t.amount spells some values differently as REAL",
+        "COLLATE NOCASE in table t is left out",
+        "CHECK (name IN ('a', 'b')) of table t is left out",
+        "view named returns other values than in SQLite, in 0 rows instead of 1",
+        "view halves returns other values",
+        "view endless could not be compared",
+    ];
+    assert_eq!(notices.len(), expected.len(), "{notices:#?}");
+    assert!(notices.iter().zip(expected).all(|(it, start)| it.starts_with(start)), "{notices:#?}");
 }
 
 #[test]

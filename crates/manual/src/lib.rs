@@ -9,6 +9,16 @@ use pulldown_cmark::{CodeBlockKind, Event, Options, Parser, Tag, TagEnd};
 
 pub use self::options::Program;
 
+/// Returns the path of `name` among the outside data sets that `docs/testing.md` describes.
+///
+/// # Panics
+///
+/// If `ANABRANCH_TEST_DATA` is not set.
+pub fn get_data_set_path(name: &str) -> PathBuf {
+    Path::new(&std::env::var_os("ANABRANCH_TEST_DATA").expect("ANABRANCH_TEST_DATA is not set"))
+        .join(name)
+}
+
 /// One Markdown file.
 pub struct Page {
     /// The path from the root of the repository.

@@ -1,7 +1,7 @@
 //! A real work tracker's export is imported, pushed and rekeyed. It has orphans, and 22 of its
 //! 2,123 events are identical copies of others apart from their IDs.
 
-use crate::support::{CloneDirectory, Sandbox, find_data_set};
+use crate::support::{CloneDirectory, Sandbox};
 
 const SCHEMA: &str = "
 CREATE TABLE issues (
@@ -28,8 +28,8 @@ const ROW_COUNTS: [(&str, u64); 5] =
 const CONTENT: &str = "issue_id, event_type, actor, old_value, new_value, comment, created_at";
 
 /// Returns a cluster that has the tracker, and a directory of migrations for each duplicate rule.
-fn publish_tracker() -> Option<Sandbox> {
-    let data_directory = find_data_set("tracker")?;
+fn publish_tracker() -> Sandbox {
+    let data_directory = anabranch_manual::get_data_set_path("tracker");
     let sandbox = Sandbox::with_cluster(3);
     for rule in ["KEEP", "COLLAPSE", "FAIL"] {
         sandbox.write_file(&format!("{rule}/0001_create.sql"), SCHEMA);
@@ -50,7 +50,7 @@ fn publish_tracker() -> Option<Sandbox> {
     source.run_json(&["commit", "-m", "Import the tracker"]);
     source.run_json(&["remote", "add", "origin", sandbox.get_database_url()]);
     source.run_json(&["push"]);
-    Some(sandbox)
+    sandbox
 }
 
 fn list_event_contents(clone: &CloneDirectory) -> serde_json::Value {
@@ -59,8 +59,9 @@ fn list_event_contents(clone: &CloneDirectory) -> serde_json::Value {
 }
 
 #[test]
-fn a_rekey_keeps_collapses_or_lists_the_duplicates() {
-    let Some(sandbox) = publish_tracker() else { return };
+#[ignore = "needs the data sets in the directory ANABRANCH_TEST_DATA"]
+fn data_set_rekey_keeps_collapses_or_lists_the_duplicates() {
+    let sandbox = publish_tracker();
     for (rule, expected_count) in [("KEEP", 2123), ("COLLAPSE", 2101)] {
         let clone = sandbox.create_clone(&format!("clone-{rule}"));
         let report = clone.run_json(&["migrate", "--from", rule]);
@@ -83,8 +84,9 @@ fn a_rekey_keeps_collapses_or_lists_the_duplicates() {
 }
 
 #[test]
-fn three_clones_edit_rekey_at_different_commits_and_converge_without_conflicts() {
-    let Some(sandbox) = publish_tracker() else { return };
+#[ignore = "needs the data sets in the directory ANABRANCH_TEST_DATA"]
+fn data_set_three_clones_edit_rekey_at_different_commits_and_converge_without_conflicts() {
+    let sandbox = publish_tracker();
     let clones = ["a", "b", "c"].map(|name| sandbox.create_clone(name));
     // The source never migrates or syncs. It gets every edit, and so has the expected contents.
     let source = sandbox.get_clone("source");

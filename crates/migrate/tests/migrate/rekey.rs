@@ -1,7 +1,5 @@
 //! REKEY: the duplicate rules, lineage, and real data.
 
-use std::path::Path;
-
 use anabranch_migrate::MigrateError;
 use anabranch_table::Value;
 
@@ -103,7 +101,8 @@ fn rekey_adds_its_column_to_a_table_with_another_key() {
 }
 
 #[test]
-fn real_events_keep_or_lose_their_identical_copies() {
+#[ignore = "needs the data sets in the directory ANABRANCH_TEST_DATA"]
+fn data_set_real_events_keep_or_lose_their_identical_copies() {
     const COLUMNS: [&str; 8] = [
         "id",
         "issue_id",
@@ -114,11 +113,8 @@ fn real_events_keep_or_lose_their_identical_copies() {
         "comment",
         "created_at",
     ];
-    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let Ok(lines) = std::fs::read_to_string(repository.join("../shared/data/tracker/events.jsonl"))
-    else {
-        return println!("skipped: ../shared/data/tracker is absent");
-    };
+    let path = anabranch_manual::get_data_set_path("tracker/events.jsonl");
+    let lines = std::fs::read_to_string(path).unwrap();
     let format_row = |line: &str| {
         let event: serde_json::Value = serde_json::from_str(line).unwrap();
         let cells = COLUMNS.map(|column| {

@@ -1,7 +1,8 @@
-//! Runs the files of SQLite's sqllogictest corpus in `../shared/data/sqllogictest`, or in the directory
-//! that `SQLLOGICTEST_DIRECTORY` names. No record is skipped except by its own `skipif` or `onlyif`.
+//! Runs the files of SQLite's sqllogictest corpus.
+//!
+//! No record is skipped except by its own `skipif` or `onlyif`.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anabranch_sql::{Statement, StatementKind};
@@ -101,13 +102,11 @@ fn run_file(path: &Path) -> usize {
 }
 
 #[test]
-fn corpus_passes() {
-    let default =
-        || Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data/sqllogictest");
-    let directory = std::env::var_os("SQLLOGICTEST_DIRECTORY").map_or_else(default, PathBuf::from);
-    let Ok(entries) = std::fs::read_dir(&directory) else {
-        return println!("skipped: {} is absent", directory.display());
-    };
+#[ignore = "needs the data sets in the directory ANABRANCH_TEST_DATA"]
+fn data_set_corpus_passes() {
+    let entries = std::fs::read_dir(anabranch_manual::get_data_set_path("sqllogictest")).unwrap();
+    let mut entries = entries.peekable();
+    assert!(entries.peek().is_some(), "the corpus has no file");
     std::thread::scope(|scope| {
         for path in entries.map(|entry| entry.unwrap().path()) {
             scope.spawn(move || println!("{}: {} records", path.display(), run_file(&path)));

@@ -1,5 +1,3 @@
-use std::path::Path;
-
 use anabranch_transfer::Format::JsonLines;
 
 use crate::Database;
@@ -35,12 +33,10 @@ fn errors_name_the_line_and_the_cause() {
 }
 
 #[test]
-fn real_events_keep_their_duplicates() {
-    let path =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data/tracker/events.jsonl");
-    let Ok(input) = std::fs::read_to_string(&path) else {
-        return eprintln!("skipped: {} is absent", path.display());
-    };
+#[ignore = "needs the data sets in the directory ANABRANCH_TEST_DATA"]
+fn data_set_real_events_keep_their_duplicates() {
+    let path = anabranch_manual::get_data_set_path("tracker/events.jsonl");
+    let input = std::fs::read_to_string(path).unwrap();
     let columns = "issue_id TEXT, event_type TEXT, actor TEXT, old_value TEXT, new_value TEXT, \
         comment TEXT, created_at TIMESTAMP";
     let mut database =

@@ -9,7 +9,7 @@
 //! | `console` | Runs each `$ ` line. The lines below must equal its stdout, stderr and `[exit N]`; `...` matches any text |
 //! | `sql` | Runs in the clone `first` |
 //! | `sql` or `toml`, with a path as the first comment | Is written to that path |
-//! | `sh requires=PROGRAM` | Runs if the program is installed, and always in CI |
+//! | `sh requires=PROGRAM` | Runs in a separate test, which is ignored by default |
 //! | `sh no_run` | Has only its options checked, like every code span |
 //! | `rust` | Is a doctest of `anabranch-client` |
 //! | `text` | Is not an example |
@@ -40,9 +40,29 @@ fn find_defects(page: &Page, setup: Option<&Snippet>) -> Vec<String> {
     defects
 }
 
+fn requires_program(snippet: &Snippet) -> bool {
+    snippet.info.as_deref().is_some_and(|info| info.starts_with("sh requires="))
+}
+
 #[test]
 fn the_manual_matches_the_product() {
-    let pages = read_pages().unwrap();
+    let mut pages = read_pages().unwrap();
+    pages.iter_mut().for_each(|page| page.snippets.retain(|snippet| !requires_program(snippet)));
+    check_pages(&pages);
+}
+
+#[test]
+#[ignore = "needs the programs that .ci/install-drivers installs"]
+fn examples_with_other_programs_run() {
+    let mut pages = read_pages().unwrap();
+    pages.retain(|page| {
+        page.path == Path::new("README.md") || page.snippets.iter().any(requires_program)
+    });
+    check_pages(&pages);
+}
+
+/// Checks `pages`, the first of which is the README.
+fn check_pages(pages: &[Page]) {
     let (readme, others) = pages.split_first().unwrap();
     let quick_start = readme.snippets.iter().find(|block| block.info.as_deref() == Some("sh"));
     assert!(quick_start.unwrap().text.contains("cluster up"));

@@ -20,13 +20,11 @@ struct Step<'a> {
 
 /// Runs `setup` and the examples of `page`, if it has any, and describes the first that fails.
 pub fn run_examples(page: &Page, setup: Option<&Snippet>, sandbox: &Sandbox) -> Result<(), String> {
-    let list_block_steps = |block| list_steps(block, sandbox);
-    let mut steps: Vec<_> =
-        page.snippets.iter().map(list_block_steps).flatten_ok().try_collect()?;
+    let mut steps: Vec<_> = page.snippets.iter().map(list_steps).flatten_ok().try_collect()?;
     if steps.is_empty() {
         return Ok(());
     }
-    steps.splice(..0, setup.map(list_block_steps).transpose()?.unwrap_or_default());
+    steps.splice(..0, setup.map(list_steps).transpose()?.unwrap_or_default());
 
     // The listener reserves a port, which the examples' servers use on other loopback addresses.
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -75,7 +73,7 @@ fn is_match(expected: &str, output: &str, status: &str) -> bool {
     Regex::new(&format!("^{}$", line_patterns.join(""))).unwrap().is_match(output)
 }
 
-fn list_steps<'a>(block: &'a Snippet, sandbox: &Sandbox) -> Result<Vec<Step<'a>>, String> {
+fn list_steps<'a>(block: &'a Snippet) -> Result<Vec<Step<'a>>, String> {
     let Snippet { location, info: Some(info), text } = block else { return Ok(Vec::new()) };
     let path_pattern = Regex::new(r"^(?:--|#) (\S+\.(?:sql|toml))\n").unwrap();
     let path = path_pattern.captures(text).map(|captures| captures.extract::<1>().1[0]);
@@ -88,10 +86,6 @@ fn list_steps<'a>(block: &'a Snippet, sandbox: &Sandbox) -> Result<Vec<Step<'a>>
             return Err(format!("{location}: a build or a benchmark needs no_run after `sh`"));
         }
         (["console"], _) => return Ok(parse_transcript(location, text)),
-        (["sh", "requires", program], _) if !should_run(program, sandbox) => {
-            eprintln!("skipped: {location} needs {program}");
-            return Ok(Vec::new());
-        }
         (["sh"] | ["sh", "requires", _], _) => text.clone(),
         (["sql" | "toml"], Some(path)) => {
             format!("mkdir -p $(dirname {path}); cat > {path} {input}")
@@ -100,11 +94,6 @@ fn list_steps<'a>(block: &'a Snippet, sandbox: &Sandbox) -> Result<Vec<Step<'a>>
         _ => return Err(format!("{location}: {info:?} is an unknown kind of block")),
     };
     Ok(vec![Step { location, script, expected_output: None }])
-}
-
-fn should_run(program: &str, sandbox: &Sandbox) -> bool {
-    std::env::var("CI").is_ok_and(|value| value == "true")
-        || sandbox.run_shell(&format!("command -v {program}")).status.success()
 }
 
 fn parse_transcript<'a>(location: &'a str, text: &str) -> Vec<Step<'a>> {

@@ -200,10 +200,3 @@ impl CloneDirectory<'_> {
         self.run_json(&["status"])["root_hash"].as_str().unwrap().to_owned()
     }
 }
-
-/// Returns the directory of the optional data set `name`, or prints a notice that it is absent.
-pub fn find_data_set(name: &str) -> Option<PathBuf> {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/data").join(name);
-    let notify = |_: &_| eprintln!("skipped: {} is absent", directory.display());
-    directory.canonicalize().inspect_err(notify).ok()
-}

@@ -44,3 +44,12 @@ their line, and text is stored as it is typed. Two ordinary forms differ from th
 - An unknown column is an error with a hint. Skipping it would lose the data under a misspelled header.
 - In a file that quotes every field, `""` in a TEXT column is empty text, not NULL. The format defines it so, and
   a lossless round trip needs it.
+
+## What an SQLite file's views and checks mean
+
+Turning a `DATE` column into a TIMESTAMP changes its text, so `length(day) = 10` failed and `LIKE '2025-05-01 09:%'` matched
+nothing. Rewriting such expressions cannot be complete. Never converting would leave every time as text, which `REKEY ... ORDERED
+BY` refuses. Asking SQLite's authorizer which columns a view reads would keep all of them as text for a mere `SELECT *`.
+
+A column now keeps its values if a view or a check names it. That rule cannot see collations, mixed types or differences of dialect,
+so the import also runs each view in both databases and compares a digest of the rows. A step limit ends a view that is infinite.

@@ -56,3 +56,22 @@ lock that their own statement holds. They are recognized as whole statements ins
 Streaming 3 million rows of 200 bytes to psycopg left the server's peak resident memory at 17 MB. Building
 the system tables' definitions takes 24,000 of the 2.5 million instructions of a one-row `sql` command
 (callgrind). SQLite's declaration of their columns is deferred until a statement names one.
+
+## Parameters, compared with a real server
+
+0.1.0 converted a `numeric` parameter to a double, which lost digits without an error. Binding every whole number as an
+INTEGER keeps `id + $1` exact but makes `$1 / 2` truncate; binding it as a REAL does the reverse. The choice therefore follows
+the statement: an INTEGER unless it has a division, text where the statement implies text, and a refusal if digits would be lost.
+
+A matrix of operand forms, spellings and operators then ran on PostgreSQL 15 and on `serve`. Of the 23,660 cases that
+PostgreSQL answered, the first run gave 20,513 equal, 911 refused, 2,084 with a difference that had been predicted, and 152
+with another one. One of those was a fault: a date with an offset and no time, as JDBC sends it, compared as text. The others
+are SQLite's rule that a quoted number is converted only beside a column, and three rare casts. They stay as listed
+differences, because the dialect must also equal SQLite's.
+
+## A write that is followed by Flush
+
+Some drivers send `Execute`, `Flush` and only then `Sync`. That looked like a pipeline, so a lone `UPDATE` ran without the lock and
+could fail with `40001`. Looking for `Sync` among the bytes already received would miss a driver that waits for the result first.
+Holding the lock until `Sync` would let an idle client block every writer. The write now takes the lock, and gives it up if the
+next message is not `Sync` or takes over a second.

@@ -8,6 +8,7 @@ mod catalog;
 mod command;
 mod error;
 mod literals;
+mod numeric;
 mod registry;
 mod results;
 mod server;

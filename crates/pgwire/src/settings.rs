@@ -28,7 +28,7 @@ enum Rule {
 
 /// The name, the default, the accepted values, and whether the client is told of the value.
 #[rustfmt::skip]
-const SETTINGS: [(&str, &str, Rule, bool); 23] = [
+const SETTINGS: [(&str, &str, Rule, bool); 24] = [
     ("application_name", "", Rule::Any, true),
     ("bytea_output", "hex", Rule::Equivalent(&[]), false),
     ("client_encoding", "UTF8", Rule::Equivalent(&["unicode", "sqlascii"]), true),
@@ -52,6 +52,7 @@ const SETTINGS: [(&str, &str, Rule, bool); 23] = [
     ("synchronous_commit", "on", Rule::Any, false),
     ("TimeZone", "UTC", Rule::Equivalent(&["etcutc", "gmt", "0", "0000"]), true),
     ("transaction_isolation", "repeatable read", ISOLATION_LEVELS, false),
+    ("transaction_read_only", "off", Rule::Equivalent(&["false"]), false),
 ];
 
 /// The values of one session that differ from the defaults.
@@ -92,6 +93,11 @@ impl Settings {
         let reported = SETTINGS.into_iter().filter(|(.., is_reported)| *is_reported);
         reported.filter_map(|(name, ..)| Some((name, self.get_value(name).ok()?)))
     }
+}
+
+/// Returns the canonical spelling of the setting `name`.
+pub(crate) fn get_setting_name(name: &str) -> Result<&'static str> {
+    Ok(find_setting(name)?.0)
 }
 
 fn find_setting(name: &str) -> Result<(&'static str, &'static str, Rule, bool)> {

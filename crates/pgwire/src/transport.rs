@@ -80,13 +80,18 @@ impl Transport {
     }
 
     pub fn receive(&mut self) -> Result<PgWireFrontendMessage> {
+        self.receive_unless_timed_out()?
+            .ok_or_else(|| io::Error::from(io::ErrorKind::TimedOut).into())
+    }
+
+    fn receive_unless_timed_out(&mut self) -> Result<Option<PgWireFrontendMessage>> {
         if let Some(message) = self.peeked.take() {
-            return Ok(message);
+            return Ok(Some(message));
         }
         loop {
             self.check_next_message()?;
             if let Some(message) = PgWireFrontendMessage::decode(&mut self.input, &self.context)? {
-                return Ok(message);
+                return Ok(Some(message));
             }
             self.flush()?;
             let buffer = &mut self.read_buffer;
@@ -98,6 +103,7 @@ impl Transport {
                 Ok(0) => return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into()),
                 Ok(length) => self.input.extend_from_slice(&buffer[..length]),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
                 Err(error) => return Err(error.into()),
             }
         }
@@ -107,6 +113,14 @@ impl Transport {
     pub fn peek(&mut self) -> Result<&PgWireFrontendMessage> {
         let message = self.receive()?;
         Ok(self.peeked.insert(message))
+    }
+
+    /// Like [`Transport::peek`], but returns `None` if the client sends nothing for `timeout`.
+    pub fn peek_within(&mut self, timeout: Duration) -> Result<Option<&PgWireFrontendMessage>> {
+        self.socket.set_read_timeout(Some(timeout))?;
+        self.peeked = self.receive_unless_timed_out()?;
+        self.socket.set_read_timeout(None)?;
+        Ok(self.peeked.as_ref())
     }
 
     /// Enforces the size limit, and refuses SQL that is not UTF-8, which the decoder would alter.

@@ -4,14 +4,15 @@ use std::borrow::Cow;
 use std::io::Write;
 
 use anabranch_sql::SqlError;
-use anabranch_table::{AsValueRef, ColumnType, Value, format_timestamp};
+use anabranch_table::{AsValueRef, ColumnType, Value, format_timestamp, parse_local_timestamp};
 
 use crate::error::{Result, WireError, sqlstate};
+use crate::numeric::format_binary_numeric;
 
 /// 2000-01-01, from which PostgreSQL counts, in microseconds since the Unix epoch.
 const POSTGRESQL_EPOCH: i64 = 946_684_800_000_000;
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
-const NUMERIC_OID: u32 = 1700;
+pub(crate) const NUMERIC_OID: u32 = 1700;
 const JSONB_OID: u32 = 3802;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +92,7 @@ impl WireType {
         found.expect("WIRE_TYPES covers every column type")
     }
 
-    /// Decodes a parameter that is not NULL.
+    /// Decodes a parameter that is not NULL. A `numeric` stays text, which keeps all its digits.
     pub fn decode_value(self, bytes: &[u8], format: Format) -> Result<Value> {
         if format == Format::Text {
             return self.parse_text(decode_text(bytes)?);
@@ -102,7 +103,7 @@ impl WireType {
         };
         let value = match (self.oid, self.column_type) {
             (NUMERIC_OID, _) => {
-                return self.parse_text(&decode_numeric(bytes).ok_or_else(create_error)?);
+                return Ok(format_binary_numeric(bytes).ok_or_else(create_error)?.into());
             }
             (JSONB_OID, _) => {
                 decode_text(bytes.strip_prefix(&[1]).ok_or_else(create_error)?)?.into()
@@ -118,7 +119,7 @@ impl WireType {
         if usize::try_from(self.length) != Ok(bytes.len()) {
             return None;
         }
-        let sign = -i64::from(bytes[0] >> 7);
+        let sign = if self.name == "oid" { 0 } else { -i64::from(bytes[0] >> 7) };
         let integer = bytes.iter().fold(sign, |integer, &byte| integer << 8 | i64::from(byte));
         Some(match (self.column_type, bytes.len()) {
             (ColumnType::Uuid, _) => Value::Uuid(bytes.try_into().ok()?),
@@ -140,8 +141,18 @@ impl WireType {
                 return Err(SqlError::Unsupported("the escape format of bytea".into()).into());
             }
             (ColumnType::Blob, None) => Ok(text.as_bytes().to_vec().into()),
-            _ if let (NUMERIC_OID, Ok(integer)) = (self.oid, text.parse()) => {
-                Ok(Value::Integer(integer))
+            _ if self.oid == NUMERIC_OID => {
+                ColumnType::Real.parse_text(text).map(|_| text.trim().into())
+            }
+            _ if let ("float4", Ok(real)) = (self.name, text.trim().parse::<f32>()) => {
+                ColumnType::Real.coerce(Value::Real(real.into()))
+            }
+            // These two types have no time zone, and PostgreSQL ignores an offset in their text.
+            _ if matches!(self.name, "date" | "timestamp") => {
+                parse_local_timestamp(text).and_then(|time| {
+                    let unit = if self.name == "date" { DAY_MICROSECONDS } else { 1 };
+                    ColumnType::Timestamp.coerce(Value::Timestamp(time - time.rem_euclid(unit)))
+                })
             }
             (column_type, _) => column_type.parse_text(text),
         };
@@ -153,23 +164,6 @@ fn decode_text(bytes: &[u8]) -> Result<&str> {
     str::from_utf8(bytes).map_err(|error| {
         let message = format!("a parameter is not UTF-8: {error}");
         WireError::new(sqlstate::CHARACTER_NOT_IN_REPERTOIRE, message)
-    })
-}
-
-/// Returns the decimal text of a finite binary `numeric`, whose digits are in base 10,000.
-fn decode_numeric(bytes: &[u8]) -> Option<String> {
-    let (words, []) = bytes.as_chunks() else { return None };
-    let words: Vec<_> = words.iter().copied().map(i16::from_be_bytes).collect();
-    let [count, weight, sign @ (0 | 0x4000), _scale, digits @ ..] = &words[..] else { return None };
-    if usize::try_from(*count) != Ok(digits.len()) || digits.iter().any(|d| !(0..=9999).contains(d))
-    {
-        return None;
-    }
-    let mut text = if *sign == 0 { "0" } else { "-0" }.to_owned();
-    text.extend(digits.iter().map(|digit| format!("{digit:04}")));
-    Some(match 4 * (i32::from(*weight) + 1 - i32::from(*count)) {
-        exponent @ 0..=16 => text + &"0".repeat(exponent as usize),
-        exponent => format!("{text}e{exponent}"),
     })
 }
 
@@ -223,19 +217,6 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-
-    #[test]
-    fn binary_numeric_is_decoded() {
-        let numeric = WireType::find_by_oid(NUMERIC_OID).unwrap();
-        for (words, expected) in [
-            (&[0_i16, 0, 0, 0][..], Value::Integer(0)),
-            (&[1, 2, 0x4000, 0, 12], Value::Integer(-1_200_000_000)),
-            (&[2, 0, 0, 2, 3, 2500], Value::Real(3.25)),
-        ] {
-            let bytes: Vec<_> = words.iter().flat_map(|word| word.to_be_bytes()).collect();
-            assert_eq!(numeric.decode_value(&bytes, Format::Binary).unwrap(), expected);
-        }
-    }
 
     #[test]
     fn arbitrary_parameters_fail_or_survive_a_round_trip() {

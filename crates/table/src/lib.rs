@@ -49,5 +49,5 @@ pub use schema::{
     HIDDEN_KEY_NAME, Index, MergeRule, ParentEvent, Schema, TableSchema, View,
 };
 pub use snapshot::{RowChange, Snapshot, TableTrees, diff_rows};
-pub use timestamp::{DateOrder, format_timestamp, parse_timestamp};
+pub use timestamp::{DateOrder, format_timestamp, parse_local_timestamp, parse_timestamp};
 pub use value::{AsValueRef, Row, Value, ValueRef, format_uuid};

@@ -75,6 +75,16 @@ pub fn format_timestamp(microseconds: i64) -> [u8; 27] {
 ///
 /// Without an offset the time is UTC. Fractional digits after the sixth are truncated.
 pub fn parse_timestamp(text: &str, date_order: Option<DateOrder>) -> Result<i64> {
+    parse_with_offset(text, date_order).map(|(time, _)| time)
+}
+
+/// Like [`parse_timestamp`], but returns the date and time as they are written, whatever the offset.
+pub fn parse_local_timestamp(text: &str) -> Result<i64> {
+    parse_with_offset(text, None).map(|(time, offset)| time + offset)
+}
+
+/// Returns the time in UTC and the offset that `text` has.
+fn parse_with_offset(text: &str, date_order: Option<DateOrder>) -> Result<(i64, i64)> {
     Scanner(text.trim().as_bytes()).read_timestamp(date_order).map_err(|reason| {
         let value = ValueRef::Text(text).to_abbreviated_literal();
         TableError::InvalidValue { value, column_type: ColumnType::Timestamp, reason }
@@ -86,21 +96,27 @@ pub fn parse_timestamp(text: &str, date_order: Option<DateOrder>) -> Result<i64>
 struct Scanner<'a>(&'a [u8]);
 
 impl<'a> Scanner<'a> {
-    fn read_timestamp(mut self, date_order: Option<DateOrder>) -> Result<i64, &'static str> {
+    fn read_timestamp(mut self, date_order: Option<DateOrder>) -> Result<(i64, i64), &'static str> {
         let (year, month, day) = self.read_date(date_order)?;
         let date = Date::new(year as i16, month as i8, day as i8)
             .map_err(|_| "the calendar has no such day")?;
         let mut microseconds = date.duration_since(EPOCH).as_secs() * SECOND;
+        let mut offset = 0;
         if !self.0.is_empty() {
-            self.skip_any_of(b"Tt, ");
-            microseconds +=
-                self.read_time().ok_or("expected a time such as 13:45 or 13:45:00.5")?;
-            let offset = self.read_offset().filter(|_| self.0.is_empty());
-            microseconds -=
-                offset.ok_or("expected Z, UTC or an offset such as +02:00 at the end")?;
+            // JDBC sends a date as `2026-02-28 +02`.
+            if !matches!(self.0, [b' ', b'+' | b'-', ..]) {
+                self.skip_any_of(b"Tt, ");
+                microseconds +=
+                    self.read_time().ok_or("expected a time such as 13:45 or 13:45:00.5")?;
+            }
+            offset = self
+                .read_offset()
+                .filter(|_| self.0.is_empty())
+                .ok_or("expected Z, UTC or an offset such as +02:00 at the end")?;
+            microseconds -= offset;
         }
         let is_in_range = TIMESTAMP_RANGE.contains(&microseconds);
-        is_in_range.then_some(microseconds).ok_or("the year in UTC is outside 0 to 9999")
+        is_in_range.then_some((microseconds, offset)).ok_or("the year in UTC is outside 0 to 9999")
     }
 
     /// Returns the year, month and day.

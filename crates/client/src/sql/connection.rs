@@ -142,6 +142,22 @@ impl Connection {
         Ok(())
     }
 
+    /// Lets other writers proceed after [`Self::begin_exclusive_transaction`], so that `COMMIT` can
+    /// conflict again. After DDL or a version control function, the transaction keeps the lock.
+    pub fn release_lock(&mut self) -> Result<()> {
+        self.transaction.as_mut().map_or(Ok(()), OpenTransaction::continue_without_lock)
+    }
+
+    /// Returns whether the open transaction is `READ ONLY`.
+    pub fn is_read_only(&self) -> bool {
+        self.is_read_only
+    }
+
+    /// Returns whether the open transaction is `SERIALIZABLE`.
+    pub fn is_serializable(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|transaction| transaction.is_serializable)
+    }
+
     /// Ends the open transaction as a claim with `message`: the remote acknowledges it, or it is
     /// rolled back. Unlike a script, it cannot run again, so a stale read is [`Error::ClaimStale`].
     /// A claim that matched no row is checked too, but makes no commit.

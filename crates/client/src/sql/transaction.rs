@@ -71,6 +71,17 @@ impl OpenTransaction {
         self.update.take().is_some()
     }
 
+    /// Releases the clone's lock, unless the transaction has changed more than rows.
+    pub fn continue_without_lock(&mut self) -> Result<()> {
+        if Arc::ptr_eq(&self.start, &self.repository.load_workspace()?) {
+            // The lock's write guards must overlap the transaction's own.
+            let _update = self.update.take();
+            self.prepare_write()?;
+            self.finish_statement();
+        }
+        Ok(())
+    }
+
     /// Continues this unused transaction, with its savepoints, on the snapshot of `fresh`.
     pub fn restart(&mut self, mut fresh: Self) {
         self.savepoints.iter().for_each(|savepoint| fresh.add_savepoint(&savepoint.name));

@@ -7,10 +7,10 @@
 use std::sync::Arc;
 
 use anabranch_client::has_side_effects;
-use anabranch_sql::{Description, ResultColumn, SqlError, StatementKind};
+use anabranch_sql::{Description, ResultColumn, SqlError, StatementKind, tokenize};
 use anabranch_table::{ColumnType, Value};
 use bytes::Bytes;
-use itertools::izip;
+use itertools::{Itertools, izip};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
@@ -24,8 +24,9 @@ use super::suspended::SuspendedResult;
 use crate::catalog::register_catalog;
 use crate::command::{Command, parse_commands};
 use crate::error::{Result, WireError, sqlstate};
+use crate::numeric::parse_numeric;
 use crate::results::ResultShape;
-use crate::values::{Format, WireType};
+use crate::values::{Format, NUMERIC_OID, WireType};
 
 const MAX_STATEMENT_COUNT: usize = 10_000;
 /// A suspended portal can own a thread.
@@ -39,6 +40,9 @@ pub(super) struct PreparedStatement {
     parameter_types: Vec<WireType>,
     /// The parameters that are text only for lack of a known type, and are compared with something.
     ambiguous_parameters: Vec<usize>,
+    /// The `numeric` parameters that become numbers. The others are used as text.
+    numeric_parameters: Vec<usize>,
+    has_division: bool,
     columns: Vec<ResultColumn>,
 }
 
@@ -64,7 +68,13 @@ impl PreparedStatement {
             bytes.as_ref().map_or(Ok(Value::Null), |bytes| wire_type.decode_value(bytes, format))
         };
         let inputs = izip!(&self.parameter_types, values, Format::expand_codes(codes, actual)?);
-        let parameters = inputs.map(decode).collect::<Result<Vec<_>>>()?;
+        let mut parameters = inputs.map(decode).collect::<Result<Vec<_>>>()?;
+        for &index in &self.numeric_parameters {
+            if let Value::Text(text) = &parameters[index] {
+                parameters[index] =
+                    parse_numeric(text, self.has_division).map_err(SqlError::from)?;
+            }
+        }
         // SQLite orders every number before every text, so a wrong guess would give a wrong answer.
         for &index in &self.ambiguous_parameters {
             if let Value::Text(text) = &parameters[index]
@@ -118,21 +128,41 @@ impl Session<'_> {
         let mut types =
             parse.type_oids.into_iter().map(find_declared_type).collect::<Result<Vec<_>>>()?;
         let statement = command.as_ref().and_then(Command::get_statement);
-        let declared_types: Vec<_> =
+        let mut declared_types: Vec<_> =
             types.iter().map(|known| Some(known.as_ref()?.column_type)).collect();
         let Description { parameter_types: inferred_types, ambiguous_parameters, columns } =
             match statement {
                 Some(statement) => executor.connection.describe(statement, &declared_types)?,
                 None => Description::default(),
             };
+        let is_numeric = |known: &Option<WireType>| known.is_some_and(|it| it.oid == NUMERIC_OID);
+        let (mut numeric_parameters, mut has_division) =
+            (types.iter().positions(is_numeric).collect_vec(), false);
+        if let Some(statement) = statement.filter(|_| !numeric_parameters.is_empty()) {
+            numeric_parameters.iter().for_each(|&index| declared_types[index] = None);
+            let implied_types =
+                executor.connection.describe(statement, &declared_types)?.parameter_types;
+            numeric_parameters
+                .retain(|&index| implied_types.get(index) != Some(&Some(ColumnType::Text)));
+            has_division = tokenize(statement.text())
+                .map_err(SqlError::from)?
+                .iter()
+                .any(|token| token.is_symbol("/"));
+        }
         types.resize(types.len().max(inferred_types.len()), None);
         for (wire_type, inferred) in types.iter_mut().zip(inferred_types) {
             *wire_type = wire_type.or(inferred.map(WireType::from_column_type));
         }
         let text_type = WireType::from_column_type(ColumnType::Text);
         let parameter_types = types.into_iter().map(|known| known.unwrap_or(text_type)).collect();
-        let prepared =
-            PreparedStatement { command, parameter_types, ambiguous_parameters, columns };
+        let prepared = PreparedStatement {
+            command,
+            parameter_types,
+            ambiguous_parameters,
+            numeric_parameters,
+            has_division,
+            columns,
+        };
         executor.statements.insert(name, Arc::new(prepared));
         self.transport.send(&ParseComplete::new())
     }
@@ -202,8 +232,15 @@ impl Session<'_> {
         let row_limit = u64::try_from(execute.max_rows).ok().filter(|limit| *limit > 0);
         let mut result = match std::mem::replace(&mut portal.state, PortalState::Finished) {
             PortalState::Bound(parameters) => {
-                if !matches!(self.transport.peek()?, Request::Sync(_)) {
-                    self.begin_implicit_transaction(command, false)?;
+                let is_dml = matches!(command.get_kind(), Some(StatementKind::Dml(_)));
+                match self.transport.peek()? {
+                    Request::Sync(_) => {}
+                    // The statement is probably alone, but `Sync` may follow only its result.
+                    Request::Flush(_) if is_dml => {
+                        self.is_lock_provisional =
+                            self.begin_implicit_transaction(command, true)?;
+                    }
+                    _ => _ = self.begin_implicit_transaction(command, false)?,
                 }
                 if row_limit.is_none() || shape.columns.is_empty() {
                     let tag = self.run_command(command, &parameters, shape)?;

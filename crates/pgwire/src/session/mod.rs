@@ -26,12 +26,14 @@ use crate::command::{Command, parse_commands};
 use crate::error::{Result, WireError, sqlstate};
 use crate::registry::Registration;
 use crate::results::{ResultShape, ResultWriter};
-use crate::settings::{SCHEMA_VERSION, Settings, list_startup_settings};
+use crate::settings::{SCHEMA_VERSION, Settings, get_setting_name, list_startup_settings};
 use crate::startup::{StartupParameters, create_unexpected_message_error};
 use crate::transport::Transport;
 
 /// How long a client that does not read may keep other writers from the clone's lock.
 const LOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a client that has sent `Flush` after a write may take to send `Sync`.
+const PROVISIONAL_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Session<'a> {
     transport: &'a mut Transport,
@@ -41,6 +43,8 @@ pub(crate) struct Session<'a> {
     portals: HashMap<String, Portal>,
     /// Whether the server, not the client, began the open transaction.
     is_transaction_implicit: bool,
+    /// Whether that transaction holds the clone's lock only in case no other statement joins it.
+    is_lock_provisional: bool,
     /// Whether a message of the extended protocol failed, so that all up to `Sync` are ignored.
     is_awaiting_sync: bool,
 }
@@ -92,6 +96,7 @@ impl<'a> Session<'a> {
             },
             portals: HashMap::new(),
             is_transaction_implicit: false,
+            is_lock_provisional: false,
             is_awaiting_sync: false,
         })
     }
@@ -114,7 +119,7 @@ impl<'a> Session<'a> {
                 Request::Describe(describe) => self.describe_target(describe),
                 Request::Execute(execute) => self.execute_portal(execute),
                 Request::Close(close) => self.close_target(close),
-                Request::Flush(_) => self.transport.flush().map_err(WireError::from),
+                Request::Flush(_) => self.flush_results(),
                 Request::Sync(_) => Ok(()),
                 _ => Err(create_unexpected_message_error("a query")),
             };
@@ -124,6 +129,20 @@ impl<'a> Session<'a> {
                 self.finish_request()?;
             }
         }
+    }
+
+    fn flush_results(&mut self) -> Result<()> {
+        self.transport.flush()?;
+        if std::mem::take(&mut self.is_lock_provisional)
+            && !matches!(
+                self.transport.peek_within(PROVISIONAL_LOCK_TIMEOUT)?,
+                Some(Request::Sync(_))
+            )
+        {
+            self.executor.connection.release_lock()?;
+            self.transport.set_write_timeout(None)?;
+        }
+        Ok(())
     }
 
     /// Sends the error of `result` and fails the transaction. Only a fatal error is returned.
@@ -161,15 +180,21 @@ impl<'a> Session<'a> {
         Ok(self.transport.flush()?)
     }
 
-    /// Begins an implicit transaction for `command`, if it needs one and none is open.
-    fn begin_implicit_transaction(&mut self, command: &Command, is_exclusive: bool) -> Result<()> {
+    /// Begins an implicit transaction for `command`, if it needs one and none is open. Returns
+    /// whether it did.
+    fn begin_implicit_transaction(
+        &mut self,
+        command: &Command,
+        is_exclusive: bool,
+    ) -> Result<bool> {
         let connection = &mut self.executor.connection;
-        let reads_rows = matches!(
-            command.get_kind(),
-            Some(StatementKind::Query | StatementKind::Dml(_) | StatementKind::Ddl)
-        );
-        if !reads_rows || connection.get_transaction_status() != TransactionStatus::Idle {
-            return Ok(());
+        let needs_transaction = matches!(command, Command::SetTransaction(_))
+            || matches!(
+                command.get_kind(),
+                Some(StatementKind::Query | StatementKind::Dml(_) | StatementKind::Ddl)
+            );
+        if !needs_transaction || connection.get_transaction_status() != TransactionStatus::Idle {
+            return Ok(false);
         }
         if is_exclusive {
             connection.begin_exclusive_transaction()?;
@@ -178,7 +203,7 @@ impl<'a> Session<'a> {
             connection.query("BEGIN", &[])?;
         }
         self.is_transaction_implicit = true;
-        Ok(())
+        Ok(true)
     }
 
     /// Commits the implicit transaction, or rolls it back if it has failed.
@@ -328,7 +353,12 @@ impl Executor {
             StatementKind::Set { name, value } => self.settings.set_value(name, value),
             StatementKind::Show(name) => {
                 sink.begin(&self.connection.describe(statement, &[])?.columns)?;
-                Ok(sink.push_row(&[self.settings.get_value(name)?.into()])?)
+                let value = match get_setting_name(name)? {
+                    "transaction_isolation" if self.connection.is_serializable() => "serializable",
+                    "transaction_read_only" if self.connection.is_read_only() => "on",
+                    _ => self.settings.get_value(name)?,
+                };
+                Ok(sink.push_row(&[value.into()])?)
             }
             _ => Ok(()),
         }

@@ -9,7 +9,9 @@ use anabranch_pgwire::{ServeError, Server, ServerOptions};
 use rand::prelude::*;
 use tokio_postgres::NoTls;
 
-use crate::support::{ENDLESS_QUERY, PASSWORD, TestServer, connect_with, get_sqlstate, query_text};
+use crate::support::{
+    ENDLESS_QUERY, PASSWORD, TestServer, assert_steps, connect_with, get_sqlstate, query_text,
+};
 
 #[tokio::test]
 async fn wrong_password_and_excess_connection_are_refused() {
@@ -147,4 +149,49 @@ async fn malformed_messages_never_panic_or_skip_authentication() {
         exchange_bytes(socket, &bytes);
     }
     assert_eq!(query_text(&server.connect().await, "SELECT count(*) FROM issues").await, "2");
+}
+
+/// Sends `request`, and reads replies up to one with `last_tag`. None may be an error.
+fn exchange_messages(socket: &mut TcpStream, request: &[u8], last_tag: u8) {
+    socket.write_all(request).unwrap();
+    let mut header = [0; 5];
+    while header[0] != last_tag {
+        socket.read_exact(&mut header).unwrap();
+        let mut body = vec![0; u32::from_be_bytes(*header.last_chunk().unwrap()) as usize - 4];
+        socket.read_exact(&mut body).unwrap();
+        assert_ne!(header[0], b'E', "{}", String::from_utf8_lossy(&body));
+    }
+}
+
+#[tokio::test]
+async fn lone_write_before_a_flush_never_conflicts_and_blocks_nobody_for_long() {
+    let server = TestServer::start();
+    let increment = [
+        frame_message(
+            b"P",
+            b"\0UPDATE issues SET view_count = view_count + 1 WHERE id = 'a'\0\0\0",
+        ),
+        frame_message(b"B", &[0; 8]),
+        frame_message(b"E", &[0; 5]),
+        frame_message(b"H", &[]),
+    ]
+    .concat();
+    let sync = frame_message(b"S", &[]);
+    let mut sockets =
+        [open_session(&server).await, open_session(&server).await, open_session(&server).await];
+    std::thread::scope(|scope| {
+        for socket in &mut sockets {
+            scope.spawn(|| {
+                for _ in 0..50 {
+                    exchange_messages(socket, &increment, b'C');
+                    exchange_messages(socket, &sync, b'Z');
+                }
+            });
+        }
+    });
+    exchange_messages(&mut sockets[0], &increment, b'C');
+    let client = server.connect().await;
+    assert_steps(&client, &[("UPDATE issues SET view_count = 7 WHERE id = 'b'", "")]).await;
+    exchange_messages(&mut sockets[0], &sync, b'Z');
+    assert_steps(&client, &[("SELECT view_count FROM issues ORDER BY id", "151, 7")]).await;
 }

@@ -90,3 +90,19 @@ async fn connections_across_a_migration_get_complete_results_or_the_version_erro
     let old_tool = connect_with(server.create_config().options("-c schema_version=1")).await;
     assert_eq!(get_sqlstate(old_tool), "VC001");
 }
+
+#[tokio::test]
+async fn transaction_modes_apply_and_are_shown() {
+    let server = TestServer::start();
+    let steps = [
+        ("SET TRANSACTION READ ONLY; DELETE FROM issues", "25006"),
+        ("SELECT 1; SET TRANSACTION READ ONLY; DELETE FROM issues", "25006"),
+        ("SET TRANSACTION READ ONLY; CREATE TABLE t (id INTEGER)", "25006"),
+        ("SET TRANSACTION READ ONLY; SELECT anabranch_commit('Nothing')", "25006"),
+        ("SELECT count(*) FROM issues", "2"),
+        ("SET TRANSACTION READ ONLY; SHOW transaction_read_only", "on"),
+        ("BEGIN ISOLATION LEVEL SERIALIZABLE; SHOW TRANSACTION ISOLATION LEVEL", "serializable"),
+        ("COMMIT; SHOW transaction_isolation; SHOW transaction_read_only", "repeatable read, off"),
+    ];
+    assert_steps(&server.connect().await, &steps).await;
+}

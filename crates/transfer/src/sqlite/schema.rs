@@ -332,7 +332,9 @@ impl Translator<'_> {
                 "SELECT 1 FROM (SELECT {cells} FROM {quoted_table}) AS {quoted_table} WHERE NOT {condition}"
             );
             // The migration compiler explains a condition that cannot be evaluated.
-            let is_violated = self.connection.query_row(&query, [], |_| Ok(())).is_ok();
+            let has_row = |query: &str| self.connection.query_row(query, [], |_| Ok(())).is_ok();
+            let is_violated = has_row(&query)
+                && !has_row(&format!("SELECT 1 FROM {quoted_table} WHERE NOT {condition}"));
             if is_violated {
                 let reason = "some rows violate it when text compares byte by byte";
                 self.record_omission(&format!("{check} of table {table}"), reason);

@@ -50,11 +50,15 @@ fn skipped_input_is_reported() {
 }
 
 #[test]
-fn unquoted_empty_is_null_and_quoted_empty_is_text() {
+fn only_the_unquoted_spelling_of_null_is_null() {
+    let mut database = Database::new(DDL);
+    database.import("id,title\n1,\n2,\"\"\n3,NA\n", Csv).unwrap();
+    assert_eq!(database.query_literals("SELECT title FROM t"), "NULL;'';'NA'");
+
     let mut database = Database::new(DDL);
     let options = ImportOptions { null_text: Some("NA".into()), ..ImportOptions::default() };
     database.import_with("id,title\n1,\n2,\"\"\n3,NA\n4,\"NA\"\n5, 5\" disk \n", &options).unwrap();
-    assert_eq!(database.query_literals("SELECT title FROM t"), "NULL;'';NULL;'NA';' 5\" disk '");
+    assert_eq!(database.query_literals("SELECT title FROM t"), "'';'';NULL;'NA';' 5\" disk '");
 }
 
 #[test]

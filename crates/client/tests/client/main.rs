@@ -11,6 +11,7 @@ mod garbage;
 mod keys;
 mod migration_shapes;
 mod migrations;
+mod reinserts;
 mod storage;
 mod support;
 mod sync;

@@ -80,6 +80,8 @@ impl DecodedWrite {
 pub(crate) struct Candidate {
     /// `None` for a value that a migration computed.
     pub stamp: Option<Stamp>,
+    /// Whether an update wrote the value.
+    pub is_update: bool,
     value: Value,
     is_relative: bool,
 }
@@ -125,6 +127,7 @@ impl<'a> CellHeads<'a> {
             Some(Candidate {
                 value: head.get_written_value(self.at)?.clone(),
                 stamp: Some(head.stamp.clone()),
+                is_update: head.is_update(),
                 is_relative: head.write.relative_columns.contains(&self.at.column.id),
             })
         };
@@ -160,7 +163,12 @@ impl<'a> CellHeads<'a> {
             && !is_base_amended
             && !self.heads.iter().any(|head| head.get_observed_value(self.at) == Some(base))
         {
-            candidates.push(Candidate { stamp: None, value: base.clone(), is_relative: true });
+            candidates.push(Candidate {
+                stamp: None,
+                is_update: false,
+                value: base.clone(),
+                is_relative: true,
+            });
         }
         candidates.extend(unseen);
         select_value(&candidates, self.at.column.merge_rule)

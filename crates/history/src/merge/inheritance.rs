@@ -53,7 +53,8 @@ impl RowMerger<'_> {
         let mut result = Inherited::default();
         for source in self.get_lineage().list_sources(version, row)? {
             let copy = source.copied_columns.iter().find(|(target, _)| *target == column);
-            let Some(&(_, column)) = copy else { continue };
+            // Which of several identical rows takes which key is arbitrary, so none passes on its writes.
+            let Some(&(_, column)) = copy.filter(|_| !source.is_one_of_identical) else { continue };
             let (version, row) = (SchemaVersion(version.0 - 1), &source.row);
             let schema = self.history.get_schema(self.branch, version)?;
             let table = get_table(&schema, row.table)?;

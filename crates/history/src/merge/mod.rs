@@ -17,6 +17,7 @@ mod placement;
 mod pool;
 mod rebase;
 mod rebased_row;
+mod reinsert;
 mod rewound;
 mod row;
 mod update;

@@ -75,14 +75,7 @@ impl RowMerger<'_> {
         if version == self.version {
             return Ok(target == row);
         }
-        let schema = self.history.get_schema(self.branch, version)?;
-        let (table, first_position) =
-            (get_table(&schema, target.table)?, self.branch.get_first_position(version));
-        let has_seen = |stamp: &Stamp| head.stamp.includes(stamp);
-        let (writes, _) =
-            self.get_writes().list_live(version, table, &target.key, first_position, has_seen)?;
-        let seen = writes.iter().filter(|write| has_seen(&write.stamp));
-        if find_heads(seen, |write| &write.stamp).iter().any(|w| w.write.observed_base.is_none()) {
+        if self.is_independent_row(head, version, target)? {
             return Ok(false);
         }
         let version = SchemaVersion(version.0 + 1);
@@ -95,6 +88,23 @@ impl RowMerger<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Returns whether, for the author of `head`, `row` of `version` was written without a base row.
+    pub fn is_independent_row(
+        &self,
+        head: &DecodedWrite,
+        version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<bool> {
+        let schema = self.history.get_schema(self.branch, version)?;
+        let (table, first_position) =
+            (get_table(&schema, row.table)?, self.branch.get_first_position(version));
+        let has_seen = |stamp: &Stamp| head.stamp.includes(stamp);
+        let (writes, _) =
+            self.get_writes().list_live(version, table, &row.key, first_position, has_seen)?;
+        let seen = writes.iter().filter(|write| has_seen(&write.stamp));
+        Ok(find_heads(seen, |write| &write.stamp).iter().any(|w| w.write.observed_base.is_none()))
     }
 
     /// Returns the base rows of `version` that `source` maps to. Without that migration's run, it

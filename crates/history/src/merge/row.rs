@@ -14,6 +14,9 @@ use parking_lot::Mutex;
 use super::amended::{AmendedWrite, list_amended_writes, remove_retracted};
 use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::counter::{add_increments, merge_counter};
+use super::reinsert::{
+    has_delete_of_updated_base, has_update_of_deleted_row, may_delete_older_row,
+};
 use super::rewound::RewoundRows;
 use super::update::merge_updates;
 use super::writes::WriteReader;
@@ -68,6 +71,7 @@ impl RowMerger<'_> {
             if !is_rebased
                 && let Some(row) = merge_updates(table, current, base_entry.as_ref(), &incoming)
                 && self.find_move(&row_id, &find_heads(incoming.iter(), |w| &w.stamp))?.is_none()
+                && !has_update_of_deleted_row(self, table, &row_id, &incoming)?
             {
                 return Ok(RowOutcome { row: Some(row), conflict: None });
             }
@@ -75,6 +79,8 @@ impl RowMerger<'_> {
                 && let Some((base_row, _)) = &base_entry
                 && let Some(row) =
                     self.merge_rebased_row(table, &row_id, current, base_row, &incoming)?
+                && !may_delete_older_row(self, &row_id)?
+                && !has_update_of_deleted_row(self, table, &row_id, &incoming)?
             {
                 return Ok(RowOutcome { row: Some(row), conflict: None });
             }
@@ -139,6 +145,12 @@ impl RowMerger<'_> {
         }
         if !exists {
             return Ok(RowOutcome { row: None, conflict: None });
+        }
+        if has_update_of_deleted_row(self, table, &row_id, heads.iter().copied())?
+            || base_row.is_some()
+                && has_delete_of_updated_base(self, table, &row_id, &writes, &heads)?
+        {
+            return report_conflict(ConflictKind::Existence, vec![row_id], REINSERT_REASON);
         }
 
         let is_reset = evaluated.iter().any(|write| !write.is_update());
@@ -256,4 +268,6 @@ fn find_first_unseen_position(writes: &[DecodedWrite], limit: u64) -> u64 {
 }
 
 const EXISTENCE_REASON: &str = "was deleted on one side and written on the other";
+const REINSERT_REASON: &str =
+    "was deleted and inserted again on one side, and updated on the other";
 const MOVED_REASON: &str = "was written or deleted while an older schema version changed its key";

@@ -7,8 +7,9 @@ use serde::de::DeserializeOwned;
 
 use super::records::{
     BulkAmendment, GRAFT_SUBJECT, RowAmendment, encode_amendment_subject, encode_bulk_subject,
-    encode_commit_subject, encode_observer_subject, encode_relocation_subject,
-    encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
+    encode_commit_subject, encode_delete_subject, encode_observer_subject,
+    encode_relocation_subject, encode_sequence_subject, encode_unlisted_subject,
+    encode_write_subject,
 };
 use super::{Layer, RecordVisitor, Timeline, scan_layers};
 use crate::stamp::{Sequence, Stamp};
@@ -100,6 +101,19 @@ impl<'a> TimelineReader<'a> {
         first_position: u64,
     ) -> Result<Vec<(Stamp, BulkWrite)>> {
         self.scan_bulk(&encode_bulk_subject(version, table), first_position)
+    }
+
+    /// Returns whether a commit deleted `row` or wrote its table in bulk. It reads no update of the
+    /// row, of which there can be very many.
+    pub fn may_have_delete(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        first_position: u64,
+    ) -> Result<bool> {
+        let subject = encode_delete_subject(version, row.table, &row.key);
+        Ok(!self.scan::<()>(&subject, first_position)?.is_empty()
+            || !self.list_bulk_writes(version, row.table, first_position)?.is_empty())
     }
 
     /// Like [`Self::scan`], for a subject that only commits with trees have.

@@ -4,6 +4,7 @@
 //! |-------------------------------|----------------------------------------------------|
 //! | `W` version table key         | The stamp and the write of a commit to that row    |
 //! | `X` version table key         | The same, for an overwrite; it has no `W` record   |
+//! | `E` version table key         | None: that write is a delete, and not from 0.1.0   |
 //! | `B` version table             | The stamp and the bulk write of a commit           |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
 //! | `G`                           | None: the commit at this position is a graft       |
@@ -25,7 +26,7 @@ use anabranch_tree::Tree;
 use super::layer::RecordBlock;
 use crate::effect::Observer;
 use crate::stamp::Stamp;
-use crate::{Amendment, AmendmentKind, Commit, CommitId, CommitKind, Entry, TableWrites};
+use crate::{Amendment, AmendmentKind, Commit, CommitId, CommitKind, Entry, RowDelta, TableWrites};
 
 /// The target, the kind and [`crate::RowDelta::list_amendable_parts`] of an amendment of one row.
 pub(super) type RowAmendment = (CommitId, AmendmentKind, Vec<Option<ColumnId>>);
@@ -49,6 +50,10 @@ pub(super) fn encode_write_subject(
     is_overwrite: bool,
 ) -> Vec<u8> {
     encode_subject(if is_overwrite { b'X' } else { b'W' }, version, table, &key.0)
+}
+
+pub(super) fn encode_delete_subject(version: SchemaVersion, table: TableId, key: &Key) -> Vec<u8> {
+    encode_subject(b'E', version, table, &key.0)
 }
 
 pub(super) fn encode_bulk_subject(version: SchemaVersion, table: TableId) -> Vec<u8> {
@@ -122,6 +127,13 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
                 let subject =
                     encode_write_subject(version, table, &write.key, write.is_overwrite());
                 records.add_record(&subject, position, &(stamp, write));
+                if matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_legacy() {
+                    records.add_record(
+                        &encode_delete_subject(version, table, &write.key),
+                        position,
+                        &(),
+                    );
+                }
                 for origin in write.observed_base.iter().flat_map(|base| &base.origins) {
                     let subject = encode_observer_subject(origin.version, &origin.source, false);
                     let row = RowId { table, key: write.key.clone() };

@@ -6,6 +6,7 @@
 pub mod amendment;
 pub mod claim;
 pub mod migration;
+mod reinsert;
 mod row;
 pub mod schema;
 pub mod step;
@@ -191,7 +192,10 @@ impl Oracle {
                     .insert(Conflict { targets, ..Conflict::new(ConflictKind::Moved, [name]) });
                 continue;
             }
-            match merge_existence(base.as_ref(), &heads, &amended) {
+            let exists = merge_existence(base.as_ref(), &heads, &amended);
+            match exists.filter(|&exists| {
+                !exists || !self.has_update_of_deleted_row(commits, &state, &name, &writes)
+            }) {
                 None => _ = state.conflicts.insert(Conflict::new(ConflictKind::Existence, [name])),
                 Some(false) => {}
                 Some(true) => {
@@ -337,7 +341,8 @@ fn inherit_cells<T: Clone>(
 ) -> BTreeMap<RowName, BTreeMap<ColumnNumber, Vec<T>>> {
     let mut inherited: BTreeMap<_, BTreeMap<_, Vec<T>>> = BTreeMap::new();
     for (target, sources) in &base.sources {
-        for source in sources {
+        // Which of several identical rows takes which key is arbitrary, so none passes on its writes.
+        for source in sources.iter().filter(|source| !source.is_one_of_identical) {
             for (column, source_column) in &source.copied_columns {
                 let heads = previous.get(&source.row).and_then(|heads| heads.get(source_column));
                 let cell = inherited.entry(target.clone()).or_default().entry(*column).or_default();

@@ -31,6 +31,7 @@ pub struct CellWrite {
     pub commit: Option<usize>,
     pub value: Value,
     pub is_relative: bool,
+    pub is_update: bool,
 }
 
 /// The writes to each cell of one row that nothing supersedes.
@@ -146,6 +147,7 @@ fn find_cell_heads(
         commit: Some(head.commit.number),
         value: head.write.cells[&column].clone(),
         is_relative: head.write.relative_columns.contains(&column),
+        is_update: head.write.kind == WriteKind::Update,
     };
     let mut candidates: Vec<_> =
         heads.iter().filter(|head| head.write.kind != WriteKind::Delete).map(convert).collect();
@@ -155,7 +157,12 @@ fn find_cell_heads(
     let is_base_seen =
         !candidates.is_empty() && heads.iter().any(|head| head.get_observed_value(column) == base);
     if let Some(base) = base.filter(|_| unseen.is_empty() && !is_base_seen && !is_base_amended) {
-        candidates.push(CellWrite { commit: None, value: base.clone(), is_relative: true });
+        candidates.push(CellWrite {
+            commit: None,
+            value: base.clone(),
+            is_relative: true,
+            is_update: false,
+        });
     }
     candidates.extend(unseen.into_iter().cloned());
     candidates

@@ -1,0 +1,63 @@
+//! An update conflicts with a concurrent delete even if the key has been inserted again.
+
+use anabranch_client::{ConflictKind, ErrorCode, Side};
+use itertools::iproduct;
+
+use crate::support::{Remote, TestClone, assert_converged, assert_fails};
+
+const MIGRATIONS: [&str; 2] = [
+    "CREATE TABLE stock (id TEXT PRIMARY KEY, status TEXT MERGE LATEST, quantity INTEGER DEFAULT 0 MERGE SUM)",
+    "CREATE TABLE unrelated (id INTEGER PRIMARY KEY)",
+];
+
+const INSERT: &str = "INSERT INTO stock VALUES ('1', 'open', 5)";
+
+/// Commits each of `statements`, and migrates before the one with `migration_index` or at the end.
+fn commit_all(clone: &TestClone, statements: &[&str], migration_index: usize) {
+    statements[..migration_index].iter().for_each(|sql| _ = clone.commit_sql(sql));
+    clone.migrate_to(2);
+    statements[migration_index..].iter().for_each(|sql| _ = clone.commit_sql(sql));
+}
+
+#[test]
+fn update_conflicts_with_delete_and_reinsert_in_any_order_and_at_any_versions() {
+    let updates = [
+        ("UPDATE stock SET quantity = quantity - 5", "1|open|0"),
+        ("UPDATE stock SET status = 'closed'", "1|closed|5"),
+    ];
+    for ((update, updated_row), update_index, delete_index, is_update_first, side) in
+        iproduct!(updates, 0..=1, 0..=2, [false, true], [Side::Ours, Side::Theirs])
+    {
+        println!("{update} {update_index} {delete_index} {is_update_first} {side:?}");
+        let remote = Remote::start(&MIGRATIONS, INSERT);
+        let [updater, deleter] = ["updater", "deleter"].map(|name| remote.create_clone(name));
+        remote.upgrade_to(2);
+        commit_all(&updater, &[update], update_index);
+        commit_all(&deleter, &["DELETE FROM stock", INSERT], delete_index);
+        let [first, second] =
+            if is_update_first { [&updater, &deleter] } else { [&deleter, &updater] };
+        first.sync();
+        assert_fails(second.try_sync(), ErrorCode::Conflict);
+        assert_eq!(second.list_conflicts().unwrap()[0].kind, ConflictKind::Existence);
+
+        second.resolve(side, None, &[]).unwrap();
+        assert_converged(&remote, &[first, second]);
+        let does_update_win = is_update_first == (side == Side::Theirs);
+        assert_eq!(
+            first.query("SELECT * FROM stock"),
+            if does_update_win { updated_row } else { "1|open|5" }
+        );
+    }
+}
+
+#[test]
+fn update_of_the_reinserted_row_merges() {
+    let remote = Remote::start(&MIGRATIONS, INSERT);
+    let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+    first.commit_sql("DELETE FROM stock");
+    first.commit_sql(INSERT);
+    assert_converged(&remote, &[&first, &second]);
+    _ = [&first, &second].map(|clone| clone.commit_sql("UPDATE stock SET quantity = quantity - 1"));
+    assert_converged(&remote, &[&first, &second]);
+    assert_eq!(first.query("SELECT * FROM stock"), "1|open|3");
+}

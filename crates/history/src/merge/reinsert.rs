@@ -1,0 +1,117 @@
+//! Detects an update that is concurrent with a delete after which the key was inserted again.
+//!
+//! The insert supersedes the delete, so the newest writes alone agree that the row exists. But the
+//! update was meant for the deleted row and must not change the new one. The deletes of release
+//! 0.1.0 do not count, because it has merged such updates.
+
+use anabranch_table::{RowId, SchemaVersion, TableSchema};
+
+use super::cell::DecodedWrite;
+use super::row::RowMerger;
+use crate::Result;
+use crate::history::get_table;
+use crate::stamp::Stamp;
+
+fn is_counted_delete(write: &DecodedWrite) -> bool {
+    write.is_delete() && !write.write.kind.is_legacy()
+}
+
+/// Returns whether one of `writes` updates `row` although an unseen commit has deleted it.
+pub(super) fn has_update_of_deleted_row<'a>(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
+    writes: impl IntoIterator<Item = &'a DecodedWrite>,
+) -> Result<bool> {
+    for update in writes.into_iter().filter(|write| write.is_update()) {
+        if has_unseen_delete(rows, update, rows.version, table, row)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns whether one of `writes` deletes `row`, and none of the `heads` among them saw an update
+/// that the row inherits from an older version.
+pub(super) fn has_delete_of_updated_base(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
+    writes: &[DecodedWrite],
+    heads: &[&DecodedWrite],
+) -> Result<bool> {
+    if !writes.iter().any(is_counted_delete) {
+        return Ok(false);
+    }
+    let prefix = heads.iter().map(|head| head.stamp.ancestors.get_prefix()).max().unwrap_or(0);
+    let is_unseen = |stamp: &Stamp| !heads.iter().any(|head| head.stamp.includes(stamp));
+    for column in &table.columns {
+        let inherited = rows.list_inherited(row, column.id, prefix)?.candidates;
+        if inherited.iter().any(|it| it.is_update && it.stamp.as_ref().is_some_and(is_unseen)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns whether an incoming commit may delete the key of `row` at an older version, directly or by
+/// restoring a delete.
+pub(super) fn may_delete_older_row(rows: &RowMerger, row: &RowId) -> Result<bool> {
+    let (reader, position) = (rows.reader, rows.reader.branch.end_position);
+    for &version in rows.branch.versions.keys().filter(|&&version| version < rows.version) {
+        if reader.may_have_delete(version, row, position)?
+            || !reader.list_row_amendments(version, row.table, &row.key, position)?.is_empty()
+            || !reader.list_bulk_amendments(version, row.table, position)?.is_empty()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns whether commits that `update` did not see have deleted `row` of `version`, or all rows
+/// that its author saw migrated into it.
+fn has_unseen_delete(
+    rows: &RowMerger,
+    update: &DecodedWrite,
+    version: SchemaVersion,
+    table: &TableSchema,
+    row: &RowId,
+) -> Result<bool> {
+    let prefix = update.stamp.ancestors.get_prefix();
+    if rows.reader.may_have_delete(version, row, prefix)? {
+        let writes = rows.list_writes(version, table, &row.key, prefix)?;
+        if writes.iter().any(|it| is_counted_delete(it) && !update.stamp.includes(&it.stamp)) {
+            return Ok(true);
+        }
+    }
+    if prefix >= rows.older_write_end_position {
+        return Ok(false);
+    }
+    let sources = list_observed_sources(rows, update, version, row)?;
+    for source in &sources {
+        let previous = SchemaVersion(version.0 - 1);
+        let schema = rows.history.get_schema(rows.branch, previous)?;
+        if !has_unseen_delete(rows, update, previous, get_table(&schema, source.table)?, source)? {
+            return Ok(false);
+        }
+    }
+    Ok(!sources.is_empty()
+        && (version == rows.version || !rows.is_independent_row(update, version, row)?))
+}
+
+/// Returns the rows of the previous version that the author of `write` saw underneath `row`.
+fn list_observed_sources(
+    rows: &RowMerger,
+    write: &DecodedWrite,
+    version: SchemaVersion,
+    row: &RowId,
+) -> Result<Vec<RowId>> {
+    let Some(base) = &write.write.observed_base else { return Ok(Vec::new()) };
+    if rows.history.get_record(rows.branch, version)?.lineage_map.is_identity(row.table) {
+        let previous = rows.history.get_schema(rows.branch, SchemaVersion(version.0 - 1))?;
+        return Ok(Vec::from_iter(previous.get_table(row.table).map(|_| row.clone())));
+    }
+    let origins = base.origins.iter().filter(|it| it.version == version && it.target == *row);
+    Ok(origins.map(|origin| origin.source.clone()).collect())
+}

@@ -1,0 +1,54 @@
+//! An update conflicts with a concurrent delete even if the key has been inserted again.
+
+use super::row::{ObservedWrite, find_heads};
+use super::schema::RowName;
+use super::{Commit, CommitSet, Oracle, State, WriteKind};
+
+impl Oracle {
+    /// Returns whether a newest update of the row `name` is concurrent with a delete of it. `writes`
+    /// are the row's writes at the version of `state`; one of the two may be at an older version.
+    pub(super) fn has_update_of_deleted_row(
+        &self,
+        commits: &CommitSet,
+        state: &State,
+        name: &RowName,
+        writes: &[ObservedWrite],
+    ) -> bool {
+        let heads = find_heads(writes.iter());
+        let mut updates = heads.iter().filter(|head| head.write.kind == WriteKind::Update);
+        let inherited = state.inherited.get(name).into_iter().flat_map(|it| it.values()).flatten();
+        let mut older_updates = inherited.filter(|it| it.is_update).filter_map(|it| it.commit);
+        let is_unseen =
+            |number| heads.iter().all(|head| !head.commit.list_seen().contains(&number));
+        updates
+            .any(|update| self.has_unseen_delete(commits, update.commit, state.version, name, true))
+            || writes.iter().any(|it| it.write.kind == WriteKind::Delete)
+                && older_updates.any(is_unseen)
+    }
+
+    /// Returns whether commits that `author` did not have deleted the row, or all of its sources.
+    fn has_unseen_delete(
+        &self,
+        commits: &CommitSet,
+        author: &Commit,
+        version: u32,
+        name: &RowName,
+        is_migrated: bool,
+    ) -> bool {
+        let (writes, seen) =
+            (self.collect_writes(commits, version).remove(name), author.list_seen());
+        let mut deletes = writes.iter().flatten().filter(|it| it.write.kind == WriteKind::Delete);
+        if deletes.any(|delete| !seen.contains(&delete.commit.number)) {
+            return true;
+        }
+        let observed = self.compute_observed_base(author, version);
+        let sources = observed.base.sources.get(name).filter(|it| is_migrated && !it.is_empty());
+        sources.is_some_and(|sources| {
+            let older = self.compute_state(&seen, version - 1);
+            sources.iter().all(|source| {
+                let is_migrated = !older.independent_rows.contains(&source.row);
+                self.has_unseen_delete(commits, author, version - 1, &source.row, is_migrated)
+            })
+        })
+    }
+}

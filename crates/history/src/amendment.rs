@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Changeset, Commit, CommitId, RowWrite, TableWrites};
 
 /// What an amendment does to the writes that it names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum AmendmentKind {
     /// The writes count as never made.
     Retract,

@@ -99,6 +99,9 @@ pub enum WriteKind {
     Edit,
     /// A write that supersedes conflicting ones, even if it leaves the merged row as it is.
     Resolution,
+    /// An insert of a row that had to leave its content key. The digest identifies the original
+    /// insert, so that two copies of one row count once.
+    Copy([u8; 16]),
 }
 
 impl WriteKind {

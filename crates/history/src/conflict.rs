@@ -25,6 +25,8 @@ pub enum ConflictKind {
     Migration,
     /// An unseen commit changed something else that a claim read.
     StaleRead,
+    /// Different rows have one content key. Users never see it, because a merge separates them.
+    KeyCollision,
 }
 
 impl ConflictKind {
@@ -40,6 +42,7 @@ impl ConflictKind {
             Self::Claim => "claim",
             Self::Migration => "migration",
             Self::StaleRead => "stale_read",
+            Self::KeyCollision => "key_collision",
         }
     }
 }

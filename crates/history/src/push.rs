@@ -10,7 +10,7 @@ use anabranch_table::RowId;
 
 use crate::{
     Branch, ClaimGuard, Commit, Conflict, Entry, History, HistoryError, MergeOutcome, MergeRequest,
-    PreparedMerge, Result, TableWrites, Upgrade, WriteIndex,
+    PreparedMerge, Result, SeparationOptions, TableWrites, Upgrade, WriteIndex,
 };
 
 /// A push with more listed row writes than this delays other pushes noticeably.
@@ -124,7 +124,15 @@ impl History {
     }
 
     fn merge_group(&self, state: &mut BatchOutcome, pushes: &[&Push], time: i64) -> Verdict {
-        match self.merge_members(&state.branch, &state.index, pushes, state.staged.as_ref(), time) {
+        let is_prepared = pushes.iter().any(|push| push.prepared.is_some());
+        match self.merge_members(
+            &state.branch,
+            &state.index,
+            pushes,
+            state.staged.as_ref(),
+            time,
+            is_prepared,
+        ) {
             Ok(MergeOutcome::Merged(merged)) => {
                 state.index.add_layer(merged.records);
                 state.entries.push(merged.entry);
@@ -147,6 +155,7 @@ impl History {
         pushes: &[&Push],
         staged: Option<&Upgrade>,
         time: i64,
+        is_expensive: bool,
     ) -> Result<MergeOutcome> {
         let commits =
             pushes.iter().flat_map(|push| push.commits.iter().map(|c| (c.clone(), push.token_id)));
@@ -157,19 +166,17 @@ impl History {
             staged,
             prepared: pushes.first().and_then(|push| push.prepared.as_ref()),
             time,
+            separation: Some(&SeparationOptions::for_remote(branch, is_expensive)),
             claim_guard: pushes.first().and_then(|push| push.claim_guard.as_ref()),
             ..MergeRequest::default()
         };
-        let outcome = self.merge(branch, index, request)?;
+        let (outcome, _) = self.merge_and_separate(branch, index, request)?;
         if let (MergeOutcome::Merged(_), Some((claim, commits))) = (&outcome, commits.split_last())
             && request.claim_guard.is_some_and(|guard| !guard.has_matched_rows())
             && claim.changesets.is_empty()
         {
-            return self.merge(
-                branch,
-                index,
-                MergeRequest { commits, claim_guard: None, ..request },
-            );
+            let request = MergeRequest { commits, claim_guard: None, ..request };
+            return Ok(self.merge_and_separate(branch, index, request)?.0);
         }
         Ok(outcome)
     }
@@ -206,7 +213,7 @@ impl History {
         push: &Push,
         staged: Option<&Upgrade>,
     ) -> Result<PreparedMerge, Verdict> {
-        match self.merge_members(branch, index, &[push], staged, 0) {
+        match self.merge_members(branch, index, &[push], staged, 0, true) {
             Ok(MergeOutcome::Merged(merged)) => Ok(PreparedMerge {
                 merged: *merged,
                 staged_file: staged.map(|staged| staged.file.clone()),

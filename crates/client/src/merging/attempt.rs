@@ -6,8 +6,9 @@ use std::collections::HashSet;
 
 use anabranch_history::{
     Branch, Commit, CommitContent, CommitKind, Conflict, LogTimeline, MergeOutcome, MergeRequest,
-    Parent, Upgrade,
+    Parent, Resolution, SeparationOptions, Upgrade,
 };
+use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
@@ -54,8 +55,10 @@ struct Stage<'a> {
 /// A merged stage.
 struct StageResult {
     branch: Branch,
-    /// The commits that `start` lacked, and then the stage's own commit, if any.
+    /// The commits that `start` lacked, and then those that the stage made.
     commits: Vec<Commit>,
+    /// The number of users' commits that `start` lacked.
+    merged_commit_count: u64,
     own_commit: Option<Commit>,
 }
 
@@ -134,10 +137,8 @@ impl Merging<'_> {
             Ok(committed) => committed,
             Err(stop) => return Ok(Err(stop)),
         };
-        let visible_count = committed.commits.iter().filter(|commit| commit.is_visible()).count();
         let report = MergeReport {
-            merged_commit_count: (visible_count - usize::from(committed.own_commit.is_some()))
-                as u64,
+            merged_commit_count: committed.merged_commit_count,
             resolved_conflict_count: 0,
             commit: committed.own_commit.as_ref().map(Commit::id),
         };
@@ -310,38 +311,84 @@ impl Merging<'_> {
         }
     }
 
+    /// Returns the commit that holds the resolution of `stage` and descends from `commits`.
+    fn create_own_commit(&self, stage: &Stage, commits: &[Commit]) -> Commit {
+        let head = self.update.get_head();
+        let header = self.signature.describe_commit(head, stage.kind, &stage.message);
+        let content = self.resolutions[stage.index].to_commit_content(header);
+        // A resolution below the clone's unpublished migrations must be pushable before them.
+        let written = content.list_affected_changesets().map(|changeset| changeset.version);
+        let versions = commits.iter().map(|commit| commit.schema_version).chain(written);
+        let schema_version = versions.fold(stage.start.get_version(), Ord::max);
+        Commit::new(CommitContent {
+            parents: [stage.start_parents.clone(), find_tips(commits)].concat(),
+            schema_version,
+            chain_hash: head.get_version_info(schema_version).unwrap_or_default().chain_hash,
+            ..content
+        })
+    }
+
+    fn affects_content_keys(&self, resolution: &Resolution) -> Result<bool> {
+        for changeset in
+            resolution.to_commit_content(CommitContent::default()).list_affected_changesets()
+        {
+            let schema =
+                self.update.get_history().get_schema(self.update.get_head(), changeset.version)?;
+            let mut tables = changeset.tables.iter().filter_map(|(id, _)| schema.get_table(*id));
+            if tables.any(|table| table.content_key.is_some()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn merge_stage(&self, stage: &Stage) -> Result<OrStop<StageResult>> {
         let history = self.update.get_history();
         let timeline = LogTimeline::default();
         let mut commits = history.list_missing_commits(stage.start, &timeline, stage.commits)?;
+        let missing_count = commits.len();
+        let merged_commit_count = commits.iter().filter(|it| it.is_visible()).count() as u64;
         let resolution = &self.resolutions[stage.index];
         let has_input = !commits.is_empty() || !stage.upgrades.is_empty();
         let needs_commit = has_input && (stage.needs_commit || !resolution.is_empty());
-        let own_commit = needs_commit.then(|| {
-            let head = self.update.get_head();
-            let header = self.signature.describe_commit(head, stage.kind, &stage.message);
-            let content = resolution.to_commit_content(header);
-            // A resolution below the clone's unpublished migrations must be pushable before them.
-            let written = content.list_affected_changesets().map(|changeset| changeset.version);
-            let versions = commits.iter().map(|commit| commit.schema_version).chain(written);
-            let schema_version = versions.fold(stage.start.get_version(), Ord::max);
-            Commit::new(CommitContent {
-                parents: [stage.start_parents.clone(), find_tips(&commits)].concat(),
-                schema_version,
-                chain_hash: head.get_version_info(schema_version).unwrap_or_default().chain_hash,
-                ..content
-            })
-        });
-        commits.extend(own_commit.clone());
-        let request = MergeRequest {
-            commits: &commits,
-            upgrades: stage.upgrades,
-            time: self.update.repository.get_time(),
-            keeps_conflicted_rows: true,
-            lists_all_conflicts: self.lists_all_conflicts,
-            ..MergeRequest::default()
+        let separation = SeparationOptions {
+            branch_parents: stage.start_parents.clone(),
+            kind: stage.kind,
+            // Most clones have the rows of the default branch, so those keep their keys.
+            keeps_incoming_keys: stage.incoming.0 == Side::Theirs
+                && self.update.state.branch_name != DEFAULT_BRANCH,
+            max_collision_count: usize::MAX,
         };
-        let (branch, mut conflicts) = match history.merge(stage.start, &timeline, request)? {
+        let merge_commits = |commits: &[Commit]| {
+            let request = MergeRequest {
+                commits,
+                upgrades: stage.upgrades,
+                time: self.update.repository.get_time(),
+                separation: Some(&separation),
+                keeps_conflicted_rows: true,
+                lists_all_conflicts: self.lists_all_conflicts,
+                ..MergeRequest::default()
+            };
+            history.merge_and_separate(stage.start, &timeline, request)
+        };
+        // Separating commits precede the stage's own commit, which can amend them. That takes
+        // another merge, so it is done only if there can be any.
+        let mut separates_first = self.affects_content_keys(resolution)?;
+        let (outcome, own_commit) = loop {
+            if separates_first {
+                commits.extend(merge_commits(&commits)?.1);
+            }
+            let own_commit = needs_commit.then(|| self.create_own_commit(stage, &commits));
+            commits.extend(own_commit.clone());
+            let (outcome, added) = merge_commits(&commits)?;
+            if added.is_empty() || own_commit.is_none() || separates_first {
+                commits.extend(added);
+                break (outcome, own_commit);
+            }
+            commits.pop();
+            separates_first = true;
+        };
+        let (branch, mut conflicts) = match outcome {
             MergeOutcome::Merged(merged) => (Some(merged.branch), Vec::new()),
             MergeOutcome::Unchanged => (None, Vec::new()),
             MergeOutcome::Conflicted(conflicted) => (conflicted.branch, conflicted.conflicts),
@@ -353,16 +400,22 @@ impl Merging<'_> {
             conflicts.extend(stage.refusals.iter().filter(is_open).cloned());
         }
         if conflicts.is_empty() {
-            return Ok(Ok(StageResult { branch, commits, own_commit }));
+            return Ok(Ok(StageResult { branch, commits, merged_commit_count, own_commit }));
         }
+        let resolving_commit = own_commit.as_ref().map(Commit::id);
         Ok(Err(Box::new(Stop {
             stage: stage.index,
             conflicts,
             start: stage.start.clone(),
             timeline,
+            separating_commits: commits[missing_count..]
+                .iter()
+                .map(Commit::id)
+                .filter(|&id| Some(id) != resolving_commit)
+                .collect(),
             commits,
             upgrades: stage.upgrades.to_vec(),
-            resolving_commit: own_commit.as_ref().map(Commit::id),
+            resolving_commit,
             conflicted: branch,
             incoming_side: stage.incoming.0,
             incoming_branch: stage.incoming.1.clone(),

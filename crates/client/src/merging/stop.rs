@@ -24,6 +24,7 @@ pub(super) struct Stop {
     pub commits: Vec<Commit>,
     pub upgrades: Vec<Upgrade>,
     pub resolving_commit: Option<CommitId>,
+    pub separating_commits: Vec<CommitId>,
     /// The merged rows, with the values of `start` in conflicting cells.
     pub conflicted: Branch,
     pub incoming_side: Side,
@@ -44,6 +45,7 @@ impl Stop {
             timeline: &self.timeline,
             request: MergeRequest { commits, upgrades, ..MergeRequest::default() },
             resolving_commit: self.resolving_commit,
+            separating_commits: &self.separating_commits,
             merged: &self.conflicted,
             incoming_side: self.incoming_side,
             incoming_branch: Some(&self.incoming_branch),

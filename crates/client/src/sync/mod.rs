@@ -19,7 +19,7 @@ mod upstream;
 
 use std::sync::Arc;
 
-use anabranch_history::CommitId;
+use anabranch_history::{CommitId, Conflict, ConflictKind};
 use anabranch_protocol::{RemoteClient, SyncReply};
 use anabranch_table::SchemaVersion;
 
@@ -110,12 +110,18 @@ impl Repository {
     /// Pushes the unacknowledged commits. What the clone reads does not change.
     pub fn push(&self, options: PushOptions) -> Result<SyncReport> {
         Exchange::run(Update::begin(self)?, options.remote, |exchange| {
-            match exchange.push(options, false)? {
-                PushResult::Accepted(_) => Ok(()),
-                PushResult::Conflicted(refusals) => {
-                    exchange.pull(None, ConflictPolicy::Stop, refusals)
-                }
+            for push_count in 1..=MAX_PUSH_COUNT {
+                let PushResult::Conflicted(refusals) = exchange.push(options, false)? else {
+                    break;
+                };
+                // The pull fails unless it has removed every cause of the refusal.
+                exchange.pull(
+                    None,
+                    ConflictPolicy::Stop,
+                    select_open_refusals(refusals, push_count),
+                )?;
             }
+            Ok(())
         })
     }
 
@@ -172,7 +178,7 @@ impl Exchange<'_> {
                 PushResult::Conflicted(refusals) => (None, refusals),
             };
             let is_refused = !refusals.is_empty();
-            self.pull(pulled, policy, refusals)?;
+            self.pull(pulled, policy, select_open_refusals(refusals, push_count))?;
             if !is_refused {
                 break;
             }
@@ -183,4 +189,10 @@ impl Exchange<'_> {
     fn open_mirrors(&mut self) -> Result<Mirrors> {
         Mirrors::open(&self.update.stores, self.update.repository.get_options(), &mut self.remote)
     }
+}
+
+/// Leaves out the key collisions, which the pull resolves by itself, unless the pushes are used up.
+fn select_open_refusals(mut refusals: Vec<Conflict>, push_count: usize) -> Vec<Conflict> {
+    refusals.retain(|it| it.kind != ConflictKind::KeyCollision || push_count >= MAX_PUSH_COUNT);
+    refusals
 }

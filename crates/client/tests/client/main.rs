@@ -7,6 +7,7 @@ mod claims;
 mod conflicts;
 mod copies;
 mod crashes;
+mod duplicates;
 mod garbage;
 mod keys;
 mod migration_shapes;

@@ -3,6 +3,7 @@
 use anabranch_client::{ConflictKind, ErrorCode, Side};
 use itertools::iproduct;
 
+use crate::crashes::checker::map_in_parallel;
 use crate::support::{Remote, TestClone, assert_converged, assert_fails};
 
 const MIGRATIONS: [&str; 2] = [
@@ -25,10 +26,9 @@ fn update_conflicts_with_delete_and_reinsert_in_any_order_and_at_any_versions() 
         ("UPDATE stock SET quantity = quantity - 5", "1|open|0"),
         ("UPDATE stock SET status = 'closed'", "1|closed|5"),
     ];
-    for ((update, updated_row), update_index, delete_index, is_update_first, side) in
-        iproduct!(updates, 0..=1, 0..=2, [false, true], [Side::Ours, Side::Theirs])
-    {
-        println!("{update} {update_index} {delete_index} {is_update_first} {side:?}");
+    let cases = iproduct!(updates, 0..=1, 0..=2, [false, true], [Side::Ours, Side::Theirs]);
+    map_in_parallel(&Vec::from_iter(cases), |&case| {
+        let ((update, updated_row), update_index, delete_index, is_update_first, side) = case;
         let remote = Remote::start(&MIGRATIONS, INSERT);
         let [updater, deleter] = ["updater", "deleter"].map(|name| remote.create_clone(name));
         remote.upgrade_to(2);
@@ -45,9 +45,10 @@ fn update_conflicts_with_delete_and_reinsert_in_any_order_and_at_any_versions() 
         let does_update_win = is_update_first == (side == Side::Theirs);
         assert_eq!(
             first.query("SELECT * FROM stock"),
-            if does_update_win { updated_row } else { "1|open|5" }
+            if does_update_win { updated_row } else { "1|open|5" },
+            "{case:?}"
         );
-    }
+    });
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod rebased_row;
 mod reinsert;
 mod rewound;
 mod row;
+mod separation;
 mod update;
 mod validate;
 mod window;
@@ -37,6 +38,8 @@ pub use self::pool::run_both;
 use self::rebase::{RebasedRows, Rebaser};
 use self::rewound::RewoundRows;
 use self::row::RowMerger;
+use self::separation::Collisions;
+pub use self::separation::SeparationOptions;
 pub(crate) use self::window::visit_entries;
 pub(crate) use self::writes::WriteReader;
 use crate::effect::{BaseEffect, VersionEffect};
@@ -45,7 +48,8 @@ use crate::timeline::{
     list_entry_records,
 };
 use crate::{
-    AcceptedCommit, Branch, ClaimGuard, Commit, Conflict, Entry, History, Result, Timeline,
+    AcceptedCommit, Branch, ClaimGuard, Commit, Conflict, ConflictKind, Entry, History, Result,
+    Timeline,
 };
 
 /// By default, a merge reports at most this many conflicts. Resolving them reveals the next ones.
@@ -81,6 +85,9 @@ pub struct MergeRequest<'a> {
     /// The guard of the last of `commits`, if that is a claim which no remote has accepted yet. The
     /// other commits must be its ancestors.
     pub claim_guard: Option<&'a ClaimGuard>,
+    /// If set, different rows with one content key are [`ConflictKind::KeyCollision`]s, which
+    /// [`History::merge_and_separate`] resolves. Otherwise they merge as one row.
+    pub separation: Option<&'a SeparationOptions>,
     /// Whether to build [`Conflicted::branch`].
     pub keeps_conflicted_rows: bool,
     /// Whether to report more than [`MAX_CONFLICT_COUNT`] conflicts, to resolve all in one round.
@@ -127,6 +134,8 @@ pub struct Conflicted {
     /// branch's values in conflicting cells. It is fit only for reading those rows and for
     /// [`crate::Resolution`].
     pub branch: Option<Branch>,
+    /// The commits that resolve the conflicts, if those are key collisions and not too many.
+    separating_commits: Vec<Commit>,
 }
 
 /// A merge that ran ahead of time, so that its cost does not delay other merges.
@@ -184,7 +193,14 @@ impl History {
         reader.incoming = Layer::new(records, entry.get_end_position());
         validate::validate_amendment_targets(&reader, &stamped)?;
 
-        let mut merger = Merger { history: self, reader: &reader, request, entry: &entry, output };
+        let mut merger = Merger {
+            history: self,
+            reader: &reader,
+            request,
+            entry: &entry,
+            output,
+            separating_commits: Vec::new(),
+        };
         let merged = match prepared {
             Some(prepared) => merger.merge_prepared(prepared)?,
             None => merger.merge_versions()?,
@@ -193,7 +209,7 @@ impl History {
             Ok(effects) => merger.propagate_staged()?.map(|run| (effects, run)),
             Err(conflicts) => Err(conflicts),
         };
-        let mut branch = merger.output;
+        let Merger { output: mut branch, separating_commits, .. } = merger;
         match merged {
             Ok((effects, staged_run)) => {
                 entry.effects = effects;
@@ -207,7 +223,11 @@ impl History {
             Err(mut conflicts) => {
                 conflicts.truncate(request.get_max_conflict_count());
                 let branch = request.keeps_conflicted_rows.then_some(branch);
-                Ok(MergeOutcome::Conflicted(Box::new(Conflicted { conflicts, branch })))
+                Ok(MergeOutcome::Conflicted(Box::new(Conflicted {
+                    conflicts,
+                    branch,
+                    separating_commits,
+                })))
             }
         }
     }
@@ -286,6 +306,7 @@ struct Merger<'a> {
     entry: &'a Entry,
     /// The result so far.
     output: Branch,
+    separating_commits: Vec<Commit>,
 }
 
 impl Merger<'_> {
@@ -357,7 +378,9 @@ impl Merger<'_> {
         let has_older_writes = base.is_some();
         let observers = Mutex::default();
         let rewound = RewoundRows::compute(self.history, self.reader, self.entry, version)?;
+        let collisions = self.request.separation.map(|it| Collisions::new(it.max_collision_count));
         let rows = RowMerger {
+            collisions: collisions.as_ref(),
             rewound: rewound.as_ref(),
             observers: &observers,
             history: self.history,
@@ -386,6 +409,19 @@ impl Merger<'_> {
             max_conflict_count: self.request.get_max_conflict_count(),
         };
         let (head, effects) = merger.merge(rebased, prepared_head)?;
+        let colliding_rows = collisions.as_ref().map(Collisions::take_rows).unwrap_or_default();
+        if let Some(options) = self.request.separation
+            && let moves = separation::plan_moves(&merger.rows, &head, options, &colliding_rows)?
+            && !moves.is_empty()
+        {
+            if colliding_rows.len() <= options.max_collision_count {
+                self.separating_commits =
+                    separation::create_commits(&merger.rows, self.entry, options, moves);
+            }
+            let (kind, rows) = (ConflictKind::KeyCollision, colliding_rows.into_keys().collect());
+            let message = "concurrent commits inserted different rows under one content key".into();
+            return Ok(Err(vec![Conflict { version, kind, rows, columns: Vec::new(), message }]));
+        }
         let root_hash = head.compute_root_hash();
         self.output.get_state_mut(version)?.head = head.tables;
         Ok(effects.map(|head| VersionEffect {

@@ -18,6 +18,7 @@ use super::reinsert::{
     has_delete_of_updated_base, has_update_of_deleted_row, may_delete_older_row,
 };
 use super::rewound::RewoundRows;
+use super::separation::Collisions;
 use super::update::merge_updates;
 use super::writes::WriteReader;
 use crate::base_view::{BaseView, LineageView};
@@ -42,6 +43,8 @@ pub(crate) struct RowMerger<'a> {
     /// No commit at this position or a later one writes to an older version.
     pub older_write_end_position: u64,
     pub rewound: Option<&'a RewoundRows>,
+    /// Collects the keys whose rows must be separated, if the merge does that.
+    pub collisions: Option<&'a Collisions>,
     /// Collects [`crate::effect::VersionEffect::observers`].
     pub observers: &'a Mutex<BTreeSet<Observer>>,
 }
@@ -120,6 +123,9 @@ impl RowMerger<'_> {
         let evaluated = &writes[writes.partition_point(|it| it.stamp.position < start_position)..];
         if evaluated.is_empty() {
             return Ok(RowOutcome { row: start_row, conflict: None });
+        }
+        if let Some(collisions) = self.collisions {
+            collisions.check_row(self, table, &row_id, base_row.as_ref(), &writes)?;
         }
         let report_conflict = |kind, rows, reason: &str| {
             let conflict = self.create_conflict(table, kind, rows, Vec::new(), reason);

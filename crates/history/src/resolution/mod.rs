@@ -54,6 +54,8 @@ pub struct ConflictedMerge<'a> {
     pub request: MergeRequest<'a>,
     /// The one of those commits that holds the resolution so far.
     pub resolving_commit: Option<CommitId>,
+    /// Those that [`History::merge_and_separate`] added. They too descend from both sides.
+    pub separating_commits: &'a [CommitId],
     /// [`crate::Conflicted::branch`] of the result.
     pub merged: &'a Branch,
     /// The side that the incoming commits belong to.

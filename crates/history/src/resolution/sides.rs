@@ -61,6 +61,7 @@ impl<'a> Sides<'a> {
     /// `reader` has indexed `incoming`, the entry of `merge`.
     pub fn new(merge: &'a ConflictedMerge, reader: &'a TimelineReader, incoming: &Entry) -> Self {
         let stamps = incoming.list_stamped_commits().map(|(stamp, _)| stamp);
+        let stamps = stamps.filter(|it| !merge.separating_commits.contains(&it.id));
         let stamps: Vec<_> = stamps.filter(|it| Some(it.id) != merge.resolving_commit).collect();
         let incoming_tips = find_heads(stamps.iter(), |it| it).into_iter().cloned().collect();
         let writes = WriteReader { history: merge.history, branch: merge.merged, reader };

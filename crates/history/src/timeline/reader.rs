@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 
 use super::records::{
     BulkAmendment, GRAFT_SUBJECT, RowAmendment, encode_amendment_subject, encode_bulk_subject,
-    encode_commit_subject, encode_delete_subject, encode_observer_subject,
+    encode_commit_subject, encode_copy_subject, encode_delete_subject, encode_observer_subject,
     encode_relocation_subject, encode_sequence_subject, encode_unlisted_subject,
     encode_write_subject,
 };
@@ -114,6 +114,16 @@ impl<'a> TimelineReader<'a> {
         let subject = encode_delete_subject(version, row.table, &row.key);
         Ok(!self.scan::<()>(&subject, first_position)?.is_empty()
             || !self.list_bulk_writes(version, row.table, first_position)?.is_empty())
+    }
+
+    /// Returns the writes of kind [`crate::WriteKind::Copy`] with `identity`, retracted or not.
+    pub fn list_copies(
+        &self,
+        version: SchemaVersion,
+        identity: &[u8; 16],
+        first_position: u64,
+    ) -> Result<Vec<(Stamp, RowId)>> {
+        self.scan(&encode_copy_subject(version, identity), first_position)
     }
 
     /// Like [`Self::scan`], for a subject that only commits with trees have.

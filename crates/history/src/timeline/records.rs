@@ -10,6 +10,7 @@
 //! | `G`                           | None: the commit at this position is a graft       |
 //! | `A` version table key         | The stamp and a commit's amendments of that row    |
 //! | `D` version table             | The same for its amendments of whole bulk writes   |
+//! | `K` version identity          | The stamp and the key of a copy of that row        |
 //! | `S` sequence                  | None: the sequence has a commit at this position   |
 //! | `O` version table key         | The written rows that had that row as an origin    |
 //! | `P` version table key         | The same for bulk writes, once that row is absent  |
@@ -26,7 +27,9 @@ use anabranch_tree::Tree;
 use super::layer::RecordBlock;
 use crate::effect::Observer;
 use crate::stamp::Stamp;
-use crate::{Amendment, AmendmentKind, Commit, CommitId, CommitKind, Entry, RowDelta, TableWrites};
+use crate::{
+    Amendment, AmendmentKind, Commit, CommitId, CommitKind, Entry, RowDelta, TableWrites, WriteKind,
+};
 
 /// The target, the kind and [`crate::RowDelta::list_amendable_parts`] of an amendment of one row.
 pub(super) type RowAmendment = (CommitId, AmendmentKind, Vec<Option<ColumnId>>);
@@ -72,6 +75,10 @@ pub(super) fn encode_amendment_subject(
     }
 }
 
+pub(super) fn encode_copy_subject(version: SchemaVersion, identity: &[u8; 16]) -> Vec<u8> {
+    [&b"K"[..], &version.0.to_be_bytes(), identity].concat()
+}
+
 pub(super) fn encode_commit_subject(id: &CommitId) -> Vec<u8> {
     [&b"C"[..], &id.0].concat()
 }
@@ -111,7 +118,7 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
         records.add_record(&encode_sequence_subject(stamp.sequence.first), position, &());
     }
     list_amendment_records(stamp, commit, records);
-    let mut observers = ObserverLists::new();
+    let (mut observers, mut copies) = (ObserverLists::new(), BTreeMap::new());
     for changeset in &commit.changesets {
         let version = changeset.version;
         for &(table, ref writes) in &changeset.tables {
@@ -134,6 +141,12 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
                         &(),
                     );
                 }
+                if let WriteKind::Copy(identity) = write.kind {
+                    copies.insert(
+                        encode_copy_subject(version, &identity),
+                        RowId { table, key: write.key.clone() },
+                    );
+                }
                 for origin in write.observed_base.iter().flat_map(|base| &base.origins) {
                     let subject = encode_observer_subject(origin.version, &origin.source, false);
                     let row = RowId { table, key: write.key.clone() };
@@ -143,6 +156,7 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
         }
     }
     observers.iter().for_each(|(subject, rows)| records.add_record(subject, position, rows));
+    copies.iter().for_each(|(subject, row)| records.add_record(subject, position, &(stamp, row)));
 }
 
 fn list_amendment_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBlock) {

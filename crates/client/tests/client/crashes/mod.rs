@@ -1,6 +1,6 @@
 //! Every operation on a clone is atomic and durable under kills, power losses and full disks.
 
-mod checker;
+pub mod checker;
 mod host;
 mod pauses;
 mod random_histories;

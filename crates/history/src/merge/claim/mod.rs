@@ -19,16 +19,19 @@ use crate::claim_guard::compute_cell_digest;
 use crate::history::get_table;
 use crate::stamp::Stamp;
 use crate::timeline::WriteFilter;
-use crate::{ClaimGuard, Conflict, ConflictKind, Entry, HistoryError, Result, RowGuard};
+use crate::{
+    ClaimGuard, CommitKind, Conflict, ConflictKind, Entry, HistoryError, Result, RowGuard,
+};
 
-/// Returns the reasons to refuse the last commit of `entry`, whose other commits are its ancestors.
+/// Returns the reasons to refuse the last claim of `entry`, which descends from the commits before it.
 /// They are all [`ConflictKind::Claim`] or all [`ConflictKind::StaleRead`].
 pub(super) fn check_claim(
     rows: &RowMerger,
     entry: &Entry,
     guard: &ClaimGuard,
 ) -> Result<Vec<Conflict>> {
-    let Some((claim, _)) = entry.list_stamped_commits().last() else { return Ok(Vec::new()) };
+    let claims = entry.list_stamped_commits().filter(|(_, it)| it.kind == CommitKind::Claim);
+    let Some((claim, _)) = claims.last() else { return Ok(Vec::new()) };
     let schema = rows.history.get_schema(rows.branch, rows.version)?;
     if let Some(reason) = find_invalid_part(&schema, guard) {
         return Err(HistoryError::InvalidCommit { commit: claim.id, reason });

@@ -22,7 +22,7 @@ use crate::{Conflict, ConflictKind, Entry, Result, RowDelta, TableWrites};
 const MAX_MISSED_COMMIT_COUNT: u64 = 2048;
 const MAX_MISSED_BYTE_COUNT: usize = 2 << 20;
 
-/// Returns a reason why one of `scans` is stale. `claim` is the last commit of `incoming`.
+/// Returns a reason why one of `scans` is stale. `claim` is a commit of `incoming`.
 pub(super) fn find_stale_scan(
     rows: &RowMerger,
     incoming: &Entry,
@@ -109,7 +109,9 @@ impl MissedChanges {
     /// Entries of the log are added newest first.
     fn add_entry(&mut self, entry: &Entry, claim: &Stamp) {
         let mut has_unseen_writes = false;
-        for (stamp, commit) in entry.list_stamped_commits().filter(|(it, _)| it.id != claim.id) {
+        for (stamp, commit) in
+            entry.list_stamped_commits().filter(|(it, _)| it.position < claim.position)
+        {
             let is_own = claim.descends_from(&stamp);
             for changeset in commit.list_affected_changesets() {
                 has_unseen_writes |= !is_own;

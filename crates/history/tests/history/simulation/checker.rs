@@ -62,8 +62,33 @@ impl Checker {
         commits
             .into_iter()
             .filter(|commit| commit.is_visible())
-            .map(|commit| commit.nonce as usize)
+            .map(|commit| self.oracle.commits.iter().position(|it| it.id == commit.id()).unwrap())
             .collect()
+    }
+
+    /// Adds to `numbers` those of `commits`. One that the oracle lacks is a separating commit, which
+    /// descends from all of `numbers` so far.
+    pub fn add_merged_commits<'a>(
+        &mut self,
+        numbers: &mut CommitSet,
+        commits: impl IntoIterator<Item = &'a Commit>,
+    ) {
+        for commit in commits.into_iter().filter(|commit| commit.is_visible()) {
+            if !self.oracle.commits.iter().any(|known| known.id == commit.id()) {
+                let converted = oracle::Commit {
+                    number: self.oracle.commits.len(),
+                    id: commit.id(),
+                    time: commit.time,
+                    ancestors: numbers.clone(),
+                    writes: self.convert_resolving_writes(commit),
+                    amendments: self.convert_amendments(commit),
+                };
+                super::trace!("  separating {converted:?}");
+                self.count_event("separating commit");
+                self.oracle.commits.push(converted);
+            }
+            numbers.extend(self.list_numbers([commit]));
+        }
     }
 
     pub fn read_rows(&self, snapshot: &Snapshot) -> Rows {

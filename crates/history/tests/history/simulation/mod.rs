@@ -126,7 +126,7 @@ impl Simulation {
             indexes.iter().map(|&index| self.replicas[index].published).max().unwrap_or(0);
         trace!("clones {indexes:?} push to remote {remote_index}");
         let verdicts = self.remotes[remote_index].merge_pushes(
-            &self.checker,
+            &mut self.checker,
             &mut self.random,
             &mut pushes,
             published,
@@ -277,6 +277,6 @@ fn random_histories_match_the_oracle() {
     println!("{statistics:#?}");
     assert!(!has_failed.into_inner(), "a history differs from the oracle");
     if get_seeds().len() >= 500 {
-        assert_eq!(statistics.len(), 26, "the histories do not cover every kind of event");
+        assert_eq!(statistics.len(), 27, "the histories do not cover every kind of event");
     }
 }

@@ -2,8 +2,8 @@
 
 use anabranch_base::Record;
 use anabranch_history::{
-    Branch, Commit, ConflictKind, Entry, MergeOutcome, MergeRequest, Push, Upgrade, Verdict,
-    WriteIndex,
+    Branch, Commit, ConflictKind, Entry, MergeOutcome, MergeRequest, Push, SeparationOptions,
+    Upgrade, Verdict, WriteIndex,
 };
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{VisitTrees, persist_trees};
@@ -130,12 +130,12 @@ impl Remote {
     /// Merges one batch and returns whether each push was accepted.
     pub fn merge_pushes(
         &mut self,
-        checker: &Checker,
+        checker: &mut Checker,
         random: &mut StdRng,
         pushes: &mut [Push],
         published: usize,
     ) -> Vec<bool> {
-        let (history, first_index) = (&checker.history, self.entries.len());
+        let (history, first_index) = (checker.history.clone(), self.entries.len());
         for push in pushes.iter_mut().filter(|_| random.random_bool(0.3)).collect::<Vec<_>>() {
             let earlier = &self.states[random.random_range(published..=first_index)];
             push.prepared = history
@@ -162,6 +162,8 @@ impl Remote {
                     replay_entries(checker, &self.get_state().branch, std::slice::from_ref(entry))
                 }
             };
+            let commits = entry.commits.iter().map(|accepted| &accepted.commit);
+            checker.add_merged_commits(&mut self.get_state().commits.clone(), commits);
             self.append_entry(checker, entry, branch);
         }
         self.staged = outcome.staged;
@@ -173,7 +175,7 @@ impl Remote {
     /// Asserts that `verdict` holds at one of the states from `first_index` on.
     fn check_verdict(
         &self,
-        checker: &Checker,
+        checker: &mut Checker,
         push: &Push,
         verdict: &Verdict,
         first_index: usize,
@@ -188,8 +190,19 @@ impl Remote {
                 let state = &self.states[*entry_index as usize];
                 let unlogged = claim.filter(|claim| !claim.guard.has_matched_rows());
                 assert_eq!(&pushed - &state.commits, unlogged.iter().map(|it| it.number).collect());
-                claim.inspect(|claim| claim.check_acceptance(checker, &list_earlier(state, claim)));
+                // A separating commit can follow the claim in its entry.
+                if let Some(claim) = claim {
+                    let mut earlier = list_earlier(state, claim);
+                    earlier.retain(|&it| {
+                        !checker.oracle.commits[it].ancestors.contains(&claim.number)
+                    });
+                    claim.check_acceptance(checker, &earlier);
+                }
                 return true;
+            }
+            Verdict::Conflicted(conflicts) if conflicts[0].kind == ConflictKind::KeyCollision => {
+                assert!(push.prepared.is_some(), "the remote did not separate {conflicts:?}");
+                return false;
             }
             Verdict::Conflicted(conflicts) => checker.convert_conflicts(conflicts),
             Verdict::Failed(error) => panic!("a valid push failed: {error}"),
@@ -197,9 +210,21 @@ impl Remote {
         let is_stale = conflicts.1.iter().all(|conflict| conflict.kind == ConflictKind::StaleRead);
         let list_conflicts = |state: &RemoteState| {
             let last_version = version + u32::from(self.staged.is_some());
-            let merged = checker.oracle.compute_state(&(&state.commits | &pushed), last_version);
-            if let Some(claim) = claim.filter(|_| merged.version >= version) {
-                let earlier = list_earlier(state, claim);
+            let request = MergeRequest {
+                commits: &push.commits,
+                separation: Some(&SeparationOptions::for_remote(&state.branch, false)),
+                ..MergeRequest::default()
+            };
+            let (_, added) =
+                checker.history.merge_and_separate(&state.branch, &state.index, request).unwrap();
+            let mut commits = &state.commits | &pushed;
+            checker.add_merged_commits(&mut commits, &added);
+            let merged = checker.oracle.compute_state(&commits, last_version);
+            if let Some(claim) = find_claim(checker, push).filter(|_| merged.version >= version) {
+                let older = added
+                    .iter()
+                    .filter(|it| it.get_oldest_written_version() < Some(self.get_version()));
+                let earlier = &list_earlier(state, claim) | &checker.list_numbers(older);
                 let taken_rows = claim.find_taken_rows(checker, &earlier);
                 if !taken_rows.is_empty() {
                     return (version, taken_rows);

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use anabranch_history::{
     Branch, Commit, CommitContent, CommitKind, ConflictedMerge, HistoryError, LogTimeline,
-    MergeOutcome, MergeRequest, Parent, Side, TableWrites, Upgrade,
+    MergeOutcome, MergeRequest, Parent, SeparationOptions, Side, TableWrites, Upgrade,
 };
 use anabranch_sql::{Engine, Transaction};
 use anabranch_table::{ColumnId, MergeRule, SchemaVersion, Value};
@@ -369,19 +369,44 @@ impl Replica {
     ) -> Result<Option<Self>, HistoryError> {
         let Incoming { commits, upgrades, .. } = incoming;
         let (history, timeline) = (checker.history.clone(), LogTimeline::default());
-        let missing = history.list_missing_commits(start, &timeline, commits)?;
+        let mut missing = history.list_missing_commits(start, &timeline, commits)?;
+        let (mut numbers, mut separating_commits) = (self.commits.clone(), Vec::new());
+        // Otherwise the remote has to separate the rows.
+        if random.random_bool(0.7) {
+            let separation = SeparationOptions {
+                branch_parents: self.describe_commit(remote, random, &self.pending).parents,
+                kind: CommitKind::Regular,
+                keeps_incoming_keys: random.random_bool(0.3),
+                max_collision_count: usize::MAX,
+            };
+            let request = MergeRequest {
+                commits: &missing,
+                upgrades,
+                separation: Some(&separation),
+                ..MergeRequest::default()
+            };
+            let (_, added) = history.merge_and_separate(start, &timeline, request)?;
+            checker.add_merged_commits(&mut numbers, &added);
+            separating_commits.extend(added.iter().map(Commit::id));
+            missing.extend(added);
+        }
         let mut content =
             self.describe_commit(remote, random, &[&self.pending[..], &missing].concat());
         // The commit's ID changes in each round, so it must not break a tie of `MERGE LATEST`.
         content.time += checker.oracle.commits.len() as i64 + 1;
         let mut resolver = Resolver::new(random);
         for _ in 0..MAX_RESOLUTION_ROUND_COUNT {
-            let mut merged = Self { pending: missing.clone(), head: start.clone(), ..self.clone() };
+            let mut merged = Self {
+                pending: missing.clone(),
+                commits: numbers.clone(),
+                head: start.clone(),
+                ..self.clone()
+            };
             let mut resolving_commit = None;
             if !resolver.resolution.is_empty() {
                 let content = resolver.resolution.to_commit_content(content.clone());
                 let writes = checker.convert_resolving_writes(&content);
-                let commit = create_commit(checker, content, &self.commits, writes);
+                let commit = create_commit(checker, content, &numbers, writes);
                 resolving_commit = Some(commit.id());
                 merged.commits.insert(commit.nonce as usize);
                 merged.pending.push(commit);
@@ -406,6 +431,7 @@ impl Replica {
                         timeline: &timeline,
                         request,
                         resolving_commit,
+                        separating_commits: &separating_commits,
                         merged: result.branch.as_ref().unwrap(),
                         incoming_side: incoming.side,
                         // A pull is resolved with only what the remote knows of it.

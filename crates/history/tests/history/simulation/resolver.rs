@@ -136,13 +136,20 @@ impl Checker {
                 let definition = schema.require_table(*table_id).unwrap();
                 let table = self.find_table(version, definition).1;
                 let TableWrites::Rows(writes) = writes.clone() else { unreachable!() };
-                for RowWrite { key, delta, relative_columns, .. } in writes {
+                for RowWrite { key, delta, kind, relative_columns, .. } in writes {
                     let mut write = match delta {
                         RowDelta::Delete(_) => create_write(WriteKind::Delete, Cells::new()),
                         RowDelta::Insert(row) => {
                             let row = definition.decode_row(&key, &row).unwrap();
                             let cells = table.columns.keys().copied().zip(row);
-                            create_write(WriteKind::Restore, cells.collect())
+                            create_write(
+                                if kind.is_resolution() {
+                                    WriteKind::Restore
+                                } else {
+                                    WriteKind::Insert
+                                },
+                                cells.collect(),
+                            )
                         }
                         RowDelta::Update(cells) => {
                             let cells = cells.iter().map(|cell| {

@@ -1,0 +1,207 @@
+//! Different rows never fuse because they derive one content key.
+
+use std::collections::BTreeMap;
+
+use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode, PushOptions, Side};
+use itertools::Itertools;
+use rand::prelude::*;
+
+use crate::crashes::checker::map_in_parallel;
+use crate::support::{Remote, TestClone, assert_converged, assert_fails};
+
+const MIGRATIONS: [&str; 3] = [
+    "CREATE TABLE events (id TEXT PRIMARY KEY, kind TEXT, weight INTEGER DEFAULT 1 MERGE SUM)",
+    "ALTER TABLE events REKEY id ON DUPLICATE KEEP",
+    "CREATE TABLE unrelated (id INTEGER PRIMARY KEY)",
+];
+
+const INSERT: &str = "INSERT INTO events (kind) VALUES ('x')";
+const COUNT_QUERY: &str =
+    "SELECT kind, count(*), max(weight) FROM events WHERE kind <> 'first' GROUP BY kind";
+
+/// Returns a remote whose table keeps identical rows, and its clones.
+fn start_rekeyed<const N: usize>() -> (Remote, [TestClone; N]) {
+    let remote =
+        Remote::start(&[&MIGRATIONS[..2].join(";")], "INSERT INTO events (kind) VALUES ('first')");
+    let clones = std::array::from_fn(|index| remote.create_clone(&format!("clone-{index}")));
+    (remote, clones)
+}
+
+#[test]
+fn every_insert_is_a_row_whichever_clones_and_versions_made_it() {
+    let seed_count =
+        std::env::var("ANABRANCH_DUPLICATE_SEED_COUNT").map_or(12, |it| it.parse().unwrap());
+    map_in_parallel(&(0..seed_count).collect_vec(), |&seed| {
+        let mut random = StdRng::seed_from_u64(seed);
+        let remote = Remote::start(&MIGRATIONS, "INSERT INTO events VALUES ('0', 'first', 1)");
+        let clones = [0, 1, 2, 3].map(|index| remote.create_clone(&format!("clone-{index}")));
+        let (mut remote_version, mut expected) = (1, BTreeMap::<_, u32>::new());
+        for step in 1..60 {
+            let clone = clones.choose(&mut random).unwrap();
+            let version = clone.get_status().unwrap().schema_version.0;
+            match random.random_range(0..16) {
+                0..6 => {
+                    let kind = *["x", "y"].choose(&mut random).unwrap();
+                    let id = if version == 1 { step.to_string() } else { "NULL".into() };
+                    clone.run_sql(&format!("INSERT INTO events VALUES ({id}, '{kind}', 1)"));
+                    *expected.entry(kind).or_default() += 1;
+                    random.random_bool(0.7).then(|| clone.commit("insert").unwrap());
+                }
+                6 if remote_version < 3 => {
+                    remote_version += 1;
+                    remote.upgrade_to(remote_version);
+                }
+                7 | 8 if version < 3 => _ = clone.migrate_to(version + 1),
+                9 => _ = clone.migrate_to(version.max(remote_version)),
+                10 | 11 if version == remote_version => _ = clone.try_pull().unwrap(),
+                12 | 13 if version == remote_version => {
+                    _ = clone.push(PushOptions::default()).unwrap()
+                }
+                _ if version == remote_version => _ = clone.sync(),
+                _ => {}
+            }
+        }
+        (remote_version < 3).then(|| remote.upgrade_to(3));
+        for clone in &clones {
+            clone.commit("insert").unwrap();
+            clone.migrate_to(3);
+        }
+        assert_converged(&remote, &clones.each_ref());
+        let expected = expected.iter().map(|(kind, count)| format!("{kind}|{count}|1")).join(", ");
+        assert_eq!(clones[0].query(COUNT_QUERY), expected, "seed {seed}");
+    });
+}
+
+#[test]
+fn later_writes_of_each_side_apply_to_its_own_row() {
+    let edits = [
+        ("", "x"),
+        ("UPDATE events SET kind = '{}' WHERE kind = 'x'", "{}"),
+        ("DELETE FROM events WHERE kind = 'x'", ""),
+    ];
+    let (remote, [first, second]) = start_rekeyed();
+    for (first_edit, second_edit) in edits.into_iter().cartesian_product(edits) {
+        let mut expected = Vec::new();
+        for (clone, name, (sql, kind)) in [(&first, "a", first_edit), (&second, "b", second_edit)] {
+            clone.commit_sql(INSERT);
+            clone.run_sql(&sql.replace("{}", name));
+            clone.commit("edit").unwrap();
+            expected.extend((!kind.is_empty()).then(|| kind.replace("{}", name)));
+        }
+        let first_rows = first.query("SELECT * FROM events");
+        assert_converged(&remote, &[&first, &second]);
+        let kinds = first.query("SELECT kind FROM events WHERE kind <> 'first' ORDER BY kind");
+        assert_eq!(kinds, expected.iter().sorted().join(", "));
+        let rows = first.query("SELECT * FROM events");
+        assert!(first_rows.split(", ").all(|row| rows.contains(row)), "{first_rows} became {rows}");
+        first.run_sql("DELETE FROM events WHERE kind <> 'first'");
+        first.commit("clear").unwrap();
+        assert_converged(&remote, &[&first, &second]);
+    }
+}
+
+#[test]
+fn late_insert_leaves_an_edited_row_of_the_same_content_alone() {
+    for kind in ["first", "x"] {
+        let remote = Remote::start(&MIGRATIONS, "INSERT INTO events VALUES ('0', 'first', 1)");
+        let (old, new) = (remote.create_clone("old"), remote.upgrade_to(2));
+        new.commit_sql(INSERT);
+        new.commit_sql(&format!("UPDATE events SET kind = 'edited' WHERE kind = '{kind}'"));
+        let edited_query = "SELECT id FROM events WHERE kind = 'edited'";
+        let edited_key = new.query(edited_query);
+        old.commit_sql(&format!("INSERT INTO events VALUES ('1', '{kind}', 1)"));
+        old.migrate_to(2);
+        assert_converged(&remote, &[&new, &old]);
+        assert_eq!(old.query("SELECT kind FROM events ORDER BY kind"), "edited, first, x");
+        assert_eq!(old.query(edited_query), edited_key);
+    }
+}
+
+#[test]
+fn two_merges_of_the_same_inserts_add_one_copy() {
+    for extra_insert_count in [0, 1] {
+        let (remote, [author, first, second]) = start_rekeyed();
+        author.create_branch("topic", None, true).unwrap();
+        author.commit_sql(INSERT);
+        author.push(PushOptions::default()).unwrap();
+        first.commit_sql(INSERT);
+        assert_converged(&remote, &[&first, &second]);
+        // With another row, the two merges choose different ordinals.
+        (0..extra_insert_count).for_each(|_| _ = second.commit_sql(INSERT));
+        for clone in [&first, &second] {
+            clone.merge("origin/topic", ConflictPolicy::Stop).unwrap();
+        }
+        author.merge("origin/main", ConflictPolicy::Stop).unwrap();
+        author.push(PushOptions::default()).unwrap();
+        assert_converged(&remote, &[&first, &second]);
+        first.merge("origin/topic", ConflictPolicy::Stop).unwrap();
+        assert_converged(&remote, &[&first, &second]);
+        assert_eq!(first.query(COUNT_QUERY), format!("x|{}|1", 2 + extra_insert_count));
+    }
+}
+
+#[test]
+fn clone_separates_more_rows_than_the_remote_would() {
+    for row_count in [1500, 12_000] {
+        let (remote, clones) = start_rekeyed::<2>();
+        for clone in &clones {
+            clone.commit_sql(&format!(
+                "INSERT INTO events (kind) WITH RECURSIVE series (n) AS
+                   (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {row_count})
+                 SELECT n / 2 FROM series"
+            ));
+            clone.push(PushOptions::default()).unwrap();
+            assert_eq!(clone.count_unpushed(), 0);
+        }
+        assert_converged(&remote, &clones.each_ref());
+        assert_eq!(
+            clones[0].query("SELECT count(*) - 1, max(weight) FROM events"),
+            format!("{}|1", 2 * row_count)
+        );
+    }
+}
+
+#[test]
+fn identical_rows_that_violate_a_constraint_conflict() {
+    let schema =
+        "CREATE TABLE events (id UUID, kind TEXT UNIQUE, CONTENT KEY id ON DUPLICATE KEEP)";
+    for side in [Side::Ours, Side::Theirs] {
+        let remote = Remote::start(&[schema], "INSERT INTO events (kind) VALUES ('first')");
+        let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+        _ = [&first, &second].map(|clone| clone.commit_sql(INSERT));
+        first.sync();
+        assert_fails(second.try_sync(), ErrorCode::Conflict);
+        assert_eq!(second.list_conflicts().unwrap()[0].kind, ConflictKind::Unique);
+        second.resolve(side, None, &[]).unwrap();
+        assert_converged(&remote, &[&first, &second]);
+        assert_eq!(first.query("SELECT kind FROM events ORDER BY kind"), "first, x");
+    }
+}
+
+#[test]
+fn concurrent_insert_is_no_duplicate_of_an_edited_row() {
+    let schema = "CREATE TABLE labels (id UUID, label TEXT, CONTENT KEY id);
+        CREATE TABLE uses (label_id UUID REFERENCES labels (id))";
+    let insert = "INSERT INTO labels (label) VALUES ('bug')";
+    let start = || {
+        let remote = Remote::start(&[schema], "INSERT INTO labels (label) VALUES ('first')");
+        let [editor, other] = ["editor", "other"].map(|name| remote.create_clone(name));
+        _ = [&editor, &other].map(|clone| clone.commit_sql(insert));
+        editor.commit_sql("UPDATE labels SET label = 'feature' WHERE label = 'bug'");
+        (remote, editor, other)
+    };
+    for is_editor_first in [true, false] {
+        let (remote, editor, other) = start();
+        assert_converged(
+            &remote,
+            &if is_editor_first { [&editor, &other] } else { [&other, &editor] },
+        );
+        assert_eq!(other.query("SELECT label FROM labels ORDER BY label"), "bug, feature, first");
+    }
+
+    // Moving the row would make its child refer to the other label.
+    let (_remote, editor, other) = start();
+    other.commit_sql("INSERT INTO uses SELECT id FROM labels WHERE label = 'bug'");
+    editor.sync();
+    assert_fails(other.try_sync(), ErrorCode::Conflict);
+}

@@ -1,0 +1,120 @@
+//! Finds the content keys under which two sides hold different rows.
+
+use std::collections::BTreeMap;
+
+use anabranch_table::{DuplicateRule, Row, RowId, TableSchema};
+use itertools::{Itertools, iproduct};
+use parking_lot::Mutex;
+
+use crate::merge::cell::{ColumnReference, DecodedWrite};
+use crate::merge::row::RowMerger;
+use crate::stamp::{Stamp, find_heads};
+use crate::{Result, WriteKind};
+
+/// Two rows that have one key.
+pub(super) enum Collision<'a> {
+    /// Two concurrent inserts, in position order.
+    Inserts([&'a DecodedWrite; 2]),
+    /// An insert, and a migrated row that its author did not have.
+    Base(&'a DecodedWrite),
+}
+
+/// The keys that one merge of a version has found to collide.
+pub(crate) struct Collisions {
+    max_count: usize,
+    /// For each key, the position of the first write that the merge evaluated.
+    first_positions: Mutex<BTreeMap<RowId, u64>>,
+}
+
+impl Collisions {
+    /// Returns a collector that stops after one key more than `max_count`.
+    pub fn new(max_count: usize) -> Self {
+        Self { max_count, first_positions: Mutex::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.first_positions.lock().is_empty()
+    }
+
+    pub fn take_rows(&self) -> BTreeMap<RowId, u64> {
+        std::mem::take(&mut self.first_positions.lock())
+    }
+
+    /// Adds `row` if its live `writes` collide. It reads storage only for a moved row.
+    pub fn check_row(
+        &self,
+        rows: &RowMerger,
+        table: &TableSchema,
+        row: &RowId,
+        base_row: Option<&Row>,
+        writes: &[DecodedWrite],
+    ) -> Result<()> {
+        let Some(content_key) = &table.content_key else { return Ok(()) };
+        let has_different_content = || {
+            table.get_column_indexes(&content_key.source_columns).any(|index| {
+                let at = ColumnReference { column: &table.columns[index], index };
+                let written = writes.iter().filter_map(|write| write.get_written_value(at));
+                !written.chain(base_row.map(|row| &row[index])).all_equal()
+            })
+        };
+        let mut is_colliding = find_collision(writes, base_row.is_some()).is_some()
+            && (content_key.on_duplicate == DuplicateRule::Keep || has_different_content());
+        for write in writes.iter().filter(|it| it.stamp.position >= rows.reader.branch.end_position)
+        {
+            is_colliding |= !list_concurrent_copies(rows, write)?.is_empty();
+        }
+        if is_colliding {
+            let mut first_positions = self.first_positions.lock();
+            if first_positions.len() <= self.max_count {
+                first_positions.insert(row.clone(), writes[0].stamp.position);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns a collision among the live `writes` to one key. A write whose author had both rows has
+/// accepted them as one, and so has release 0.1.0 if it made both.
+pub(super) fn find_collision(writes: &[DecodedWrite], has_base_row: bool) -> Option<Collision<'_>> {
+    let inserts = writes
+        .iter()
+        .filter(|it| it.get_inserted_row().is_some() && !it.write.kind.is_resolution());
+    if has_base_row {
+        let observers = writes.iter().filter(|it| it.write.observed_base.is_some());
+        let is_colliding = |insert: &&DecodedWrite| {
+            !insert.write.kind.is_legacy()
+                && !observers.clone().rev().any(|it| it.stamp.includes(&insert.stamp))
+        };
+        if let Some(insert) = inserts.clone().find(is_colliding) {
+            return Some(Collision::Base(insert));
+        }
+    }
+    inserts.clone().nth(1)?;
+    let heads = find_heads(writes.iter(), |write| &write.stamp);
+    let one_sided = inserts.filter(|it| !heads.iter().all(|head| head.stamp.includes(&it.stamp)));
+    let one_sided = one_sided.collect_vec();
+    let is_colliding = |&[first, second]: &[&DecodedWrite; 2]| {
+        let has_both = |head: &&DecodedWrite| {
+            head.stamp.includes(&first.stamp) && head.stamp.includes(&second.stamp)
+        };
+        let is_one_row = match (first.write.kind, second.write.kind) {
+            (WriteKind::Copy(first), WriteKind::Copy(second)) => first == second,
+            (first, second) => first.is_legacy() && second.is_legacy(),
+        };
+        !is_one_row && !heads.iter().any(has_both)
+    };
+    let mut pairs = iproduct!(&one_sided, &one_sided).map(|(&first, &second)| [first, second]);
+    pairs.find(is_colliding).map(Collision::Inserts)
+}
+
+/// If `write` is a moved row, returns the keys to which concurrent commits moved the same row.
+pub(super) fn list_concurrent_copies(
+    rows: &RowMerger,
+    write: &DecodedWrite,
+) -> Result<Vec<(Stamp, RowId)>> {
+    let WriteKind::Copy(identity) = write.write.kind else { return Ok(Vec::new()) };
+    let mut copies =
+        rows.reader.list_copies(rows.version, &identity, write.stamp.ancestors.get_prefix())?;
+    copies.retain(|(stamp, _)| !write.stamp.includes(stamp) && !stamp.includes(&write.stamp));
+    Ok(copies)
+}

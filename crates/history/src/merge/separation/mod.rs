@@ -1,0 +1,143 @@
+//! Separates different rows that concurrent commits inserted under one content key.
+//!
+//! The merge itself fuses such rows, because its result depends only on the set of commits, and no
+//! such function can leave the keys of acknowledged rows alone. So whoever merges first adds a
+//! *separating commit*, which retracts one side's writes and inserts its row at a free ordinal.
+
+mod collision;
+mod planner;
+
+use std::collections::BTreeMap;
+
+use anabranch_table::{RowId, SchemaVersion};
+use itertools::Itertools;
+
+pub(super) use self::collision::Collisions;
+pub(super) use self::planner::plan_moves;
+use super::row::RowMerger;
+use crate::stamp::find_heads;
+use crate::{
+    Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
+    Entry, History, MergeOutcome, MergeRequest, Parent, Result, RowWrite, TableWrites, Timeline,
+};
+
+/// The number of rows that one separating commit moves at most.
+const MAX_MOVE_COUNT: usize = 1024;
+
+const AUTHOR: &str = "anabranch";
+const MESSAGE: &str = "Separate rows that have the same content key";
+
+/// How a merge separates rows.
+#[derive(Clone, Debug)]
+pub struct SeparationOptions {
+    /// The parents of a commit that descends from the whole branch.
+    pub branch_parents: Vec<Parent>,
+    /// The kind of the separating commits.
+    pub kind: CommitKind,
+    /// Whether an incoming row keeps its key. Otherwise the branch's row does.
+    pub keeps_incoming_keys: bool,
+    /// With more colliding keys than this, the merge reports them and separates nothing.
+    pub max_collision_count: usize,
+}
+
+impl SeparationOptions {
+    /// Returns the options of the remote, which leaves a large separation to the pushing clone.
+    /// So it does any separation for an expensive push, which would have to be merged twice.
+    pub fn for_remote(branch: &Branch, is_expensive: bool) -> Self {
+        Self {
+            branch_parents: vec![Parent::Entry(branch.tip)],
+            kind: CommitKind::Regular,
+            keeps_incoming_keys: false,
+            max_collision_count: if is_expensive { 0 } else { MAX_MOVE_COUNT },
+        }
+    }
+}
+
+/// The target and the kind of an amendment, and one of the writes that it names.
+type RowAmendment = ((CommitId, AmendmentKind), (RowId, RowWrite));
+
+/// What a separating commit does to end one collision.
+#[derive(Default)]
+pub(super) struct RowMove {
+    amendments: Vec<RowAmendment>,
+    writes: Vec<(RowId, RowWrite)>,
+}
+
+impl History {
+    /// Like [`History::merge`], but adds the separating commits that [`MergeRequest::separation`]
+    /// asks for, and returns them too. Equal requests add equal commits.
+    pub fn merge_and_separate(
+        &self,
+        branch: &Branch,
+        timeline: &dyn Timeline,
+        request: MergeRequest,
+    ) -> Result<(MergeOutcome, Vec<Commit>)> {
+        let (mut outcome, mut added) = (self.merge(branch, timeline, request)?, Vec::new());
+        // A moved row can collide at the next version, so there is one round for each version.
+        while let MergeOutcome::Conflicted(conflicted) = &mut outcome
+            && !conflicted.separating_commits.is_empty()
+        {
+            added.append(&mut conflicted.separating_commits);
+            let commits = [request.commits, &added].concat();
+            outcome =
+                self.merge(branch, timeline, MergeRequest { commits: &commits, ..request })?;
+        }
+        Ok((outcome, added))
+    }
+}
+
+/// Returns the commits that make `moves` after the commits of `entry`.
+pub(super) fn create_commits(
+    rows: &RowMerger,
+    entry: &Entry,
+    options: &SeparationOptions,
+    moves: Vec<RowMove>,
+) -> Vec<Commit> {
+    let (branch, merged, version) = (rows.reader.branch, rows.branch, rows.version);
+    let stamped = entry.list_stamped_commits().collect_vec();
+    let tips = find_heads(stamped.iter(), |(stamp, _)| stamp);
+    let mut parents = options.branch_parents.clone();
+    parents.extend(tips.iter().map(|(_, commit)| commit.to_parent()));
+    // A commit below the clone's unpublished migrations must be pushable before them.
+    let versions = stamped.iter().map(|(_, commit)| commit.schema_version);
+    let schema_version = versions.fold(branch.get_version().max(version), Ord::max);
+    let header = CommitContent {
+        kind: options.kind,
+        schema_version,
+        chain_hash: merged.get_version_info(schema_version).unwrap_or_default().chain_hash,
+        author: AUTHOR.to_owned(),
+        time: tips.iter().map(|(stamp, _)| stamp.time).max().unwrap_or(0),
+        message: MESSAGE.to_owned(),
+        ..CommitContent::default()
+    };
+    let create_commit = |moves: itertools::Chunk<'_, _>| {
+        let (amendments, writes): (Vec<_>, Vec<_>) =
+            moves.map(|it: RowMove| (it.amendments, it.writes)).unzip();
+        let amendments = BTreeMap::from_iter(amendments.into_iter().flatten().into_group_map());
+        let create_amendment = |((target, kind), writes)| Amendment {
+            target,
+            kind,
+            writes: create_changeset(version, writes),
+        };
+        let changeset = create_changeset(version, writes.concat());
+        let commit = Commit::new(CommitContent {
+            parents: std::mem::take(&mut parents),
+            changesets: Vec::from_iter(Some(changeset).filter(|it| !it.tables.is_empty())),
+            amendments: amendments.into_iter().map(create_amendment).collect(),
+            ..header.clone()
+        });
+        parents = [&options.branch_parents[..], &[commit.to_parent()]].concat();
+        commit
+    };
+    moves.into_iter().chunks(MAX_MOVE_COUNT).into_iter().map(create_commit).collect()
+}
+
+fn create_changeset(version: SchemaVersion, mut writes: Vec<(RowId, RowWrite)>) -> Changeset {
+    writes.sort_by(|left, right| left.0.cmp(&right.0));
+    debug_assert!(writes.is_sorted_by(|left, right| left.0 < right.0), "a row is moved twice");
+    let tables = writes.into_iter().chunk_by(|(row, _)| row.table);
+    let tables = tables
+        .into_iter()
+        .map(|(table, writes)| (table, TableWrites::Rows(writes.map(|it| it.1).collect())));
+    Changeset { version, tables: tables.collect() }
+}

@@ -4,9 +4,12 @@
 //! of one write supersede each other by ancestry, like the writes of one cell, so their effect
 //! depends only on the set of commits.
 
+use std::borrow::Cow;
+use std::collections::HashSet;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{Changeset, Commit, CommitId, RowWrite, TableWrites};
+use crate::{Changeset, Commit, CommitId, TableWrites};
 
 /// What an amendment does to the writes that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,32 +33,65 @@ pub struct Amendment {
     pub writes: Changeset,
 }
 
-impl Commit {
-    /// Returns the amendments with which a descendant undoes everything that this commit did.
-    pub fn list_undoing_amendments(&self) -> Vec<Amendment> {
-        let retract = |changeset: &Changeset| {
-            let mut writes = changeset.clone();
-            writes.tables.iter_mut().for_each(|(_, writes)| remove_observed_base(writes));
-            Amendment { target: self.id(), kind: AmendmentKind::Retract, writes }
-        };
-        let invert = |amendment: &Amendment| {
-            let kind = match amendment.kind {
-                AmendmentKind::Retract => AmendmentKind::Restore,
-                AmendmentKind::Restore => AmendmentKind::Retract,
-                AmendmentKind::Confirm => return None,
-            };
-            Some(Amendment { kind, ..amendment.clone() })
-        };
-        let retractions = self.changesets.iter().map(retract);
-        retractions.chain(self.amendments.iter().filter_map(invert)).collect()
+impl Amendment {
+    /// Returns the amendment of `writes`, a whole changeset of the commit `target`.
+    pub fn new(target: CommitId, kind: AmendmentKind, writes: &Changeset) -> Self {
+        let mut writes = writes.clone();
+        for (_, writes) in &mut writes.tables {
+            match writes {
+                TableWrites::Rows(writes) => {
+                    writes.iter_mut().for_each(|it| it.observed_base = None)
+                }
+                TableWrites::Bulk(write) => (write.base, write.lineage) = Default::default(),
+            }
+        }
+        Self { target, kind, writes }
+    }
+
+    /// Returns the change that this amendment would make if the rows had no other writes.
+    fn to_changeset(&self) -> Option<Changeset> {
+        let mut changeset = (self.kind != AmendmentKind::Confirm).then(|| self.writes.clone())?;
+        for (_, writes) in
+            changeset.tables.iter_mut().filter(|_| self.kind == AmendmentKind::Retract)
+        {
+            match writes {
+                TableWrites::Rows(writes) => {
+                    writes.iter_mut().for_each(|it| it.delta = it.delta.clone().invert())
+                }
+                TableWrites::Bulk(write) => std::mem::swap(&mut write.before, &mut write.after),
+            }
+        }
+        Some(changeset)
     }
 }
 
-fn remove_observed_base(writes: &mut TableWrites) {
-    match writes {
-        TableWrites::Rows(writes) => {
-            writes.iter_mut().for_each(|write: &mut RowWrite| write.observed_base = None);
-        }
-        TableWrites::Bulk(write) => (write.base, write.lineage) = Default::default(),
+impl Commit {
+    /// Returns the changes to show to a user: the amendments as writes, and then the writes.
+    pub fn list_displayed_changesets(&self) -> impl DoubleEndedIterator<Item = Cow<'_, Changeset>> {
+        let amendments = self.amendments.iter().filter_map(Amendment::to_changeset);
+        amendments.map(Cow::Owned).chain(self.changesets.iter().map(Cow::Borrowed))
     }
+}
+
+/// Returns the amendments with which a descendant undoes everything that `commits` did.
+pub fn list_undoing_amendments(commits: &[Commit]) -> Vec<Amendment> {
+    let ids: HashSet<_> = commits.iter().map(Commit::id).collect();
+    let mut undoing = Vec::new();
+    for commit in commits {
+        let retract = |writes| Amendment::new(commit.id(), AmendmentKind::Retract, writes);
+        undoing.extend(commit.changesets.iter().map(retract));
+        for amendment in commit.amendments.iter().filter(|it| !ids.contains(&it.target)) {
+            let kind = match amendment.kind {
+                AmendmentKind::Retract => AmendmentKind::Restore,
+                AmendmentKind::Restore => AmendmentKind::Retract,
+                AmendmentKind::Confirm => continue,
+            };
+            // One of `commits` can have undone an earlier one already.
+            match undoing.iter().position(|undo| undo == amendment) {
+                Some(index) => drop(undoing.remove(index)),
+                None => undoing.push(Amendment { kind, ..amendment.clone() }),
+            }
+        }
+    }
+    undoing
 }

@@ -15,6 +15,7 @@ mod changeset;
 mod claim_guard;
 mod commit;
 mod conflict;
+mod downgrade;
 mod effect;
 mod entry;
 mod error;
@@ -30,7 +31,7 @@ mod resolution;
 mod stamp;
 mod timeline;
 
-pub use amendment::{Amendment, AmendmentKind};
+pub use amendment::{Amendment, AmendmentKind, list_undoing_amendments};
 pub use branch::{Branch, VersionInfo};
 pub use changeset::{
     BulkWrite, CellChange, Changeset, ObservedBase, Origin, RowDelta, RowWrite, TableWrites,

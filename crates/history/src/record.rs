@@ -9,7 +9,7 @@ use anabranch_table::{
 use anabranch_tree::{Tree, persist_trees};
 use itertools::Itertools;
 
-use crate::base_view::BaseView;
+use crate::base_view::{BaseView, LineageView};
 use crate::effect::{TreeEffect, VersionEffect};
 use crate::{
     AcceptedCommit, Ancestors, Branch, BulkWrite, Changeset, Commit, Entry, History, Result,
@@ -71,6 +71,31 @@ pub(crate) fn record_write(
     }))
 }
 
+/// Returns the write that turns the primary tree `before` into `after`.
+pub(crate) fn record_bulk_write(
+    base: &BaseView,
+    before: Tree,
+    after: Tree,
+    read_columns: Vec<ColumnId>,
+) -> Result<BulkWrite> {
+    let LineageView { history, branch, .. } = base.lineage;
+    let is_traced =
+        history.get_record(branch, base.version)?.traced_tables.contains(&base.table.id);
+    let mut lineage = branch.lineage.clone();
+    lineage.retain(|&version, _| is_traced && version <= base.version);
+    let write = BulkWrite {
+        is_legacy: false,
+        before,
+        after,
+        base: base.rows.clone(),
+        lineage,
+        read_columns,
+    };
+    // The log stores only the root hashes of these trees.
+    persist_trees(history.get_nodes(), write.list_trees())?;
+    Ok(write)
+}
+
 impl History {
     /// Returns the writes that turn the head of `branch` at the version of `edited` into `edited`,
     /// or `None` if no synced row differs. `reads` describes the statements that made the edits.
@@ -92,17 +117,8 @@ impl History {
             let writes = match list_row_changes(self, table, &before, &after)? {
                 Some(changes) => TableWrites::Rows(record_writes(&base, &changes, reads)?),
                 None => {
-                    let is_traced =
-                        self.get_record(branch, version)?.traced_tables.contains(&table.id);
-                    let mut lineage = branch.lineage.clone();
-                    lineage.retain(|&lineage_version, _| is_traced && lineage_version <= version);
                     let read_columns = list_columns(&reads.get_table_columns(table.id));
-                    let base = base.rows;
-                    let write =
-                        BulkWrite { is_legacy: false, before, after, base, lineage, read_columns };
-                    // The log stores only the root hashes of these trees.
-                    persist_trees(self.get_nodes(), write.list_trees())?;
-                    TableWrites::Bulk(write)
+                    TableWrites::Bulk(record_bulk_write(&base, before, after, read_columns)?)
                 }
             };
             tables.push((table.id, writes));

@@ -16,7 +16,7 @@ use anabranch_tree::{Direction, Tree};
 use super::source_log::SourceLog;
 use super::stop::Stop;
 use super::{MergeReport, MergeSource, Merging, Side};
-use crate::storage::{BranchState, Carried, Update, Workspace};
+use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{
     Downloader, Mirrors, MissingHistory, find_tips, list_pending_commits, require_common_chain,
 };
@@ -293,7 +293,7 @@ impl Merging<'_> {
                 Ok(result) => result,
                 Err(stop) => return Ok(Err(stop)),
             };
-            new.edit_working_set().carried = Some(Carried { commits, branch });
+            new.set_carried_commits(commits, branch);
         }
         let clean = new.get_clean_branch().clone();
         let content = self.signature.describe_commit(old.get_head(), CommitKind::Carried, "");

@@ -7,8 +7,8 @@ use anabranch_sql::SqlError;
 use anabranch_table::{Key, Schema, SchemaVersion, Snapshot, TableSchema};
 use anabranch_tree::{Difference, NodeStore};
 
+use super::CommitInfo;
 use super::checkout::FoundCommit;
-use super::{CommitInfo, list_row_deltas};
 use crate::merging::{name_key, name_row};
 use crate::storage::Workspace;
 use crate::sync::Downloader;
@@ -152,11 +152,11 @@ impl Repository {
         );
         let branch = found.source.branch.clone();
         for commit in self.list_commit_parts(&workspace, found)? {
-            for changeset in &commit.changesets {
+            for changeset in commit.list_displayed_changesets() {
                 let schema = workspace.get_history().get_schema(&branch, changeset.version)?;
                 for (table, writes) in &changeset.tables {
                     let table = schema.require_table(*table)?;
-                    for item in list_row_deltas(workspace.stores.get_nodes(), table, writes) {
+                    for item in writes.list_deltas(workspace.stores.get_nodes(), table) {
                         let (key, delta) = item?;
                         visit(RowDifference::new(changeset.version, table, &key, delta)?)?;
                     }

@@ -6,23 +6,23 @@
 
 mod branches;
 mod checkout;
-mod deltas;
 mod diff;
 mod entries;
 mod log;
 mod reset;
 mod revert;
+mod rewrite;
 mod row_history;
 
 use anabranch_base::ErrorCode;
 
 pub use branches::BranchInfo;
-pub(crate) use deltas::{Precedence, apply_deltas, compute_row_deltas, list_row_deltas};
 pub use diff::RowDifference;
 pub use log::CommitInfo;
 pub use reset::ResetMode;
-pub(crate) use reset::record_reads;
-
+pub(crate) use rewrite::{
+    CommitRewriter, list_shared_commits, record_reads, set_uncommitted_changes,
+};
 pub use row_history::RowRevision;
 
 use crate::{Error, Result};

@@ -1,11 +1,14 @@
 //! Moving the current branch back.
 
-use anabranch_base::ErrorCode;
-use anabranch_history::{Commit, TableWrites};
-use anabranch_sql::{ReadColumns, ReadLog};
-use anabranch_table::SchemaVersion;
+use std::collections::HashSet;
 
-use crate::storage::Update;
+use anabranch_base::ErrorCode;
+use anabranch_history::{Commit, CommitContent, CommitKind, Parent};
+
+use super::{CommitRewriter, list_shared_commits, set_uncommitted_changes};
+use crate::merging::widen_branch;
+use crate::storage::{Update, Workspace};
+use crate::sync::{MissingHistory, PendingCommit};
 use crate::{Error, Repository, Result, VersionError};
 
 /// What a reset does with the rows.
@@ -31,7 +34,7 @@ impl Repository {
             return update.finish();
         }
         update.settle_commits()?;
-        let old = crate::storage::Workspace::clone(&update);
+        let old = Workspace::clone(&update);
         let checkout = self.check_out(&update, revision)?;
         if checkout.branch.get_version() > old.get_version() {
             let (local, other_version) = (old.get_version(), checkout.branch.get_version());
@@ -40,51 +43,85 @@ impl Repository {
             );
         }
         let checkout = self.upgrade_checkout(&update, checkout, old.get_head())?;
-        let (old_state, state) = (&old.state.branch, &checkout.state);
-        let has_other_published_rows = state.upstream != old_state.upstream
-            || state.progress.pushed_commit_count != old_state.progress.pushed_commit_count;
-        if mode == ResetMode::KeepChanges && has_other_published_rows {
-            return Err(Error::refuse_with_hint(
-                ErrorCode::Usage,
-                format!(
-                    "{revision} differs from this branch in pushed commits, whose changes must not be committed again"
-                ),
-                "run `anabranch revert` to undo a pushed commit, or `anabranch reset --hard`",
-            ));
-        }
         update.state.branch = checkout.state;
         update.set_head(checkout.branch);
         update.edit_working_set().clear();
         if mode == ResetMode::KeepChanges {
-            update.add_pins(old_state.pins.iter().copied())?;
-            let mut reads = old.get_working_set().reads.clone();
-            for pending in old.list_unacknowledged_commits()? {
-                record_reads(&pending.commit, old.get_version(), &mut reads);
-            }
-            update.set_snapshot(&old.get_snapshot()?, &reads)?;
+            let removed = list_removed_commits(&old, &update)?.ok_or_else(|| {
+                Error::refuse_with_hint(
+                    ErrorCode::Usage,
+                    format!(
+                        "{revision} differs from this branch in pushed commits, whose changes must not be committed again"
+                    ),
+                    "run `anabranch revert` to undo a pushed commit, or `anabranch reset --hard`",
+                )
+            })?;
+            keep_changes(&mut update, &old, &removed)?;
         }
         update.add_pins([])?;
         update.finish()
     }
 }
 
-/// Adds the columns that `commit` both read and wrote, so that writing them again stays relative.
-pub(crate) fn record_reads(commit: &Commit, version: SchemaVersion, reads: &mut ReadLog) {
-    let to_read = |columns: &[_]| ReadColumns {
-        assignment: columns.iter().copied().collect(),
-        ..ReadColumns::default()
+/// Returns the commits of `old` that `new` lacks, or `None` if they differ in what a remote has.
+fn list_removed_commits(old: &Workspace, new: &Workspace) -> Result<Option<Vec<Commit>>> {
+    let subtract = |left: &[PendingCommit], right: &[PendingCommit]| -> Vec<_> {
+        let ids: HashSet<_> = right.iter().map(|pending| pending.commit.id()).collect();
+        left.iter().map(|it| it.commit.clone()).filter(|it| !ids.contains(&it.id())).collect()
     };
-    let changesets = commit.changesets.iter().filter(|changeset| changeset.version <= version);
-    for (table, writes) in changesets.flat_map(|changeset| &changeset.tables) {
-        match writes {
-            TableWrites::Bulk(write) => {
-                reads.record_table_read(*table, &to_read(&write.read_columns))
-            }
-            TableWrites::Rows(writes) => {
-                for write in writes.iter().filter(|write| !write.relative_columns.is_empty()) {
-                    reads.record_read(*table, &write.key, &to_read(&write.relative_columns));
-                }
-            }
+    let (old_commits, commits) =
+        (old.list_unacknowledged_commits()?, new.list_unacknowledged_commits()?);
+    let (removed, added) = (subtract(&old_commits, &commits), subtract(&commits, &old_commits));
+    // A merge of a remote branch brings its commits, and entry headers that name them as parents.
+    let headers = old_commits.iter().chain(&commits).map(|pending| &pending.commit);
+    let headers = headers.filter(|commit| matches!(commit.kind, CommitKind::Entry { .. }));
+    let pushed_ids: HashSet<_> = headers.flat_map(|it| &it.parents).map(Parent::get_id).collect();
+    let (old_state, state) = (&old.state.branch, &new.state.branch);
+    let has_same_pushed_commits = state.upstream == old_state.upstream
+        && state.progress.pushed_commit_count == old_state.progress.pushed_commit_count
+        && !removed.iter().chain(&added).any(|it| it.is_visible() && pushed_ids.contains(&it.id()));
+    Ok(has_same_pushed_commits.then_some(removed))
+}
+
+/// Makes the `removed` commits and the uncommitted changes of `old` those of the clean `update`.
+fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Result<()> {
+    let originals = [removed, old.get_working_set().get_carried_commits()].concat();
+    let (shared_ids, parents) = (list_shared_commits(old, &originals)?, update.list_parents());
+    let (mut rewriter, mut commits) = (CommitRewriter::default(), Vec::new());
+    // The entries that the branch has lost contain no commit that it does not have.
+    let lost_indexes = update.state.branch.published.index + 1..=old.state.branch.published.index;
+    for parent in originals.iter().flat_map(|commit| &commit.parents) {
+        if matches!(parent, Parent::Entry(entry) if lost_indexes.contains(&entry.index)) {
+            rewriter.remove_commit(parent.get_id(), parents.clone());
         }
     }
+    for commit in originals {
+        let content = rewriter.relink_commit(&commit);
+        if !commit.is_visible() && commit.kind != CommitKind::Carried {
+            rewriter.remove_commit(commit.id(), content.parents);
+        } else if shared_ids.contains(&commit.id()) {
+            commits.push(commit);
+        } else {
+            let content =
+                CommitContent { kind: CommitKind::Carried, message: String::new(), ..content };
+            commits.push(rewriter.replace_commit(commit.id(), content));
+        }
+    }
+    let (repository, mut missing) = (update.repository.clone(), MissingHistory::default());
+    loop {
+        match set_uncommitted_changes(&repository, update, &commits) {
+            Ok(Ok(())) => break,
+            Ok(Err(conflict)) => {
+                let message =
+                    format!("the removed commits conflict with the revision: {}", conflict.message);
+                let hint =
+                    "run `anabranch merge` with that revision first, or `anabranch reset --hard`";
+                return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
+            }
+            Err(error) => missing.add(error)?,
+        }
+        widen_branch(update, missing)?;
+    }
+    update.add_pins(old.state.branch.pins.iter().copied())?;
+    update.set_snapshot(&old.get_snapshot()?, &old.get_working_set().reads)
 }

@@ -1,22 +1,19 @@
 //! Undoing a commit with a new one.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Commit, CommitContent, CommitId, CommitKind, RowDelta};
-use anabranch_sql::ReadLog;
-use anabranch_table::Key;
-use itertools::Itertools;
+use anabranch_history::{
+    Branch, Commit, CommitContent, CommitId, CommitKind, History, list_undoing_amendments,
+};
+use anabranch_table::SchemaVersion;
 
-use super::deltas::create_conflict_error;
-use super::{Precedence, apply_deltas, list_row_deltas};
 use crate::merging::widen_branch;
-use crate::storage::{Update, Workspace};
+use crate::storage::Update;
 use crate::sync::MissingHistory;
 use crate::{Error, Repository, Result};
 
 impl Repository {
-    /// Makes a commit that undoes the last commit of `revision`. It writes to the version that the
-    /// commit was written at, so the change passes through later migrations. Returns `None` if the
-    /// rows are already as before that commit.
+    /// Makes a commit that undoes the last commit of `revision`. The rows become those of a
+    /// history without that commit's writes. Returns `None` if that changes no row.
     pub fn revert(&self, revision: &str) -> Result<Option<CommitId>> {
         let mut update = Update::begin(self)?;
         update.require_clean("a revert")?;
@@ -33,64 +30,50 @@ impl Repository {
         let parts = self.list_commit_parts(&update, found)?;
         let subject = reverted.message.lines().next().unwrap_or_default();
         let message = format!("Revert \"{subject}\"\n\nThis reverts commit {}.", reverted.id());
-        let mut missing = MissingHistory::default();
-        let id = loop {
-            let mut edited = Workspace::clone(&update);
-            match self.undo_parts(&mut edited, &parts, &message) {
-                Ok(id) => {
-                    *update = edited;
-                    break id;
-                }
+        let commit = Commit::new(CommitContent {
+            parents: update.list_parents(),
+            amendments: list_undoing_amendments(&parts),
+            ..self.describe_commit(update.get_head(), CommitKind::Regular, &message)
+        });
+        let Some(oldest_version) = commit.get_oldest_written_version() else { return Ok(None) };
+        let (commits, mut missing) = (std::slice::from_ref(&commit), MissingHistory::default());
+        let merged = loop {
+            match self.merge_commits(update.get_history(), update.get_head(), commits, &[]) {
+                Ok(merged) => break merged,
                 Err(error) => missing.add(error)?,
             }
             widen_branch(&mut update, missing)?;
         };
-        update.finish().map(|()| id)
-    }
-
-    /// Undoes each changeset, newest first, as a carried change, and commits them together.
-    fn undo_parts(
-        &self,
-        workspace: &mut Workspace,
-        parts: &[Commit],
-        message: &str,
-    ) -> Result<Option<CommitId>> {
-        let history = workspace.get_history().clone();
-        for changeset in parts.iter().flat_map(|commit| &commit.changesets).rev() {
-            let branch = workspace.get_clean_branch().clone();
-            let mut rows = history.get_head_at(&branch, changeset.version)?;
-            for (table, writes) in &changeset.tables {
-                let table = rows.schema.require_table(*table)?.clone();
-                let deltas = list_row_deltas(history.get_nodes(), &table, writes);
-                // A resolution may delete a row that no side had; its delta then has no valid row.
-                let is_invertible = |(key, delta): &(Key, RowDelta)| match delta {
-                    RowDelta::Delete(row) => table.decode_untrusted_row(key, row).is_ok(),
-                    _ => true,
-                };
-                let deltas =
-                    deltas.filter_ok(is_invertible).map_ok(|(key, delta)| (key, delta.invert()));
-                apply_deltas(history.get_nodes(), &mut rows, &table, deltas, Precedence::Row)?;
-            }
-            let Some(changeset) = history.record_changeset(&branch, &rows, &ReadLog::default())?
-            else {
-                continue;
-            };
-            let content = self.describe_commit(&branch, CommitKind::Carried, "");
-            let commit = Commit::new(CommitContent {
-                parents: workspace.list_parents(),
-                changesets: vec![changeset],
-                ..content
-            });
-            let commits = std::slice::from_ref(&commit);
-            let branch =
-                self.merge_commits(&history, &branch, commits, &[])?.map_err(|conflict| {
-                    create_conflict_error(format!(
-                        "the commit cannot be reverted: {}",
-                        conflict.message
-                    ))
-                })?;
-            workspace.carry(commit, branch);
+        let head = merged.map_err(|conflict| {
+            let message = format!(
+                "commit {:.12} cannot be reverted, because other writes depend on it: {}",
+                reverted.id(),
+                conflict.message
+            );
+            let hint = "revert those commits first, or make the change with `anabranch sql`";
+            Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
+        })?;
+        if has_equal_rows(update.get_history(), [update.get_head(), &head], oldest_version)? {
+            return Ok(None);
         }
-        self.commit_workspace(workspace, message)
+        update.set_head(head);
+        update.state.branch.tips = vec![commit.to_parent()];
+        update.finish().map(|()| Some(commit.id()))
     }
+}
+
+/// Returns whether two states of a branch have the same rows at `oldest_version` and later.
+fn has_equal_rows(
+    history: &History,
+    [left, right]: [&Branch; 2],
+    oldest_version: SchemaVersion,
+) -> Result<bool> {
+    for version in (oldest_version.0..=left.get_version().0).map(SchemaVersion) {
+        let compute_root =
+            |branch| history.get_head_at(branch, version).map(|it| it.compute_root_hash());
+        if compute_root(left)? != compute_root(right)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

@@ -107,8 +107,8 @@ impl RowTracer {
                     self.children.insert(*id, commit.clone());
                 }
             }
-            for changeset in accepted.commit.changesets.iter().rev() {
-                for difference in self.read_changeset(changeset)? {
+            for changeset in accepted.commit.list_displayed_changesets().rev() {
+                for difference in self.read_changeset(&changeset)? {
                     revisions.push(RowRevision { commit: commit.clone(), difference });
                 }
             }

@@ -16,10 +16,11 @@ use crate::Result;
 /// More pins than this are folded into one chunk, which keeps the state file small.
 const MAX_PIN_COUNT: usize = 16;
 
-/// Changes that were uncommitted when the clone migrated.
+/// Uncommitted changes that are kept as commits: those from before a migration, and some that a
+/// reset took out of the branch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Carried {
-    /// Commits of kind `CommitKind::Carried`, oldest first.
+    /// Oldest first. Their kind is `CommitKind::Carried`, unless another branch has them too.
     pub commits: Vec<Commit>,
     /// The head with `commits` merged.
     pub branch: Branch,
@@ -217,7 +218,13 @@ impl Workspace {
     /// Adds `commit` to the carried changes. `branch` is the clean branch with `commit` merged.
     pub fn carry(&mut self, commit: Commit, branch: Branch) {
         let commits = [self.working_set.get_carried_commits(), &[commit]].concat();
-        self.edit_working_set().carried = Some(Carried { commits, branch });
+        self.set_carried_commits(commits, branch);
+    }
+
+    /// Replaces the carried changes. `branch` is the head with `commits` merged.
+    pub fn set_carried_commits(&mut self, commits: Vec<Commit>, branch: Branch) {
+        self.edit_working_set().carried =
+            (!commits.is_empty()).then_some(Carried { commits, branch });
     }
 
     /// Returns the parents of a commit of the working set.

@@ -1,17 +1,19 @@
 //! Undoes a migration that is unfinished or that the remote does not have.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Commit, CommitContent, CommitId, CommitKind, RowDelta};
-use anabranch_migrate::Plan;
-use anabranch_sql::ReadLog;
-use anabranch_table::{Column, ColumnId, Key, SchemaVersion, TableSchema, Value};
-use itertools::Itertools;
+use anabranch_history::{
+    Amendment, Branch, Commit, CommitContent, CommitId, CommitKind, LogTimeline, MergeOutcome,
+    MergeRequest, Side,
+};
+use anabranch_table::SchemaVersion;
 
 use super::local_tables::restore_local_tables;
+use super::replay::{CommitGroup, Replay, skip_conflicting_groups};
 use super::{RunCache, find_upgrades};
-use crate::revisions::{Precedence, apply_deltas, list_row_deltas, record_reads};
+use crate::merging::widen_branch;
+use crate::revisions::{list_shared_commits, record_reads, set_uncommitted_changes};
 use crate::storage::{Update, Workspace};
-use crate::sync::{find_tips, list_pending_commits};
+use crate::sync::{MissingHistory, find_tips, list_pending_commits};
 use crate::{Error, Repository, Result};
 
 /// What [`Repository::abort_migration`] did.
@@ -45,7 +47,15 @@ impl Repository {
         }
         self.require_unpublished(&update)?;
         update.settle_commits()?;
-        let report = self.undo_version(&mut update)?;
+        let mut missing = MissingHistory::default();
+        let (workspace, report) = loop {
+            match undo_version(self, &update) {
+                Ok(result) => break result,
+                Err(error) => missing.add(error)?,
+            }
+            widen_branch(&mut update, missing)?;
+        };
+        *update = workspace;
         update.finish().map(|()| report)
     }
 
@@ -70,187 +80,182 @@ impl Repository {
             )),
         }
     }
+}
 
-    fn undo_version(&self, update: &mut Update) -> Result<AbortReport> {
-        let old = Workspace::clone(update);
-        let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
-        let previous = SchemaVersion(version.0 - 1);
-        let plan = history.get_plan(head, version)?;
-        let mut index = head.get_version_info(version).unwrap_or_default().entry_index - 1;
-        // Carried changes precede the upgrade, but belong to the commit that follows it.
-        while index > old.state.branch.published.index {
-            let entry = head.get_entry(history.get_nodes(), index)?;
-            if entry.commits.last().is_some_and(|last| last.commit.kind != CommitKind::Carried) {
-                break;
-            }
-            index -= 1;
+/// Returns `old` at the previous version, with copies of the commits that fit it.
+fn undo_version(repository: &Repository, old: &Workspace) -> Result<(Workspace, AbortReport)> {
+    let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
+    let index = find_last_older_index(old)?;
+    let (start, commits) = (history.rewind(head, index)?, list_commits_after(old, index)?);
+    let header = repository.describe_commit(head, CommitKind::Carried, "");
+    let mut uncommitted = old.get_working_set().get_carried_commits().to_vec();
+    uncommitted.extend(old.record_commit(header.clone())?);
+    let shared_ids = list_shared_commits(old, &[&commits[..], &uncommitted].concat())?;
+    let groups = commits.split_inclusive(|commit| commit.kind != CommitKind::Carried);
+    let mut groups: Vec<_> = groups.map(|it| CommitGroup::new(it, &shared_ids, version)).collect();
+
+    let (mut new, mut kept, mut replay) = loop {
+        let (new, replay) = replay_groups(old, &start, &mut groups, &header)?;
+        match retract_replayed_commits(repository, old, &new, &commits, &replay.retractions)? {
+            Some(kept) => break (new, kept, replay),
+            // The migration fails on the copies, so no branch could have them and their originals.
+            None => groups.iter_mut().for_each(|group| group.drop_if_aborted(version)),
         }
-        let pending = list_pending_commits(history.get_nodes(), head, &old.state.branch, index)?;
-        let mut commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
-        // Everything from the first commit of the aborted version on may descend from it.
-        let older_count =
-            commits.iter().take_while(|commit| commit.schema_version < version).count();
-        let last_kept =
-            commits[..older_count].iter().rposition(|commit| commit.kind != CommitKind::Carried);
-        let newer = commits.split_off(last_kept.map_or(0, |index| index + 1));
+    };
+    let mut changes = CommitGroup::new(&uncommitted, &shared_ids, version);
+    replay.commits.clear();
+    replay.add_group(old.get_clean_branch(), &mut changes)?;
+    let has_skipped_changes = changes.is_skipped
+        || set_uncommitted_changes(repository, &mut new, &replay.commits)?.is_err();
 
-        let start = history.rewind(head, index)?;
-        let (upgrades, pins) = find_upgrades(&old.stores, &start, head, previous)?;
-        let Ok(branch) = self.merge_commits(history, &start, &commits, &upgrades)? else {
-            // A commit of the aborted version had resolved these conflicts, so all are replayed.
-            return self.replay_all(update, &old, start, &plan, [commits, newer].concat());
+    let mut report =
+        AbortReport { aborted_version: version, has_skipped_changes, ..AbortReport::default() };
+    for group in &groups {
+        let ids = if group.is_skipped {
+            &mut report.skipped_commits
+        } else {
+            &mut report.replayed_commits
         };
-        update.add_pins(pins)?;
-        self.replay_all(update, &old, branch, &plan, newer)
+        ids.extend(group.find_aborted_commit(version));
     }
-
-    /// Makes `branch` the head, and repeats `commits` and the uncommitted changes of `old` on it.
-    fn replay_all(
-        &self,
-        update: &mut Update,
-        old: &Workspace,
-        branch: anabranch_history::Branch,
-        plan: &Plan,
-        commits: Vec<Commit>,
-    ) -> Result<AbortReport> {
-        let mut report =
-            AbortReport { aborted_version: old.get_version(), ..AbortReport::default() };
-        let has_local_rows = restore_local_tables(update, plan)?;
-        if has_local_rows
-            || commits.iter().any(Commit::is_visible)
-            || old.get_working_set().is_dirty()
-        {
-            report.kept_branch =
-                Some(self.keep_on_new_branch(
-                    update,
-                    &format!("aborted-migration-{}", old.get_version()),
-                )?);
-        }
-        let state = &update.state.branch;
-        let pending =
-            list_pending_commits(old.stores.get_nodes(), &branch, state, state.published.index)?;
-        update.state.branch.tips =
-            find_tips(&pending.into_iter().map(|pending| pending.commit).collect_vec());
-        update.state.stopped_merge = None;
-        update.set_head(branch);
-        update.edit_working_set().clear();
-
-        let mut parts = Vec::new();
-        for commit in commits {
-            parts.push(commit.clone());
-            if !commit.is_visible() {
-                continue;
-            }
-            if !self.replay_writes(update, old, plan, &std::mem::take(&mut parts))? {
-                report.skipped_commits.push(commit.id());
-                continue;
-            }
-            let content =
-                self.describe_commit(update.get_head(), CommitKind::Regular, &commit.message);
-            update.commit(CommitContent {
-                author: commit.author.clone(),
-                time: commit.time,
-                ..content
-            })?;
-            report.replayed_commits.push(commit.id());
-        }
-        let mut uncommitted = old.get_working_set().get_carried_commits().to_vec();
-        uncommitted.extend(old.record_commit(self.describe_commit(
-            old.get_head(),
-            CommitKind::Carried,
-            "",
-        ))?);
-        report.has_skipped_changes = !self.replay_writes(update, old, plan, &uncommitted)?;
-        Ok(report)
+    if has_skipped_changes || !report.skipped_commits.is_empty() {
+        // This writes again what a skipped commit lost when the commit beneath it was retracted.
+        commits.iter().for_each(|commit| record_reads(commit, &mut kept.edit_working_set().reads));
+        kept.set_synced_rows(&history.get_head(head)?)?;
+        repository.commit_workspace(&mut kept, "Keep the changes to replayed rows")?;
     }
+    if has_skipped_changes {
+        keep_uncommitted_changes(repository, &mut kept, old)?;
+    }
+    let has_local_rows = restore_local_tables(&mut new, &*history.get_plan(head, version)?)?;
+    if has_local_rows
+        || has_skipped_changes
+        || kept.get_head().get_commit_count() > new.get_head().get_commit_count()
+    {
+        let prefix = format!("aborted-migration-{version}");
+        report.kept_branch = Some(repository.keep_on_new_branch(&mut kept, &prefix)?);
+        new.state.saved_branches = kept.state.saved_branches;
+    }
+    Ok((new, report))
+}
 
-    /// Makes the writes of `commits` uncommitted changes of the clean `workspace`, all or none.
-    fn replay_writes(
-        &self,
-        workspace: &mut Workspace,
-        old: &Workspace,
-        plan: &Plan,
-        commits: &[Commit],
-    ) -> Result<bool> {
-        let (history, nodes) = (old.get_history(), old.stores.get_nodes());
-        let (mut rows, mut reads) = (workspace.get_snapshot()?, ReadLog::default());
-        for commit in commits {
-            record_reads(commit, old.get_version(), &mut reads);
-            for changeset in &commit.changesets {
-                let schema = history.get_schema(old.get_head(), changeset.version)?;
-                for (table_id, writes) in &changeset.tables {
-                    let is_same_key = changeset.version == rows.schema.version
-                        || (changeset.version == plan.schema().version
-                            && plan.lineage_map().is_identity(*table_id));
-                    let Some(target) =
-                        rows.schema.get_table(*table_id).filter(|_| is_same_key).cloned()
-                    else {
-                        return Ok(false);
-                    };
-                    let source = schema.require_table(*table_id)?;
-                    let is_migrated = changeset.version != rows.schema.version;
-                    let is_computed =
-                        |column| is_migrated && plan.lineage_map().is_computed(*table_id, column);
-                    let deltas = list_row_deltas(nodes, source, writes).map(|item| {
-                        let (key, delta) = item?;
-                        let converted = convert_delta(source, &target, &key, delta, is_computed)?;
-                        let create_error = || {
-                            Error::refuse(
-                                ErrorCode::Conflict,
-                                "the write does not fit the older schema",
-                            )
-                        };
-                        Ok((key, converted.ok_or_else(create_error)?))
-                    });
-                    match apply_deltas(nodes, &mut rows, &target, deltas, Precedence::Delta) {
-                        Err(error) if error.get_code() == ErrorCode::Conflict => return Ok(false),
-                        result => result?,
-                    }
+/// Returns the index of the last entry that has nothing of the newest version. Carried changes
+/// precede the upgrade, but belong to the commit that follows it.
+fn find_last_older_index(workspace: &Workspace) -> Result<u64> {
+    let head = workspace.get_head();
+    let mut index = head.get_version_info(head.get_version()).unwrap_or_default().entry_index - 1;
+    let mut last_older_index = index;
+    while index > workspace.state.branch.published.index {
+        match head.get_entry(workspace.stores.get_nodes(), index)?.commits.last() {
+            Some(last) if last.commit.kind != CommitKind::Carried => break,
+            Some(_) => last_older_index = index - 1,
+            None => {}
+        }
+        index -= 1;
+    }
+    Ok(last_older_index)
+}
+
+fn list_commits_after(workspace: &Workspace, index: u64) -> Result<Vec<Commit>> {
+    let (nodes, state) = (workspace.stores.get_nodes(), &workspace.state.branch);
+    let pending = list_pending_commits(nodes, workspace.get_head(), state, index)?;
+    Ok(pending.into_iter().map(|pending| pending.commit).collect())
+}
+
+/// Returns `workspace` with `head` as its branch, and without uncommitted changes.
+fn replace_head(workspace: &Workspace, head: Branch) -> Result<Workspace> {
+    let mut new = workspace.clone();
+    new.set_head(head);
+    new.edit_working_set().clear();
+    new.state.stopped_merge = None;
+    new.state.branch.tips = find_tips(&list_commits_after(&new, new.state.branch.published.index)?);
+    Ok(new)
+}
+
+/// Merges the copies of `groups` into `start`, at the version before that of `old`. It skips the
+/// groups that do not fit or that conflict there. `header` supplies the time and a nonce.
+fn replay_groups<'a>(
+    old: &'a Workspace,
+    start: &Branch,
+    groups: &mut [CommitGroup],
+    header: &CommitContent,
+) -> Result<(Workspace, Replay<'a>)> {
+    let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
+    let (upgrades, pins) = find_upgrades(&old.stores, start, head, SchemaVersion(version.0 - 1))?;
+    loop {
+        let mut replay = Replay::new(history, header.nonce);
+        groups.iter_mut().try_for_each(|group| replay.add_group(head, group))?;
+        let (commits, upgrades) = (&replay.commits, &upgrades);
+        let request =
+            MergeRequest { commits, upgrades, time: header.time, ..MergeRequest::default() };
+        let branch = match history.merge(start, &LogTimeline::default(), request)? {
+            MergeOutcome::Merged(merged) => merged.branch,
+            MergeOutcome::Unchanged => start.clone(),
+            MergeOutcome::Conflicted(conflicted) => {
+                if skip_conflicting_groups(history, groups, &conflicted.conflicts, version)? {
+                    continue;
                 }
+                let message = format!(
+                    "the older commits conflict without those of version {version}: {}",
+                    conflicted.conflicts[0].message
+                );
+                let hint = "keep them with `anabranch branch NAME`, and run `anabranch reset --hard` to an earlier commit";
+                return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
             }
-        }
-        if crate::sql::find_first_violation(nodes, &workspace.get_snapshot()?, &rows)?.is_some() {
-            return Ok(false);
-        }
-        workspace.set_snapshot(&rows, &reads).map(|()| true)
+        };
+        let mut new = replace_head(old, branch)?;
+        return new.add_pins(pins).map(|()| (new, replay));
     }
 }
 
-/// Returns `delta` of a row of `source` as a delta of `target`, unless that would lose a value.
-/// A column that `is_computed` may have another meaning in `target`, such as another unit.
-fn convert_delta(
-    source: &TableSchema,
-    target: &TableSchema,
-    key: &Key,
-    delta: RowDelta,
-    is_computed: impl Fn(ColumnId) -> bool,
-) -> Result<Option<RowDelta>> {
-    let has_column = |id| {
-        let types =
-            [source, target].map(|table| table.get_column(id).map(|column| column.column_type));
-        types[0] == types[1]
-    };
-    let (encoded, is_insert) = match &delta {
-        RowDelta::Update(cells) => {
-            let is_copied = |id| has_column(id) && !is_computed(id);
-            return Ok(cells.iter().all(|cell| is_copied(cell.column)).then_some(delta));
-        }
-        RowDelta::Insert(encoded) => (encoded, true),
-        RowDelta::Delete(encoded) => (encoded, false),
-    };
-    let row = source.decode_row(key, encoded)?;
-    let is_lost = |(column, value): (&Column, &Value)| match has_column(column.id) {
-        true => is_computed(column.id) && !value.is_null(),
-        false => *value != column.absent_value,
-    };
-    if is_insert && source.columns.iter().zip(&row).any(is_lost) {
-        return Ok(None);
+/// Returns a branch at the aborted version that has `new`, the original `commits` and their
+/// `retractions`, so that merging it later applies no write twice. Returns `None` if the migration
+/// fails on the rows of `new`.
+fn retract_replayed_commits(
+    repository: &Repository,
+    old: &Workspace,
+    new: &Workspace,
+    commits: &[Commit],
+    retractions: &[Amendment],
+) -> Result<Option<Workspace>> {
+    let head = old.get_head();
+    if retractions.is_empty() {
+        return replace_head(old, head.clone()).map(Some);
     }
-    let get_cell = |column: &Column| match source.get_column_index(column.id) {
-        Some(index) => row[index].clone(),
-        None => column.absent_value.clone(),
+    let describe_commit = |message| repository.describe_commit(head, CommitKind::Regular, message);
+    let retraction = Commit::new(CommitContent {
+        parents: [old.state.branch.list_parents(), new.state.branch.tips.clone()].concat(),
+        amendments: retractions.to_vec(),
+        ..describe_commit("Retract the commits that were replayed")
+    });
+    let header = CommitContent {
+        parents: vec![old.state.branch.list_parents()[0], retraction.to_parent()],
+        ..describe_commit("Retract the changes to replayed rows")
     };
-    let row = target.columns.iter().map(get_cell).collect_vec();
-    let wrap = if is_insert { RowDelta::Insert } else { RowDelta::Delete };
-    Ok(target.validate_row(&row).is_ok().then(|| wrap(target.encode_row(&row))))
+    let (upgrades, pins) = find_upgrades(&old.stores, new.get_head(), head, head.get_version())?;
+    let (commits, timeline) = (&[commits, &[retraction]].concat(), LogTimeline::default());
+    let request =
+        MergeRequest { commits, upgrades: &upgrades, time: header.time, ..MergeRequest::default() };
+    let outcome = old.get_history().merge_and_resolve(
+        new.get_head(),
+        &timeline,
+        request,
+        &header,
+        Side::Theirs,
+    )?;
+    let MergeOutcome::Merged(merged) = outcome else { return Ok(None) };
+    let mut kept = replace_head(new, merged.branch)?;
+    kept.add_pins(pins).map(|()| Some(kept))
+}
+
+/// Gives the clean workspace `kept` the uncommitted changes of `old`.
+fn keep_uncommitted_changes(
+    repository: &Repository,
+    kept: &mut Workspace,
+    old: &Workspace,
+) -> Result<()> {
+    // Carried changes that depend on a replayed commit conflict, and become plain edits instead.
+    let _conflict =
+        set_uncommitted_changes(repository, kept, old.get_working_set().get_carried_commits())?;
+    kept.set_snapshot(&old.get_snapshot()?, &old.get_working_set().reads)
 }

@@ -10,7 +10,7 @@ use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_table::{ChainHash, Schema, Snapshot};
 use anabranch_tree::NodeStore;
 
-use crate::revisions::{Precedence, apply_deltas, compute_row_deltas};
+use super::local_deltas::{apply_deltas, compute_row_deltas};
 use crate::storage::{LocalTables, Workspace};
 use crate::{Error, Result};
 
@@ -69,7 +69,7 @@ fn merge_tables(
     for table in schema.tables.values().filter(|table| table.is_local) {
         let [before, after] = [&base, &changed].map(|side| side.get_rows_tree(table.id));
         let deltas = compute_row_deltas(nodes, table, &before, &after);
-        match apply_deltas(nodes, &mut merged, table, deltas, Precedence::Delta) {
+        match apply_deltas(nodes, &mut merged, table, deltas) {
             Err(error) if error.get_code() == ErrorCode::Conflict => {
                 return Err(create_error(error.to_string()));
             }
@@ -94,7 +94,8 @@ pub(super) fn restore_local_tables(workspace: &mut Workspace, plan: &Plan) -> Re
     let older = working_set.local_tables.get(&schemas[0]).cloned().unwrap_or_default();
     let (mut base, unmigrated_base) =
         partition_tables(working_set.local_bases.get(&schemas).cloned().unwrap_or_default());
-    let (migrated, unmigrated) = partition_tables(workspace.get_local_tables());
+    let (migrated, unmigrated) =
+        partition_tables(working_set.local_tables.get(&schemas[1]).cloned().unwrap_or_default());
     let sides = [unmigrated_base, unmigrated.clone(), older];
     let merged = match merge_tables(workspace.stores.get_nodes(), plan.previous_schema(), sides) {
         Err(error) if error.get_code() == ErrorCode::Conflict => return Ok(true),

@@ -7,7 +7,9 @@
 mod abort;
 mod apply;
 mod check;
+mod local_deltas;
 mod local_tables;
+mod replay;
 mod run_cache;
 mod switch;
 

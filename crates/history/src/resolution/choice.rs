@@ -215,7 +215,14 @@ impl Choice<'_> {
         let search = CauseSearch { merge: self.merge, before: &before, after };
         let mut writes = Vec::new();
         while version > oldest_version && writes.is_empty() {
-            targets = search.find_causes(version, &targets)?;
+            let mut causes = search.find_causes(version, &targets)?;
+            if causes.is_empty() {
+                // Two rows can exchange their keys, which leaves the conflicting cells as they are.
+                for cells in &targets {
+                    self.sides.add_sources(version, cells, &[], &mut causes)?;
+                }
+            }
+            targets = causes;
             version.0 -= 1;
             for cells in &targets {
                 let all = self.sides.list_writes(loser, version, cells)?;

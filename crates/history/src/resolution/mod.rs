@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use self::sides::SideWrite;
 pub use self::writes::ResolvingWrites;
 use crate::{
-    Amendment, AmendmentKind, Branch, Changeset, CommitContent, CommitId, Conflict, History,
-    MergeRequest, Result, RowDelta, RowWrite, Timeline,
+    Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, Conflict,
+    History, MergeOutcome, MergeRequest, Result, RowDelta, RowWrite, Timeline,
 };
 
 /// One side of a conflict.
@@ -84,6 +84,50 @@ impl ConflictedMerge<'_> {
         }
         let rows = self.history.get_head_at(branch, version)?;
         Ok(Some(rows.get_row(self.history.get_nodes(), row.table, &row.key)?))
+    }
+}
+
+impl History {
+    /// Like [`History::merge`], and makes `winner` win every conflict with a further commit in the
+    /// same entry. The incoming commits are [`Side::Ours`]. `header` has the other fields of that
+    /// commit, with parents that cover both sides. Conflicts that `winner` cannot win are returned.
+    pub fn merge_and_resolve(
+        &self,
+        branch: &Branch,
+        timeline: &dyn Timeline,
+        request: MergeRequest,
+        header: &CommitContent,
+        winner: Side,
+    ) -> Result<MergeOutcome> {
+        let mut resolution = Resolution::default();
+        loop {
+            let content =
+                (!resolution.is_empty()).then(|| resolution.to_commit_content(header.clone()));
+            let commit = content.map(Commit::new);
+            let commits = &[request.commits, commit.as_slice()].concat();
+            let request = MergeRequest {
+                commits,
+                keeps_conflicted_rows: true,
+                lists_all_conflicts: true,
+                ..request
+            };
+            let outcome = self.merge(branch, timeline, request)?;
+            let MergeOutcome::Conflicted(conflicted) = &outcome else { return Ok(outcome) };
+            let merge = ConflictedMerge {
+                history: self,
+                branch,
+                timeline,
+                request,
+                resolving_commit: commit.as_ref().map(Commit::id),
+                separating_commits: &[],
+                merged: conflicted.branch.as_ref().unwrap_or(branch),
+                incoming_side: Side::Ours,
+                incoming_branch: None,
+            };
+            if !resolution.choose_side(&merge, &conflicted.conflicts, winner)? {
+                return Ok(outcome);
+            }
+        }
     }
 }
 

@@ -158,7 +158,7 @@ impl<'a> Sides<'a> {
     }
 
     /// Adds the cells of the previous version that either side or the merge migrated to `cells`.
-    fn add_sources(
+    pub fn add_sources(
         &self,
         version: SchemaVersion,
         Cells { row, columns }: &Cells,

@@ -298,7 +298,7 @@ impl Replica {
         let recent = commits.iter().rev().filter(|commit| commit.is_visible()).take(5);
         let Some(reverted) = recent.choose(random) else { return };
         let content = CommitContent {
-            amendments: reverted.list_undoing_amendments(),
+            amendments: anabranch_history::list_undoing_amendments(std::slice::from_ref(reverted)),
             ..self.describe_commit(remote, random, &self.pending)
         };
         let commits = [create_commit(checker, content, &self.commits, Writes::new())];

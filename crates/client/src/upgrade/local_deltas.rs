@@ -1,43 +1,18 @@
-//! Applies the writes of a commit to rows that they were not made on.
+//! Applies the changes of a local table to other rows. Such a table has no commits to merge.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{RowDelta, TableWrites, add_difference};
+use anabranch_history::{RowDelta, add_difference};
 use anabranch_table::{Key, MergeRule, Row, RowChange, Snapshot, TableSchema, Value, diff_rows};
 use anabranch_tree::{NodeStore, Tree};
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 
 use crate::{Error, Result};
 
 /// The number of deltas that are applied to a tree together.
 const BATCH_ROW_COUNT: usize = 16_384;
 
-/// Which value a column with a merge rule takes if it does not hold the delta's old value.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Precedence {
-    /// The delta is the later write.
-    Delta,
-    /// The row has a later write.
-    Row,
-}
-
-/// Returns the key and the delta of each of `writes`, in key order.
-pub(crate) fn list_row_deltas<'a>(
-    nodes: &NodeStore,
-    table: &'a TableSchema,
-    writes: &'a TableWrites,
-) -> impl Iterator<Item = Result<(Key, RowDelta)>> + use<'a> {
-    match writes {
-        TableWrites::Rows(writes) => {
-            Either::Left(writes.iter().map(|write| Ok((write.key.clone(), write.delta.clone()))))
-        }
-        TableWrites::Bulk(write) => {
-            Either::Right(compute_row_deltas(nodes, table, &write.before, &write.after))
-        }
-    }
-}
-
 /// Returns the key and the delta of each row that differs from `before` to `after`, in key order.
-pub(crate) fn compute_row_deltas<'a>(
+pub(super) fn compute_row_deltas<'a>(
     nodes: &NodeStore,
     table: &'a TableSchema,
     before: &Tree,
@@ -52,27 +27,22 @@ pub(crate) fn compute_row_deltas<'a>(
 
 /// Applies sorted `deltas`. Fails with a conflict where a row is neither as the delta found it nor
 /// as it left it, or where an updated row is invalid. UNIQUE, CHECK and foreign keys are not checked.
-pub(crate) fn apply_deltas(
+pub(super) fn apply_deltas(
     nodes: &NodeStore,
     snapshot: &mut Snapshot,
     table: &TableSchema,
     deltas: impl Iterator<Item = Result<(Key, RowDelta)>>,
-    precedence: Precedence,
 ) -> Result<()> {
     for batch in &deltas.chunks(BATCH_ROW_COUNT) {
         let mut changes = Vec::new();
         for item in batch {
             let (key, delta) = item?;
             let before = snapshot.get_row(nodes, table.id, &key)?;
-            let after =
-                apply_delta(table, &key, &delta, before.clone(), precedence)?.ok_or_else(|| {
-                    let message = format!(
-                        "row {} of {} has changed since",
-                        table.format_key(&key),
-                        table.name
-                    );
-                    create_conflict_error(message)
-                })?;
+            let after = apply_delta(table, &key, &delta, before.clone())?.ok_or_else(|| {
+                let message =
+                    format!("row {} of {} has changed since", table.format_key(&key), table.name);
+                Error::refuse(ErrorCode::Conflict, message)
+            })?;
             changes.push(RowChange { key, before, after });
         }
         changes.retain(|change| change.before != change.after);
@@ -81,21 +51,12 @@ pub(crate) fn apply_deltas(
     Ok(())
 }
 
-pub(super) fn create_conflict_error(message: String) -> Error {
-    Error::refuse_with_hint(
-        ErrorCode::Conflict,
-        message,
-        "make the change with `anabranch sql` instead",
-    )
-}
-
 /// Returns the new row, or `None` if `delta` does not fit `row`.
 fn apply_delta(
     table: &TableSchema,
     key: &Key,
     delta: &RowDelta,
     row: Option<Row>,
-    precedence: Precedence,
 ) -> Result<Option<Option<Row>>> {
     let (cells, mut row) = match (delta, row) {
         (RowDelta::Update(cells), Some(row)) => (cells, row),
@@ -117,8 +78,7 @@ fn apply_delta(
                 after @ Value::Integer(_),
             ) => add_difference(value, before, after),
             (_, value, before, after) if value == before || value == after => Some(after.clone()),
-            (Some(_), _, _, after) if precedence == Precedence::Delta => Some(after.clone()),
-            (Some(_), value, ..) => Some(value.clone()),
+            (Some(_), _, _, after) => Some(after.clone()),
             _ => None,
         };
         let Some(value) = value else { return Ok(None) };

@@ -1,0 +1,136 @@
+//! Replaces unpushed commits by copies, for `reset` and `migrate abort`.
+//!
+//! A copy has the ancestors of its original, so it merges with every other commit as the original
+//! did. A commit that a remote or another branch has must never be copied: it would apply twice.
+
+use std::collections::{HashMap, HashSet};
+
+use anabranch_history::{
+    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, Parent, TableWrites,
+};
+use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_tree::Direction;
+use itertools::Itertools;
+
+use crate::storage::Workspace;
+use crate::{Repository, Result};
+
+/// Tracks what has become of each commit. Commits are given to it ancestors first.
+#[derive(Default)]
+pub(crate) struct CommitRewriter {
+    /// What a descendant names in place of each changed commit.
+    parents: HashMap<CommitId, Vec<Parent>>,
+    /// The copy that has the writes of each changed commit, or `None` if they were dropped.
+    targets: HashMap<CommitId, Option<CommitId>>,
+}
+
+impl CommitRewriter {
+    /// Returns the content of `commit` with its parents and the targets of its amendments replaced.
+    pub fn relink_commit(&self, commit: &Commit) -> CommitContent {
+        let mut content = CommitContent::clone(commit);
+        let replace_parent = |parent: &Parent| {
+            self.parents.get(&parent.get_id()).cloned().unwrap_or_else(|| vec![*parent])
+        };
+        content.parents =
+            commit.parents.iter().flat_map(replace_parent).unique_by(Parent::get_id).collect();
+        content.amendments.retain_mut(|amendment| {
+            let target = self.targets.get(&amendment.target).copied();
+            target.unwrap_or(Some(amendment.target)).map(|id| amendment.target = id).is_some()
+        });
+        content
+    }
+
+    /// Makes `content` the copy of the commit `original`.
+    pub fn replace_commit(&mut self, original: CommitId, content: CommitContent) -> Commit {
+        let copy = Commit::new(content);
+        self.parents.insert(original, vec![copy.to_parent()]);
+        self.targets.insert(original, Some(copy.id()));
+        copy
+    }
+
+    /// Drops the writes of the commit or entry `original`. Its descendants take `parents` instead.
+    pub fn remove_commit(&mut self, original: CommitId, parents: Vec<Parent>) {
+        self.parents.insert(original, parents);
+        self.targets.insert(original, None);
+    }
+}
+
+/// Returns the IDs of those of the current branch's `commits` that were merged from a remote's log
+/// or that another local branch has.
+pub(crate) fn list_shared_commits(
+    workspace: &Workspace,
+    commits: &[Commit],
+) -> Result<HashSet<CommitId>> {
+    let headers = commits.iter().filter(|commit| matches!(commit.kind, CommitKind::Entry { .. }));
+    let mut shared: HashSet<_> = headers.flat_map(|it| &it.parents).map(Parent::get_id).collect();
+    let indexes = commits.iter().flat_map(|it| &it.parents).filter_map(|parent| match parent {
+        Parent::Entry(entry) => Some(entry.index + 1),
+        Parent::Commit(_) => None,
+    });
+    let Some(first_index) = indexes.min() else { return Ok(shared) };
+    let (nodes, ids) =
+        (workspace.stores.get_nodes(), HashSet::<_>::from_iter(commits.iter().map(Commit::id)));
+    for state in workspace.read_saved_branches()?.0.values() {
+        let branch: Branch = nodes.get_object(&state.head)?;
+        let indexes = first_index.max(branch.find_first_held_index(nodes)?)..=u64::MAX;
+        for entry in branch.read_entries(nodes, indexes, Direction::Forward)? {
+            shared.extend(
+                entry?.commits.iter().map(|it| it.commit.id()).filter(|id| ids.contains(id)),
+            );
+        }
+    }
+    Ok(shared)
+}
+
+/// Makes `commits` the uncommitted changes of the clean `workspace`, unless they conflict.
+///
+/// The last ones become edited rows if they are plain writes of the newest version. The others are
+/// carried, because as edits of the merged rows they would merge differently.
+pub(crate) fn set_uncommitted_changes(
+    repository: &Repository,
+    workspace: &mut Workspace,
+    commits: &[Commit],
+) -> Result<Result<(), Conflict>> {
+    let (history, head) = (workspace.get_history().clone(), workspace.get_head().clone());
+    let merge_commits = |commits| repository.merge_commits(&history, &head, commits, &[]);
+    let merged = match merge_commits(commits)? {
+        Ok(merged) => merged,
+        Err(conflict) => return Ok(Err(conflict)),
+    };
+    let is_plain = |commit: &Commit| {
+        commit.kind == CommitKind::Carried
+            && commit.amendments.is_empty()
+            && commit.accepted_consequences.is_empty()
+            && commit.get_oldest_written_version().is_none_or(|it| it == head.get_version())
+    };
+    let count = commits.iter().rposition(|commit| !is_plain(commit)).map_or(0, |index| index + 1);
+    let (count, branch) = match merge_commits(&commits[..count])? {
+        Ok(branch) => (count, branch),
+        // A plain commit resolves the conflicts of the others.
+        Err(_) => (commits.len(), merged.clone()),
+    };
+    let (carried, plain) = commits.split_at(count);
+    workspace.set_carried_commits(carried.to_vec(), branch);
+    plain.iter().for_each(|commit| record_reads(commit, &mut workspace.edit_working_set().reads));
+    workspace.set_synced_rows(&history.get_head(&merged)?).map(Ok)
+}
+
+/// Adds the columns that `commit` both read and wrote, so that writing them again stays relative.
+pub(crate) fn record_reads(commit: &Commit, reads: &mut ReadLog) {
+    let to_read = |columns: &[_]| ReadColumns {
+        assignment: columns.iter().copied().collect(),
+        ..ReadColumns::default()
+    };
+    for (table, writes) in commit.changesets.iter().flat_map(|changeset| &changeset.tables) {
+        match writes {
+            TableWrites::Bulk(write) => {
+                reads.record_table_read(*table, &to_read(&write.read_columns))
+            }
+            TableWrites::Rows(writes) => {
+                for write in writes.iter().filter(|write| !write.relative_columns.is_empty()) {
+                    reads.record_read(*table, &write.key, &to_read(&write.relative_columns));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Copies the commits of an aborted schema version to the version before it.
+
+use std::collections::HashSet;
+
+use anabranch_history::{
+    Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
+    Conflict, History, TableWrites,
+};
+use anabranch_table::{RowId, SchemaVersion};
+
+use crate::Result;
+use crate::revisions::CommitRewriter;
+
+/// A user's commit or uncommitted changes, after the changes that they carried. It is copied whole
+/// or not at all. An entry header is a group by itself.
+pub(super) struct CommitGroup {
+    pub commits: Vec<Commit>,
+    pub is_skipped: bool,
+    /// Whether even its resolutions of older commits' conflicts are left out.
+    is_dropped: bool,
+}
+
+impl CommitGroup {
+    pub fn new(commits: &[Commit], shared_ids: &HashSet<CommitId>, aborted: SchemaVersion) -> Self {
+        let is_shared = |it: &Commit| it.schema_version >= aborted && shared_ids.contains(&it.id());
+        Self {
+            commits: commits.to_vec(),
+            is_skipped: commits.iter().any(is_shared),
+            is_dropped: false,
+        }
+    }
+
+    /// Returns the ID of the user's commit, if it was made on the `aborted` version.
+    pub fn find_aborted_commit(&self, aborted: SchemaVersion) -> Option<CommitId> {
+        self.commits
+            .last()
+            .filter(|it| it.is_visible() && it.schema_version >= aborted)
+            .map(Commit::id)
+    }
+
+    fn has_version(&self, version: SchemaVersion) -> bool {
+        self.commits.iter().any(|commit| commit.schema_version == version)
+    }
+
+    /// Leaves the whole group out if it was made on the `aborted` version.
+    pub fn drop_if_aborted(&mut self, aborted: SchemaVersion) {
+        self.is_dropped = self.has_version(aborted);
+        self.is_skipped |= self.is_dropped;
+    }
+
+    /// Copies less of the group if it writes one of `rows`. Returns whether that changed anything.
+    fn skip_if_writing(&mut self, history: &History, rows: &HashSet<&RowId>) -> Result<bool> {
+        let mut is_writing = false;
+        for &(table, ref writes) in
+            self.commits.iter().flat_map(|it| &it.changesets).flat_map(|it| &it.tables)
+        {
+            match writes {
+                TableWrites::Rows(writes) => {
+                    is_writing |= writes
+                        .iter()
+                        .any(|it| rows.contains(&RowId { table, key: it.key.clone() }));
+                }
+                TableWrites::Bulk(write) => {
+                    let nodes = history.get_nodes();
+                    for RowId { key, .. } in rows.iter().filter(|row| row.table == table) {
+                        is_writing |=
+                            write.before.get(nodes, key)? != write.after.get(nodes, key)?;
+                    }
+                }
+            }
+        }
+        let is_changed = is_writing && !self.is_dropped;
+        if is_changed {
+            (self.is_dropped, self.is_skipped) = (self.is_skipped, true);
+        }
+        Ok(is_changed)
+    }
+}
+
+/// Skips the commits of the `aborted` version that write a row of `conflicts`. Returns whether there
+/// were any.
+pub(super) fn skip_conflicting_groups(
+    history: &History,
+    groups: &mut [CommitGroup],
+    conflicts: &[Conflict],
+    aborted: SchemaVersion,
+) -> Result<bool> {
+    let rows = conflicts.iter().flat_map(|conflict| &conflict.rows).collect();
+    let mut is_changed = false;
+    for group in groups.iter_mut().filter(|group| group.has_version(aborted)) {
+        is_changed |= group.skip_if_writing(history, &rows)?;
+    }
+    Ok(is_changed)
+}
+
+/// Copies groups, which are given to it ancestors first.
+pub(super) struct Replay<'a> {
+    history: &'a History,
+    /// Makes the copies differ from those of an earlier abort.
+    nonce: u64,
+    rewriter: CommitRewriter,
+    /// The commits for the older version so far: the copies, and those that need no change.
+    pub commits: Vec<Commit>,
+    /// The retractions of the original writes that have a copy.
+    pub retractions: Vec<Amendment>,
+}
+
+impl<'a> Replay<'a> {
+    pub fn new(history: &'a History, nonce: u64) -> Self {
+        let (rewriter, commits, retractions) = Default::default();
+        Self { history, nonce, rewriter, commits, retractions }
+    }
+
+    /// Adds `group`, or marks it as skipped. `branch` has it, and its newest version is aborted.
+    pub fn add_group(&mut self, branch: &Branch, group: &mut CommitGroup) -> Result<()> {
+        let mut converted = Vec::new();
+        for commit in group.commits.iter().take_while(|_| !group.is_skipped) {
+            converted.push(self.convert_changesets(branch, &commit.changesets)?);
+        }
+        match converted.into_iter().collect::<Option<Vec<_>>>().filter(|_| !group.is_skipped) {
+            Some(converted) => {
+                let mut commits = group.commits.iter().zip(converted);
+                commits.try_for_each(|(commit, changesets)| {
+                    self.copy_commit(branch, commit, changesets)
+                })
+            }
+            None => {
+                group.is_skipped = true;
+                group
+                    .commits
+                    .iter()
+                    .try_for_each(|it| self.skip_commit(branch, it, group.is_dropped))
+            }
+        }
+    }
+
+    fn convert_changeset(
+        &self,
+        branch: &Branch,
+        changeset: &Changeset,
+    ) -> Result<Option<Changeset>> {
+        match changeset.version < branch.get_version() {
+            true => Ok(Some(changeset.clone())),
+            false => Ok(self.history.downgrade_changeset(branch, changeset)?),
+        }
+    }
+
+    fn convert_changesets(
+        &self,
+        branch: &Branch,
+        changesets: &[Changeset],
+    ) -> Result<Option<Vec<Changeset>>> {
+        let mut converted = Vec::<Changeset>::new();
+        for changeset in changesets {
+            let Some(changeset) = self.convert_changeset(branch, changeset)? else {
+                return Ok(None);
+            };
+            // Only a resolution writes to both versions.
+            let joined = match converted.pop_if(|last| last.version == changeset.version) {
+                Some(older) => self.history.join_changesets(branch, &older, &changeset)?,
+                None => changeset,
+            };
+            converted.push(joined);
+        }
+        Ok(Some(converted))
+    }
+
+    /// Returns the content of the copy of `commit` that has `changesets`.
+    fn describe_copy(
+        &self,
+        branch: &Branch,
+        commit: &Commit,
+        changesets: Vec<Changeset>,
+    ) -> Result<CommitContent> {
+        let mut content = self.rewriter.relink_commit(commit);
+        for amendment in std::mem::take(&mut content.amendments) {
+            let writes = self.convert_changeset(branch, &amendment.writes)?;
+            content.amendments.extend(writes.map(|writes| Amendment { writes, ..amendment }));
+        }
+        content.accepted_consequences.retain(|(version, _)| *version < branch.get_version());
+        let schema_version = SchemaVersion(branch.get_version().0 - 1);
+        let chain_hash = branch.get_version_info(schema_version).unwrap_or_default().chain_hash;
+        let nonce = content.nonce ^ self.nonce;
+        Ok(CommitContent { schema_version, chain_hash, nonce, changesets, ..content })
+    }
+
+    fn copy_commit(
+        &mut self,
+        branch: &Branch,
+        commit: &Commit,
+        changesets: Vec<Changeset>,
+    ) -> Result<()> {
+        let is_header = !commit.is_visible() && commit.kind != CommitKind::Carried;
+        if is_header || commit.schema_version < branch.get_version() {
+            let parents = self.rewriter.relink_commit(commit).parents;
+            if parents == commit.parents && commit.schema_version < branch.get_version() {
+                self.commits.push(commit.clone());
+                return Ok(());
+            } else if is_header {
+                self.rewriter.remove_commit(commit.id(), parents);
+                return Ok(());
+            }
+        }
+        let content = self.describe_copy(branch, commit, changesets)?;
+        self.commits.push(self.rewriter.replace_commit(commit.id(), content));
+        self.retract_originals(commit, &commit.changesets);
+        Ok(())
+    }
+
+    /// The commits that stay may need the amendments and the resolving writes of a skipped one.
+    fn skip_commit(&mut self, branch: &Branch, commit: &Commit, is_dropped: bool) -> Result<()> {
+        let is_resolution = |(_, writes): &(_, TableWrites)| matches!(writes, TableWrites::Rows(writes) if writes.iter().all(|it| it.kind.is_resolution()));
+        let is_kept = |changeset: &&Changeset| {
+            !is_dropped
+                && changeset.version < branch.get_version()
+                && changeset.tables.iter().all(is_resolution)
+        };
+        let changesets = commit.changesets.iter().filter(is_kept).cloned().collect();
+        let content = self.describe_copy(branch, commit, changesets)?;
+        if !commit.is_visible() || content.list_affected_changesets().next().is_none() {
+            self.rewriter.remove_commit(commit.id(), content.parents);
+            return Ok(());
+        }
+        let copy = Commit::new(content);
+        self.retract_originals(commit, &copy.changesets);
+        self.rewriter.remove_commit(commit.id(), vec![copy.to_parent()]);
+        self.commits.push(copy);
+        Ok(())
+    }
+
+    fn retract_originals(&mut self, commit: &Commit, changesets: &[Changeset]) {
+        let retract = |writes| Amendment::new(commit.id(), AmendmentKind::Retract, writes);
+        self.retractions.extend(changesets.iter().map(retract));
+    }
+}

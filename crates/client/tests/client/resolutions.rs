@@ -1,0 +1,240 @@
+//! Choosing a side changes the conflicting writes and no others, at every schema version.
+
+use anabranch_client::{ConflictPolicy, ErrorCode, Side};
+
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::support::{Remote, assert_converged, assert_fails};
+
+const ISSUES: &str = "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, body TEXT,
+    state TEXT MERGE LATEST, priority INTEGER MERGE MAX, total INTEGER NOT NULL MERGE SUM);
+    CREATE TABLE comments (id TEXT PRIMARY KEY, issue_id TEXT REFERENCES issues ON UPDATE CASCADE)";
+const ISSUE: &str = "INSERT INTO issues VALUES ('1', 'old', 'text', 'open', 5, 1)";
+
+#[test]
+fn rejected_delete_does_not_defeat_the_write_of_a_third_clone() {
+    let (update, delete) = ("UPDATE issues SET title = 'new'", "DELETE FROM issues");
+    for (theirs, ours, resolution) in [
+        (update, delete, "b choose theirs"),
+        (delete, update, "b choose ours"),
+        (update, delete, "b sync => conflict\nb resolve UPDATE issues SET body = 'kept'\nb sync"),
+    ] {
+        let run =
+            if resolution.contains('\n') { run_scenario } else { run_scenario_with_migrations };
+        let script = format!(
+            "a push {theirs}
+             b commit {ours}
+             c commit UPDATE issues SET state = 'closed', priority = 2, total = total + 1
+             {resolution}
+             c sync
+             remote SELECT title, state, priority, total FROM issues => new|closed|2|2"
+        );
+        run(ISSUES, ISSUE, &script);
+    }
+}
+
+#[test]
+fn theirs_keeps_their_later_writes_and_our_earlier_ones() {
+    let script = "
+        b commit UPDATE issues SET body = 'earlier'
+        b commit DELETE FROM issues
+        a push UPDATE issues SET title = 'new'
+        a push UPDATE issues SET state = 'closed', priority = 1
+        b choose theirs
+        remote SELECT * FROM issues => 1|new|earlier|closed|1|1";
+    run_scenario_with_migrations(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn theirs_retracts_our_later_writes_that_depend_on_the_conflicting_one() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, slug TEXT UNIQUE, n INTEGER MERGE SUM);
+        CREATE TABLE children (id INTEGER PRIMARY KEY, parent_id INTEGER REFERENCES t)";
+    let script = "
+        a push INSERT INTO t VALUES (2, 'taken', 1)
+        b commit INSERT INTO t VALUES (3, 'taken', 1); UPDATE t SET n = 7 WHERE id = 1
+        b commit UPDATE t SET n = n + 1; INSERT INTO children VALUES (1, 1), (3, 3)
+        b choose theirs
+        remote SELECT t.*, children.id FROM t LEFT JOIN children ON parent_id = t.id => 1|NULL|8|1, 2|taken|1|NULL";
+    run_scenario_with_migrations(schema, "INSERT INTO t VALUES (1, NULL, 0)", script);
+}
+
+#[test]
+fn theirs_retracts_a_reinsert_together_with_its_delete() {
+    let script = "
+        a push UPDATE t SET n = n + 1
+        b commit DELETE FROM t
+        b commit INSERT INTO t VALUES (1, 50)
+        b choose theirs
+        remote SELECT n FROM t => 6";
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER MERGE SUM)";
+    let script = script.replace("b commit INSERT", "all migrate\nb commit INSERT");
+    run_scenario(schema, "INSERT INTO t VALUES (1, 5)", &script);
+}
+
+#[test]
+fn either_side_keeps_the_other_cells_of_both_updates() {
+    for (side, title) in [("ours", "b"), ("theirs", "a")] {
+        let script = format!(
+            "a push UPDATE issues SET title = 'a', state = 'closed', total = total + 1
+             b commit UPDATE issues SET title = 'b', body = 'b', total = total + 1
+             b choose {side}
+             remote SELECT title, body, state, total FROM issues => {title}|b|closed|3"
+        );
+        run_scenario_with_migrations(ISSUES, ISSUE, &script);
+    }
+}
+
+#[test]
+fn late_edit_of_a_rekeyed_parent_never_duplicates_it_or_deletes_its_child() {
+    let script = "
+        a publish ALTER TABLE issues REKEY id
+        a push INSERT INTO comments SELECT 'c', id FROM issues
+        b commit UPDATE issues SET title = 'new'
+        b migrate
+        b choose ours => conflict
+        b choose theirs
+        remote SELECT title, comments.id FROM issues LEFT JOIN comments ON issue_id = issues.id => old|c";
+    run_scenario(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn rejected_late_delete_keeps_both_halves_of_a_split_row() {
+    let script = "
+        a publish CREATE TABLE bodies (id TEXT PRIMARY KEY REFERENCES issues, body TEXT); INSERT INTO bodies SELECT id, body FROM issues; ALTER TABLE issues DROP body
+        a push UPDATE issues SET title = 'new'
+        b commit DELETE FROM issues
+        b migrate
+        b choose theirs
+        remote SELECT title, body FROM issues LEFT JOIN bodies USING (id) => new|text";
+    run_scenario(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn ours_keeps_a_rekeyed_row_that_three_clones_updated() {
+    let script = "
+        a publish ALTER TABLE issues REKEY id
+        b commit UPDATE issues SET title = 'b'
+        c commit UPDATE issues SET body = 'c'
+        c migrate
+        c sync
+        a sync
+        a push UPDATE issues SET state = 'a'
+        b migrate
+        b choose ours
+        remote SELECT title, body FROM issues => b|c";
+    run_scenario(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn theirs_retracts_only_the_late_write_that_reaches_the_cell_through_a_lookup() {
+    let rows = format!("{ISSUE}; INSERT INTO comments VALUES ('c', '1')");
+    let script = "
+        a publish ALTER TABLE comments ADD title TEXT; UPDATE comments SET title = (SELECT title FROM issues WHERE issues.id = issue_id)
+        a push UPDATE comments SET title = 'theirs'
+        b commit UPDATE issues SET title = 'ours', body = 'ours'; INSERT INTO comments VALUES ('d', '1')
+        b migrate
+        b choose theirs
+        remote SELECT issues.title, body, comments.title FROM issues, comments => old|ours|theirs, old|ours|old";
+    run_scenario(ISSUES, &rows, script);
+}
+
+#[test]
+fn retracted_write_neither_conflicts_with_a_later_push_nor_hides_its_conflict() {
+    let script = "
+        b commit UPDATE issues SET title = 'discarded'
+        c commit DELETE FROM issues
+        a push DELETE FROM issues
+        b choose theirs
+        c sync
+        remote SELECT count(*) FROM issues => 0";
+    run_scenario_with_migrations(ISSUES, ISSUE, script);
+    let script = "
+        b commit DELETE FROM issues
+        c commit DELETE FROM issues
+        a push UPDATE issues SET title = 'new'
+        b choose theirs
+        c sync => conflict
+        remote SELECT title FROM issues => new";
+    run_scenario_with_migrations(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn equal_resolutions_on_two_branches_count_once_and_opposite_ones_conflict() {
+    for topic_sql in ["UPDATE issues SET title = 'topic'", "DELETE FROM issues"] {
+        let create_script = |topic_side: &str, last_merge: &str| {
+            format!(
+                "a branch topic
+                 a commit UPDATE issues SET title = 'main'
+                 a branch unmerged
+                 a switch topic
+                 a commit {topic_sql}
+                 a switch main
+                 a merge topic ours
+                 a switch topic
+                 a merge unmerged {topic_side}
+                 a switch main
+                 {last_merge}
+                 a sync
+                 remote SELECT title, total FROM issues => main|1"
+            )
+        };
+        run_scenario(ISSUES, ISSUE, &create_script("theirs", "a merge topic"));
+        let script = create_script("ours", "a merge topic => conflict\na merge topic ours");
+        run_scenario(ISSUES, ISSUE, &script);
+    }
+}
+
+#[test]
+fn concurrent_resolutions_with_theirs_do_not_conflict_with_each_other() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, owner INTEGER, n INTEGER)";
+    let remote = Remote::start(&[schema], "INSERT INTO t VALUES (1, NULL, 0)");
+    let clones: Vec<_> = (0..6).map(|index| remote.create_clone(&format!("c{index}"))).collect();
+    for (index, clone) in clones.iter().enumerate() {
+        clone.commit_sql(&format!("UPDATE t SET owner = {index}, n = 1 WHERE n < 1"));
+    }
+    clones[0].sync();
+    for clone in &clones[1..] {
+        let report = clone.pull(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+        assert_eq!(report.resolved_conflict_count, 1);
+    }
+    assert_converged(&remote, &Vec::from_iter(&clones));
+    assert_eq!(clones[5].query("SELECT owner, n FROM t"), "0|1");
+}
+
+#[test]
+fn merge_reports_both_rows_of_a_conflict_at_an_older_version() {
+    let remote = Remote::start_tracker();
+    let (other, clone) = (remote.create_clone("other"), remote.create_clone("clone"));
+    clone.create_branch("topic", None, true).unwrap();
+    clone.commit_sql("UPDATE issues SET title = 'topic' WHERE id = 'a'");
+    other.commit_sql("UPDATE issues SET title = 'main' WHERE id = 'a'");
+    other.sync();
+    remote.upgrade_to(2);
+    clone.migrate_from_remote();
+    assert_fails(clone.merge("origin/main", ConflictPolicy::Stop), ErrorCode::Conflict);
+    let conflict = clone.list_conflicts().unwrap().remove(0);
+    assert!(conflict.ours.unwrap().contains(&("title".into(), "topic".into())));
+    assert!(conflict.theirs.unwrap().contains(&("title".into(), "main".into())));
+    clone.resolve(Side::Theirs, None, &[]).unwrap();
+    assert_eq!(clone.query("SELECT title FROM issues WHERE id = 'a'"), "main");
+}
+
+#[test]
+fn uncommitted_and_carried_changes_are_resolved_one_row_at_a_time() {
+    for version in [1, 2] {
+        let remote = Remote::start_tracker();
+        let clone = remote.create_clone("clone");
+        clone.run_sql("UPDATE issues SET title = 'O', status = 'edited'");
+        let other = remote.upgrade_to(version);
+        other.commit_sql("UPDATE issues SET title = 'T'");
+        other.sync();
+        clone.migrate_to(version);
+        assert_fails(clone.try_sync(), ErrorCode::Conflict);
+        for (side, key, remaining_count) in [(Side::Theirs, "a", 1), (Side::Ours, "b", 0)] {
+            let report = clone.resolve(side, Some("issues"), &[key.into()]).unwrap();
+            assert_eq!(report.remaining_count, remaining_count);
+        }
+        clone.commit("edits").unwrap();
+        assert_converged(&remote, &[&clone, &other]);
+        assert_eq!(other.query("SELECT title, status FROM issues"), "T|edited, O|edited");
+    }
+}

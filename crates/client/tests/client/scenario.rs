@@ -1,0 +1,126 @@
+//! Runs scenarios of several clones. Each line is a clone's name, a command and its argument.
+
+use std::collections::BTreeMap;
+
+use anabranch_client::{ConflictPolicy, ErrorCode, MigrationSource, ResetMode, Result, Side};
+
+use crate::support::{Remote, SWITCH, TestClone, create_migrations};
+
+const UNRELATED_MIGRATION: &str = "CREATE TABLE inserted (id TEXT PRIMARY KEY)";
+
+/// A remote, and the clones `a`, `b` and `c` of its first state.
+pub struct Scenario {
+    remote: Remote,
+    clones: BTreeMap<&'static str, TestClone>,
+    migrations: Vec<String>,
+    /// Whether a side is chosen in a merge of `origin/main`, and not in a sync.
+    resolves_in_merge: bool,
+}
+
+/// Runs `script` with each way to choose a side.
+pub fn run_scenario(schema: &str, rows_sql: &str, script: &str) {
+    run_lines(schema, rows_sql, &list_lines(script));
+}
+
+/// Like [`run_scenario`], and again with all clones migrating before each line in turn.
+pub fn run_scenario_with_migrations(schema: &str, rows_sql: &str, script: &str) {
+    let lines = list_lines(script);
+    for index in 1..=lines.len() {
+        run_lines(schema, rows_sql, &[&lines[..index], &["all migrate"], &lines[index..]].concat());
+    }
+}
+
+fn list_lines(script: &str) -> Vec<&str> {
+    script.trim().lines().map(str::trim).collect()
+}
+
+fn run_lines(schema: &str, rows_sql: &str, lines: &[&str]) {
+    let has_choice = lines.iter().any(|line| line.contains(" choose "));
+    for resolves_in_merge in [false].into_iter().chain(has_choice.then_some(true)) {
+        let remote = Remote::start(&[schema], rows_sql);
+        let clones = ["a", "b", "c"].map(|name| (name, remote.create_clone(name))).into();
+        let migrations = vec![schema.to_owned()];
+        let mut scenario = Scenario { remote, clones, migrations, resolves_in_merge };
+        for (index, line) in lines.iter().enumerate() {
+            let (command, expected) = line.split_once(" => ").unwrap_or((line, ""));
+            let actual =
+                scenario.run_command(command).unwrap_or_else(|error| match error.get_code() {
+                    ErrorCode::Conflict if expected == "conflict" => expected.to_owned(),
+                    ErrorCode::Usage if expected == "refused" => expected.to_owned(),
+                    _ => error.to_string(),
+                });
+            let context = lines[..=index].join("\n");
+            assert_eq!(actual, expected, "resolves_in_merge = {resolves_in_merge}\n{context}");
+        }
+    }
+}
+
+fn parse_policy(name: &str) -> ConflictPolicy {
+    match name {
+        "ours" => ConflictPolicy::Choose(Side::Ours),
+        "theirs" => ConflictPolicy::Choose(Side::Theirs),
+        _ => ConflictPolicy::Stop,
+    }
+}
+
+impl Scenario {
+    fn apply_migrations(&self, clone: &TestClone) -> Result<()> {
+        let files = create_migrations(&Vec::from_iter(self.migrations.iter().map(String::as_str)));
+        clone.migrate(MigrationSource::Files(&files), None).map(drop)
+    }
+
+    /// Returns the rows of a query, and nothing for another command.
+    fn run_command(&mut self, line: &str) -> Result<String> {
+        let (name, rest) = line.split_once(' ').unwrap();
+        let (command, argument) = rest.split_once(' ').unwrap_or((rest, ""));
+        if name == "all" || matches!(command, "apply" | "publish") && !argument.is_empty() {
+            self.migrations.push(if name == "all" { UNRELATED_MIGRATION } else { argument }.into());
+        }
+        let Some(clone) = self.clones.get(name) else {
+            let fresh = self.remote.create_clone(name);
+            let mut rows = String::new();
+            if name == "all" {
+                self.apply_migrations(&fresh)?;
+                fresh.push(SWITCH)?;
+                self.clones.values().try_for_each(|clone| self.apply_migrations(clone))?;
+            } else {
+                rows = fresh.query(rest);
+            }
+            std::fs::remove_dir_all(fresh.get_directory()).unwrap();
+            return Ok(rows);
+        };
+        match command {
+            "SELECT" => return Ok(clone.query(rest)),
+            "edit" => clone.run_sql(argument),
+            "commit" if argument.is_empty() => _ = clone.commit("edits")?,
+            "commit" => _ = clone.commit_sql(argument),
+            "push" => _ = (clone.commit_sql(argument), clone.try_sync()?),
+            "sync" => _ = clone.try_sync()?,
+            "pull" => _ = clone.pull(None, parse_policy(argument))?,
+            "choose" if self.resolves_in_merge => {
+                clone.merge("origin/main", parse_policy(argument))?;
+                clone.try_sync()?;
+            }
+            "choose" => _ = clone.repository.sync(None, parse_policy(argument))?,
+            "resolve" => assert_eq!(clone.resolve_with_sql(argument)?.remaining_count, 0),
+            "migrate" => _ = clone.migrate_from_remote(),
+            "apply" => self.apply_migrations(clone)?,
+            "publish" => _ = (self.apply_migrations(clone)?, clone.push(SWITCH)?),
+            "abort" => _ = clone.abort_migration()?,
+            "revert" => _ = clone.revert(argument)?,
+            "reset" => clone.reset(argument, ResetMode::KeepChanges)?,
+            "branch" => clone.create_branch(argument, None, false)?,
+            "switch" => {
+                clone.switch_branch(argument)?;
+                self.apply_migrations(clone)?;
+            }
+            "merge" => {
+                let (revision, side) = argument.split_once(' ').unwrap_or((argument, ""));
+                clone.merge(revision, parse_policy(side))?;
+            }
+            _ => panic!("unknown command {command:?}"),
+        }
+        clone.verify()?;
+        Ok(String::new())
+    }
+}

@@ -1,0 +1,265 @@
+//! `revert`, `reset` and `migrate abort` lose no write and apply none twice.
+
+use anabranch_client::{ErrorCode, RowDifference};
+
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::support::{Remote, assert_fails};
+
+const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, peak INTEGER MERGE MAX,
+    state TEXT MERGE LATEST, total INTEGER NOT NULL DEFAULT 0 MERGE SUM)";
+const ROW: &str = "INSERT INTO t VALUES (1, 'first', 4, 'open', 0)";
+const INSERT_MANY: &str = "INSERT INTO t (id) WITH RECURSIVE s (n) AS \
+    (SELECT 2 UNION ALL SELECT n + 1 FROM s WHERE n < 12000) SELECT n FROM s";
+
+#[test]
+fn two_reverts_of_one_commit_count_once() {
+    for sql in ["DELETE FROM t", "UPDATE t SET total = total + 3"] {
+        let script = format!(
+            "a commit UPDATE t SET total = 5
+             a push {sql}
+             b sync
+             a revert HEAD
+             b revert HEAD
+             a sync
+             b sync
+             remote SELECT total FROM t => 5"
+        );
+        run_scenario_with_migrations(SCHEMA, ROW, &script);
+    }
+}
+
+#[test]
+fn revert_undoes_a_commit_that_wrote_one_cell_twice_and_can_itself_be_reverted() {
+    let script = "
+        a edit UPDATE t SET title = 'second'; INSERT INTO t (id) VALUES (2)
+        a commit UPDATE t SET title = 'third'
+        a revert HEAD
+        a SELECT title FROM t => first
+        a sync
+        a revert HEAD
+        a sync
+        remote SELECT title FROM t => third, third";
+    run_scenario_with_migrations(SCHEMA, ROW, script);
+}
+
+#[test]
+fn revert_keeps_later_writes_under_a_rule_and_conflicts_with_the_others() {
+    let script = "
+        a commit UPDATE t SET title = 'second', peak = 1, state = 'started', total = 1
+        a commit UPDATE t SET peak = 2, state = 'closed', total = 3
+        a commit UPDATE t SET title = 'third'
+        a revert HEAD~2 => conflict
+        a revert HEAD
+        a revert HEAD~3
+        a sync
+        remote SELECT * FROM t => 1|first|2|closed|2";
+    run_scenario_with_migrations(SCHEMA, ROW, script);
+}
+
+#[test]
+fn revert_conflicts_with_a_concurrent_write_that_builds_on_the_commit() {
+    for (side, expected) in [("ours", "1|first"), ("theirs", "1|first, 2|edited")] {
+        let script = format!(
+            "a push INSERT INTO t (id) VALUES (2)
+             b sync
+             a revert HEAD
+             b push UPDATE t SET title = 'edited' WHERE id = 2
+             a sync => conflict
+             a choose {side}
+             remote SELECT id, title FROM t => {expected}"
+        );
+        run_scenario_with_migrations(SCHEMA, ROW, &script);
+    }
+}
+
+#[test]
+fn revert_of_a_bulk_write_keeps_other_increments() {
+    let script = format!(
+        "a commit {INSERT_MANY}
+         a push UPDATE t SET total = total + 1
+         b push UPDATE t SET total = total + 5
+         a revert HEAD
+         a sync
+         remote SELECT count(*), sum(total) FROM t => 12000|5"
+    );
+    run_scenario(SCHEMA, ROW, &script);
+}
+
+#[test]
+fn revert_is_shown_as_the_inverse_and_loses_a_concurrent_claim() {
+    let remote = Remote::start(&[SCHEMA], ROW);
+    let (clone, other) = (remote.create_clone("clone"), remote.create_clone("other"));
+    clone.commit_sql("UPDATE t SET state = 'ready'");
+    clone.sync();
+    other.sync();
+    let id = clone.revert("HEAD").unwrap().unwrap();
+    assert_eq!(clone.revert("HEAD~1").unwrap(), None);
+    let mut shown = Vec::<RowDifference>::new();
+    let mut visit = |difference| {
+        shown.push(difference);
+        Ok(())
+    };
+    clone.show("HEAD", &mut visit).unwrap();
+    assert_eq!(shown[0].after, Some(vec![("state".into(), "open".into())]));
+    let newest = clone.read_row_history(None, "t", &["1"]).unwrap().next().unwrap().unwrap();
+    assert_eq!((newest.commit.id, &[newest.difference][..]), (id, &shown[..]));
+    clone.sync();
+    assert_fails(
+        other.claim("UPDATE t SET title = 'mine' WHERE state = 'ready'"),
+        ErrorCode::Conflict,
+    );
+}
+
+#[test]
+fn reset_refuses_to_recommit_a_commit_that_was_merged_from_the_remote() {
+    let script = "
+        a commit INSERT INTO t (id) VALUES (2)
+        a branch before
+        b push UPDATE t SET total = total + 5
+        a merge origin/main
+        a reset before => refused
+        a reset HEAD~1
+        a commit
+        a sync
+        remote SELECT id, total FROM t => 1|5, 2|0";
+    run_scenario_with_migrations(SCHEMA, ROW, script);
+}
+
+#[test]
+fn reset_commit_that_another_branch_has_applies_once() {
+    let script = "
+        a commit UPDATE t SET total = total + 5
+        a branch other
+        a commit UPDATE t SET total = total + 2
+        a reset HEAD~2
+        a SELECT total, (SELECT count(*) FROM anabranch_log) FROM t => 7|1
+        a commit
+        a merge other
+        a sync
+        remote SELECT total FROM t => 7";
+    run_scenario_with_migrations(SCHEMA, ROW, script);
+}
+
+#[test]
+fn reset_revert_still_counts_once() {
+    let script = "
+        a push UPDATE t SET total = total + 5
+        b sync
+        a revert HEAD
+        b revert HEAD
+        a reset HEAD~1
+        a commit
+        b sync
+        a sync
+        remote SELECT total FROM t => 0";
+    run_scenario_with_migrations(SCHEMA, ROW, script);
+}
+
+#[test]
+fn reset_late_edits_of_a_rekeyed_row_stay_edits_of_one_row() {
+    let script = "
+        a publish ALTER TABLE t REKEY id
+        b commit UPDATE t SET title = 'b'
+        c commit UPDATE t SET state = 'c'
+        b migrate
+        b pull
+        b reset HEAD~1
+        b commit
+        b sync
+        c migrate
+        c reset HEAD~1
+        c commit
+        c sync
+        remote SELECT title, state FROM t => b|c";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn replayed_commits_merge_with_pulled_and_merged_ones_by_the_rules() {
+    for command in ["pull", "merge origin/main"] {
+        let script = format!(
+            "a apply CREATE TABLE aborted (id TEXT PRIMARY KEY)
+             a commit UPDATE t SET peak = 5, state = 'earlier'; INSERT INTO t (id, total) VALUES (2, 1)
+             b push UPDATE t SET peak = 9, state = 'later', total = 5; INSERT INTO t (id, total) VALUES (2, 1)
+             a {command}
+             a abort
+             a sync
+             remote SELECT id, peak, state, total FROM t => 1|9|later|5, 2|NULL|NULL|2"
+        );
+        run_scenario(SCHEMA, ROW, &script);
+    }
+}
+
+#[test]
+fn abort_keeps_the_resolutions_of_both_versions() {
+    for (side, expected) in [("ours", "older, newer"), ("theirs", "b, b")] {
+        let script = format!(
+            "a push INSERT INTO t (id) VALUES (2)
+             b sync
+             a commit UPDATE t SET title = 'older' WHERE id = 1
+             a apply CREATE TABLE aborted (id TEXT PRIMARY KEY)
+             a commit UPDATE t SET title = 'newer' WHERE id = 2
+             b push UPDATE t SET title = 'b'
+             a pull {side}
+             a abort
+             a sync
+             remote SELECT title FROM t => {expected}"
+        );
+        run_scenario(SCHEMA, ROW, &script);
+    }
+}
+
+#[test]
+fn abort_keeps_uncommitted_changes_of_every_version() {
+    let script = "
+        a edit INSERT INTO t (id) VALUES (2)
+        a publish CREATE TABLE unrelated (id TEXT PRIMARY KEY)
+        a apply CREATE TABLE aborted (id TEXT PRIMARY KEY)
+        a edit UPDATE t SET total = 3
+        a abort
+        a SELECT id, total FROM t => 1|3, 2|3
+        a commit
+        a sync
+        remote SELECT id, total FROM t => 1|3, 2|3";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn merging_the_kept_branch_adds_only_what_was_skipped() {
+    for insert in ["INSERT INTO t (id) VALUES (2), (3)", INSERT_MANY] {
+        let script = format!(
+            "a apply ALTER TABLE t ADD extra TEXT
+             a commit UPDATE t SET total = total + 5; {insert}
+             a commit UPDATE t SET extra = 'x', total = total + 1 WHERE id < 3
+             a commit UPDATE t SET total = total + 10
+             a edit UPDATE t SET extra = 'y', total = total + 100 WHERE id = 1
+             a abort
+             a push UPDATE t SET title = 'later'
+             remote SELECT total FROM t WHERE id < 4 => 15, 10, 10
+             a publish
+             a merge aborted-migration-2
+             a sync
+             remote SELECT title, total, extra FROM t WHERE id < 4 => later|116|y, later|11|x, later|10|NULL"
+        );
+        run_scenario(SCHEMA, ROW, &script);
+    }
+}
+
+#[test]
+fn abort_does_not_replay_a_commit_that_another_branch_has() {
+    let script = "
+        a apply CREATE TABLE aborted (id TEXT PRIMARY KEY)
+        a commit UPDATE t SET total = total + 5
+        a branch other
+        a commit UPDATE t SET total = total + 2
+        a edit UPDATE t SET total = total + 1
+        a abort
+        a SELECT total FROM t => 3
+        a commit
+        a publish
+        a merge other
+        a merge aborted-migration-2
+        a sync
+        remote SELECT total FROM t => 8";
+    run_scenario(SCHEMA, ROW, script);
+}

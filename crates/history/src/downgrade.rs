@@ -1,0 +1,230 @@
+//! Converts writes to the previous schema version, so that they outlive an aborted migration.
+
+use std::collections::BTreeMap;
+
+use anabranch_migrate::LineageMap;
+use anabranch_table::{
+    Column, ColumnId, Key, Row, RowChange, RowId, SchemaVersion, TableSchema, Value, diff_rows,
+};
+use anabranch_tree::{NodeStore, Tree, persist_trees};
+use itertools::Itertools;
+
+use crate::base_view::BaseView;
+use crate::changeset::{edit_rows, read_row};
+use crate::history::get_table;
+use crate::record::record_bulk_write;
+use crate::{
+    BULK_ROW_COUNT, Branch, BulkWrite, Changeset, History, HistoryError, Result, RowDelta,
+    RowWrite, TableWrites,
+};
+
+impl History {
+    /// Returns `changeset` as writes of the version before its own, or `None` if that would lose a
+    /// value or change its meaning. `branch` must hold both versions.
+    pub fn downgrade_changeset(
+        &self,
+        branch: &Branch,
+        changeset: &Changeset,
+    ) -> Result<Option<Changeset>> {
+        let version = SchemaVersion(changeset.version.0.saturating_sub(1));
+        let (record, older) =
+            (self.get_record(branch, changeset.version)?, self.get_head_at(branch, version)?);
+        let mut tables = Vec::new();
+        for &(id, ref writes) in &changeset.tables {
+            let target = older.schema.get_table(id).filter(|_| record.lineage_map.is_identity(id));
+            let Some(target) = target else { return Ok(None) };
+            let converter = TableConverter {
+                nodes: self.get_nodes(),
+                lineage_map: &record.lineage_map,
+                source: get_table(&record.schema, id)?,
+                target: BaseView::new(self, branch, version, target)?,
+                input_rows: older.get_rows_tree(id),
+                output_rows: branch.get_state(changeset.version)?.get_base_tree(id),
+            };
+            let converted = match writes {
+                TableWrites::Rows(writes) => {
+                    let writes = writes.iter().map(|write| converter.convert_write(write));
+                    writes.collect::<Result<Option<_>>>()?.map(TableWrites::Rows)
+                }
+                TableWrites::Bulk(write) => {
+                    converter.convert_bulk_write(write)?.map(TableWrites::Bulk)
+                }
+            };
+            let Some(converted) = converted else { return Ok(None) };
+            tables.push((id, converted));
+        }
+        Ok(Some(Changeset { version, tables }))
+    }
+
+    /// Returns one changeset for `first` followed by `second`, two resolutions at one version.
+    pub fn join_changesets(
+        &self,
+        branch: &Branch,
+        first: &Changeset,
+        second: &Changeset,
+    ) -> Result<Changeset> {
+        let (version, mut rows) = (first.version, BTreeMap::<RowId, RowWrite>::new());
+        let schema = self.get_schema(branch, version)?;
+        for &(id, ref writes) in first.tables.iter().chain(&second.tables) {
+            let (table, TableWrites::Rows(writes)) = (get_table(&schema, id)?, writes) else {
+                let message = format!(
+                    "a commit with writes to two versions has a bulk write to table {}",
+                    id.0
+                );
+                return Err(HistoryError::Inconsistent(message));
+            };
+            for mut write in writes.iter().cloned() {
+                let row = RowId { table: id, key: write.key.clone() };
+                if let Some(earlier) = rows.remove(&row) {
+                    write.delta = join_deltas(table, &row.key, earlier.delta, write.delta)?;
+                    write.observed_base = BaseView::new(self, branch, version, table)?
+                        .observe(&row.key, &write.delta)?;
+                }
+                rows.insert(row, write);
+            }
+        }
+        Ok(Changeset::from_rows(version, &rows))
+    }
+}
+
+fn join_deltas(
+    table: &TableSchema,
+    key: &Key,
+    first: RowDelta,
+    second: RowDelta,
+) -> Result<RowDelta> {
+    Ok(match (first, second) {
+        (RowDelta::Update(mut cells), RowDelta::Update(later_cells)) => {
+            for later in later_cells {
+                match cells.iter_mut().find(|cell| cell.column == later.column) {
+                    Some(cell) => cell.after = later.after,
+                    None => cells.push(later),
+                }
+            }
+            RowDelta::Update(cells)
+        }
+        (RowDelta::Insert(encoded), update @ RowDelta::Update(_)) => {
+            let row = update.apply(table, key, Some(table.decode_row(key, &encoded)?))?;
+            RowDelta::compute(table, None, row.as_ref()).unwrap_or(update)
+        }
+        (_, second) => second,
+    })
+}
+
+/// Converts the writes to one table whose rows keep their keys in the migration.
+struct TableConverter<'a> {
+    nodes: &'a NodeStore,
+    lineage_map: &'a LineageMap,
+    /// The table after the migration.
+    source: &'a TableSchema,
+    /// The table before it.
+    target: BaseView<'a>,
+    /// The table's rows in the migration's input and output.
+    input_rows: Tree,
+    output_rows: Tree,
+}
+
+impl TableConverter<'_> {
+    fn has_column(&self, id: ColumnId) -> bool {
+        let tables = [self.source, self.target.table];
+        tables.iter().map(|table| table.get_column(id).map(|it| it.column_type)).all_equal()
+    }
+
+    /// A computed column may have another meaning before the migration, such as another unit.
+    fn is_computed(&self, id: ColumnId) -> bool {
+        self.lineage_map.is_computed(self.source.id, id)
+    }
+
+    fn is_convertible(&self, key: &Key, delta: &RowDelta) -> Result<bool> {
+        let encoded = match delta {
+            RowDelta::Update(cells) => {
+                let is_copied = |id| self.has_column(id) && !self.is_computed(id);
+                let is_valid = |id, value: &Value| {
+                    !value.is_null()
+                        || self.target.table.get_column(id).is_some_and(|it| it.is_nullable)
+                };
+                return Ok(cells
+                    .iter()
+                    .all(|it| is_copied(it.column) && is_valid(it.column, &it.after)));
+            }
+            RowDelta::Delete(_) => return Ok(true),
+            RowDelta::Insert(encoded) => encoded,
+        };
+        let is_lost = |(column, value): (&Column, &Value)| match self.has_column(column.id) {
+            true => self.is_computed(column.id) && !value.is_null(),
+            false => *value != column.absent_value,
+        };
+        let row = self.source.decode_row(key, encoded)?;
+        let replaces_filtered_row = self.input_rows.contains_key(self.nodes, key)?
+            && !self.output_rows.contains_key(self.nodes, key)?;
+        Ok(!replaces_filtered_row
+            && !self.source.columns.iter().zip(&row).any(is_lost)
+            && self.target.table.validate_row(&self.convert_row(&row, None)).is_ok())
+    }
+
+    /// The cells that `row` lacks are those of `older_row`, or else absent.
+    fn convert_row(&self, row: &Row, older_row: Option<&Row>) -> Row {
+        let get_cell = |(older_index, column): (usize, &Column)| match self
+            .source
+            .get_column_index(column.id)
+            .filter(|_| self.has_column(column.id))
+        {
+            Some(index) => row[index].clone(),
+            None => older_row.map_or(&column.absent_value, |it| &it[older_index]).clone(),
+        };
+        self.target.table.columns.iter().enumerate().map(get_cell).collect()
+    }
+
+    fn select_kept_columns(&self, columns: &[ColumnId]) -> Vec<ColumnId> {
+        columns.iter().copied().filter(|&id| self.has_column(id)).collect()
+    }
+
+    fn convert_write(&self, write: &RowWrite) -> Result<Option<RowWrite>> {
+        if !self.is_convertible(&write.key, &write.delta)? {
+            return Ok(None);
+        }
+        let mut write = write.clone();
+        if let RowDelta::Insert(encoded) | RowDelta::Delete(encoded) = &mut write.delta {
+            let row = self.convert_row(&self.source.decode_row(&write.key, encoded)?, None);
+            *encoded = self.target.table.encode_row(&row);
+        }
+        write.relative_columns = self.select_kept_columns(&write.relative_columns);
+        write.guarded_columns.clear();
+        write.observed_base = self.target.observe(&write.key, &write.delta)?;
+        Ok(Some(write))
+    }
+
+    fn convert_bulk_write(&self, write: &BulkWrite) -> Result<Option<BulkWrite>> {
+        let (nodes, table) = (self.nodes, self.target.table);
+        let mut trees = [self.input_rows.clone(), self.input_rows.clone()];
+        for batch in
+            &diff_rows(nodes, self.source, &write.before, &write.after).chunks(BULK_ROW_COUNT)
+        {
+            let mut edits = [Vec::new(), Vec::new()];
+            for change in batch {
+                let RowChange { key, before, after } = change?;
+                let delta = RowDelta::compute(self.source, before.as_ref(), after.as_ref());
+                let older_row =
+                    read_row(nodes, table, &self.input_rows, &key)?.filter(|_| before.is_some());
+                let rows =
+                    [before, after].map(|row| Some(self.convert_row(&row?, older_row.as_ref())));
+                if !delta.map_or(Ok(true), |delta| self.is_convertible(&key, &delta))?
+                    || rows.iter().flatten().any(|row| table.validate_row(row).is_err())
+                {
+                    return Ok(None);
+                }
+                for (edits, after) in edits.iter_mut().zip(rows) {
+                    edits.push(RowChange { key: key.clone(), before: None, after });
+                }
+            }
+            for (tree, edits) in trees.iter_mut().zip(edits) {
+                let edited = edit_rows(nodes, table, tree, edits)?;
+                persist_trees(nodes, [&edited])?;
+                *tree = edited.to_stored();
+            }
+        }
+        let [before, after] = trees;
+        let read_columns = self.select_kept_columns(&write.read_columns);
+        record_bulk_write(&self.target, before, after, read_columns).map(Some)
+    }
+}

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_sql::{ReadLog, ReadSet, Scan, TableReads};
-use anabranch_table::{ColumnId, Key, KeyRange, RowId, TableId, TableSchema, Value};
+use anabranch_table::{ColumnId, DuplicateRule, Key, KeyRange, RowId, TableId, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::{Branch, Commit, History, ObservedBase, Result, RowWrite, TableWrites};
+use crate::{Branch, Commit, History, ObservedBase, Result, RowDelta, RowWrite, TableWrites};
 
 /// What must still be current for the remote to accept a claim.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct ClaimGuard {
     pub rows: BTreeMap<RowId, RowGuard>,
     /// Its other reads.
     pub scans: BTreeMap<TableId, TableReads>,
+    /// Whether it matched or wrote a synced row. If not, the remote checks the guard but does not
+    /// add the commit to its log, so that polling for work leaves no trace.
+    pub has_matched_rows: bool,
 }
 
 /// The guard of one row, which need not exist. Its existence is always guarded.
@@ -52,7 +55,13 @@ impl ClaimGuard {
     ) -> Result<Self> {
         let (mut guard, version) = (Self::default(), branch.get_version());
         let schema = history.get_schema(branch, version)?;
-        let written_rows = list_row_writes(claim).map(|(row, _)| row);
+        // Under KEEP, a concurrent insert of the same key takes nothing: it is another row.
+        let is_exclusive = |(row, write): &(RowId, &RowWrite)| {
+            let content_key = schema.get_table(row.table).and_then(|it| it.content_key.as_ref());
+            !matches!(write.delta, RowDelta::Insert(_))
+                || content_key.is_none_or(|it| it.on_duplicate != DuplicateRule::Keep)
+        };
+        let written_rows = list_row_writes(claim).filter(is_exclusive).map(|(row, _)| row);
         for row in matches.list_rows().chain(written_rows) {
             let (table, read) = (get_table(&schema, row.table)?, matches.get_read_columns(&row));
             // A merge rule declares that others write the column without taking the row.
@@ -76,6 +85,8 @@ impl ClaimGuard {
             }
         }
         guard.rows.retain(|row, _| schema.get_table(row.table).is_some_and(|it| !it.is_local));
+        guard.has_matched_rows =
+            !claim.changesets.is_empty() || guard.rows.values().any(|it| it.is_matched);
         for (row, row_guard) in &mut guard.rows {
             let Some(base_row) = history.get_base_row(branch, version, row)? else { continue };
             let (table, cells) =
@@ -92,7 +103,7 @@ impl ClaimGuard {
 
     /// Returns the guard of a claim of release 0.1.0, which stored it in the commit's writes.
     pub fn from_guarded_columns(claim: &Commit) -> Self {
-        let mut guard = Self::default();
+        let mut guard = Self { has_matched_rows: true, ..Self::default() };
         for (row, RowWrite { guarded_columns, observed_base, .. }) in list_row_writes(claim) {
             let get_digests = |base: &ObservedBase| {
                 base.cells
@@ -109,12 +120,6 @@ impl ClaimGuard {
             guard.rows.insert(row, row_guard);
         }
         guard
-    }
-
-    /// Returns whether the claim matched a row. If not, the remote checks the guard but does not add
-    /// the commit to its log, so that polling for work leaves no trace.
-    pub fn has_matched_rows(&self) -> bool {
-        self.rows.values().any(|row| row.is_matched)
     }
 
     /// Moves each range of `scan` that is one whole primary key to [`Self::rows`]. The remote checks

@@ -172,7 +172,7 @@ impl History {
         };
         let (outcome, _) = self.merge_and_separate(branch, index, request)?;
         if let (MergeOutcome::Merged(_), Some((claim, commits))) = (&outcome, commits.split_last())
-            && request.claim_guard.is_some_and(|guard| !guard.has_matched_rows())
+            && request.claim_guard.is_some_and(|guard| !guard.has_matched_rows)
             && claim.changesets.is_empty()
         {
             let request = MergeRequest { commits, claim_guard: None, ..request };

@@ -135,6 +135,7 @@ impl DeterministicEngine {
             self.compile(&snapshot.schema, query, source.map(|source| source.table))?;
         let _scope = connection.enter_scope(Scope {
             read_set: None,
+            read_columns: Default::default(),
             data: Some((nodes.clone(), snapshot.clone())),
             source_rows: source.map(|source| Arc::new(source.selection.clone())),
             limits: limits.clone(),

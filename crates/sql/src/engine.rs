@@ -92,8 +92,7 @@ impl Engine {
         sink: &mut dyn RowSink,
     ) -> Result<Outcome, SqlError> {
         self.interrupt.0.store(false, Ordering::Relaxed);
-        let mut scope = self.create_scope(&transaction.snapshot, transaction.get_start_time());
-        scope.read_set = transaction.read_set.is_some().then(ReadSet::default);
+        let scope = self.create_scope(&transaction.snapshot, transaction.get_start_time());
         let session = Session::open(&mut self.session, &self.options, &transaction.snapshot)?;
         let _scope = session.connection.enter_scope(scope);
         let plan = session.get_plan(
@@ -107,6 +106,14 @@ impl Engine {
                 expected: plan.parameters.len(),
                 actual: parameters.len(),
             });
+        }
+        if transaction.read_set.is_some() {
+            let scope = &mut session.connection.get_context().lock().scope;
+            scope.read_set = Some(ReadSet::default());
+            scope.read_columns = match &plan.action {
+                PlanAction::Query(query) => query.info.reads.clone(),
+                PlanAction::Dml(plan) => plan.read_columns.clone(),
+            };
         }
         let result = match &plan.action {
             PlanAction::Query(query) => {
@@ -149,7 +156,7 @@ impl Engine {
 
     fn create_scope(&self, snapshot: &Snapshot, start_time: i64) -> Scope {
         let data = Some((self.context.nodes().clone(), snapshot.clone()));
-        Scope { data, source_rows: None, limits: self.limits.clone(), start_time, read_set: None }
+        Scope { data, limits: self.limits.clone(), start_time, ..Scope::default() }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::RwLock;
 
@@ -10,6 +11,7 @@ use crate::{Chunk, ChunkHash, ChunkStore, Result, StoreError};
 /// A chunk store in memory. Clones share their contents.
 #[derive(Clone, Default)]
 pub struct MemoryStore {
+    read_count: Arc<AtomicUsize>,
     chunks: Arc<RwLock<HashMap<ChunkHash, Chunk>>>,
 }
 
@@ -17,6 +19,11 @@ impl MemoryStore {
     /// Returns an empty store.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Returns how often a chunk has been read, for tests that bound the cost of an operation.
+    pub fn get_read_count(&self) -> usize {
+        self.read_count.load(Ordering::Relaxed)
     }
 
     /// Returns the number of distinct chunks.
@@ -39,6 +46,7 @@ impl MemoryStore {
 
 impl ChunkStore for MemoryStore {
     fn get_chunk(&self, hash: &ChunkHash) -> Result<Chunk> {
+        self.read_count.fetch_add(1, Ordering::Relaxed);
         self.chunks.read().get(hash).cloned().ok_or(StoreError::Missing(*hash))
     }
 

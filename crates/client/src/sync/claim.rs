@@ -92,7 +92,7 @@ impl Update {
             guard,
             local_tables: [self.get_local_tables(), edited.get_local_tables()],
         };
-        let id = claim.guard.has_matched_rows().then(|| claim.commit.id());
+        let id = claim.guard.has_matched_rows.then(|| claim.commit.id());
         let report = Exchange::run(self, None, |exchange| {
             exchange.update.state.claim_in_doubt =
                 Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
@@ -162,7 +162,7 @@ impl Exchange<'_> {
             }
         }
         self.update.state.claim_in_doubt = None;
-        let is_logged = claim.guard.has_matched_rows();
+        let is_logged = claim.guard.has_matched_rows;
         self.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
         let Some(edited) = edited.filter(|_| is_logged) else {
             // The next pull brings the claim's rows, if it has any.

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use anabranch_client::{
-    Error, ErrorCode, Options, Repository, ResetMode, ResultSet, ScriptOptions,
+    Error, ErrorCode, Options, Repository, ResetMode, ResultSet, ScriptOptions, Value,
 };
+use anabranch_sql::ExternalFunction;
 
 use crate::support::{Remote, TestClone, assert_converged, assert_fails, format_rows};
 
@@ -110,7 +111,8 @@ fn reset_settles_a_commit_whose_acknowledgement_was_lost() {
 
 const QUEUE_SCHEMA: &str = "
     CREATE TABLE issues (id INTEGER PRIMARY KEY, priority INTEGER, owner TEXT, title TEXT,
-        slug TEXT UNIQUE, updated_at INTEGER DEFAULT 0 MERGE MAX);
+        slug TEXT UNIQUE, updated_at INTEGER DEFAULT 0 MERGE MAX, view_count INTEGER DEFAULT 0 MERGE SUM);
+    CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP);
     CREATE INDEX issues_by_owner ON issues (owner, priority);
     CREATE TABLE blockers (issue_id INTEGER PRIMARY KEY REFERENCES issues (id) ON DELETE CASCADE);";
 
@@ -290,4 +292,49 @@ fn claim_that_matches_no_row_is_checked_and_makes_no_commit() {
     assert_eq!((report.commit, report.push.unwrap().acknowledged_commits), (None, vec![pending]));
     assert_converged(&remote, &[&clone]);
     assert_eq!(clone.query("SELECT count(*) FROM anabranch_log"), "2");
+}
+
+#[test]
+fn writes_that_commute_do_not_make_a_claim_stale() {
+    let claim = "UPDATE issues SET owner = 'me' WHERE id = 1 AND owner IS NULL";
+    let increment = "UPDATE issues SET view_count = 2 + view_count - 1";
+    for (write, expected) in [
+        (increment, "won"),
+        (
+            "INSERT INTO issues (id) VALUES (4) ON CONFLICT DO UPDATE SET view_count = view_count + 1",
+            "won",
+        ),
+        ("INSERT INTO events (kind) VALUES ('claimed')", "won"),
+        ("INSERT INTO events (kind) VALUES ('claimed') RETURNING id", "rerun"),
+        (&format!("{increment} RETURNING view_count"), "rerun"),
+        (&format!("{increment} + view_count"), "rerun"),
+        ("UPDATE issues SET view_count = 1 - view_count", "rerun"),
+    ] {
+        let outcome = claim_after(write, &format!("{claim}; {write}"));
+        assert_eq!(outcome, format!("{expected}: 1|me, 4|ann"), "{write}");
+    }
+    assert_eq!(claim_after(increment, &format!("{increment} WHERE view_count < 5")), "lost: 4|ann");
+}
+
+#[test]
+fn script_runs_again_at_most_eight_times() {
+    let remote = Remote::start(&[QUEUE_SCHEMA], QUEUE_ROWS);
+    let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+    let mut connection = clone.connect_sql().unwrap();
+    let body = std::sync::Arc::new(move |_: &_, _: &_| {
+        other.commit_sql("INSERT INTO events (kind) VALUES ('run')");
+        other.sync();
+        Ok(Value::Null)
+    });
+    connection.register_function(ExternalFunction {
+        name: "push_event".into(),
+        argument_count: Some(0),
+        body,
+    });
+    let script = format!("SELECT count(*), push_event() FROM events; {CLAIM_TOP_ISSUE}");
+    let result = connection.execute_script(&script, CLAIM_OPTIONS, &mut ResultSet::default());
+    assert!(matches!(result, Err(Error::ClaimStale(_))), "{result:?}");
+    assert_converged(&remote, &[&clone]);
+    assert_eq!(clone.query("SELECT count(*) FROM events"), "9");
+    assert_eq!(clone.query("SELECT count(*) FROM issues WHERE owner = 'me'"), "0");
 }

@@ -1,11 +1,15 @@
 //! The number of history records that a merge reads.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use anabranch_base::encode;
 use anabranch_history::{
-    Branch, HistoryError, LogTimeline, MergeOutcome, MergeRequest, RecordVisitor, Timeline,
+    Branch, History, HistoryError, LogTimeline, MergeOutcome, MergeRequest, RecordVisitor,
+    Timeline, Verdict,
 };
-use anabranch_tree::NodeStore;
+use anabranch_store::MemoryStore;
+use anabranch_tree::{BulkContext, NodeStore};
 
 use crate::fixture::Database;
 
@@ -58,4 +62,63 @@ fn late_commit_reads_the_same_number_of_records_however_often_its_row_was_writte
     });
     assert_eq!(record_counts[0], record_counts[1]);
     assert!((1..50).contains(&record_counts[0]), "{record_counts:?}");
+}
+
+/// Pushes a claim of `sql` on `row_count` issues that missed `missed_count` unrelated commits.
+/// Returns whether it was accepted, the length of its guard, and the chunks that the remote read.
+fn measure_claim(sql: &str, row_count: usize, missed_count: usize) -> (bool, usize, usize) {
+    let store = Arc::new(MemoryStore::default());
+    let create_context = || BulkContext::new(&NodeStore::new(store.clone()));
+    let mut remote = Database {
+        history: History::new(create_context()),
+        branch: Branch::default(),
+    }
+    .migrate(
+        "CREATE TABLE issues (id INTEGER PRIMARY KEY, priority INTEGER, owner TEXT, title TEXT);
+             CREATE INDEX issues_by_owner ON issues (owner, priority);
+             CREATE TABLE blockers (issue_id INTEGER PRIMARY KEY)",
+    )
+    .execute(&format!(
+        "INSERT INTO issues (id, priority) WITH RECURSIVE series (n) AS
+               (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {row_count})
+             SELECT n, n FROM series"
+    ));
+    let claims = [remote.create_claim(sql)];
+    for index in 0..missed_count {
+        remote = remote
+            .execute(&format!("UPDATE issues SET title = {index} WHERE id = {}", index % 999 + 1));
+    }
+    let (index, nodes) = (remote.build_write_index(), remote.history.get_nodes());
+    let branch: Branch = nodes.get_object(&nodes.put_object(&remote.branch, &[]).unwrap()).unwrap();
+    let (cold_history, initial_count) =
+        (remote.history.with_context(create_context()), store.get_read_count());
+    let outcome = cold_history.merge_pushes(&branch, &index, &claims, None, 0);
+    let read_count = store.get_read_count() - initial_count;
+    let is_accepted = matches!(outcome.verdicts[0], Verdict::Accepted { .. });
+    (is_accepted, encode(&claims[0].claim_guard).len(), read_count)
+}
+
+#[test]
+fn size_and_cost_of_a_claim_do_not_grow_with_its_table() {
+    // The second order is not that of the index, so the claim reads every issue and its blockers.
+    for (order, max_guard_length) in [("priority", 200), ("abs(priority)", 16_000)] {
+        let sql = format!(
+            "UPDATE issues SET owner = 'me' WHERE id = (SELECT id FROM issues WHERE owner IS NULL
+             AND NOT EXISTS (SELECT 1 FROM blockers WHERE issue_id = id) ORDER BY {order} LIMIT 1)"
+        );
+        for row_count in [1000, 100_000] {
+            let (is_accepted, guard_length, read_count) = measure_claim(&sql, row_count, 20);
+            assert!(is_accepted && guard_length <= max_guard_length, "{guard_length} bytes");
+            assert!((1..=30).contains(&read_count), "{read_count} chunks");
+        }
+    }
+}
+
+#[test]
+fn only_a_claim_with_scans_is_stale_above_the_limit_of_missed_commits() {
+    let format_claim = |condition| format!("UPDATE issues SET owner = 'me' WHERE {condition}");
+    let (is_accepted, _, read_count) = measure_claim(&format_claim("id = 1"), 1000, 1100);
+    assert!(is_accepted && read_count <= 30, "{read_count} chunks");
+    let (is_accepted, _, read_count) = measure_claim(&format_claim("id < 2"), 1000, 1100);
+    assert!(!is_accepted && read_count <= 30, "{read_count} chunks");
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitKind, ConflictKind, History, LogTimeline, MergeOutcome,
-    MergeRequest, Merged, Parent, Upgrade,
+    Branch, ClaimGuard, Commit, CommitContent, CommitKind, ConflictKind, History, LogTimeline,
+    MergeOutcome, MergeRequest, Merged, Parent, Push, Upgrade, WriteIndex,
 };
 use anabranch_migrate::MigrationFile;
 use anabranch_sql::{Engine, ResultSet, SqlError, Transaction, parse_statements};
@@ -93,15 +93,38 @@ impl Database {
 
     /// Returns a commit of `sql` whose parent is the last entry.
     pub fn commit(&self, sql: &str) -> Commit {
+        self.create_commit(sql, CommitKind::Regular).0
+    }
+
+    /// Returns the push of a claim of `sql`.
+    pub fn create_claim(&self, sql: &str) -> Push {
+        let (commit, Transaction { reads, read_set, .. }) =
+            self.create_commit(sql, CommitKind::Claim);
+        let guard =
+            ClaimGuard::new(&self.history, &self.branch, &commit, &reads, read_set.unwrap());
+        Push { commits: vec![commit], claim_guard: Some(guard.unwrap()), ..Push::default() }
+    }
+
+    fn create_commit(&self, sql: &str, kind: CommitKind) -> (Commit, Transaction) {
         let Self { history, branch } = self;
         let mut transaction =
             Transaction::with_start_time(history.get_head(branch).unwrap(), 0, b"");
         execute(&mut Engine::new(history.get_nodes().clone()), &mut transaction, sql).unwrap();
         let changeset = history.record_changeset(branch, &transaction.snapshot, &transaction.reads);
-        Commit::new(CommitContent {
+        let commit = Commit::new(CommitContent {
+            kind,
             changesets: vec![changeset.unwrap().expect("the statement changes a row")],
             ..describe_commit(branch, vec![Parent::Entry(branch.get_tip())], 0)
-        })
+        });
+        (commit, transaction)
+    }
+
+    /// Returns the index that a remote has of the branch.
+    pub fn build_write_index(&self) -> WriteIndex {
+        let (mut index, nodes) = (WriteIndex::default(), self.history.get_nodes());
+        (1..=self.branch.get_tip().index)
+            .for_each(|i| index.add_entry(&self.branch.get_entry(nodes, i).unwrap()));
+        index
     }
 
     pub fn merge(&self, commit: Commit) -> Self {

@@ -48,9 +48,7 @@ impl Scenario {
     /// Pushes `commit`. If it is accepted, asserts that the remote and its follower keep working.
     fn push(&self, commit: &Commit) -> Verdict {
         let Database { history, branch } = &self.remote;
-        let mut index = WriteIndex::default();
-        (1..=branch.get_tip().index)
-            .for_each(|i| index.add_entry(&branch.get_entry(history.get_nodes(), i).unwrap()));
+        let index = self.remote.build_write_index();
         let create_push =
             |commit: &Commit| [Push { commits: vec![commit.clone()], ..Push::default() }];
         let mut outcome = history.merge_pushes(branch, &index, &create_push(commit), None, 0);
@@ -288,4 +286,29 @@ fn mutated_entries_fail_or_give_the_recorded_root() {
         let unchanged_root = history.get_head(branch).unwrap().compute_root_hash();
         assert_eq!(root, entry.get_root_hash(SchemaVersion(3)).unwrap_or(unchanged_root));
     }
+}
+
+#[test]
+fn mutated_claim_guards_are_checked_or_refused() {
+    let (scenario, mut random) = (Scenario::new(), StdRng::seed_from_u64(3));
+    let claim = scenario.remote.create_claim(
+        "SELECT count(*) FROM t WHERE a = 9; UPDATE t SET c = 0 WHERE b = 'x' AND n = 0",
+    );
+    let remote = scenario.remote.execute("UPDATE t SET a = 7, b = 'w' WHERE b = 'y'");
+    let (encoded, index) = (anabranch_base::encode(&claim.claim_guard), remote.build_write_index());
+    let mut verdict_counts = [0; 3];
+    for _ in 0..5000 {
+        let mutated = mutate_bytes(&mut random, encoded.clone());
+        let Ok(claim_guard) = anabranch_base::decode("guard", &mutated) else { continue };
+        let pushes = [Push { claim_guard, ..claim.clone() }];
+        match &remote.history.merge_pushes(&remote.branch, &index, &pushes, None, 0).verdicts[0] {
+            Verdict::Accepted { .. } => verdict_counts[0] += 1,
+            Verdict::Conflicted(_) => verdict_counts[1] += 1,
+            Verdict::Failed(error) => {
+                assert_eq!(error.get_code(), ErrorCode::InvalidInput, "{error}");
+                verdict_counts[2] += 1;
+            }
+        }
+    }
+    assert!(verdict_counts.iter().all(|&count| count > 10), "{verdict_counts:?}");
 }

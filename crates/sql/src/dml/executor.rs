@@ -126,8 +126,8 @@ impl Executor<'_> {
     ) -> Result<(), SqlError> {
         let table = &self.plan.table;
         let Some(before) = self.writer.buffer.get_row(table.id, key)? else { return Ok(()) };
-        let ReadColumns { filter, assignment } = &update.reads;
-        self.writer.reads.record_row(table.id, key, filter.union(assignment));
+        let read_columns = self.plan.read_columns.get(&table.id).into_iter().flatten();
+        self.writer.reads.record_row(table.id, key, read_columns);
         let bound_row = before.iter().cloned().chain(excluded).collect();
         let Some(values) =
             self.writer.connection.evaluate(&update.query, self.parameters, bound_row)?

@@ -6,6 +6,7 @@
 
 mod executor;
 mod foreign_keys;
+mod increments;
 mod plan;
 mod read_tracker;
 mod row_writer;

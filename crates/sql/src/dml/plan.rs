@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use anabranch_frontend::{
     self as frontend, Clauses, ColumnReads, ConflictPolicy, DmlVerb, Mutation, Select, Upsert,
-    find_clause_reads, resolve_default,
+    find_clause_reads, find_reads, resolve_default,
 };
 use anabranch_table::{ColumnId, TableSchema};
 
+use super::increments::find_reads_without_increments;
 use crate::sqlite::{Connection, Query};
 use crate::{ReadColumns, SqlError};
 
@@ -22,6 +23,8 @@ pub(crate) struct DmlPlan {
     pub(super) assigned_columns: Vec<usize>,
     /// The reads to log for each row that is written other than by an upsert's update.
     pub(super) reads: ReadColumns,
+    /// The columns of any table that the effect of the statement can depend on.
+    pub(crate) read_columns: ColumnReads,
     pub(super) upserts: Vec<UpsertPlan>,
     /// A query over the written row.
     pub(crate) returning: Option<Query>,
@@ -50,6 +53,18 @@ impl DmlPlan {
             connection.define_bound_rows(&table)?;
         }
         let mut reads = ReadColumns::default();
+        let updated_columns = if verb == DmlVerb::Update { &assigned_columns[..] } else { &[] };
+        let mut read_columns = find_reads_without_increments(&table, &selection, updated_columns);
+        let updates = mutation.upserts.iter().filter_map(|upsert| {
+            Some(find_reads_without_increments(
+                &table,
+                upsert.update.as_ref()?,
+                &upsert.assigned_columns,
+            ))
+        });
+        for (id, columns) in updates.chain(mutation.returning.iter().map(find_reads)).flatten() {
+            read_columns.entry(id).or_default().extend(columns);
+        }
         if verb == DmlVerb::Insert {
             selection = append_defaults(&table, selection, &mut assigned_columns)?;
         } else {
@@ -65,6 +80,7 @@ impl DmlPlan {
             table,
             conflict_policy,
             assigned_columns,
+            read_columns,
             reads,
         };
         if verb == DmlVerb::Insert {

@@ -18,7 +18,10 @@ pub(super) struct ReadRecorder<'a> {
 impl<'a> ReadRecorder<'a> {
     /// Returns `None` if the running statement does not record its reads.
     pub(super) fn new(table: &'a StoredTable, plan: &ScanPlan) -> Option<Self> {
-        table.definition.context.lock().scope.read_set.as_ref()?;
+        let scope = &table.definition.context.lock().scope;
+        scope.read_set.as_ref()?;
+        // SQLite tells the references to a table apart, but counts columns that cannot matter.
+        let read_columns = scope.read_columns.get(&table.definition.schema.id);
         let columns = &table.definition.schema.columns;
         let describe_route = |route: &Route| {
             let positions: Vec<_> =
@@ -27,7 +30,7 @@ impl<'a> ReadRecorder<'a> {
                 positions.iter().map(|&position| columns[plan.terms[position].column].id);
             let shape = Scan {
                 index: table.layouts[route.layout].index.as_ref().map(|index| index.id),
-                columns: plan.used_columns.clone(),
+                columns: &plan.used_columns & read_columns.unwrap_or(&plan.used_columns),
                 filters: filtered.map(|column| (column, RangeSet::default())).collect(),
                 ..Scan::default()
             };

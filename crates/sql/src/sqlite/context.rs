@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use anabranch_frontend::ColumnReads;
 use anabranch_table::{Row, Snapshot, TableId};
 use anabranch_tree::NodeStore;
 
@@ -28,6 +29,8 @@ pub(crate) struct Scope {
     pub(crate) start_time: i64,
     /// What the statement has read so far, if it records that.
     pub(crate) read_set: Option<ReadSet>,
+    /// If it does, the columns that can affect its result.
+    pub(crate) read_columns: ColumnReads,
 }
 
 #[derive(Default)]

@@ -19,8 +19,8 @@ use crate::stamp::Stamp;
 use crate::{Conflict, ConflictKind, Entry, Result, RowDelta, TableWrites};
 
 /// A claim with scans that has missed more than either amount is stale without a check.
-const MAX_MISSED_COMMIT_COUNT: u64 = 2048;
-const MAX_MISSED_BYTE_COUNT: usize = 2 << 20;
+const MAX_MISSED_COMMIT_COUNT: u64 = 1024;
+const MAX_MISSED_BYTE_COUNT: usize = 1 << 20;
 
 /// Returns a reason why one of `scans` is stale. `claim` is a commit of `incoming`.
 pub(super) fn find_stale_scan(

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, ClaimGuard, Commit};
 use anabranch_sql::{Engine, ResultSet, SqlError, Statement, Transaction};
-use anabranch_table::{ColumnId, Row, RowChange, SchemaVersion, Snapshot};
+use anabranch_table::{ColumnId, DuplicateRule, Row, RowChange, SchemaVersion, Snapshot};
 
 use super::checker::{Checker, find_column};
 use crate::oracle::claim::MatchedRows;
 use crate::oracle::schema::Rows;
-use crate::oracle::{CommitSet, Conflict};
+use crate::oracle::{CommitSet, Conflict, WriteKind};
 
 /// A statement that succeeded, and everything that its caller learned from it.
 #[derive(Debug, PartialEq)]
@@ -53,9 +53,16 @@ impl Claim {
     ) -> Self {
         let (number, version) = (commit.nonce as usize, commit.schema_version);
         let Transaction { snapshot, reads, read_set, .. } = transaction;
-        let written = checker.oracle.commits[number].writes.values().flat_map(|it| it.keys());
+        let written = checker.oracle.commits[number].writes.values().flatten();
+        let written = written.filter_map(|(name, write)| {
+            let row = checker.get_row_id(version, name);
+            let content_key = snapshot.schema.tables[&row.table].content_key.as_ref();
+            let keeps_duplicates =
+                content_key.is_some_and(|it| it.on_duplicate == DuplicateRule::Keep);
+            (!keeps_duplicates || write.kind != WriteKind::Insert).then_some(row)
+        });
         let mut matched_rows = MatchedRows::new();
-        for row in reads.list_rows().chain(written.map(|name| checker.get_row_id(version, name))) {
+        for row in reads.list_rows().chain(written) {
             let definition = snapshot.schema.require_table(row.table).unwrap();
             let (table, read) =
                 (checker.find_table(version, definition).1, reads.get_read_columns(&row));

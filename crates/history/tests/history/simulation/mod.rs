@@ -133,7 +133,7 @@ impl Simulation {
         );
         trace!("  accepted: {verdicts:?}");
         for (index, push, is_accepted) in itertools::izip!(indexes, pushes, verdicts) {
-            if !is_accepted || push.claim_guard.is_some_and(|guard| !guard.has_matched_rows()) {
+            if !is_accepted || push.claim_guard.is_some_and(|guard| !guard.has_matched_rows) {
                 self.replicas[index] = before_claims[index].clone();
             }
         }

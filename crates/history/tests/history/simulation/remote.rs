@@ -188,7 +188,7 @@ impl Remote {
         let conflicts = match verdict {
             Verdict::Accepted { entry_index } => {
                 let state = &self.states[*entry_index as usize];
-                let unlogged = claim.filter(|claim| !claim.guard.has_matched_rows());
+                let unlogged = claim.filter(|claim| !claim.guard.has_matched_rows);
                 assert_eq!(&pushed - &state.commits, unlogged.iter().map(|it| it.number).collect());
                 // A separating commit can follow the claim in its entry.
                 if let Some(claim) = claim {

@@ -16,6 +16,8 @@ const MAX_BOUND_LENGTH: usize = 256;
 pub struct RangeSet {
     /// The exclusive end of each range, by its start.
     ends: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// Whether the set is one range that grows to span whatever is added.
+    is_spanning: bool,
 }
 
 impl RangeSet {
@@ -36,6 +38,12 @@ impl RangeSet {
             return;
         }
         let KeyRange { mut start, mut end } = shorten_bounds(range);
+        if self.is_spanning
+            && let Some(mut only) = self.ends.first_entry().filter(|only| *only.key() <= start)
+        {
+            *only.get_mut() = end;
+            return;
+        }
         while let Some((other_start, other_end)) = self.find_preceding_range(&end)
             && start <= *other_end
         {
@@ -44,7 +52,7 @@ impl RangeSet {
             start = start.min(other_start);
         }
         self.ends.insert(start, end);
-        if self.ends.len() > MAX_RANGE_COUNT {
+        if self.is_spanning || self.ends.len() > MAX_RANGE_COUNT {
             self.fill_gaps();
         }
     }
@@ -53,7 +61,7 @@ impl RangeSet {
     pub(crate) fn fill_gaps(&mut self) {
         if let Some((start, first_end)) = self.ends.pop_first() {
             let end = self.ends.pop_last().map_or(first_end, |(_, end)| end);
-            self.ends = BTreeMap::from([(start, end)]);
+            *self = Self { ends: BTreeMap::from([(start, end)]), is_spanning: true };
         }
     }
 

@@ -102,21 +102,16 @@ impl TableReads {
         self.scans.push(Scan::from_prefix(&[], columns));
     }
 
-    /// Returns the scan that differs from `shape` only in its ranges, adding `shape` if none does.
-    pub(crate) fn get_scan_mut(&mut self, shape: &Scan) -> &mut Scan {
-        let index = self.scans.iter().position(|scan| scan.has_same_shape(shape));
-        let index = index.unwrap_or_else(|| {
-            if self.scans.len() >= MAX_SCAN_COUNT {
+    /// Adds the ranges of `added` to the scan that differs from it only in those, if there is one.
+    pub(crate) fn add_scan(&mut self, mut added: Scan) {
+        let Some(scan) = self.scans.iter_mut().find(|scan| scan.has_same_shape(&added)) else {
+            self.scans.push(added);
+            if self.scans.len() > MAX_SCAN_COUNT {
                 self.cover_whole_table();
             }
-            self.scans.push(shape.clone());
-            self.scans.len() - 1
-        });
-        &mut self.scans[index]
-    }
-
-    fn add_scan(&mut self, mut added: Scan) {
-        let sets = self.get_scan_mut(&added).list_range_sets();
+            return;
+        };
+        let sets = scan.list_range_sets();
         for (set, added) in sets.zip(added.list_range_sets()) {
             set.extend(std::mem::take(added).into_ranges());
         }
@@ -129,10 +124,7 @@ impl TableReads {
 
     /// Records that `columns` of the row `key` may have been assigned the values that they had.
     pub(crate) fn record_assignment(&mut self, key: &Key, columns: impl Iterator<Item = ColumnId>) {
-        let mut columns = columns.peekable();
-        if columns.peek().is_some() {
-            self.add_scan(Scan { is_assignment: true, ..Scan::from_prefix(key, columns) });
-        }
+        self.add_scan(Scan { is_assignment: true, ..Scan::from_prefix(key, columns) });
     }
 
     /// Records a search for the rows whose `columns` hold `values`.

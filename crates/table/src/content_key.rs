@@ -107,6 +107,13 @@ pub fn get_ordinal_range(first_uuid: [u8; 16]) -> KeyRange {
     KeyRange { start: encode(0), end: encode(ORDINAL_COUNT) }
 }
 
+/// Returns whether the encoded content key `key` is in [`get_ordinal_range`] of `first_uuid`.
+pub fn has_ordinal_of(key: &[u8], first_uuid: [u8; 16]) -> bool {
+    let get_ordinal =
+        |uuid| u128::from_be_bytes(uuid).wrapping_sub(u128::from_be_bytes(first_uuid));
+    key.last_chunk().is_some_and(|&uuid| get_ordinal(uuid) < ORDINAL_COUNT.into())
+}
+
 /// Returns the encoded primary key with `ordinal`, given the content key with ordinal 0.
 pub fn encode_content_key(first_uuid: [u8; 16], ordinal: u64) -> Key {
     Key::from_values([ValueRef::Uuid(add_ordinal(first_uuid, ordinal))])

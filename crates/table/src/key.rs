@@ -135,11 +135,6 @@ impl KeyRange {
         Self { start, end }
     }
 
-    /// Returns whether `key` is in the range.
-    pub fn contains_key(&self, key: &[u8]) -> bool {
-        self.start[..] <= *key && *key < self.end[..]
-    }
-
     /// Returns the bounds in the form that a tree cursor takes.
     pub fn get_bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
         (Bound::Included(&self.start), Bound::Excluded(&self.end))

@@ -37,7 +37,7 @@ pub use column_type::ColumnType;
 pub use constraints::{Violation, ViolationKind, find_violations};
 pub use content_key::{
     ContentKey, DuplicateRule, HiddenKeyGenerator, KeyDeriver, add_ordinal, encode_content_key,
-    get_ordinal_range,
+    get_ordinal_range, has_ordinal_of,
 };
 pub use error::{Result, TableError};
 pub use identifiers::{ChainHash, ColumnId, IndexId, RootHash, SchemaVersion, TableId};

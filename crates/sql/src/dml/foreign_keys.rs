@@ -170,6 +170,6 @@ impl RowWriter<'_> {
                 }
             }
         }
-        Ok((end, self.reads.log))
+        Ok((end, self.reads.finish_statement()))
     }
 }

@@ -1,10 +1,12 @@
 //! Records the reads of a DML statement that no scan makes, and finds the cells that the statement
 //! changes after an earlier statement of its transaction has read them.
 
+use std::collections::BTreeMap;
+
 use anabranch_table::{ColumnId, Key, KeyRange, Row, TableId, TableSchema, Value};
 
 use crate::sqlite::Context;
-use crate::{ReadColumns, ReadLog, ReadSet, TableReads};
+use crate::{RangeSet, ReadColumns, ReadLog, ReadSet};
 
 pub(super) struct ReadTracker<'a> {
     context: &'a Context,
@@ -12,11 +14,20 @@ pub(super) struct ReadTracker<'a> {
     earlier_reads: Option<&'a ReadSet>,
     /// What was read of each row that the statement has matched.
     pub(super) log: ReadLog,
+    written_keys: BTreeMap<TableId, RangeSet>,
 }
 
 impl<'a> ReadTracker<'a> {
     pub(super) fn new(context: &'a Context, earlier_reads: Option<&'a ReadSet>) -> Self {
-        Self { context, earlier_reads, log: ReadLog::default() }
+        Self { context, earlier_reads, log: ReadLog::default(), written_keys: BTreeMap::new() }
+    }
+
+    /// Ends a statement that succeeded, and returns [`Self::log`].
+    pub(super) fn finish_statement(self) -> ReadLog {
+        for (table, keys) in self.written_keys {
+            self.context.record_reads(table, |reads| reads.written_keys = keys);
+        }
+        self.log
     }
 
     /// Records a read of `columns` in the row `key` of `table`.
@@ -42,8 +53,8 @@ impl<'a> ReadTracker<'a> {
         key: &Key,
         indexes: impl Iterator<Item = usize>,
     ) {
-        if self.earlier_reads.is_some() {
-            let columns = indexes.map(|index| table.columns[index].id);
+        let mut columns = indexes.map(|index| table.columns[index].id).peekable();
+        if self.earlier_reads.is_some() && columns.peek().is_some() {
             self.context.record_reads(table.id, |reads| reads.record_assignment(key, columns));
         }
     }
@@ -63,17 +74,21 @@ impl<'a> ReadTracker<'a> {
             (Some(reads), Some(row)) => reads.find_read_columns(table, key, row),
             _ => Default::default(),
         };
-        self.context.record_reads(table.id, |reads| {
-            let is_written = |reads: &TableReads| reads.written_keys.contains_key(key);
-            if before.is_none() && (is_written(reads) || earlier_reads.is_some_and(is_written)) {
-                reads.record_assignment(key, table.columns.iter().map(|column| column.id));
-            }
-            reads.written_keys.add_range(KeyRange::from_encoded_prefix(key));
-            // The write can move the row out of the range in which it was read.
-            if !columns.is_empty() {
-                reads.record_row(key, columns.iter().copied());
-            }
-        });
+        // The write can move the row out of the range in which it was read.
+        if !columns.is_empty() {
+            self.record_row(table.id, key, &columns);
+        }
+        let written_keys = self.written_keys.entry(table.id).or_default();
+        let is_written = || {
+            written_keys.contains_key(key)
+                || earlier_reads.is_some_and(|it| it.written_keys.contains_key(key))
+        };
+        if before.is_none() && is_written() {
+            // A delete and an insert of one key commit only the cells in which they differ.
+            let columns = table.columns.iter().map(|column| column.id);
+            self.context.record_reads(table.id, |reads| reads.record_assignment(key, columns));
+        }
+        written_keys.add_range(KeyRange::from_encoded_prefix(key));
         // Equal content from two clones is one row, even if both looked for it first.
         if before.is_none() && table.content_key.is_some() {
             let sources = table.content_key.iter().flat_map(|key| &key.source_columns);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anabranch_table::{
     ColumnId, DuplicateRule, Key, KeyDeriver, Row, Snapshot, TableId, TableSchema, Value,
-    Violation, add_ordinal, encode_content_key, get_ordinal_range,
+    Violation, add_ordinal, encode_content_key, has_ordinal_of,
 };
 use anabranch_tree::BulkContext;
 
@@ -157,8 +157,7 @@ impl<'a> RowWriter<'a> {
                 .for_each(|key| self.reads.record_row(table.id, key, &content_key.source_columns));
             let mut equal = holders.values().filter(|it| deriver.derive_uuid(it, 0) == first_uuid);
             if let Some(holder) = equal.next()
-                && (row[index].is_null()
-                    || get_ordinal_range(first_uuid).contains_key(&table.encode_key(row)))
+                && (row[index].is_null() || has_ordinal_of(&table.encode_key(row), first_uuid))
             {
                 row[index] = holder[index].clone();
                 return Ok(());

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anabranch_table::{
     AccessPath, Index, IndexId, Key, Row, RowChange, Snapshot, TableId, TableSchema, TableTrees,
-    Value, get_ordinal_range, list_ordinal_rows, update_indexes,
+    Value, encode_content_key, has_ordinal_of, list_ordinal_rows, update_indexes,
 };
 use anabranch_tree::{BulkContext, NodeStore, VisitTrees, persist_trees};
 
@@ -38,6 +38,8 @@ pub(super) struct WriteBuffer<'a> {
     deferred_tables: BTreeMap<TableId, TableTrees>,
     tables: BTreeMap<TableId, TableBuffer>,
     buffered_bytes: usize,
+    /// A row that was found absent since the last write. It saves an insert a second search.
+    absent_row: Option<(TableId, Key)>,
     /// Set before anything is written to the store.
     has_stored_chunks: &'a mut bool,
 }
@@ -55,6 +57,7 @@ impl<'a> WriteBuffer<'a> {
             deferred_tables: BTreeMap::new(),
             tables: BTreeMap::new(),
             buffered_bytes: 0,
+            absent_row: None,
             has_stored_chunks,
         }
     }
@@ -71,6 +74,9 @@ impl<'a> WriteBuffer<'a> {
     }
 
     pub(super) fn contains_row(&self, table: TableId, key: &Key) -> Result<bool, SqlError> {
+        if self.absent_row.as_ref().is_some_and(|absent| absent.0 == table && absent.1 == *key) {
+            return Ok(false);
+        }
         match self.find_buffered_row(table, key) {
             Some(row) => Ok(row.is_some()),
             None => Ok(self.snapshot.get_rows_tree(table).contains_key(self.nodes, key)?),
@@ -79,22 +85,25 @@ impl<'a> WriteBuffer<'a> {
 
     /// Returns the current rows that hold an ordinal of the content key `first_uuid`.
     pub(super) fn list_ordinal_rows(
-        &self,
+        &mut self,
         table: &TableSchema,
         first_uuid: [u8; 16],
     ) -> Result<BTreeMap<Key, Row>, SqlError> {
         let tree = self.snapshot.get_rows_tree(table.id);
         let mut rows =
             BTreeMap::from_iter(list_ordinal_rows(self.nodes, table, &tree, first_uuid)?);
-        let Some(buffer) = self.tables.get(&table.id) else { return Ok(rows) };
-        let range = get_ordinal_range(first_uuid);
-        let buffered = buffer.rows.range(Key(range.start.into())..);
-        for (key, (_, current)) in buffered.take_while(|(key, _)| key[..] < range.end[..]) {
+        let first_key = encode_content_key(first_uuid, 0);
+        let buffered = self.tables.get(&table.id).map(|buffer| buffer.rows.range(&first_key..));
+        let is_ordinal = |key: &Key| has_ordinal_of(key, first_uuid);
+        for (key, (_, current)) in
+            buffered.into_iter().flatten().take_while(|(key, _)| is_ordinal(key))
+        {
             match current {
                 Some(row) => rows.insert(key.clone(), row.clone()),
                 None => rows.remove(key),
             };
         }
+        self.absent_row = rows.is_empty().then_some((table.id, first_key));
         Ok(rows)
     }
 
@@ -127,6 +136,7 @@ impl<'a> WriteBuffer<'a> {
         before: Option<Row>,
         after: Option<Row>,
     ) -> Result<(), SqlError> {
+        self.absent_row = None;
         let buffer = self.tables.entry(table.id).or_default();
         for index in table.indexes.iter().filter(|index| index.is_unique) {
             let get_entry = |row: &Option<Row>| {

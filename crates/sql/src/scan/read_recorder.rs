@@ -11,7 +11,7 @@ use crate::{RangeSet, Scan, SqlError};
 
 pub(super) struct ReadRecorder<'a> {
     table: &'a StoredTable,
-    /// For each route, its scan without ranges, and the positions of the terms that are filters.
+    /// For each route, what it has read, and the positions of the terms that are filters.
     routes: Vec<(Scan, Vec<usize>)>,
 }
 
@@ -28,32 +28,29 @@ impl<'a> ReadRecorder<'a> {
                 (0..plan.terms.len()).filter(|position| !route.terms.contains(position)).collect();
             let filtered =
                 positions.iter().map(|&position| columns[plan.terms[position].column].id);
-            let shape = Scan {
+            let scan = Scan {
                 index: table.layouts[route.layout].index.as_ref().map(|index| index.id),
                 columns: &plan.used_columns & read_columns.unwrap_or(&plan.used_columns),
                 filters: filtered.map(|column| (column, RangeSet::default())).collect(),
                 ..Scan::default()
             };
-            (shape, positions)
+            (scan, positions)
         };
         Some(Self { table, routes: plan.routes.iter().map(describe_route).collect() })
     }
 
     /// Records that the route with `route_index` read `ranges` under `conditions`.
     pub(super) fn record_ranges(
-        &self,
+        &mut self,
         route_index: usize,
         conditions: &[Condition],
         ranges: impl IntoIterator<Item = KeyRange>,
     ) {
-        let (definition, (shape, positions)) = (&self.table.definition, &self.routes[route_index]);
-        definition.context.record_reads(definition.schema.id, |reads| {
-            let scan = reads.get_scan_mut(shape);
-            scan.keys.extend(ranges);
-            for ((_, cells), &position) in scan.filters.iter_mut().zip(positions) {
-                cells.extend(build_key_ranges(std::iter::once(&conditions[position])));
-            }
-        });
+        let (scan, positions) = &mut self.routes[route_index];
+        scan.keys.extend(ranges);
+        for ((_, cells), &position) in scan.filters.iter_mut().zip(&*positions) {
+            cells.extend(build_key_ranges(std::iter::once(&conditions[position])));
+        }
     }
 
     /// Returns the part of `range` that `route` has read if it stops at `last`, as under `LIMIT`.
@@ -76,5 +73,16 @@ impl<'a> ReadRecorder<'a> {
             Direction::Forward => KeyRange { end, ..range },
             Direction::Backward => KeyRange { start, ..range },
         })
+    }
+}
+
+impl Drop for ReadRecorder<'_> {
+    fn drop(&mut self) {
+        let definition = &self.table.definition;
+        let scans =
+            self.routes.drain(..).map(|(scan, _)| scan).filter(|it| it.keys.count_ranges() > 0);
+        definition.context.record_reads(definition.schema.id, |reads| {
+            scans.for_each(|scan| reads.add_scan(scan))
+        });
     }
 }

@@ -123,8 +123,8 @@ impl<'a> Search<'a> {
         Ok(())
     }
 
-    fn record_whole_route(&self, conditions: &[Condition]) {
-        if let Some(recorder) = &self.recorder {
+    fn record_whole_route(&mut self, conditions: &[Condition]) {
+        if let Some(recorder) = &mut self.recorder {
             let ranges = build_route_ranges(&self.plan.routes[self.route_index], conditions);
             recorder.record_ranges(self.route_index, conditions, ranges);
         }
@@ -133,7 +133,7 @@ impl<'a> Search<'a> {
     /// Ends a search of which SQLite has read the entries up to `last`.
     pub(super) fn stop_at(&mut self, last: &Entry) {
         if let (Some(recorder), Remainder::Ranges { current, .. }) =
-            (&self.recorder, &mut self.remainder)
+            (&mut self.recorder, &mut self.remainder)
             && let Some((range, _)) = current.take()
         {
             let route = &self.plan.routes[self.route_index];
@@ -241,7 +241,7 @@ impl<'a> Search<'a> {
                         _ => Entry::Index { layout, key, is_covering },
                     }));
                 }
-                if let (Some((range, _)), Some(recorder)) = (current.take(), &self.recorder) {
+                if let (Some((range, _)), Some(recorder)) = (current.take(), &mut self.recorder) {
                     recorder.record_ranges(self.route_index, &self.conditions, [range]);
                 }
                 let Some(range) = ranges.pop() else { return Ok(None) };

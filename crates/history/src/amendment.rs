@@ -5,7 +5,6 @@
 //! depends only on the set of commits.
 
 use std::borrow::Cow;
-use std::collections::HashSet;
 
 use serde::{Deserialize, Serialize};
 
@@ -71,27 +70,4 @@ impl Commit {
         let amendments = self.amendments.iter().filter_map(Amendment::to_changeset);
         amendments.map(Cow::Owned).chain(self.changesets.iter().map(Cow::Borrowed))
     }
-}
-
-/// Returns the amendments with which a descendant undoes everything that `commits` did.
-pub fn list_undoing_amendments(commits: &[Commit]) -> Vec<Amendment> {
-    let ids: HashSet<_> = commits.iter().map(Commit::id).collect();
-    let mut undoing = Vec::new();
-    for commit in commits {
-        let retract = |writes| Amendment::new(commit.id(), AmendmentKind::Retract, writes);
-        undoing.extend(commit.changesets.iter().map(retract));
-        for amendment in commit.amendments.iter().filter(|it| !ids.contains(&it.target)) {
-            let kind = match amendment.kind {
-                AmendmentKind::Retract => AmendmentKind::Restore,
-                AmendmentKind::Restore => AmendmentKind::Retract,
-                AmendmentKind::Confirm => continue,
-            };
-            // One of `commits` can have undone an earlier one already.
-            match undoing.iter().position(|undo| undo == amendment) {
-                Some(index) => drop(undoing.remove(index)),
-                None => undoing.push(Amendment { kind, ..amendment.clone() }),
-            }
-        }
-    }
-    undoing
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::{Branch, Commit, History, ObservedBase, Result, RowDelta, RowWrite, TableWrites};
+use crate::{Branch, Changeset, Commit, History, ObservedBase, Result, RowDelta, RowWrite};
 
 /// What must still be current for the remote to accept a claim.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,9 +139,5 @@ impl ClaimGuard {
 }
 
 fn list_row_writes(commit: &Commit) -> impl Iterator<Item = (RowId, &RowWrite)> {
-    let tables = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
-    tables.flat_map(|&(table, ref writes)| {
-        let writes = if let TableWrites::Rows(writes) = writes { &writes[..] } else { &[] };
-        writes.iter().map(move |write| (RowId { table, key: write.key.clone() }, write))
-    })
+    commit.changesets.iter().flat_map(Changeset::list_row_writes)
 }

@@ -28,10 +28,11 @@ mod push;
 mod record;
 mod replay;
 mod resolution;
+mod revert;
 mod stamp;
 mod timeline;
 
-pub use amendment::{Amendment, AmendmentKind, list_undoing_amendments};
+pub use amendment::{Amendment, AmendmentKind};
 pub use branch::{Branch, VersionInfo};
 pub use changeset::{
     BulkWrite, CellChange, Changeset, ObservedBase, Origin, RowDelta, RowWrite, TableWrites,

@@ -165,3 +165,17 @@ fn a_backup_restores_with_its_history() {
         sandbox.run_json(&["backup", url, backup.to_str().unwrap()]);
     }
 }
+
+#[test]
+fn resolutions_of_release_0_1_0_are_completed_and_delivered() {
+    let mut sandbox = Sandbox::with_cluster(1);
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0-resolutions.tar.gz");
+    sandbox.set_variable("ARCHIVE", archive);
+    sandbox.run_shell("tar -xzf \"$ARCHIVE\"").expect_success();
+    let clone = sandbox.get_clone("resolving");
+    assert_eq!(clone.run_json(&["resolve", "--theirs"])["resolved_conflict_count"], 1);
+    clone.run_json(&["remote", "add", "origin", sandbox.get_database_url()]);
+    clone.run_json(&["push"]);
+    let rows = query_csv(&sandbox.create_clone("fresh"), "SELECT * FROM t");
+    assert_eq!(rows, "1,main,11\n2,main,2\n3,topic,3");
+}

@@ -2,7 +2,8 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitId, CommitKind, History, list_undoing_amendments,
+    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, History, HistoryError,
+    LogTimeline,
 };
 use anabranch_table::SchemaVersion;
 
@@ -30,21 +31,16 @@ impl Repository {
         let parts = self.list_commit_parts(&update, found)?;
         let subject = reverted.message.lines().next().unwrap_or_default();
         let message = format!("Revert \"{subject}\"\n\nThis reverts commit {}.", reverted.id());
-        let commit = Commit::new(CommitContent {
-            parents: update.list_parents(),
-            amendments: list_undoing_amendments(&parts),
-            ..self.describe_commit(update.get_head(), CommitKind::Regular, &message)
-        });
-        let Some(oldest_version) = commit.get_oldest_written_version() else { return Ok(None) };
-        let (commits, mut missing) = (std::slice::from_ref(&commit), MissingHistory::default());
+        let header = self.describe_commit(update.get_head(), CommitKind::Regular, &message);
+        let mut missing = MissingHistory::default();
         let merged = loop {
-            match self.merge_commits(update.get_history(), update.get_head(), commits, &[]) {
+            match merge_revert(&update, &parts, &header) {
                 Ok(merged) => break merged,
                 Err(error) => missing.add(error)?,
             }
             widen_branch(&mut update, missing)?;
         };
-        let head = merged.map_err(|conflict| {
+        let (commit, head) = merged.map_err(|conflict| {
             let message = format!(
                 "commit {:.12} cannot be reverted, because other writes depend on it: {}",
                 reverted.id(),
@@ -53,6 +49,7 @@ impl Repository {
             let hint = "revert those commits first, or make the change with `anabranch sql`";
             Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
         })?;
+        let oldest_version = commit.get_oldest_written_version().unwrap_or(head.get_version());
         if has_equal_rows(update.get_history(), [update.get_head(), &head], oldest_version)? {
             return Ok(None);
         }
@@ -60,6 +57,34 @@ impl Repository {
         update.state.branch.tips = vec![commit.to_parent()];
         update.finish().map(|()| Some(commit.id()))
     }
+}
+
+/// Returns the commit that reverts `parts`, and the head with that commit merged.
+fn merge_revert(
+    update: &Update,
+    parts: &[Commit],
+    header: &CommitContent,
+) -> Result<Result<(Commit, Branch), Conflict>> {
+    let (history, head) = (update.get_history(), update.get_head());
+    let timeline = LogTimeline::default();
+    let is_present = match history.list_missing_commits(head, &timeline, parts) {
+        Err(HistoryError::UnknownParent { .. }) => false,
+        missing => missing?.is_empty(),
+    };
+    if let Some(reverted) = parts.last().filter(|_| !is_present) {
+        let message = format!("the current branch does not have commit {:.12}", reverted.id());
+        let hint = "run `anabranch switch` to a branch that has it";
+        return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
+    }
+    let amendments = match history.list_reverting_amendments(head, &timeline, parts)? {
+        Ok(amendments) => amendments,
+        Err(conflict) => return Ok(Err(conflict)),
+    };
+    let commit =
+        Commit::new(CommitContent { parents: update.list_parents(), amendments, ..header.clone() });
+    let merged =
+        update.repository.merge_commits(history, head, std::slice::from_ref(&commit), &[])?;
+    Ok(merged.map(|head| (commit, head)))
 }
 
 /// Returns whether two states of a branch have the same rows at `oldest_version` and later.

@@ -73,6 +73,48 @@ fn revert_conflicts_with_a_concurrent_write_that_builds_on_the_commit() {
 }
 
 #[test]
+fn revert_follows_an_insert_that_took_another_key() {
+    let schema =
+        "CREATE TABLE t (id TEXT PRIMARY KEY, kind TEXT); ALTER TABLE t REKEY id ON DUPLICATE KEEP";
+    let script = "
+        a push INSERT INTO t (kind) VALUES ('twin')
+        b push INSERT INTO t (kind) VALUES ('twin')
+        b SELECT count(*) FROM t => 3
+        b revert HEAD~1
+        b sync
+        remote SELECT count(*) FROM t => 2
+        b revert HEAD
+        b sync
+        remote SELECT count(*) FROM t => 3";
+    run_scenario(schema, "INSERT INTO t (kind) VALUES ('other')", script);
+}
+
+#[test]
+fn reverting_a_revert_does_not_restore_what_a_resolution_retracted() {
+    let script = "
+        a push UPDATE t SET title = 'a'
+        b commit UPDATE t SET title = 'b', total = 5
+        b branch mine
+        b choose theirs
+        b revert mine
+        b SELECT title, total FROM t => a|0
+        b revert HEAD
+        b sync
+        remote SELECT title, total FROM t => a|5";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn revert_refuses_a_commit_of_another_branch() {
+    let script = "
+        a branch other
+        a commit UPDATE t SET total = 5
+        a switch other
+        a revert main => refused";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
 fn revert_of_a_bulk_write_keeps_other_increments() {
     let script = format!(
         "a commit {INSERT_MANY}

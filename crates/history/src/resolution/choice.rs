@@ -67,7 +67,13 @@ impl Choice<'_> {
         let (mut undone, mut superseded, mut untraced) = (Vec::new(), Vec::new(), Vec::new());
         for conflict in conflicts {
             match self.decide_conflict(conflict)? {
-                Decision::Undo(writes) => undone.extend(writes),
+                Decision::Undo(writes) => {
+                    // An update that an earlier round made must not outlive the row beneath it.
+                    if !writes.iter().all(SideWrite::is_update) {
+                        resolution.writes.remove_updates(self.version, &conflict.rows);
+                    }
+                    undone.extend(writes);
+                }
                 Decision::Supersede => superseded.push(conflict),
                 Decision::SearchCauses => untraced.push(conflict),
                 Decision::Unresolved => continue,

@@ -28,6 +28,16 @@ impl ResolvingWrites {
         self.writes.get(&version).is_some_and(|writes| writes.contains_key(row))
     }
 
+    pub(super) fn remove_updates(&mut self, version: SchemaVersion, rows: &[RowId]) {
+        let Some(writes) = self.writes.get_mut(&version) else { return };
+        for row in rows {
+            if writes.get(row).is_some_and(|write| matches!(write.delta, RowDelta::Update(_))) {
+                writes.remove(row);
+            }
+        }
+        self.writes.retain(|_, writes| !writes.is_empty());
+    }
+
     /// Records that `row` of `version` becomes `chosen`. `conflicted` is
     /// [`crate::Conflicted::branch`] of the merge that included the writes so far.
     ///

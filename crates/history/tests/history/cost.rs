@@ -5,13 +5,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anabranch_base::encode;
 use anabranch_history::{
-    Branch, History, HistoryError, LogTimeline, MergeOutcome, MergeRequest, RecordVisitor,
-    Timeline, Verdict,
+    Branch, Commit, CommitContent, History, HistoryError, LogTimeline, MergeOutcome, MergeRequest,
+    Parent, RecordVisitor, Side, Timeline, Verdict,
 };
 use anabranch_store::MemoryStore;
 use anabranch_tree::{BulkContext, NodeStore};
 
-use crate::fixture::Database;
+use crate::fixture::{Database, describe_commit};
 
 #[derive(Default)]
 struct CountingTimeline {
@@ -121,4 +121,58 @@ fn only_a_claim_with_scans_is_stale_above_the_limit_of_missed_commits() {
     assert!(is_accepted && read_count <= 30, "{read_count} chunks");
     let (is_accepted, _, read_count) = measure_claim(&format_claim("id < 2"), 1000, 1100);
     assert!(!is_accepted && read_count <= 30, "{read_count} chunks");
+}
+
+const OWNERS: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, owner TEXT, n INTEGER MERGE SUM)";
+
+#[test]
+fn resolving_conflicts_reads_records_in_proportion_to_their_number() {
+    let record_counts = [6_000, 24_000].map(|row_count| {
+        let mut base = Database::new(OWNERS);
+        base.history = base.history.with_bulk_row_count(usize::MAX);
+        let base = base.execute(&format!(
+            "INSERT INTO t WITH RECURSIVE s (i) AS \
+             (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < {row_count}) SELECT i, NULL, 0 FROM s"
+        ));
+        let commits = [base.commit("UPDATE t SET owner = 'ours'")];
+        let Database { history, branch } = base.execute("UPDATE t SET owner = 'theirs'");
+        let parents = vec![Parent::Entry(branch.get_tip()), commits[0].to_parent()];
+        let header = describe_commit(&branch, parents, 0);
+        let timeline = CountingTimeline::default();
+        for (side, expected) in [(Side::Ours, &base.merge(commits[0].clone()).branch), (Side::Theirs, &branch)] {
+            let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
+            let outcome = history.merge_and_resolve(&branch, &timeline, request, &header, side);
+            let Ok(MergeOutcome::Merged(merged)) = outcome else { panic!("{side:?} did not win") };
+            let compute_root = |branch| history.get_head(branch).unwrap().compute_root_hash();
+            assert_eq!(compute_root(&merged.branch), compute_root(expected));
+            assert_eq!(merged.entry.commits.len(), 2);
+        }
+        timeline.record_count.into_inner()
+    });
+    assert!(record_counts[1] <= 4 * record_counts[0], "{record_counts:?}");
+}
+
+#[test]
+fn revert_needs_no_entry_from_before_the_reverted_commit() {
+    let mut before = Database::new(OWNERS).execute("INSERT INTO t VALUES (1, 'first', 0)");
+    for _ in 0..20 {
+        before = before.execute("UPDATE t SET n = n + 1");
+    }
+    for sql in ["UPDATE t SET owner = 'second', n = n + 5", "DELETE FROM t"] {
+        let reverted = [before.commit(sql)];
+        let Database { history, mut branch } = before.merge(reverted[0].clone());
+        let entry = branch.get_entry(history.get_nodes(), branch.get_tip().index).unwrap();
+        branch.release_log();
+        branch.prepend_entries(history.get_nodes(), &[entry]).unwrap();
+        let amendments =
+            history.list_reverting_amendments(&branch, &LogTimeline::default(), &reverted);
+        let revert = Commit::new(CommitContent {
+            amendments: amendments.unwrap().unwrap(),
+            ..describe_commit(&branch, vec![Parent::Entry(branch.get_tip())], 0)
+        });
+        let after = Database { history, branch }.merge(revert);
+        let compute_root =
+            |it: &Database| it.history.get_head(&it.branch).unwrap().compute_root_hash();
+        assert_eq!(compute_root(&after), compute_root(&before));
+    }
 }

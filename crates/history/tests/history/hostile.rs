@@ -3,8 +3,8 @@
 
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{
-    BulkWrite, Commit, CommitContent, CommitId, CommitKind, Entry, EntryReference, Parent, Push,
-    RowDelta, RowWrite, TableWrites, Verdict, WriteIndex,
+    Amendment, AmendmentKind, BulkWrite, Commit, CommitContent, CommitId, CommitKind, Entry,
+    EntryReference, Parent, Push, RowDelta, RowWrite, TableWrites, Verdict, WriteIndex,
 };
 use anabranch_store::ChunkHash;
 use anabranch_table::{ColumnId, Key, SchemaVersion, TableId, Value};
@@ -14,7 +14,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use crate::fixture::Database;
+use crate::fixture::{Database, describe_commit};
 
 /// A remote at version 3, and honest commits that are concurrent with each other.
 struct Scenario {
@@ -233,6 +233,38 @@ fn malformed_bulk_trees_are_refused() {
     assert!(matches!(scenario.push(&commit), Verdict::Accepted { .. }));
 }
 
+/// Returns a commit that retracts a part of the remote's first commit.
+fn create_retraction(scenario: &Scenario) -> Commit {
+    let Database { history, branch } = &scenario.remote;
+    let target = branch.get_entry(history.get_nodes(), 2).unwrap().commits.remove(0).commit;
+    let mut retracted = CommitContent::clone(&target);
+    get_writes(&mut retracted).truncate(2);
+    Commit::new(CommitContent {
+        amendments: vec![Amendment::new(
+            target.id(),
+            AmendmentKind::Retract,
+            &retracted.changesets[0],
+        )],
+        ..describe_commit(branch, vec![Parent::Entry(branch.get_tip())], 0)
+    })
+}
+
+#[test]
+fn amendments_of_other_commits_than_ancestors_are_refused() {
+    let scenario = Scenario::new();
+    let commit = create_retraction(&scenario);
+    assert!(matches!(scenario.push(&commit), Verdict::Accepted { .. }));
+    let forgeries: [&dyn Fn(&mut Amendment); _] = [
+        &|amendment| amendment.target = CommitId([1; 32]),
+        &|amendment| amendment.writes.version = SchemaVersion(0),
+        &|amendment| amendment.writes.version = SchemaVersion(4),
+        &|amendment| amendment.writes.tables[0].0 = TableId(99),
+    ];
+    for forge in forgeries {
+        scenario.assert_refused(&commit, ErrorCode::InvalidInput, |c| forge(&mut c.amendments[0]));
+    }
+}
+
 fn list_valid_commits(scenario: &Scenario) -> Vec<Commit> {
     let statements = [
         "UPDATE t SET n = n + 1, b = 'w' WHERE a = 1",
@@ -249,6 +281,7 @@ fn list_valid_commits(scenario: &Scenario) -> Vec<Commit> {
         kind: CommitKind::Claim,
         ..CommitContent::clone(&commits[5])
     }));
+    commits.push(create_retraction(scenario));
     commits
 }
 

@@ -13,6 +13,7 @@ use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
 pub(super) use self::collision::Collisions;
+pub(crate) use self::planner::compute_copy_identity;
 pub(super) use self::planner::plan_moves;
 use super::row::RowMerger;
 use crate::stamp::find_heads;

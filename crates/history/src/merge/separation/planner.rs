@@ -18,7 +18,7 @@ use crate::merge::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use crate::merge::counter::merge_counter;
 use crate::merge::row::RowMerger;
 use crate::stamp::find_heads;
-use crate::{AmendmentKind, ObservedBase, Result, RowDelta, RowWrite, WriteKind};
+use crate::{AmendmentKind, CommitId, ObservedBase, Result, RowDelta, RowWrite, WriteKind};
 
 /// Returns the moves that end the `collisions`. `fused` has the merged rows without them.
 pub(crate) fn plan_moves(
@@ -49,6 +49,11 @@ pub(crate) fn plan_moves(
         }
     }
     Ok(moves)
+}
+
+/// Returns the identity of every copy of the row that the commit `insert` inserted as `row`.
+pub(crate) fn compute_copy_identity(row: &RowId, insert: CommitId) -> [u8; 16] {
+    ObservedBase::compute_digest(&encode(&(row, insert)))
 }
 
 struct TablePlanner<'a> {
@@ -209,7 +214,7 @@ impl TablePlanner<'_> {
         let insert = inserts.next_back().expect("a side starts with an insert");
         let identity = match insert.write.kind {
             WriteKind::Copy(identity) => identity,
-            _ => ObservedBase::compute_digest(&encode(&(row, insert.stamp.id))),
+            _ => compute_copy_identity(row, insert.stamp.id),
         };
         let copy = merged.map(|merged| self.insert_copy(merged, identity)).transpose()?;
         let amendments =

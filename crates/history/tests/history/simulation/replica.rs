@@ -297,15 +297,17 @@ impl Replica {
         let commits = [remote.list_commits(0, self.published), self.pending.clone()].concat();
         let recent = commits.iter().rev().filter(|commit| commit.is_visible()).take(5);
         let Some(reverted) = recent.choose(random) else { return };
-        let content = CommitContent {
-            amendments: anabranch_history::list_undoing_amendments(std::slice::from_ref(reverted)),
-            ..self.describe_commit(remote, random, &self.pending)
-        };
-        let commits = [create_commit(checker, content, &self.commits, Writes::new())];
-        let (head, numbers) = (
-            self.build_whole_head(checker, remote),
-            &self.commits | &checker.list_numbers(&commits),
+        let head = self.build_whole_head(checker, remote);
+        let amendments = checker.history.list_reverting_amendments(
+            &head,
+            &LogTimeline::default(),
+            std::slice::from_ref(reverted),
         );
+        let Ok(amendments) = amendments.unwrap() else { return };
+        let content =
+            CommitContent { amendments, ..self.describe_commit(remote, random, &self.pending) };
+        let commits = [create_commit(checker, content, &self.commits, Writes::new())];
+        let numbers = &self.commits | &checker.list_numbers(&commits);
         let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
         let outcome = checker.history.merge(&head, &LogTimeline::default(), request).unwrap();
         checker.check_outcome(&outcome, &numbers, head.get_version());

@@ -1,0 +1,145 @@
+//! Finds the amendments that revert a commit.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anabranch_table::RowId;
+
+use crate::history::get_table;
+use crate::merge::{WriteStatus, compute_copy_identity, list_amended_writes, visit_entries};
+use crate::timeline::TimelineReader;
+use crate::{
+    Amendment, AmendmentKind, Branch, Changeset, Commit, Conflict, ConflictKind, History, Result,
+    RowDelta, TableWrites, Timeline, WriteKind,
+};
+
+impl History {
+    /// Returns the amendments with which a commit that descends from all of `branch` undoes
+    /// `commits`: one user's commit, after the changes that it carried.
+    pub fn list_reverting_amendments(
+        &self,
+        branch: &Branch,
+        timeline: &dyn Timeline,
+        commits: &[Commit],
+    ) -> Result<Result<Vec<Amendment>, Conflict>> {
+        let reader = TimelineReader::new(self.get_nodes(), branch, timeline);
+        let mut amendments = invert_commits(commits);
+        match retract_copies(self, &reader, commits)? {
+            Ok(retractions) => amendments.extend(retractions),
+            Err(conflict) => return Ok(Err(conflict)),
+        }
+        for amendment in &mut amendments {
+            remove_settled_writes(self, &reader, amendment)?;
+        }
+        amendments.retain(|amendment| !amendment.writes.tables.is_empty());
+        Ok(Ok(amendments))
+    }
+}
+
+/// Returns the amendments with which a descendant undoes everything that `commits` did.
+fn invert_commits(commits: &[Commit]) -> Vec<Amendment> {
+    let ids: HashSet<_> = commits.iter().map(Commit::id).collect();
+    let mut undoing = Vec::new();
+    for commit in commits {
+        let retract = |writes| Amendment::new(commit.id(), AmendmentKind::Retract, writes);
+        undoing.extend(commit.changesets.iter().map(retract));
+        for amendment in commit.amendments.iter().filter(|it| !ids.contains(&it.target)) {
+            let kind = match amendment.kind {
+                AmendmentKind::Retract => AmendmentKind::Restore,
+                AmendmentKind::Restore => AmendmentKind::Retract,
+                AmendmentKind::Confirm => continue,
+            };
+            // One of `commits` can have undone an earlier one already.
+            match undoing.iter().position(|undo| undo == amendment) {
+                Some(index) => drop(undoing.remove(index)),
+                None => undoing.push(Amendment { kind, ..amendment.clone() }),
+            }
+        }
+    }
+    undoing
+}
+
+/// Removes the listed writes that already have the status that `amendment` gives them. Reverting the
+/// revert must not restore what a resolution had retracted.
+fn remove_settled_writes(
+    history: &History,
+    reader: &TimelineReader,
+    amendment: &mut Amendment,
+) -> Result<()> {
+    let Amendment { target, kind, writes: Changeset { version, tables } } = amendment;
+    let Some(target) = reader.find_commit_near(target, u64::MAX)? else { return Ok(()) };
+    let schema = history.get_schema(reader.branch, *version)?;
+    let status =
+        if *kind == AmendmentKind::Retract { WriteStatus::Retracted } else { WriteStatus::Live };
+    for (table, writes) in tables.iter_mut() {
+        let (table, TableWrites::Rows(writes)) = (get_table(&schema, *table)?, writes) else {
+            continue;
+        };
+        for mut write in std::mem::take(writes) {
+            let mut settled =
+                list_amended_writes(reader, *version, table, &write.key, target.position)?;
+            settled.retain(|it| it.target.id == target.id && it.get_status() == status);
+            if let RowDelta::Update(cells) = &mut write.delta {
+                cells.retain(|cell| !settled.iter().any(|it| it.is_writing(cell.column)));
+                settled.retain(|_| cells.is_empty());
+            }
+            writes.extend(settled.is_empty().then_some(write));
+        }
+    }
+    tables.retain(|(_, writes)| !matches!(writes, TableWrites::Rows(writes) if writes.is_empty()));
+    Ok(())
+}
+
+/// Returns the retractions of the copies that separating commits have made of the rows which
+/// `commits` inserted. A copy that includes other commits' writes is a conflict.
+fn retract_copies(
+    history: &History,
+    reader: &TimelineReader,
+    commits: &[Commit],
+) -> Result<Result<Vec<Amendment>, Conflict>> {
+    let first = commits.first().map(|first| reader.find_commit_near(&first.id(), u64::MAX));
+    let first_position = first.transpose()?.flatten().map_or(u64::MAX, |stamp| stamp.position);
+    let mut separating = Vec::new();
+    visit_entries(reader.nodes, reader.branch, first_position, |entry| {
+        let commits = entry.commits.iter().map(|accepted| &accepted.commit);
+        separating.extend(commits.filter(|it| !select_copies(it, |_| true).is_empty()).cloned());
+    })?;
+    let mut identities = HashSet::new();
+    for commit in &separating {
+        let mut moved_rows: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for Amendment { target, writes: changeset, .. } in &commit.amendments {
+            for (row, _) in changeset.list_row_writes() {
+                moved_rows.entry((changeset.version, row)).or_default().push(*target);
+            }
+        }
+        moved_rows.retain(|_, writers| commits.iter().any(|it| writers.contains(&it.id())));
+        for ((version, row), writers) in moved_rows {
+            let [insert] = writers[..] else {
+                let schema = history.get_schema(reader.branch, version)?;
+                let table = get_table(&schema, row.table)?;
+                let message = format!(
+                    "row {} of {} was edited and then given another key",
+                    table.format_key(&row.key),
+                    table.name
+                );
+                let (kind, rows) = (ConflictKind::Moved, vec![row]);
+                return Ok(Err(Conflict { version, kind, rows, columns: Vec::new(), message }));
+            };
+            identities.insert(compute_copy_identity(&row, insert));
+        }
+    }
+    let retract = |commit| select_copies(commit, |identity| identities.contains(identity));
+    Ok(Ok(separating.iter().flat_map(retract).collect()))
+}
+
+/// Returns the retractions of those copies in `commit` whose identity `is_selected` accepts.
+fn select_copies(commit: &Commit, is_selected: impl Fn(&[u8; 16]) -> bool) -> Vec<Amendment> {
+    let retract = |changeset: &Changeset| {
+        let copies = (changeset.list_row_writes()).filter(
+            |(_, it)| matches!(&it.kind, WriteKind::Copy(identity) if is_selected(identity)),
+        );
+        let copies: BTreeMap<RowId, _> = copies.map(|(row, write)| (row, write.clone())).collect();
+        let writes = Changeset::from_rows(changeset.version, &copies);
+        (!copies.is_empty()).then(|| Amendment::new(commit.id(), AmendmentKind::Retract, &writes))
+    };
+    commit.changesets.iter().filter_map(retract).collect()
+}

@@ -14,6 +14,7 @@
 //! | Resolve a CHECK constraint or a default | [`resolve_check`], [`resolve_constant`] |
 //! | Give a query to SQLite | [`print_query`] |
 //! | Find the columns that a query reads | [`find_reads`] |
+//! | Find the names that denote a table or a column | [`find_occurrences`] |
 //! | Parse other statements | [`tokenize`], [`TokenReader`] |
 
 mod error;
@@ -37,15 +38,15 @@ pub use operators::{
 pub use printer::{PrintedQuery, print_query, print_query_with};
 pub use reads::{Clauses, ColumnReads, find_clause_reads, find_reads};
 pub use resolver::{
-    Action, Catalog, Resolved, resolve_check, resolve_constant, resolve_default, resolve_query,
-    resolve_statement, resolve_stored_check,
+    Action, Catalog, Resolved, SchemaObject, find_occurrences, resolve_check, resolve_constant,
+    resolve_default, resolve_query, resolve_statement, resolve_stored_check,
 };
 pub use runtime::{
     CAST_FUNCTION, DATE_CAST, KEY_COLUMN, NORMALIZE_FUNCTION, NUMERIC_CAST, PACK_FUNCTION,
     SOURCE_TABLE, get_table_name, normalize_text,
 };
 pub use text::{
-    Lexer, Token, TokenKind, TokenReader, contains_phrase, get_source_text, is_keyword,
+    Lexer, Token, TokenEdits, TokenKind, TokenReader, contains_phrase, get_source_text, is_keyword,
     quote_identifier, split_list, split_statements, tokenize,
 };
 pub use tree::{

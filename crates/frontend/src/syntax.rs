@@ -97,7 +97,7 @@ pub(crate) struct Select<'a> {
 
 pub(crate) enum Output<'a> {
     /// `*` or `table.*`.
-    Star(Option<Name<'a>>),
+    Star(Option<(Name<'a>, usize)>),
     Expression {
         expression: Expression<'a>,
         alias: Option<Name<'a>>,
@@ -122,6 +122,8 @@ pub(crate) enum Source<'a> {
     /// A name with a schema is never that of a common table.
     Named {
         name: Name<'a>,
+        /// The byte offset of the name in the text.
+        offset: usize,
         has_schema: bool,
         arguments: Option<Vec<Expression<'a>>>,
     },
@@ -151,6 +153,9 @@ pub(crate) enum ExpressionKind<'a> {
 pub(crate) struct ColumnName<'a> {
     pub table: Option<Name<'a>>,
     pub name: Name<'a>,
+    /// The byte offsets of `table` and `name` in the text.
+    pub table_offset: usize,
+    pub offset: usize,
     /// Only a name without quotes can be `TRUE` or `FALSE`.
     pub is_quoted: bool,
 }

@@ -9,6 +9,7 @@ use anabranch_tree::TreeError;
 use serde::{Deserialize, Serialize};
 
 use crate::MigrationFile;
+use crate::file::MAX_MIGRATION_BYTES;
 
 /// The result of a migration operation.
 pub type Result<T, E = MigrateError> = std::result::Result<T, E>;
@@ -45,6 +46,24 @@ pub enum MigrateError {
         cause: String,
         /// How to write the statement instead.
         hint: &'static str,
+    },
+    /// A migration cannot give a statement the meaning that it has in a transaction.
+    #[error("{feature} is not supported in a migration")]
+    Unsupported {
+        /// The part of the statement.
+        feature: String,
+        /// How to write the statement instead.
+        hint: &'static str,
+    },
+    /// The default of a column is no value of the column's type.
+    #[error("the default {default:.100} does not fit column {column}: {cause}")]
+    InvalidDefault {
+        /// The table and the column.
+        column: String,
+        /// The SQL expression.
+        default: String,
+        /// Why its value has no conversion.
+        cause: Box<TableError>,
     },
     /// The migration fails on some rows. Nothing was changed.
     #[error("{}", format_failures(failures, *total_count))]
@@ -84,6 +103,14 @@ pub enum MigrateError {
         /// The rule.
         reason: String,
     },
+    /// A migration file is larger than a remote accepts.
+    #[error("{file_name} has {byte_count} bytes, which exceeds the limit of {MAX_MIGRATION_BYTES}")]
+    TooLarge {
+        /// The name of the file.
+        file_name: String,
+        /// The length of its name and text.
+        byte_count: usize,
+    },
     /// A migration file or its directory cannot be read.
     #[error("cannot read {}: {source}", path.display())]
     Io {
@@ -112,10 +139,12 @@ impl MigrateError {
         match self {
             Self::Statement { cause, .. } => cause.get_code(),
             Self::Nondeterministic { .. } => ErrorCode::Nondeterministic,
-            Self::RowsRejected { .. } => ErrorCode::Constraint,
+            Self::Unsupported { .. } => ErrorCode::Sql,
+            Self::RowsRejected { .. } | Self::InvalidDefault { .. } => ErrorCode::Constraint,
             Self::VersionMismatch { .. } | Self::ChainMismatch { .. } => ErrorCode::SchemaVersion,
             Self::OutdatedRun(_) => ErrorCode::UnsupportedFormat,
             Self::InvalidFile { .. } => ErrorCode::InvalidInput,
+            Self::TooLarge { .. } => ErrorCode::Limit,
             Self::Io { source, .. } if source.kind() == std::io::ErrorKind::NotFound => {
                 ErrorCode::NotFound
             }
@@ -131,7 +160,14 @@ impl MigrateError {
     pub fn get_hint(&self) -> Option<&'static str> {
         match self {
             Self::Statement { cause, .. } => cause.get_hint(),
-            Self::Nondeterministic { hint, .. } => Some(hint),
+            Self::Nondeterministic { hint, .. } | Self::Unsupported { hint, .. } => Some(hint),
+            Self::InvalidDefault { .. } => Some(
+                "write a default of the column's type; before a change of the type, run ALTER COLUMN \
+                 ... DROP DEFAULT, because USING converts only the rows",
+            ),
+            Self::TooLarge { .. } => {
+                Some("split the file, or load the rows with `anabranch import`")
+            }
             Self::RowsRejected { .. } => Some(
                 "correct the rows with an ordinary commit (or pull one), then repeat the \
                      command; a REKEY accepts duplicates with ON DUPLICATE KEEP or COLLAPSE",

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{MigrateError, Result};
 
+/// The largest length of the name and the text of a migration together.
+pub(crate) const MAX_MIGRATION_BYTES: usize = 16 << 20;
+
 /// The text of one migration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MigrationFile {
@@ -29,6 +32,16 @@ impl MigrationFile {
     pub fn get_file_name(&self) -> String {
         let separator = if self.name.is_empty() { "" } else { "_" };
         format!("{:04}{separator}{}.sql", self.version.0, self.name)
+    }
+
+    /// Fails if the file is too large to publish.
+    pub fn check_size(&self) -> Result<()> {
+        match self.name.len() + self.text.len() {
+            0..=MAX_MIGRATION_BYTES => Ok(()),
+            byte_count => {
+                Err(MigrateError::TooLarge { file_name: self.get_file_name(), byte_count })
+            }
+        }
     }
 
     /// Returns the text with LF line endings, also inside string literals.

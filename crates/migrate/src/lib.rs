@@ -24,6 +24,7 @@ mod file;
 mod lineage;
 mod passage;
 mod plan;
+mod rules;
 mod run;
 mod step;
 

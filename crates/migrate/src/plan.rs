@@ -10,6 +10,7 @@ use anabranch_tree::{BulkContext, NodeStore};
 use crate::compile::compile_migration;
 use crate::execute::{Failures, Previous, StepError, StepExecutor};
 use crate::lineage::LineageEntry;
+use crate::rules::Rules;
 use crate::run::{RunState, StepState, Tables};
 use crate::step::{Operation, Regroup, Step};
 use crate::{
@@ -27,6 +28,7 @@ pub struct Plan {
     steps: Vec<Step>,
     lineage_map: LineageMap,
     hash: [u8; HASH_LENGTH],
+    is_refused: bool,
 }
 
 /// One pass of a migration over the rows of a table.
@@ -76,7 +78,22 @@ impl std::fmt::Display for StepDescription {
 impl Plan {
     /// Compiles `file`, which must create the version after `previous`. No rows are read.
     pub fn compile(previous: &Arc<Schema>, file: &MigrationFile) -> Result<Self> {
-        let compilation = compile_migration(previous, file)?;
+        file.check_size()?;
+        Self::compile_with_rules(previous, file, Rules::for_new_migration())
+    }
+
+    /// Like [`Plan::compile`], for a migration that an earlier release may have applied already. It
+    /// accepts what that release accepted, as far as possible; see [`Plan::is_refused`].
+    pub fn compile_applied(previous: &Arc<Schema>, file: &MigrationFile) -> Result<Self> {
+        Self::compile_with_rules(previous, file, Rules::for_applied_migration())
+    }
+
+    fn compile_with_rules(
+        previous: &Arc<Schema>,
+        file: &MigrationFile,
+        rules: Rules,
+    ) -> Result<Self> {
+        let compilation = compile_migration(previous, file, rules)?;
         let mut hasher = Hasher::with_domain("anabranch migration plan");
         hasher.update(&compilation.schema.chain_hash.0);
         for step in &compilation.steps {
@@ -90,18 +107,14 @@ impl Plan {
             steps: compilation.steps,
             lineage_map: compilation.lineage_map,
             hash: hasher.finalize(),
+            is_refused: compilation.is_refused,
         })
     }
 
-    /// Like [`Plan::compile`], for a migration that an earlier release may have applied already. It
-    /// accepts what that release accepted, as far as possible; see [`Plan::is_refused`].
-    pub fn compile_applied(previous: &Arc<Schema>, file: &MigrationFile) -> Result<Self> {
-        Self::compile(previous, file)
-    }
-
-    /// Returns whether [`Plan::compile`] refuses the migration.
+    /// Returns whether the result of this applied migration can differ between clones, so that it
+    /// must not be recomputed.
     pub fn is_refused(&self) -> bool {
-        false
+        self.is_refused
     }
 
     /// Returns which tables and columns the result depends on.

@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
+use anabranch_frontend::PrintedQuery;
 use anabranch_sql::DeterministicEngine;
 use anabranch_table::{ColumnId, ContentKey, IndexId, Schema, TableId, TableSchema, Value};
 use parking_lot::Mutex;
 
-use crate::analysis::Reference;
+use crate::analysis::{Reference, Variation};
 
 pub(crate) struct Step {
     /// The file name and line of the statement.
@@ -129,7 +130,9 @@ pub(crate) enum Validation {
 
 /// A SELECT whose last column is the origin, unless that is [`Origin::Whole`].
 pub(crate) struct Query {
-    pub sql: String,
+    pub printed: PrintedQuery,
+    /// One element for each result column.
+    pub variations: Vec<Variation>,
     /// Whether the cost is proportional to the number of selected source rows, so that they can be
     /// evaluated in many small batches.
     pub is_batchable: bool,

@@ -7,7 +7,7 @@
 use std::ops::{Bound, ControlFlow};
 use std::sync::Arc;
 
-use anabranch_frontend::{Catalog, ColumnReads, PrintedQuery, print_query, resolve_query};
+use anabranch_frontend::{ColumnReads, PrintedQuery};
 use anabranch_table::{Key, Row, Schema, Snapshot, TableId};
 use anabranch_tree::NodeStore;
 use bytes::Bytes;
@@ -83,17 +83,6 @@ impl DeterministicEngine {
         Self::default()
     }
 
-    /// Prepares `sql` without running it.
-    pub fn analyze_query(
-        &mut self,
-        schema: &Arc<Schema>,
-        sql: &str,
-        source_table: Option<TableId>,
-    ) -> Result<(), SqlError> {
-        let query = resolve_query(&Catalog { source_table, ..Catalog::new(schema) }, sql)?;
-        self.check_query(schema, &print_query(&query), source_table)
-    }
-
     /// Fails unless SQLite accepts `query` and all its functions are deterministic.
     pub fn check_query(
         &mut self,
@@ -104,25 +93,8 @@ impl DeterministicEngine {
         self.compile(schema, query, source_table).map(drop)
     }
 
-    /// Runs `sql` on `snapshot` and passes each row to `visit`. A value has its declared type if its
-    /// result column is a plain table column.
-    pub fn run_query(
-        &mut self,
-        nodes: &NodeStore,
-        snapshot: &Snapshot,
-        sql: &str,
-        source: Option<&SourceRows>,
-        limits: &QueryLimits,
-        visit: &mut dyn FnMut(Row) -> ControlFlow<()>,
-    ) -> Result<(), SqlError> {
-        let source_table = source.map(|source| source.table);
-        let query =
-            resolve_query(&Catalog { source_table, ..Catalog::new(&snapshot.schema) }, sql)?;
-        self.run_printed(nodes, snapshot, &print_query(&query), source, limits, visit)
-    }
-
     /// Runs `query` on `snapshot` and passes each row to `visit`.
-    pub fn run_printed(
+    pub fn run_query(
         &mut self,
         nodes: &NodeStore,
         snapshot: &Snapshot,

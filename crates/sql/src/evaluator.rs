@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_frontend::{
-    Expression, ExpressionKind, Operator, ValueType, resolve_constant, resolve_stored_check,
+    Expression, ExpressionKind, Operator, Select, ValueType, resolve_constant, resolve_stored_check,
 };
 use anabranch_table::{Key, Row, RowChange, TableId, TableSchema, Value, Violation};
 
@@ -35,8 +35,17 @@ fn compile_negation(
 
 /// Returns the value of a deterministic expression that reads no column.
 pub fn evaluate_constant(expression: &str) -> Result<Value, SqlError> {
+    evaluate_query(resolve_constant(expression)?)
+}
+
+/// As [`evaluate_constant`], for an expression that is resolved.
+pub fn evaluate_expression(expression: Expression) -> Result<Value, SqlError> {
+    evaluate_query(Select::new(vec![expression.into()], Vec::new()).into())
+}
+
+fn evaluate_query(query: anabranch_frontend::Query) -> Result<Value, SqlError> {
     let connection = open_connection()?;
-    let query = connection.compile(resolve_constant(expression)?)?;
+    let query = connection.compile(query)?;
     Ok(connection
         .evaluate(&query, &[], Row::new())?
         .and_then(|mut row| row.pop())

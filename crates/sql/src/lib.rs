@@ -27,19 +27,20 @@ mod scan;
 mod session;
 mod sqlite;
 mod statement;
-mod syntax;
 mod transaction;
 mod violation;
 
 pub use anabranch_frontend::{
-    ConflictPolicy, DmlVerb, KEY_COLUMN, SOURCE_TABLE, StatementError, Token, TokenKind,
-    TokenReader, contains_phrase, get_source_text, quote_identifier, split_list, split_statements,
-    tokenize,
+    ConflictPolicy, DmlVerb, KEY_COLUMN, SOURCE_TABLE, StatementError, Token, TokenEdits,
+    TokenKind, TokenReader, contains_phrase, get_source_text, quote_identifier, split_list,
+    split_statements, tokenize,
 };
 pub use deterministic::{DeterministicEngine, QueryInfo, QueryLimits, RowSelection, SourceRows};
 pub use engine::{Engine, InterruptHandle, describe_views};
 pub use error::SqlError;
-pub use evaluator::{CheckEvaluator, evaluate_constant, find_check_violations};
+pub use evaluator::{
+    CheckEvaluator, evaluate_constant, evaluate_expression, find_check_violations,
+};
 pub use extension::{ExternalFunction, ExternalRows, ExternalTable};
 pub use range_set::{MAX_RANGE_COUNT, RangeSet};
 pub use read_log::{ReadColumns, ReadLog};
@@ -47,7 +48,4 @@ pub use read_set::{ReadSet, Scan, TableReads};
 pub use result::{Description, Outcome, ResultColumn, ResultSet, RowSink};
 pub use sqlite::DETERMINISTIC_FUNCTIONS;
 pub use statement::{Statement, StatementKind, parse_statements};
-pub use syntax::{
-    Assignment, Dml, DmlAction, InsertSource, Selection, TokenEdits, Upsert, translate_dialect,
-};
 pub use transaction::Transaction;

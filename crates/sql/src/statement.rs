@@ -98,7 +98,7 @@ pub fn parse_statements(script: &str) -> Result<Vec<Statement>, SqlError> {
 }
 
 /// Returns an error unless the parentheses of `tokens` are balanced and within the depth limit.
-pub(crate) fn check_parentheses(tokens: &[Token<'_>]) -> Result<(), SqlError> {
+fn check_parentheses(tokens: &[Token<'_>]) -> Result<(), SqlError> {
     let mut depth = 0_usize;
     for token in tokens {
         if token.is_symbol("(") {
@@ -115,7 +115,7 @@ pub(crate) fn check_parentheses(tokens: &[Token<'_>]) -> Result<(), SqlError> {
 }
 
 /// Consumes a leading `WITH` clause and returns its tokens, which are empty without one.
-pub(crate) fn take_with_clause<'t, 'a>(reader: &mut TokenReader<'t, 'a>) -> &'t [Token<'a>] {
+fn take_with_clause<'t, 'a>(reader: &mut TokenReader<'t, 'a>) -> &'t [Token<'a>] {
     let verbs = ["SELECT", "VALUES", "INSERT", "REPLACE INTO", "UPDATE", "DELETE"];
     if reader.peek().is_some_and(|token| token.is_keyword("WITH")) {
         reader.take_until(&verbs)

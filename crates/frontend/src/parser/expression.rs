@@ -320,11 +320,13 @@ fn parse_column_or_call<'a>(parser: &mut Parser<'_, 'a>) -> Result<Expression<'a
     if parser.reader.is_next(&["("]) {
         return parse_call(parser, name);
     }
-    let mut column = Box::new(ColumnName { table: None, name, is_quoted });
+    let offset = parser.name_offset;
+    let mut column = Box::new(ColumnName { table: None, name, table_offset: 0, offset, is_quoted });
     // The second part of `schema.table.column` replaces the first as the table.
     for _ in 0..2 {
         if column.table.as_deref().is_none_or(is_schema_name) && parser.accept(".") {
             column.table = Some(std::mem::replace(&mut column.name, parser.expect_name()?));
+            column.table_offset = std::mem::replace(&mut column.offset, parser.name_offset);
         }
     }
     Ok(ExpressionKind::Column(column).into())

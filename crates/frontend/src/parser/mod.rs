@@ -60,6 +60,7 @@ fn parse_text<'a, T>(
         parameter_numbers: HashMap::new(),
         parameter_count: 0,
         has_query: false,
+        name_offset: 0,
     };
     let tree = parse(&mut parser)?;
     parser.reader.expect_end()?;
@@ -85,6 +86,8 @@ struct Parser<'t, 'a> {
     parameter_numbers: HashMap<&'a str, usize>,
     parameter_count: usize,
     has_query: bool,
+    /// The byte offset of the last name.
+    name_offset: usize,
 }
 
 impl<'a> Parser<'_, 'a> {
@@ -149,7 +152,9 @@ impl<'a> Parser<'_, 'a> {
     }
 
     fn accept_name(&mut self) -> Option<Name<'a>> {
-        let name = get_name(self.reader.peek()?)?;
+        let token = self.reader.peek()?;
+        let name = get_name(token)?;
+        self.name_offset = token.offset;
         self.reader.take(1);
         Some(name)
     }

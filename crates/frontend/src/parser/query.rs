@@ -92,7 +92,7 @@ pub(super) fn parse_output<'a>(parser: &mut Parser<'_, 'a>) -> Result<Output<'a>
         && let Some(table) = get_name(table)
     {
         parser.reader.take(3);
-        return Ok(Output::Star(Some(table)));
+        return Ok(Output::Star(Some((table, tokens[0].offset))));
     }
     let expression = parse_expression(parser)?;
     let token_count = tokens.len() - parser.reader.get_remaining().len();
@@ -240,7 +240,8 @@ fn parse_item<'a>(parser: &mut Parser<'_, 'a>) -> Result<Join<'a>> {
 /// Parses the name of a table, or the call of a table-valued function.
 pub(super) fn parse_named_source<'a>(parser: &mut Parser<'_, 'a>) -> Result<Source<'a>> {
     let (name, has_schema) = parser.expect_table_name()?;
+    let offset = parser.name_offset;
     let has_arguments = parser.reader.is_next(&["("]);
     let arguments = has_arguments.then(|| parse_expression_list(parser)).transpose()?;
-    Ok(Source::Named { name, has_schema, arguments })
+    Ok(Source::Named { name, offset, has_schema, arguments })
 }

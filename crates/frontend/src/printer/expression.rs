@@ -7,8 +7,8 @@ use super::names::ColumnNames;
 use super::query::write_subquery;
 use crate::operators::{Keywords, Precedence};
 use crate::{
-    Call, ColumnReference, Expression, ExpressionKind, NORMALIZE_FUNCTION, Operator, PACK_FUNCTION,
-    Query, SortTerm, SubqueryKind, ValueType, Window,
+    Arm, Call, ColumnReference, Expression, ExpressionKind, NORMALIZE_FUNCTION, Operator,
+    PACK_FUNCTION, Query, SortTerm, SubqueryKind, ValueType, Window,
 };
 
 pub(super) fn write_expression(printer: &mut Printer<'_>, expression: &Expression) {
@@ -34,6 +34,12 @@ pub(super) fn write_expression(printer: &mut Printer<'_>, expression: &Expressio
         ExpressionKind::Position(index) => printer.write_value(index + 1),
         ExpressionKind::Operation(Operator::MergedColumn) => {
             write_merged_column(printer, expression)
+        }
+        ExpressionKind::Operation(Operator::InQuery) if !is_searchable(operands) => {
+            // The unary plus keeps SQLite from passing the condition to a virtual table.
+            printer.write_text("+(");
+            write_operation(printer, Operator::InQuery, operands);
+            printer.write_text(")");
         }
         ExpressionKind::Operation(operator) => write_operation(printer, *operator, operands),
         ExpressionKind::Collate(name) => {
@@ -104,6 +110,32 @@ fn write_operation(printer: &mut Printer<'_>, operator: Operator, operands: &[Ex
             }
         }
     }
+}
+
+/// Returns whether a virtual table finds all matches of `IN (SELECT ...)` with these `operands`.
+///
+/// SQLite does not report a collation of the subquery to the table. It also presents each element of
+/// a row value as a plain equality, which it checks with the affinity of the left side alone.
+fn is_searchable(operands: &[Expression]) -> bool {
+    let [left, Expression { kind: ExpressionKind::Subquery(_, query), .. }] = operands else {
+        return true;
+    };
+    let is_row = left.kind == ExpressionKind::Operation(Operator::Row);
+    let mut elements = left.operands.iter().enumerate().filter(|_| is_row);
+    let needs_affinity = elements.any(|(index, element)| {
+        let kinds = element.value_type | query.get_column_type(index);
+        kinds.intersects(ValueType::ANY_TEXT) && kinds.intersects(ValueType::ANY_NUMBER)
+    });
+    let needs_collation = query.arms.iter().any(|arm| match arm {
+        Arm::Select(select) => select.results.iter().any(|it| has_collation(&it.expression)),
+        Arm::Values(rows) => rows.iter().flatten().any(has_collation),
+    });
+    !needs_affinity && !needs_collation
+}
+
+fn has_collation(expression: &Expression) -> bool {
+    matches!(expression.kind, ExpressionKind::Collate(_))
+        || expression.operands.iter().any(has_collation)
 }
 
 fn write_enclosed(printer: &mut Printer<'_>, prefix: &str, list: &[Expression], suffix: &[&str]) {

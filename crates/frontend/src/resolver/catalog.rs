@@ -15,12 +15,14 @@ pub struct Catalog<'a> {
     pub source_table: Option<TableId>,
     /// Returns the columns of a table that the caller implements. The hidden ones are its arguments.
     pub find_external_table: Option<TableFinder<'a>>,
+    /// Whether an operation on the wrong types has SQLite's result, as stored SQL may rely on.
+    pub is_lenient: bool,
 }
 
 impl<'a> Catalog<'a> {
     /// Returns a catalog of `schema` and SQLite's JSON tables.
     pub fn new(schema: &'a Schema) -> Self {
-        Self { schema, source_table: None, find_external_table: None }
+        Self { schema, source_table: None, find_external_table: None, is_lenient: false }
     }
 
     /// Returns the columns of a table that is not in the schema. `name` is in lower case.

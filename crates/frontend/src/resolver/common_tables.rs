@@ -153,7 +153,10 @@ pub(super) fn resolve_view<'c>(context: &mut Context<'c>, view: &'c View) -> Res
     }
     context.views.insert(&view.name, None);
     let start = context.budget.start_measurement();
+    // The names in a view are not in the text of the statement.
+    let occurrences = std::mem::take(&mut context.occurrences);
     let query = resolve_query(context, Environment::default(), query)?;
+    context.occurrences = occurrences;
     let definition = Definition {
         size: context.budget.finish_measurement(start),
         columns: name_columns(&view.name, &view.column_names, &query)?,

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use super::Catalog;
+use super::occurrences::Occurrences;
 use crate::limits::{
     MAX_EXPANDED_NODE_COUNT, MAX_EXPRESSION_DEPTH, MAX_NESTING_DEPTH, check_limit,
 };
@@ -16,6 +17,7 @@ pub(super) struct Context<'c> {
     pub parameter_types: &'c [ValueType],
     pub inference: Inference,
     pub budget: Budget,
+    pub occurrences: Occurrences,
     /// The views that the statement has used, by name. One that is being resolved is `None`.
     pub views: HashMap<&'c str, Option<Definition>>,
 }
@@ -30,9 +32,10 @@ impl<'c> Context<'c> {
         Self {
             catalog,
             parameter_types,
-            inference: Inference { parameters, is_lenient: false },
+            inference: Inference { parameters, is_lenient: catalog.is_lenient },
             budget: Budget { written_node_count: parsed.size, ..Budget::default() },
             views: HashMap::new(),
+            occurrences: Occurrences::default(),
         }
     }
 }

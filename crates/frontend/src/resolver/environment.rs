@@ -35,6 +35,7 @@ pub(super) struct ResultColumn {
     pub output: Output,
     /// Whether its name is an alias, which is also true of the columns of `*`.
     pub has_alias: bool,
+    pub is_from_star: bool,
     pub has_aggregate: bool,
     pub has_window: bool,
     pub size: Size,

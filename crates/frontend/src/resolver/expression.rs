@@ -92,7 +92,9 @@ fn create_node(
             (ExpressionKind::Parameter(*index), *value_type)
         }
         Syntax::Column(name) => {
-            return Ok(environment.resolve_column(&mut context.budget, name)?.expression);
+            let value = environment.resolve_column(&mut context.budget, name)?.expression;
+            context.occurrences.record_column(name, &value);
+            return Ok(value);
         }
         Syntax::Operation(operator) => {
             return create_operation(&mut context.inference, *operator, operands);

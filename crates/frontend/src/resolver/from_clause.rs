@@ -107,6 +107,7 @@ fn resolve_item(
             Item::new(String::new(), Source::Joins(joins), [].into())
         }
     };
+    context.occurrences.record_item(join, &item);
     if let Some(alias) = &join.alias {
         item.name = alias.to_string();
     }

@@ -11,10 +11,12 @@ mod dml;
 mod environment;
 mod expression;
 mod from_clause;
+mod occurrences;
 mod query;
 mod select;
 mod window;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_table::{Schema, TableSchema};
@@ -22,6 +24,7 @@ pub use catalog::Catalog;
 use context::Context;
 use environment::{Environment, Scope};
 use from_clause::FromClause;
+pub use occurrences::SchemaObject;
 
 use crate::parser::{parse_expression, parse_statement};
 use crate::syntax::Statement;
@@ -76,6 +79,22 @@ pub fn resolve_query(catalog: &Catalog<'_>, text: &str) -> Result<Query> {
         Resolved { action: Action::Query(query), is_explain: false, .. } => Ok(query),
         _ => Err(create_query_error(text)),
     }
+}
+
+/// As [`resolve_query`], and also returns the byte offsets of the names that denote `object`.
+pub fn find_occurrences(
+    catalog: &Catalog<'_>,
+    text: &str,
+    object: SchemaObject,
+) -> Result<(Query, BTreeSet<usize>)> {
+    let parsed = parse_statement(text)?;
+    let (Statement::Query(query), false) = &parsed.tree else {
+        return Err(create_query_error(text));
+    };
+    let mut context = Context::new(catalog, &parsed, &[]);
+    context.occurrences.object = Some(object);
+    let query = query::resolve_query(&mut context, Environment::default(), query)?;
+    Ok((query, context.occurrences.offsets))
 }
 
 fn create_query_error(text: &str) -> StatementError {

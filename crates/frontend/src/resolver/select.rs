@@ -30,7 +30,7 @@ impl<'s> SortKeys<'s> {
             if !self.is_compound {
                 *key = Some(resolve_term(context, scope, term, Clause::OrderBy)?);
             } else if let (None, Some(results)) = (&key, scope.results) {
-                let index = match find_result(results, term, Clause::OrderBy)? {
+                let index = match find_result(context, results, term, Clause::OrderBy)? {
                     None => find_equal_result(context, scope, results, term.skip_modifiers())?,
                     index => index,
                 };
@@ -97,7 +97,7 @@ pub(super) fn resolve_results(
     for output in outputs {
         match output {
             syntax::Output::Star(table) => {
-                expand_star(context, scope, table.as_deref(), &mut columns)?
+                expand_star(context, scope, table.as_ref(), &mut columns)?
             }
             syntax::Output::Expression { expression, alias, text } => {
                 let earlier_counts = (bindings.aggregate_count.get(), bindings.window_count.get());
@@ -113,6 +113,7 @@ pub(super) fn resolve_results(
                 columns.push(ResultColumn {
                     output: Output { name, expression: resolved },
                     has_alias: alias.is_some(),
+                    is_from_star: false,
                     has_aggregate: bindings.aggregate_count.get() > earlier_counts.0,
                     has_window: bindings.window_count.get() > earlier_counts.1,
                     size,
@@ -127,17 +128,22 @@ pub(super) fn resolve_results(
 fn expand_star(
     context: &mut Context<'_>,
     scope: &Scope<'_>,
-    table: Option<&str>,
+    table: Option<&(syntax::Name<'_>, usize)>,
     columns: &mut Vec<ResultColumn>,
 ) -> Result<()> {
     let outputs = match table {
-        Some(table) => scope.bindings.expand_table_star(table)?,
+        Some((table, offset)) => {
+            let outputs = scope.bindings.expand_table_star(table)?;
+            context.occurrences.record_qualifier(*offset, &outputs[0].expression);
+            outputs
+        }
         None => scope.bindings.expand_star()?,
     };
     context.budget.add_subtree(Size::from_node_count(outputs.len()))?;
     columns.extend(outputs.into_iter().map(|output| ResultColumn {
         output,
         has_alias: true,
+        is_from_star: true,
         has_aggregate: false,
         has_window: false,
         size: Size::EXPRESSION,
@@ -172,7 +178,7 @@ fn resolve_term(
     clause: Clause,
 ) -> Result<Expression> {
     if let Some(results) = scope.results
-        && let Some(index) = find_result(results, term, clause)?
+        && let Some(index) = find_result(context, results, term, clause)?
     {
         return Ok(copy_collation(term, scope.read_result(&mut context.budget, results, index)?));
     }
@@ -182,13 +188,20 @@ fn resolve_term(
 /// Returns the index of the result column that the whole `term` denotes by number. In `ORDER BY` it
 /// can also be an alias, which there hides a column.
 fn find_result(
+    context: &mut Context<'_>,
     results: &Results,
     term: &syntax::Expression<'_>,
     clause: Clause,
 ) -> Result<Option<usize>> {
     let (term, column_count) = (term.skip_modifiers(), results.columns.len());
     if let (Syntax::Column(column), Clause::OrderBy) = (&term.kind, clause) {
-        return Ok(results.find_alias(&column.name).filter(|_| column.table.is_none()));
+        let index = results.find_alias(&column.name).filter(|_| column.table.is_none());
+        if let Some(result) = index.map(|index| &results.columns[index])
+            && result.is_from_star
+        {
+            context.occurrences.record_column(column, &result.output.expression);
+        }
+        return Ok(index);
     }
     match get_ordinal(term) {
         Some(number) if number < 1 || number as usize > column_count => {

@@ -1,9 +1,11 @@
 //! SQL text as tokens.
 
+mod edits;
 mod keywords;
 mod lexer;
 mod reader;
 
+pub use edits::TokenEdits;
 pub use keywords::is_keyword;
 pub(crate) use keywords::{KeywordClass, classify_keyword};
 pub use lexer::{

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_table::{ColumnId, Schema, TableId};
+use anabranch_table::{ColumnId, TableId};
 
 /// One occurrence of a table in a query.
 #[derive(Clone, Debug)]
@@ -56,15 +56,7 @@ pub(super) struct LinkCandidate {
 }
 
 /// Links each reference that `candidates` connect to the source, by a shortest chain.
-pub(super) fn resolve_links(
-    schema: &Schema,
-    references: &mut [Reference],
-    candidates: &[LinkCandidate],
-) {
-    let get_type = |reference: &Reference, column| {
-        let table = schema.get_table(reference.table)?;
-        Some(table.columns[table.get_column_index(column)?].column_type)
-    };
+pub(super) fn resolve_links(references: &mut [Reference], candidates: &[LinkCandidate]) {
     let mut linked: Vec<usize> =
         references.iter().position(|reference| reference.is_source).into_iter().collect();
     let mut next = 0;
@@ -73,12 +65,7 @@ pub(super) fn resolve_links(
         for &LinkCandidate { reference, condition, .. } in
             candidates.iter().filter(|candidate| candidate.parent == parent)
         {
-            // Values of different types can be equal in SQL and differ in an index.
-            let has_equal_types = condition.column.is_none_or(|column| {
-                get_type(&references[reference], column)
-                    == get_type(&references[parent], condition.parent_column)
-            });
-            if !has_equal_types || references[reference].is_source {
+            if references[reference].is_source {
                 continue;
             }
             let link = references[reference].link.get_or_insert_with(|| {

@@ -1,279 +1,209 @@
-//! Resolves the items of a FROM clause and records what join and WHERE conditions imply.
+//! Describes the items of a FROM clause, and records what join and WHERE conditions imply.
 
-use anabranch_sql::{KEY_COLUMN, SOURCE_TABLE, translate_dialect};
-use anabranch_table::{ColumnType, TableSchema};
-use sqlite3_parser::ast::{
-    Expr, FromClause, JoinConstraint, JoinOperator, JoinType, Literal, Operator, SelectTable,
+use anabranch_frontend::{
+    self as frontend, Expression, Join, Operator, Select, Source, TableRows, ValueType,
 };
+use anabranch_table::TableSchema;
 
+use super::closure::is_collated_text;
 use super::dependency::{LinkCandidate, LinkCondition};
-use super::select::{Analyzer, get_alias};
-use super::term::{Equality, Item, ItemColumn, Relation, RelationColumn, Term, UniqueKey};
-use super::{Reference, Usage, normalize_name, parse_select};
+use super::query::{Analyzer, Scope};
+use super::term::{
+    Core, Equality, Item, ItemColumn, Relation, RelationColumn, Term, TermKind, UniqueKey,
+};
+use super::{Reference, Usage, Variation};
 use crate::{MigrateError, Result};
 
-/// An item and the clauses around it, which are analyzed once all items are in scope.
-pub(super) struct Join<'a> {
-    item: usize,
-    join_type: JoinType,
-    constraint: Option<&'a JoinConstraint<'a>>,
-    arguments: &'a [Expr<'a>],
+/// The items whose rows all meet a condition.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Restriction {
+    All,
+    /// The right operand of a LEFT JOIN.
+    Item(usize),
+    None,
 }
 
-impl<'a> Analyzer<'a> {
-    pub fn create_items(&mut self, from: Option<&'a FromClause<'a>>) -> Result<Vec<Join<'a>>> {
-        let Some(from) = from else { return Ok(Vec::new()) };
-        let first = from.select.map(|table| (table, JoinType::INNER, None));
-        let others = from.joins.iter().flatten().map(|join| match join.operator {
-            JoinOperator::TypedJoin(Some(join_type)) => {
-                (&join.table, join_type, join.constraint.as_ref())
+impl Analyzer<'_> {
+    /// Analyzes the FROM clause of `select`, and pushes its scope.
+    pub fn enter_from_clause(&mut self, select: &Select) -> Result<()> {
+        let mut core = Core::default();
+        self.create_items(&select.from, false, &mut core)?;
+        if let Some(Source::Table(table, _)) = select.from.first().map(|join| &join.item.source) {
+            core.first_table = (!self.items[core.items[0]].is_nullable).then_some(table.id);
+        }
+        self.scopes.push(Scope { select: Some(select.id), core });
+        self.analyze_joins(&select.from, false)
+    }
+
+    /// Adds the items of `joins` to `core`. `is_nullable` states that an outer join encloses them.
+    fn create_items(&mut self, joins: &[Join], is_nullable: bool, core: &mut Core) -> Result<()> {
+        core.has_right_join |= has_right_join(joins);
+        for (index, Join { kind, item, .. }) in joins.iter().enumerate() {
+            let is_nullable =
+                is_nullable || has_right_join(&joins[index + 1..]) || kind.keeps_left_rows();
+            if let Source::Joins(nested) = &item.source {
+                self.create_items(nested, is_nullable, core)?;
+                continue;
             }
-            _ => (&join.table, JoinType::INNER, join.constraint.as_ref()),
-        });
-        let mut joins = Vec::new();
-        for (table, join_type, constraint) in first.into_iter().chain(others) {
-            let (mut item, alias, arguments) = match table {
-                SelectTable::Table(name, alias, _) => (
-                    self.create_named_item(normalize_name(name.name.0), name.db_name.is_some())?,
-                    alias,
-                    None,
-                ),
-                SelectTable::TableCall(name, arguments, alias) => {
-                    (create_function_item(normalize_name(name.name.0))?, alias, *arguments)
-                }
-                SelectTable::Select(select, alias) => (
-                    Item {
-                        relation: self.analyze_select(select, Usage::Rows, None)?,
-                        ..Item::default()
-                    },
-                    alias,
-                    None,
-                ),
-                SelectTable::Sub(..) => {
-                    return Err(MigrateError::unsupported("a parenthesized join"));
-                }
-            };
-            item.name = get_alias(alias.as_ref()).unwrap_or(item.name);
-            joins.push(Join {
-                item: self.items.len(),
-                join_type,
-                constraint,
-                arguments: arguments.unwrap_or_default(),
-            });
-            self.items.push(item);
+            let mut relation = self.describe_source(item)?;
+            for (column, resolved) in relation.columns.iter_mut().zip(&*item.columns) {
+                (column.name, column.value_type) = (resolved.name.clone(), resolved.value_type);
+            }
+            let is_recursion = matches!(item.source, Source::Recursion(_));
+            core.items.push(self.items.len());
+            core.item_ids.push(item.id);
+            self.items.push(Item { relation, is_recursion, is_nullable, ..Item::default() });
         }
-        Ok(joins)
+        Ok(())
     }
 
-    /// Resolves a common table, table or view. A name with a database qualifier is no common table.
-    pub fn create_named_item(&mut self, name: String, is_qualified: bool) -> Result<Item> {
-        let common_table = self
-            .common_tables
-            .iter()
-            .rposition(|table| normalize_name(table.definition.tbl_name.0) == name);
-        let source = self
-            .source
-            .filter(|_| name == SOURCE_TABLE)
-            .and_then(|table| self.schema.get_table(table));
-        let (mut relation, column_names) =
-            if let Some(index) = common_table.filter(|_| !is_qualified) {
-                let columns = self.common_tables[index].definition.columns.unwrap_or_default();
-                (
-                    self.expand_common_table(index, &name)?,
-                    columns.iter().map(|column| normalize_name(column.col_name.0)).collect(),
-                )
-            } else if let Some(table) = source.or_else(|| self.schema.find_table(&name)) {
-                let relation = self.add_reference(table, source.is_some());
-                return Ok(Item { name, relation, table: Some(table.id), ..Item::default() });
-            } else if let Some(view) = self.schema.find_view(&name) {
-                let sql = self.arena.alloc_str(&translate_dialect(&view.query)?);
-                let relation = self.analyze_view(parse_select(self.arena, sql)?);
-                let relation = relation
-                    .map_err(|error| error.qualify_cause(&format!("in view {}", view.name)))?;
-                (
-                    relation,
-                    view.column_names
-                        .iter()
-                        .map(|column| column.to_ascii_lowercase())
-                        .collect::<Vec<_>>(),
-                )
-            } else {
-                return Err(refuse_table(&name));
-            };
-        for (column, name) in relation.columns.iter_mut().zip(column_names) {
-            column.name = name;
+    fn describe_source(&mut self, item: &frontend::Item) -> Result<Relation> {
+        match &item.source {
+            Source::Table(table, rows) => Ok(self.add_reference(table, *rows == TableRows::Source)),
+            Source::Function { name, .. } => describe_function(name, &item.columns),
+            Source::Subquery(query) => self.analyze_query(query, Usage::Item),
+            Source::View { name, query } => self
+                .analyze_query(query, Usage::Item)
+                .map_err(|error| error.qualify_cause(&format!("in view {name}"))),
+            Source::CommonTable(table) => {
+                self.is_recursive |= table.is_recursive;
+                let recursion = table.is_recursive.then_some(table.id);
+                Ok(self.analyze_query_with_core(&table.query, Usage::Item, recursion)?.0)
+            }
+            Source::Recursion(id) => match self.anchors.iter().rfind(|anchor| anchor.0 == *id) {
+                Some((_, anchor)) => Ok(anchor.clone()),
+                None => Err(MigrateError::invalid(format!("circular reference: {}", item.name))),
+            },
+            Source::Joins(_) => unreachable!("nested joins are no item"),
         }
-        Ok(Item { name, relation, ..Item::default() })
-    }
-
-    /// SQLite expands a common table where it is used, so it sees the enclosing scopes of that use.
-    fn expand_common_table(&mut self, index: usize, name: &str) -> Result<Relation> {
-        let table = &mut self.common_tables[index];
-        if table.is_expanding {
-            self.is_recursive = true;
-            return table
-                .anchor
-                .clone()
-                .ok_or_else(|| MigrateError::invalid(format!("circular reference: {name}")));
-        }
-        table.is_expanding = true;
-        let (select, visible_count) = (table.definition.select, table.visible_count);
-        let invisible = self.common_tables.split_off(visible_count.min(self.common_tables.len()));
-        let relation = self.analyze_select(select, Usage::Rows, Some(index))?;
-        self.common_tables.extend(invisible);
-        (self.common_tables[index].is_expanding, self.common_tables[index].anchor) = (false, None);
-        Ok(relation)
     }
 
     fn add_reference(&mut self, table: &TableSchema, is_source: bool) -> Relation {
         let reference = self.references.len();
         self.references.push(Reference::new(table.id, is_source));
         let columns = table.columns.iter().map(|column| RelationColumn {
-            name: column.name.to_ascii_lowercase(),
-            is_integer: matches!(column.column_type, ColumnType::Integer | ColumnType::Boolean),
             is_non_null: !column.is_nullable,
-            is_hidden: column.is_hidden,
-            is_unstable: false,
             origin: Some((reference, column.id)),
-        });
-        let encoded_key = RelationColumn {
-            name: KEY_COLUMN.into(),
-            is_non_null: true,
-            is_hidden: true,
+            variation: Variation {
+                is_tied: false,
+                depends_on_other_rows: self
+                    .stored
+                    .dependent_columns
+                    .contains(&(table.id, column.id)),
+            },
             ..RelationColumn::default()
-        };
+        });
+        let encoded_key = RelationColumn { is_non_null: true, ..RelationColumn::default() };
         let unique_indexes =
             table.indexes.iter().filter(|index| index.is_unique).map(|index| &index.columns);
-        let keys = unique_indexes.chain([&table.primary_key]);
-        let keys = keys
-            .map(|key| key.iter().filter_map(|&column| table.get_column_index(column)).collect());
-        let keys = keys
+        let keys = (unique_indexes.chain([&table.primary_key]))
+            .map(|key| table.get_column_indexes(key).collect())
             .chain([vec![table.columns.len()]])
             .map(|columns| UniqueKey { columns, exempts_null: true });
-        Relation { columns: columns.chain([encoded_key]).collect(), keys: keys.collect() }
+        Relation {
+            columns: columns.chain([encoded_key]).collect(),
+            keys: keys.collect(),
+            has_input_rows: !self.stored.constant_tables.contains(&table.id),
+        }
     }
 
-    pub fn analyze_joins(&mut self, joins: Vec<Join<'a>>) -> Result<()> {
-        let scope = self.get_scope();
-        scope.core.items = joins.iter().map(|join| join.item).collect();
-        scope.has_right_join = joins.iter().any(|join| join.join_type.contains(JoinType::RIGHT));
-        let left_joins = joins.iter().filter(|join| join.join_type.contains(JoinType::LEFT));
-        scope.nullable_items = left_joins.map(|join| join.item).collect();
-        for (position, &Join { item, join_type, constraint, arguments }) in joins.iter().enumerate()
-        {
-            self.items[item].arguments = self.analyze_expressions(arguments)?;
-            let nullable_item = join_type.contains(JoinType::LEFT).then_some(item);
-            let columns =
-                self.items[item].relation.columns.iter().filter(|column| !column.is_hidden);
-            let merged_names: Vec<String> = match constraint {
-                Some(JoinConstraint::On(condition)) => {
-                    self.analyze_condition(condition, nullable_item)?;
-                    continue;
-                }
-                Some(JoinConstraint::Using(names)) => {
-                    names.iter().map(|name| normalize_name(name.0)).collect()
-                }
-                None if join_type.contains(JoinType::NATURAL) => {
-                    columns.map(|column| column.name.clone()).collect()
-                }
-                None => continue,
-            };
-            let mut equalities = Vec::new();
-            for name in merged_names {
-                let left = joins[..position]
-                    .iter()
-                    .find_map(|join| self.find_item_column(join.item, &name));
-                if let (Some(left), Some(right)) = (left, self.find_item_column(item, &name)) {
-                    self.items[item].merged_columns.push(right.index);
-                    equalities.push((self.read_column(left)?, self.read_column(right)?));
-                }
+    fn analyze_joins(&mut self, joins: &[Join], is_nullable: bool) -> Result<()> {
+        let is_nullable = is_nullable || has_right_join(joins);
+        for Join { kind, item, condition } in joins {
+            let is_outer = is_nullable || kind.keeps_left_rows();
+            let mut restriction = if is_outer { Restriction::None } else { Restriction::All };
+            if let Source::Joins(nested) = &item.source {
+                self.analyze_joins(nested, is_outer)?;
+            } else if is_outer && !is_nullable {
+                restriction = Restriction::Item(self.find_item(item.id));
             }
-            let inputs: Vec<Term> = equalities.iter().map(|(left, _)| left.clone()).collect();
-            self.add_equalities(&equalities, nullable_item, &inputs);
+            if let Source::Function { arguments, .. } = &item.source {
+                let index = self.find_item(item.id);
+                self.items[index].arguments = Some(self.analyze_expressions(arguments)?);
+            }
+            self.analyze_condition(condition.as_ref(), restriction)?;
         }
         Ok(())
     }
 
-    pub fn find_item_column(&self, item: usize, name: &str) -> Option<ItemColumn> {
-        let index =
-            self.items[item].relation.columns.iter().position(|column| column.name == name)?;
-        Some(ItemColumn { item, index })
+    pub fn analyze_filter(&mut self, filter: &Expression) -> Result<()> {
+        self.analyze_condition(Some(filter), Restriction::All)
     }
 
-    /// Analyzes a WHERE or ON condition. That of a LEFT JOIN restricts only `nullable_item`.
-    pub fn analyze_condition(
+    fn analyze_condition(
         &mut self,
-        condition: &'a Expr<'a>,
-        nullable_item: Option<usize>,
+        condition: Option<&Expression>,
+        restriction: Restriction,
     ) -> Result<()> {
         let first_read = self.read_columns.len();
-        let (mut conjuncts, mut equalities) = (vec![condition], Vec::new());
+        let condition = self.analyze_expressions(condition)?.pop();
+        if let Restriction::Item(item) = restriction {
+            let inputs = self.list_reads_since(first_read, |column| column.item != item);
+            self.items[item].match_inputs = Some(inputs);
+        }
+        let mut conjuncts = Vec::from_iter(&condition);
         while let Some(conjunct) = conjuncts.pop() {
-            match conjunct {
-                Expr::Binary(left, Operator::And, right) => conjuncts.extend([*right, *left]),
-                Expr::Parenthesized(inner) if inner.len() == 1 => conjuncts.push(&inner[0]),
-                Expr::Binary(left, Operator::Equals, right)
-                    if ![left, right].iter().any(|side| matches!(side, Expr::Collate(..))) =>
-                {
-                    equalities
-                        .push((self.analyze_expression(left)?, self.analyze_expression(right)?));
+            match (&conjunct.kind, &conjunct.operands[..]) {
+                (TermKind::Operation(Operator::And), [left, right]) => {
+                    conjuncts.extend([right, left])
                 }
-                Expr::IsNull(operand)
-                | Expr::Binary(operand, Operator::Is, Expr::Literal(Literal::Null))
-                    if nullable_item.is_none() =>
+                (TermKind::Operation(Operator::Equal), [left, right])
+                    if !is_collated_text(left) && !is_collated_text(right) =>
                 {
-                    let operand = self.analyze_expression(operand)?;
-                    self.add_null_guard(&operand);
+                    self.add_equality(left, right, restriction);
+                    self.add_equality(right, left, restriction);
                 }
-                _ => drop(self.analyze_expression(conjunct)?),
+                (TermKind::Operation(Operator::Is), [operand, other])
+                    if restriction == Restriction::All && other.kind == TermKind::Null =>
+                {
+                    self.add_null_guard(operand)
+                }
+                _ => {}
             }
         }
-        let inputs = self.list_reads_since(first_read, |column| {
-            Some(column.item) != nullable_item && nullable_item.is_some()
-        });
-        self.add_equalities(&equalities, nullable_item, &inputs);
+        self.get_core().conditions.extend(condition);
         Ok(())
     }
 
-    /// Records `left = right` pairs. Whether a LEFT JOIN finds a row depends on all `join_inputs`.
-    fn add_equalities(
-        &mut self,
-        equalities: &[(Term, Term)],
-        nullable_item: Option<usize>,
-        join_inputs: &[Term],
-    ) {
-        if self.get_scope().has_right_join {
-            return;
+    /// Records what `term = other` implies for `term`, if it is a column that the condition restricts.
+    fn add_equality(&mut self, term: &Term, other: &Term, restriction: Restriction) {
+        let Some(column) = term.get_column() else { return };
+        let mut inputs = match restriction {
+            Restriction::All if self.get_core().items.contains(&column.item) => Vec::new(),
+            // Without a match the column is NULL instead.
+            Restriction::Item(item) if item == column.item => {
+                self.items[item].match_inputs.clone().unwrap_or_default()
+            }
+            _ => return,
+        };
+        // Both '5' and '05' equal a numeric column that holds 5.
+        let is_ambiguous = self.rules.is_new
+            && term.has_affinity(ValueType::TEXT | ValueType::JSON)
+            && other.has_affinity(ValueType::ANY_NUMBER);
+        if !is_ambiguous {
+            inputs.push(other.clone());
+            self.get_core().equalities.push(Equality { column, inputs });
         }
-        for (term, other) in
-            equalities.iter().flat_map(|(left, right)| [(left, right), (right, left)])
-        {
-            let Some(column) = term.get_column() else { continue };
-            let core = &mut self.get_scope().core;
-            if !core.items.contains(&column.item)
-                || nullable_item.is_some_and(|item| item != column.item)
-            {
-                continue;
-            }
-            let inputs = if nullable_item.is_some() {
-                [join_inputs, std::slice::from_ref(other)].concat()
-            } else {
-                vec![other.clone()]
-            };
-            core.equalities.push(Equality { column, inputs });
+        if !self.get_core().has_right_join {
+            self.add_lookup(column, other);
+        }
+    }
 
-            let Some((reference, column_id)) = self.get_column(column).origin else { continue };
-            if other.list_columns().next().is_none() {
-                self.references[reference].constant_columns.insert(column_id);
-            } else if other.list_columns().all(|other| other.item != column.item) {
-                self.references[reference].lookup_columns.insert(column_id);
-            }
-            if let Some((parent, parent_column)) =
+    /// Records that only the rows with `column = other` of a table reference contribute.
+    fn add_lookup(&mut self, column: ItemColumn, other: &Term) {
+        let Some((reference, column_id)) = self.get_column(column).origin else { return };
+        if other.list_columns().next().is_none() {
+            self.references[reference].constant_columns.insert(column_id);
+        } else if other.list_columns().all(|other| other.item != column.item) {
+            self.references[reference].lookup_columns.insert(column_id);
+        }
+        // Values of different types can be equal in SQL and differ in an index.
+        if other.value_type == self.get_column(column).value_type
+            && let Some((parent, parent_column)) =
                 other.get_column().and_then(|other| self.get_column(other).origin)
-            {
-                let condition = LinkCondition { column: Some(column_id), parent_column };
-                self.link_candidates.push(LinkCandidate { reference, parent, condition });
-            }
+        {
+            let condition = LinkCondition { column: Some(column_id), parent_column };
+            self.link_candidates.push(LinkCandidate { reference, parent, condition });
         }
     }
 
@@ -281,7 +211,7 @@ impl<'a> Analyzer<'a> {
     fn add_null_guard(&mut self, operand: &Term) {
         let Some(column) = operand.get_column() else { return };
         let Some((parent, parent_column)) = self.get_column(column).origin else { return };
-        let items = self.get_scope().core.items.clone();
+        let items = self.get_core().items.clone();
         // Only the source is never extended with NULLs by an outer join.
         if items.contains(&column.item) || !self.references[parent].is_source {
             return;
@@ -295,27 +225,30 @@ impl<'a> Analyzer<'a> {
     }
 }
 
-fn create_function_item(name: String) -> Result<Item> {
-    let key_names: &[&str] = match name.as_str() {
-        "json_each" => &["key", "fullkey"],
-        "json_tree" => &["fullkey"],
-        _ => return Err(refuse_table(&name)),
-    };
-    let names = ["key", "value", "type", "atom", "id", "parent", "fullkey", "path", "json", "root"];
-    let columns = names.map(|name| RelationColumn {
-        name: name.into(),
-        is_hidden: matches!(name, "json" | "root"),
-        is_unstable: matches!(name, "id" | "parent"),
-        ..RelationColumn::default()
-    });
-    let keys = (0..names.len()).filter(|&index| key_names.contains(&names[index]));
-    let keys = keys.map(|index| UniqueKey { columns: vec![index], exempts_null: false }).collect();
-    Ok(Item { name, relation: Relation { columns: columns.into(), keys }, ..Item::default() })
+fn has_right_join(joins: &[Join]) -> bool {
+    joins.iter().any(|join| join.kind.keeps_right_rows())
 }
 
-fn refuse_table(name: &str) -> MigrateError {
-    let cause = format!(
-        "{name} is not a table or view of the schema, so its rows may differ between clones"
-    );
-    MigrateError::nondeterministic(cause, "read only tables, views, json_each() and json_tree()")
+fn describe_function(name: &str, columns: &[frontend::Column]) -> Result<Relation> {
+    let key_names: &[&str] = match name {
+        "json_each" => &["key", "fullkey"],
+        "json_tree" => &["fullkey"],
+        _ => {
+            let cause = format!(
+                "{name} is not a table or view of the schema, so its rows may differ between clones"
+            );
+            let hint = "read only tables, views, json_each() and json_tree()";
+            return Err(MigrateError::nondeterministic(cause, hint));
+        }
+    };
+    let keys = (0..columns.len()).filter(|&index| key_names.contains(&&*columns[index].name));
+    let describe_column = |column: &frontend::Column| RelationColumn {
+        is_unstable: matches!(&*column.name, "id" | "parent"),
+        ..RelationColumn::default()
+    };
+    Ok(Relation {
+        columns: columns.iter().map(describe_column).collect(),
+        keys: keys.map(|index| UniqueKey::new([index])).collect(),
+        has_input_rows: false,
+    })
 }

@@ -1,40 +1,58 @@
-//! Static analysis of a query: whether its result is a function of the rows, and which rows of
-//! its source table a change to another table can affect.
+//! Static analysis of a resolved query: whether its result is a function of the rows, and which
+//! rows of its source table a change to another table can affect.
 //!
 //! The analysis is conservative. It refuses a query unless it can prove that the result does not
-//! depend on the order in which SQLite visits rows, and it reports a [`Link`] only where an
-//! equality restricts a table reference.
+//! depend on the order in which SQLite visits rows, and it reports a link only where an equality
+//! restricts a table reference.
 
+mod closure;
 mod dependency;
 mod expression;
 mod from_clause;
 mod functions;
+mod query;
 mod result;
-mod rewrite;
-mod select;
 mod term;
+mod variation;
 
-use anabranch_sql::SqlError;
-use anabranch_table::{ColumnId, Schema, TableId};
+use std::collections::BTreeSet;
+
+use anabranch_frontend::{NodeId, Query};
+use anabranch_table::{ColumnId, TableId};
+use closure::Prover;
 pub(crate) use dependency::Reference;
-
-pub(crate) use rewrite::{InsertBranch, correlate_subqueries, split_insert_query};
-use select::Analyzer;
-pub(crate) use select::Usage;
-use sqlite3_parser::ast::{Cmd, Select, Stmt};
-use sqlite3_parser::lexer::sql::Parser;
-use sqlite3_parser::{Bump, FallibleIterator};
+use dependency::resolve_links;
+use query::Analyzer;
+pub(crate) use query::Usage;
+use term::{Core, Item};
+pub(crate) use variation::{TIE_CAUSE, TIE_HINT, Variation};
 
 use crate::Result;
+use crate::rules::Rules;
+
+/// What the earlier statements of a migration have stored.
+#[derive(Debug, Default)]
+pub(crate) struct StoredValues {
+    /// The tables whose rows are the same for every input of the migration.
+    pub constant_tables: BTreeSet<TableId>,
+    /// The columns with values that [depend on other rows](Variation::depends_on_other_rows).
+    pub dependent_columns: BTreeSet<(TableId, ColumnId)>,
+}
 
 /// What a query reads, and how its result rows derive from the first table of its FROM clause.
-#[derive(Debug)]
 pub(crate) struct Analysis {
     /// Every occurrence of a table, through views and common table expressions.
     pub references: Vec<Reference>,
     pub is_recursive: bool,
+    /// Whether the query, or one that its FROM clause reads, has an `ORDER BY`.
+    pub is_ordered: bool,
+    /// The uncorrelated SELECTs on the right of `IN` that never yield NULL.
+    pub non_null_sets: BTreeSet<NodeId>,
     pub shape: Shape,
     pub columns: Vec<OutputColumn>,
+    items: Vec<Item>,
+    /// `None` unless the query is one SELECT.
+    core: Option<Core>,
 }
 
 /// How the result rows of a query divide among the rows of its first table.
@@ -52,36 +70,54 @@ pub(crate) enum Shape {
 pub(crate) struct OutputColumn {
     /// The column of the query's first table that this column repeats.
     pub copied_from: Option<ColumnId>,
-    pub is_non_null: bool,
+    pub variation: Variation,
 }
 
-/// Analyzes `sql`, in which the table `SOURCE_TABLE` has the columns of `source`.
+/// Analyzes `query`, and passes every dependence on row order to `rules`.
 pub(crate) fn analyze_query(
-    schema: &Schema,
-    sql: &str,
-    source: Option<TableId>,
+    query: &Query,
     usage: Usage,
+    stored: &StoredValues,
+    rules: &Rules,
 ) -> Result<Analysis> {
-    let arena = Bump::new();
-    Analyzer::new(&arena, schema, source).analyze(parse_select(&arena, sql)?, usage)
+    let mut analyzer = Analyzer::new(stored, rules);
+    let (relation, core) = analyzer.analyze_query_with_core(query, usage, None)?;
+    let Analyzer {
+        items,
+        mut references,
+        link_candidates,
+        is_recursive,
+        is_ordered,
+        non_null_sets,
+        ..
+    } = analyzer;
+    resolve_links(&mut references, &link_candidates);
+    let prover = core.as_ref().map(|core| Prover { items: &items, core, rules });
+    let prover = prover.filter(|_| query.limit.is_none());
+    let columns = relation.columns.iter().enumerate().map(|(index, column)| OutputColumn {
+        copied_from: prover.and_then(|it| it.find_first_table_column(&it.core.outputs[index])),
+        variation: column.variation,
+    });
+    let (columns, shape) = (columns.collect(), prover.and_then(Prover::find_shape));
+    let shape = shape.unwrap_or(Shape::Whole);
+    Ok(Analysis {
+        references,
+        is_recursive,
+        is_ordered,
+        non_null_sets,
+        shape,
+        columns,
+        items,
+        core,
+    })
 }
 
-fn parse_select<'a>(arena: &'a Bump, sql: &'a str) -> Result<&'a Select<'a>> {
-    match Parser::new(arena, sql.as_bytes()).next() {
-        Ok(Some(Cmd::Stmt(Stmt::Select(select)))) => Ok(select),
-        Ok(_) => Err(SqlError::Syntax(format!("expected a query, found {sql:.40}")).into()),
-        Err(error) => Err(SqlError::Syntax(error.to_string()).into()),
+impl Analysis {
+    /// Returns whether result rows that agree in the columns at `indexes` are known to be equal.
+    pub fn is_determined_by(&self, indexes: &[usize], rules: &Rules) -> bool {
+        self.core.as_ref().is_some_and(|core| {
+            let terms: Vec<_> = indexes.iter().map(|&index| core.outputs[index].clone()).collect();
+            Prover { items: &self.items, core, rules }.fix_terms(&terms).determines(&core.outputs)
+        })
     }
-}
-
-/// Returns the name that the possibly quoted `text` denotes, in lowercase.
-fn normalize_name(text: &str) -> String {
-    let name = match text.as_bytes() {
-        [b'[', .., b']'] => text[1..text.len() - 1].to_owned(),
-        [b'"' | b'`' | b'\'', .., _] => {
-            text[1..text.len() - 1].replace(&text[..1].repeat(2), &text[..1])
-        }
-        _ => text.to_owned(),
-    };
-    name.to_ascii_lowercase()
 }

@@ -1,143 +1,88 @@
-//! Checks and describes the result of one SELECT, once all its expressions are resolved.
+//! Describes the result of one SELECT for the query or the statement that uses it.
 
-use super::select::{Analyzer, OrderRequirement, Scope};
-use super::term::{Closure, ItemColumn, Relation, RelationColumn, Term, TermKind, UniqueKey};
-use super::{OutputColumn, Shape};
-use crate::{MigrateError, Result};
+use anabranch_table::ColumnId;
 
-impl Analyzer<'_> {
-    /// Refuses bare columns among `used_terms`, and order-sensitive functions without a total order.
-    pub fn check_aggregates(&self, scope: &Scope<'_>, used_terms: &[&Term]) -> Result<()> {
-        let grouping = scope.core.grouping.as_deref();
-        if let Some(grouping) = grouping {
-            let closure = Closure::compute(&self.items, &scope.core, grouping);
-            if let Some(column) = used_terms.iter().find_map(|term| closure.find_bare_column(term))
-            {
-                let name = &self.get_column(column).name;
-                let cause = format!(
-                    "the bare column {name} in an aggregate query takes its value from an arbitrary row"
-                );
-                return Err(MigrateError::nondeterministic(
-                    cause,
-                    "add it to GROUP BY, or use min() or max()",
-                ));
-            }
-        }
-        for OrderRequirement { cause, order, arguments } in &scope.requirements {
-            let is_met = match arguments {
-                Some(arguments) => {
-                    let fixed_terms = [order, grouping.unwrap_or_default()].concat();
-                    Closure::compute(&self.items, &scope.core, &fixed_terms).contains_all(arguments)
-                }
-                None => Closure::compute(&self.items, &scope.core, order).identifies_row(),
-            };
-            if !is_met {
-                let hint =
-                    "give the function an ORDER BY that ends with its argument or the primary key";
-                return Err(MigrateError::nondeterministic(cause, hint));
-            }
-        }
-        Ok(())
-    }
+use super::closure::Prover;
+use super::term::{ItemColumn, Relation, RelationColumn, Term, UniqueKey};
+use super::{Shape, Variation};
 
-    pub fn get_column(&self, column: ItemColumn) -> &RelationColumn {
-        &self.items[column.item].relation.columns[column.index]
-    }
-
-    /// Returns the columns and unique keys of the result, as an enclosing query sees them.
-    pub fn describe_result(
-        &self,
-        scope: &Scope<'_>,
-        names: Vec<String>,
-        outputs: &[Term],
-        is_distinct: bool,
-    ) -> Relation {
-        let is_row_wise = scope.core.grouping.is_none()
-            && !scope.has_window
-            && !is_distinct
-            && !scope.has_right_join;
-        let describe = |(name, term): (String, &Term)| {
-            let input = term.get_column().filter(|column| scope.core.items.contains(&column.item));
-            let is_non_null = input.is_some_and(|column| {
-                self.get_column(column).is_non_null
-                    && !scope.nullable_items.contains(&column.item)
-                    && !scope.has_right_join
-            });
-            let origin =
-                input.filter(|_| is_row_wise).and_then(|column| self.get_column(column).origin);
+impl Prover<'_> {
+    /// Returns the result as an enclosing query sees it, given the variation of each output.
+    pub fn describe_result(self, variations: Vec<Variation>) -> Relation {
+        let Self { items, core, .. } = self;
+        let is_row_wise = core.grouping.is_none()
+            && !core.has_window()
+            && !core.is_distinct
+            && !core.has_right_join;
+        let inputs = core.items.iter().filter(|&&item| items[item].relation.has_input_rows);
+        let joins_input_rows = inputs.clone().any(|&item| !items[item].is_recursion);
+        let describe_column = |(term, mut variation): (&Term, Variation)| {
+            let column = term.get_column().filter(|column| core.items.contains(&column.item));
+            // A depth or a path accumulates over all the rows that a recursion has visited.
+            variation.depends_on_other_rows |= joins_input_rows
+                && column.is_none()
+                && term.list_columns().any(|column| items[column.item].is_recursion);
             RelationColumn {
-                name,
-                is_integer: term.is_integer,
-                is_non_null,
-                origin,
+                value_type: term.value_type,
+                is_non_null: column.is_some_and(|it| {
+                    self.get_column(it).is_non_null && !items[it.item].is_nullable
+                }),
+                has_collation: term.has_collation,
+                origin: column.filter(|_| is_row_wise).and_then(|it| self.get_column(it).origin),
+                variation,
                 ..RelationColumn::default()
             }
         };
-        let columns = names.into_iter().zip(outputs).map(describe).collect();
-
-        // The candidates are no column, the grouping, and each key of an item.
-        let mut candidates = vec![Vec::new()];
-        let find_output = |term: &Term| outputs.iter().position(|output| output == term);
-        candidates.extend(
-            scope.core.grouping.as_ref().and_then(|terms| terms.iter().map(find_output).collect()),
-        );
-        for &item in &scope.core.items {
-            let find_output = |&index: &usize| {
-                outputs
-                    .iter()
-                    .position(|output| output.kind == TermKind::Column(ItemColumn { item, index }))
-            };
-            let keys = self.items[item].relation.keys.iter();
-            candidates.extend(
-                keys.filter_map(|key| {
-                    key.columns.iter().map(find_output).collect::<Option<Vec<_>>>()
-                }),
-            );
-        }
-        candidates.retain(|indexes| {
-            let terms: Vec<_> = indexes.iter().map(|&index| outputs[index].clone()).collect();
-            Closure::compute(&self.items, &scope.core, &terms).identifies_row()
-        });
-        candidates.extend(is_distinct.then(|| (0..outputs.len()).collect()));
         Relation {
-            columns,
-            keys: candidates
-                .into_iter()
-                .map(|columns| UniqueKey { columns, exempts_null: false })
-                .collect(),
+            columns: core.outputs.iter().zip(variations).map(describe_column).collect(),
+            keys: self.list_keys(),
+            has_input_rows: inputs.count() > 0,
         }
     }
 
-    /// Returns how the result derives from the first table, if this SELECT is the whole query.
-    pub fn describe_shape(
-        &self,
-        scope: &Scope<'_>,
-        outputs: &[Term],
-        relation: &Relation,
-        is_distinct: bool,
-    ) -> (Shape, Vec<OutputColumn>) {
-        let first_item = scope.core.items.first().copied();
-        let table = first_item
-            .and_then(|item| self.items[item].table)
-            .filter(|_| !scope.has_window && !scope.has_right_join);
-        let get_first_column = |term: &Term| {
-            let column = term.get_column().filter(|column| Some(column.item) == first_item)?;
-            Some(self.get_column(column).origin?.1)
-        };
-        let partition = |terms: &[Term]| terms.iter().find_map(get_first_column);
-        let shape = table.and_then(|table| match (&scope.core.grouping, is_distinct) {
-            (None, false) => Some(Shape::PerRow(table)),
-            (None, true) => Some(Shape::PerPartition(table, partition(outputs)?)),
-            (Some(grouping), false) => Some(Shape::PerPartition(table, partition(grouping)?)),
-            (Some(_), true) => None,
+    /// Returns those unique keys that are empty, the grouping, a key of an item or all outputs.
+    fn list_keys(self) -> Vec<UniqueKey> {
+        let Self { items, core, .. } = self;
+        let mut candidates = vec![Vec::new()];
+        let find_term = |term: &Term| core.outputs.iter().position(|output| output == term);
+        candidates
+            .extend(core.grouping.as_ref().and_then(|terms| terms.iter().map(find_term).collect()));
+        for &item in &core.items {
+            let find_column = |&index: &usize| {
+                let column = Some(ItemColumn { item, index });
+                core.outputs.iter().position(|output| output.get_column() == column)
+            };
+            let find_key = |key: &UniqueKey| -> Option<Vec<_>> {
+                key.columns.iter().map(find_column).collect()
+            };
+            candidates.extend(items[item].relation.keys.iter().filter_map(find_key));
+        }
+        candidates.retain(|indexes| {
+            let terms: Vec<_> = indexes.iter().map(|&index| core.outputs[index].clone()).collect();
+            self.fix_terms(&terms).identifies_row()
         });
-        let describe = |(term, column): (&Term, &RelationColumn)| OutputColumn {
-            copied_from: get_first_column(term),
-            is_non_null: column.is_non_null,
+        candidates.extend(core.is_distinct.then(|| (0..core.outputs.len()).collect()));
+        candidates.into_iter().map(UniqueKey::new).collect()
+    }
+
+    /// Returns how the result derives from the first table, if this SELECT is the whole query.
+    pub fn find_shape(self) -> Option<Shape> {
+        let core = self.core;
+        let table = core.first_table.filter(|_| !core.has_window())?;
+        let partition_terms = match (&core.grouping, core.is_distinct) {
+            (None, false) => return Some(Shape::PerRow(table)),
+            (None, true) => &core.outputs,
+            (Some(grouping), false) => grouping,
+            (Some(_), true) => return None,
         };
-        (
-            shape.unwrap_or(Shape::Whole),
-            outputs.iter().zip(&relation.columns).map(describe).collect(),
-        )
+        let column = partition_terms.iter().find_map(|term| self.find_first_table_column(term))?;
+        Some(Shape::PerPartition(table, column))
+    }
+
+    /// Returns the column of the first table that `term` is.
+    pub fn find_first_table_column(self, term: &Term) -> Option<ColumnId> {
+        self.core.first_table?;
+        let column = term.get_column().filter(|column| column.item == self.core.items[0])?;
+        Some(self.get_column(column).origin?.1)
     }
 }

@@ -1,14 +1,14 @@
-//! Expressions with resolved names, and the functional dependencies among them.
+//! The analysis's form of expressions and FROM items, with the facts that it derives for them.
 //!
-//! Every check on row order is one question: do these terms determine those? An `ORDER BY` that
-//! determines the result columns makes ties indistinguishable, a `GROUP BY` that determines a
-//! column makes its bare use harmless, and so on.
+//! Unlike the resolved tree, it has a separate item for each use of a view or common table.
 
-use std::collections::BTreeSet;
-
+use anabranch_frontend::{NodeId, Operator, ValueType};
 use anabranch_table::{ColumnId, TableId};
 
-/// A column of a FROM item.
+use super::Variation;
+use super::functions::FunctionKind;
+
+/// A column of an [`Item`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ItemColumn {
     /// The index of the item among all items of the query.
@@ -21,22 +21,48 @@ pub(super) struct Term {
     pub kind: TermKind,
     /// For a subquery, the columns of enclosing queries that it reads.
     pub operands: Vec<Term>,
-    /// Whether the value is always an integer or NULL.
-    pub is_integer: bool,
+    pub value_type: ValueType,
+    /// Whether a `COLLATE` inside the term decides how SQLite compares it.
+    pub has_collation: bool,
 }
 
-/// The labels distinguish operators, functions and literals.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum TermKind {
     Column(ItemColumn),
-    Scalar(String),
-    Aggregate(String),
-    Window(String),
+    /// A result column of a subquery, which has an item that is in no FROM clause.
+    Subquery(ItemColumn),
+    Null,
+    Text(Box<str>),
+    /// Any other literal.
+    Literal(Box<str>),
+    Operation(Operator),
+    Collate(Box<str>),
+    Function(Box<str>),
+    Aggregate(Box<RowFunction>),
+    Window(Box<RowFunction>),
+}
+
+/// An aggregate or window function. The operands of its term are the arguments, the `PARTITION BY`
+/// terms, the `ORDER BY` terms, and then the filter and the frame offsets.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct RowFunction {
+    pub name: String,
+    pub kind: FunctionKind,
+    pub is_distinct: bool,
+    pub argument_count: usize,
+    pub partition_count: usize,
+    /// For each `ORDER BY` term, whether it descends and whether NULL sorts first.
+    pub directions: Vec<(bool, bool)>,
+    pub has_row_frame: bool,
+    /// The frame, as a text that distinguishes it from others.
+    pub frame_label: String,
 }
 
 impl Term {
-    pub fn new_scalar(label: impl Into<String>, operands: Vec<Term>, is_integer: bool) -> Self {
-        Self { kind: TermKind::Scalar(label.into()), operands, is_integer }
+    pub fn new(kind: TermKind, operands: Vec<Term>, value_type: ValueType) -> Self {
+        let has_collation = matches!(kind, TermKind::Collate(_))
+            || operands.iter().any(|operand| operand.has_collation);
+        Self { kind, operands, value_type, has_collation }
     }
 
     pub fn get_column(&self) -> Option<ItemColumn> {
@@ -57,6 +83,29 @@ impl Term {
     pub fn list_columns(&self) -> impl Iterator<Item = ItemColumn> {
         self.list_subterms().into_iter().filter_map(Term::get_column)
     }
+
+    /// Returns the elements of a row value, or else the term itself.
+    pub fn list_elements(&self) -> &[Term] {
+        match self.kind {
+            TermKind::Operation(Operator::Row) => &self.operands,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
+    /// Returns whether a comparison with this term may convert the other side to one of `kinds`.
+    pub fn has_affinity(&self, kinds: ValueType) -> bool {
+        match self.kind {
+            TermKind::Column(_)
+            | TermKind::Subquery(_)
+            | TermKind::Operation(Operator::Cast(_) | Operator::MergedColumn) => {
+                self.value_type.intersects(kinds) && !self.value_type.contains(ValueType::DYNAMIC)
+            }
+            TermKind::Collate(_) | TermKind::Operation(Operator::Row) => {
+                self.operands.iter().any(|operand| operand.has_affinity(kinds))
+            }
+            _ => false,
+        }
+    }
 }
 
 /// The columns and unique keys of a table or of the result of a query.
@@ -64,20 +113,21 @@ impl Term {
 pub(super) struct Relation {
     pub columns: Vec<RelationColumn>,
     pub keys: Vec<UniqueKey>,
+    /// Whether its rows derive from those of the migration's input, and not from constants alone.
+    pub has_input_rows: bool,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct RelationColumn {
-    /// In lowercase.
     pub name: String,
-    pub is_integer: bool,
+    pub value_type: ValueType,
     pub is_non_null: bool,
-    /// Omitted from `*`.
-    pub is_hidden: bool,
+    pub has_collation: bool,
     /// The value is an implementation detail of SQLite.
     pub is_unstable: bool,
     /// The table reference and its column, if a filter on this column filters that reference.
     pub origin: Option<(usize, ColumnId)>,
+    pub variation: Variation,
 }
 
 #[derive(Clone, Debug)]
@@ -87,18 +137,25 @@ pub(super) struct UniqueKey {
     pub exempts_null: bool,
 }
 
-/// One item of a FROM clause.
+impl UniqueKey {
+    /// Returns a key in which NULL counts as one value, as it does for `DISTINCT`.
+    pub fn new(columns: impl IntoIterator<Item = usize>) -> Self {
+        Self { columns: Vec::from_iter(columns), exempts_null: false }
+    }
+}
+
+/// One item of a FROM clause, or the result of a subquery in an expression.
 #[derive(Debug, Default)]
 pub(super) struct Item {
-    /// The alias or table name, in lowercase.
-    pub name: String,
     pub relation: Relation,
     /// The arguments of a table-valued function. Keys are unique only for equal arguments.
-    pub arguments: Vec<Term>,
-    /// The table, if the item names one directly.
-    pub table: Option<TableId>,
-    /// The columns that USING or NATURAL merges into those of an earlier item.
-    pub merged_columns: Vec<usize>,
+    pub arguments: Option<Vec<Term>>,
+    /// Whether it is the current row of a recursive common table.
+    pub is_recursion: bool,
+    /// Whether an outer join can put NULLs in the place of its row.
+    pub is_nullable: bool,
+    /// The terms that decide whether it does, if they are known.
+    pub match_inputs: Option<Vec<Term>>,
 }
 
 /// A column that has one value once `inputs` are fixed.
@@ -112,88 +169,25 @@ pub(super) struct Equality {
 #[derive(Debug, Default)]
 pub(super) struct Core {
     pub items: Vec<usize>,
+    /// The ID in the resolved tree of each of `items`.
+    pub item_ids: Vec<NodeId>,
+    /// The table that the FROM clause starts with, if each row of the join has one of its rows.
+    pub first_table: Option<TableId>,
+    pub has_right_join: bool,
+    pub is_distinct: bool,
+    /// The ON and WHERE conditions.
+    pub conditions: Vec<Term>,
     pub equalities: Vec<Equality>,
     /// The `GROUP BY` terms of an aggregate query; empty if it has a single group.
     pub grouping: Option<Vec<Term>>,
+    pub having: Option<Term>,
+    pub outputs: Vec<Term>,
+    pub order: Vec<Term>,
 }
 
-/// All that has one value among the rows of a [`Core`] that agree on some terms.
-pub(super) struct Closure<'a> {
-    core: &'a Core,
-    fixed_terms: &'a [Term],
-    columns: BTreeSet<ItemColumn>,
-    items: BTreeSet<usize>,
-}
-
-impl<'a> Closure<'a> {
-    pub fn compute(items: &[Item], core: &'a Core, fixed_terms: &'a [Term]) -> Self {
-        let columns = fixed_terms.iter().filter_map(Term::get_column).collect();
-        let mut closure = Self { core, fixed_terms, columns, items: BTreeSet::new() };
-        loop {
-            let size = closure.columns.len() + closure.items.len();
-            for equality in &core.equalities {
-                if closure.contains_all(&equality.inputs) {
-                    closure.columns.insert(equality.column);
-                }
-            }
-            for &item in &core.items {
-                if closure.contains_key(item, &items[item]) {
-                    closure.items.insert(item);
-                }
-            }
-            if size == closure.columns.len() + closure.items.len() {
-                return closure;
-            }
-        }
-    }
-
-    fn contains_key(&self, item: usize, Item { relation, arguments, .. }: &Item) -> bool {
-        let is_fixed = |key: &UniqueKey, index: usize| {
-            let column = ItemColumn { item, index };
-            let is_non_null = relation.columns[index].is_non_null
-                || self.core.equalities.iter().any(|equality| equality.column == column);
-            self.columns.contains(&column) && (is_non_null || !key.exempts_null)
-        };
-        self.contains_all(arguments)
-            && relation.keys.iter().any(|key| key.columns.iter().all(|&index| is_fixed(key, index)))
-    }
-
-    /// Returns whether the fixed terms identify one row or, in an aggregate query, one group.
-    pub fn identifies_row(&self) -> bool {
-        match &self.core.grouping {
-            Some(grouping) => self.contains_all(grouping),
-            None => self.items.len() == self.core.items.len(),
-        }
-    }
-
-    /// Returns whether result rows that agree on the fixed terms agree on `outputs`.
-    pub fn determines(&self, outputs: &[Term]) -> bool {
-        self.identifies_row() || self.contains_all(outputs)
-    }
-
-    pub fn contains_all(&self, terms: &[Term]) -> bool {
-        terms.iter().all(|term| self.contains(term))
-    }
-
-    fn contains(&self, term: &Term) -> bool {
-        self.fixed_terms.contains(term)
-            || match &term.kind {
-                TermKind::Column(column) => {
-                    let is_outer = !self.core.items.contains(&column.item);
-                    is_outer || self.columns.contains(column) || self.items.contains(&column.item)
-                }
-                TermKind::Scalar(_) => self.contains_all(&term.operands),
-                TermKind::Aggregate(_) | TermKind::Window(_) => false,
-            }
-    }
-
-    /// Returns a column of `term` that is outside every aggregate and is not determined.
-    pub fn find_bare_column(&self, term: &Term) -> Option<ItemColumn> {
-        match &term.kind {
-            _ if self.contains(term) => None,
-            TermKind::Column(column) => Some(*column),
-            TermKind::Aggregate(_) => None,
-            _ => term.operands.iter().find_map(|operand| self.find_bare_column(operand)),
-        }
+impl Core {
+    pub fn has_window(&self) -> bool {
+        let mut terms = self.outputs.iter().chain(&self.order).flat_map(Term::list_subterms);
+        terms.any(|term| matches!(term.kind, TermKind::Window(_)))
     }
 }

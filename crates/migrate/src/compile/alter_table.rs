@@ -1,8 +1,10 @@
 //! Compiles the alterations of a table that keep its keys.
 
+use anabranch_frontend::SchemaObject;
 use anabranch_table::{DuplicateRule, MergeRule, TableId};
 
 use super::definitions::add_column;
+use super::rename::rename_object;
 use super::{Compiler, find_column, list_copying_cells};
 use crate::ddl::{Alteration, ColumnChange, ColumnDefinition, Constraint, ConstraintKind};
 use crate::step::{Operation, Producer, Rewrite, Validation};
@@ -39,6 +41,18 @@ impl Compiler {
                 self.alter_column(id, find_column(&table, &column)?, change)
             }
         }
+    }
+
+    /// Renames the table `table`, or its column at `column_index`.
+    fn rename(
+        &mut self,
+        table: TableId,
+        column_index: Option<usize>,
+        new_name: String,
+    ) -> Result<()> {
+        let object = SchemaObject { table, column_index };
+        self.schema = rename_object(&self.schema, object, &new_name, &self.rules)?;
+        Ok(())
     }
 
     /// Adds a step that fails if a row breaks NOT NULL or a CHECK constraint of the table.

@@ -1,21 +1,26 @@
-//! Compiles the actions of foreign keys to ordinary updates and deletions of the child tables.
+//! Compiles the [`ChildEffect`] of each foreign key to an UPDATE or DELETE of the child table.
 //!
 //! Foreign keys hold before each statement, so after a deletion the rows to cascade to are exactly
 //! those without a parent. An update first records old and new parent keys in a temporary table.
 
 use std::sync::Arc;
 
-use anabranch_sql::{KEY_COLUMN, quote_identifier};
-use anabranch_table::{ColumnId, ColumnType, ForeignKey, ForeignKeyAction, TableId, TableSchema};
+use anabranch_frontend::{KEY_COLUMN, quote_identifier};
+use anabranch_table::{
+    ChildEffect, ChildValue, ColumnId, ColumnType, ForeignKey, ParentEvent, TableId, TableSchema,
+};
 
 use super::Compiler;
-use super::update::{Assignment, RowFilter};
+use super::update::RowEdit;
 use crate::step::{Cell, CollisionRule, Producer, Validation};
 use crate::{MigrateError, Result};
 
+/// The name by which an `ON UPDATE` action reads the old and new keys.
+const MAP_ALIAS: &str = "anabranch_map";
+
 impl Compiler {
     /// Returns the foreign keys that refer to `parent` from tables that may have rows.
-    fn list_children(&self, parent: TableId) -> Vec<(TableId, ForeignKey)> {
+    pub(super) fn list_children(&self, parent: TableId) -> Vec<(TableId, ForeignKey)> {
         let references = self.schema.list_references_to(parent);
         let references = references.filter(|(child, _)| {
             !self.empty_tables.contains(&child.id) && !self.empty_tables.contains(&parent)
@@ -23,142 +28,135 @@ impl Compiler {
         references.map(|(child, key)| (child.id, key.clone())).collect()
     }
 
-    /// Runs `compile` for the action of `key`, unless that action leads to itself.
-    fn enter_cascade(
+    pub(super) fn delete_with_cascades(&mut self, edit: &RowEdit) -> Result<()> {
+        self.delete_rows(edit)?;
+        let parent = self.get_table(edit.table)?;
+        let is_recursive = |(child, key): &(TableId, ForeignKey)| {
+            *child == parent.id && key.get_effect(ParentEvent::Delete) == ChildEffect::Delete
+        };
+        let (recursive_keys, other_keys): (Vec<_>, Vec<_>) =
+            self.list_children(parent.id).into_iter().partition(is_recursive);
+        if !recursive_keys.is_empty() {
+            let keys = recursive_keys.iter().map(|(_, key)| key).collect();
+            let clauses = format!("WHERE {}", format_descendant_condition(&parent, keys));
+            self.delete_rows(&self.create_deletion(&parent, &clauses)?)?;
+        }
+        for (child, key) in other_keys {
+            let child = self.get_table(child)?;
+            let clauses = format!("WHERE {}", format_orphan_condition(&child, &parent, &key));
+            self.apply_effect(&child, &key, ParentEvent::Delete, &clauses)?;
+        }
+        Ok(())
+    }
+
+    fn create_deletion(&self, table: &TableSchema, clauses: &str) -> Result<RowEdit> {
+        let sql = format!("DELETE FROM {} {clauses}", quote_identifier(&table.name));
+        RowEdit::from_mutation(self.resolve_mutation(&sql)?)
+    }
+
+    /// Compiles the effect of `event` on the rows of `child` that the SQL `clauses` select.
+    fn apply_effect(
         &mut self,
-        child: TableId,
+        child: &TableSchema,
         key: &ForeignKey,
-        compile: impl FnOnce(&mut Self) -> Result<()>,
+        event: ParentEvent,
+        clauses: &str,
     ) -> Result<()> {
-        let cascade = (child, key.name.clone());
+        let cascade = (child.id, key.name.clone());
         if self.active_cascades.contains(&cascade) {
-            return Err(MigrateError::unsupported(&format!(
-                "a cycle of cascades through foreign key {}",
-                key.name
-            )));
+            let feature = format!("a cycle of cascades through foreign key {}", key.name);
+            return Err(MigrateError::unsupported(&feature));
         }
         self.active_cascades.push(cascade);
-        compile(self)?;
+        match key.get_effect(event) {
+            // No other row takes the key of a deleted one, so its children fail the verification.
+            ChildEffect::Verify | ChildEffect::Reject => {
+                self.unverified_tables.insert(child.id);
+            }
+            ChildEffect::Delete => {
+                self.delete_with_cascades(&self.create_deletion(child, clauses)?)?
+            }
+            ChildEffect::Assign(value) => {
+                let format_value = |(position, column_index)| {
+                    Ok(match value {
+                        ChildValue::Parent => format!("{MAP_ALIAS}.new_{position}"),
+                        ChildValue::Null => "NULL".into(),
+                        ChildValue::Default => {
+                            self.evaluate_default(child, column_index)?.to_sql_literal()
+                        }
+                    })
+                };
+                let values = child.get_column_indexes(&key.columns).enumerate().map(format_value);
+                let values = values.collect::<Result<Vec<_>>>()?;
+                self.update_with_cascades(&self.create_update(
+                    child,
+                    &key.columns,
+                    &values,
+                    clauses,
+                )?)?;
+            }
+        }
         self.active_cascades.pop();
         Ok(())
     }
 
-    /// Adds the steps that follow a deletion from the table `id`.
-    pub(super) fn cascade_deletion(&mut self, id: TableId) -> Result<()> {
-        let parent = self.get_table(id)?;
-        let is_recursive = |(child, key): &(TableId, ForeignKey)| {
-            *child == id && key.on_delete == ForeignKeyAction::Cascade
-        };
-        let (recursive_keys, other_keys): (Vec<_>, Vec<_>) =
-            self.list_children(id).into_iter().partition(is_recursive);
-        if !recursive_keys.is_empty() {
-            let condition = format_descendant_condition(
-                &parent,
-                recursive_keys.iter().map(|(_, key)| key).collect(),
-            );
-            self.delete_rows(id, &RowFilter::new(&parent, Some(condition)))?;
-        }
-        for (child, key) in other_keys {
-            let child = self.get_table(child)?;
-            let filter =
-                RowFilter::new(&child, Some(format_orphan_condition(&child, &parent, &key)));
-            self.enter_cascade(child.id, &key, |this| match key.on_delete {
-                ForeignKeyAction::Cascade => this
-                    .delete_rows(child.id, &filter)
-                    .and_then(|()| this.cascade_deletion(child.id)),
-                action => this.reset_references(&child, &key, action, &filter),
-            })?;
-        }
-        Ok(())
-    }
-
-    /// Compiles an `action` other than CASCADE for the rows of `child` that `filter` selects.
-    fn reset_references(
-        &mut self,
-        child: &TableSchema,
-        key: &ForeignKey,
-        action: ForeignKeyAction,
-        filter: &RowFilter,
-    ) -> Result<()> {
-        let mut assignments = Vec::new();
-        for (&column, index) in key.columns.iter().zip(child.get_column_indexes(&key.columns)) {
-            let expression = match action {
-                ForeignKeyAction::SetNull => "NULL".into(),
-                ForeignKeyAction::SetDefault => self.format_default(child, index)?,
-                _ => {
-                    self.unverified_tables.insert(child.id);
-                    return Ok(());
-                }
-            };
-            assignments.push(Assignment::new(column, expression));
-        }
-        self.update_with_cascades(child.id, filter, &assignments)
-    }
-
-    pub(super) fn update_with_cascades(
-        &mut self,
-        id: TableId,
-        filter: &RowFilter,
-        assignments: &[Assignment],
-    ) -> Result<()> {
-        let table = self.get_table(id)?;
-        let find_assignment = |column: &ColumnId| {
-            assignments.iter().position(|assignment| assignment.column == *column)
-        };
-        let is_assigned =
-            |columns: &[ColumnId]| columns.iter().any(|column| find_assignment(column).is_some());
+    pub(super) fn update_with_cascades(&mut self, edit: &RowEdit) -> Result<()> {
+        let table = self.get_table(edit.table)?;
+        let mut children = self.list_children(table.id);
+        children.retain(|(_, key)| edit.assigns_any(&key.parent_columns));
         let mut cascades = Vec::new();
-        for (child, key) in
-            self.list_children(id).into_iter().filter(|(_, key)| is_assigned(&key.parent_columns))
-        {
-            // A statement that assigns both sides of a self-reference needs no cascade.
-            let is_explicit = child == id && is_assigned(&key.columns);
-            if is_explicit
-                || matches!(key.on_update, ForeignKeyAction::NoAction | ForeignKeyAction::Restrict)
-            {
+        for (child, key) in children {
+            if !self.check_update_effect(edit, child, &key)? {
                 self.unverified_tables.insert(child);
                 continue;
             }
             let indexes: Vec<usize> = table.get_column_indexes(&key.parent_columns).collect();
-            let new_cells = key.parent_columns.iter().zip(&indexes).map(|(column, &index)| {
-                find_assignment(column).map_or(Cell::Source(index), Cell::Result)
+            let new_cells = key.parent_columns.iter().zip(&indexes).map(|(&column, &index)| {
+                edit.get_assigned_cell(column).cloned().unwrap_or(Cell::Source(index))
             });
             let cells = indexes.iter().copied().map(Cell::Source).chain(new_cells).collect();
             let types: Vec<ColumnType> =
                 indexes.iter().map(|&index| table.columns[index].column_type).collect();
-            let producer =
-                Producer { cells, ..self.compile_selection(&table, filter, assignments)? };
+            let producer = Producer { cells, ..self.compile_selection(edit)? };
             let map = self.create_value_map(&table, &types, &types);
             self.fill_value_map(&map, &table, producer, CollisionRule::Fail)?;
             cascades.push((child, key, map));
         }
-        self.update_rows(id, filter, assignments, CollisionRule::Fail)?;
-
+        self.update_rows(edit, CollisionRule::Fail)?;
         for (child, key, map) in cascades {
             let child = self.get_table(child)?;
-            let columns =
-                list_qualified_columns(&quote_identifier(&child.name), &child, &key.columns);
-            let map = &map.name;
-            let matches = columns
-                .iter()
-                .enumerate()
-                .map(|(index, column)| format!("{map}.old_{index} = {column}"));
-            let changes = (0..columns.len())
-                .map(|index| format!("{map}.old_{index} IS NOT {map}.new_{index}"));
-            let condition =
-                format!("{} AND ({})", join_terms(matches, " AND "), join_terms(changes, " OR "));
-            let filter =
-                RowFilter { from: Some(map.clone()), ..RowFilter::new(&child, Some(condition)) };
-            let assign = |(index, &column)| Assignment::new(column, format!("{map}.new_{index}"));
-            let assignments: Vec<_> = key.columns.iter().enumerate().map(assign).collect();
-            self.enter_cascade(child.id, &key, |this| match key.on_update {
-                ForeignKeyAction::Cascade => {
-                    this.update_with_cascades(child.id, &filter, &assignments)
-                }
-                action => this.reset_references(&child, &key, action, &filter),
-            })?;
+            self.apply_effect(
+                &child,
+                &key,
+                ParentEvent::Update,
+                &format_map_join(&child, &key, &map),
+            )?;
         }
         Ok(())
+    }
+
+    /// Returns whether steps apply the `ON UPDATE` action of `key` after `edit`. Otherwise the key
+    /// is only verified, which a new migration accepts only for `NO ACTION`.
+    fn check_update_effect(
+        &self,
+        edit: &RowEdit,
+        child: TableId,
+        key: &ForeignKey,
+    ) -> Result<bool> {
+        let (feature, hint) = match key.get_effect(ParentEvent::Update) {
+            ChildEffect::Verify => return Ok(false),
+            ChildEffect::Reject => (
+                "assigning a column that has ON UPDATE RESTRICT in",
+                "declare the foreign key with ON UPDATE NO ACTION or CASCADE first",
+            ),
+            _ if child == edit.table && edit.assigns_any(&key.columns) => (
+                "assigning both sides of",
+                "assign the referenced columns alone; the ON UPDATE action changes the others",
+            ),
+            _ => return Ok(true),
+        };
+        let feature = format!("{feature} foreign key {}", key.name);
+        if self.rules.is_new { Err(MigrateError::Unsupported { feature, hint }) } else { Ok(false) }
     }
 
     /// Adds a temporary table from `old_N` key columns to `new_N` columns, for values of `parent`.
@@ -220,6 +218,17 @@ fn list_qualified_columns(
         .iter()
         .map(|name| format!("{qualifier}.{}", quote_identifier(name)))
         .collect()
+}
+
+/// Returns the clauses that join each row of `child` whose parent's key changed with its `map` entry.
+fn format_map_join(child: &TableSchema, key: &ForeignKey, map: &TableSchema) -> String {
+    let columns = list_qualified_columns(&quote_identifier(&child.name), child, &key.columns);
+    let matches =
+        (0..columns.len()).map(|index| format!("{MAP_ALIAS}.old_{index} = {}", columns[index]));
+    let changes = (0..columns.len())
+        .map(|index| format!("{MAP_ALIAS}.old_{index} IS NOT {MAP_ALIAS}.new_{index}"));
+    let (matches, changes) = (join_terms(matches, " AND "), join_terms(changes, " OR "));
+    format!("FROM {} AS {MAP_ALIAS} WHERE {matches} AND ({changes})", map.name)
 }
 
 /// Returns the condition that a row of `child` refers to the row `anabranch_parent`.

@@ -54,6 +54,7 @@ impl Compiler {
         }
         let id = table.id;
         self.empty_tables.insert(id);
+        self.stored.constant_tables.insert(id);
         self.schema.validate()?;
 
         let table = self.get_table(id)?;

@@ -2,102 +2,88 @@
 
 use std::sync::Arc;
 
-use anabranch_sql::{ConflictPolicy, Dml, InsertSource, KEY_COLUMN, Upsert, quote_identifier};
-use anabranch_table::{DuplicateRule, TableSchema, Value};
+use anabranch_frontend::{CompoundOperator, ConflictPolicy, Mutation, Query};
+use anabranch_table::{ChildEffect, DuplicateRule, ParentEvent, TableSchema, Value};
 
-use super::{Compiler, find_column, find_column_ids};
-use crate::analysis::{InsertBranch, Shape, Usage, split_insert_query};
+use super::Compiler;
+use super::insert_order::has_ordered_collisions;
+use super::selection::select_origin;
+use crate::analysis::{Shape, Usage};
 use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Validation};
 use crate::{MigrateError, Result};
 
 impl Compiler {
-    pub(super) fn compile_insert(
-        &mut self,
-        dml: &Dml,
-        columns: Option<&[String]>,
-        source: &InsertSource,
-        upserts: &[Upsert],
-    ) -> Result<()> {
-        let table = self.find_table(&dml.table)?;
-        let mut supplied: Vec<usize> = match (columns, source) {
-            (_, InsertSource::DefaultValues) => Vec::new(),
-            (Some(names), _) => {
-                names.iter().map(|name| find_column(&table, name)).collect::<Result<_>>()?
-            }
-            (None, _) => table.list_visible_columns().map(|(index, _)| index).collect(),
-        };
-        if let Some((_, &index)) = supplied
-            .iter()
-            .enumerate()
-            .find(|(position, index)| supplied[..*position].contains(index))
+    /// `has_nested_with` states that both the statement and its query start with `WITH`. Stored
+    /// lineage treats such a query as a whole.
+    pub(super) fn compile_insert(&mut self, insert: Mutation, has_nested_with: bool) -> Result<()> {
+        let on_collision = select_collision_rule(&insert)?;
+        // The operands omit a final ORDER BY, which must be valid nevertheless.
+        let (_, analysis) = self.check_query(&insert.selection, None, Usage::Result)?;
+        if self.rules.is_new
+            && matches!(on_collision, CollisionRule::Ignore | CollisionRule::Replace)
+            && has_ordered_collisions(&insert, &analysis, &self.rules)
         {
-            return Err(MigrateError::invalid(format!(
-                "column {} is listed twice",
-                table.columns[index].name
-            )));
+            let cause = format!(
+                "several new rows of {} may have the same key, and a migration cannot choose among \
+                 them by the order of VALUES, UNION ALL or ORDER BY",
+                insert.table.name
+            );
+            let hint = "select one row for each key, or write one INSERT for each part";
+            return Err(MigrateError::nondeterministic(cause, hint));
         }
+
+        let Mutation { table, assigned_columns, conflict_policy, selection, .. } = insert;
         let content_key = table.get_migration_content_key();
         let mut defaults = vec![Cell::Constant(Value::Null); table.columns.len()];
-        for index in (0..table.columns.len()).filter(|index| !supplied.contains(index)) {
+        for index in (0..table.columns.len()).filter(|index| !assigned_columns.contains(index)) {
             if content_key.as_ref().is_none_or(|key| key.column != table.columns[index].id) {
                 defaults[index] = Cell::Constant(self.evaluate_default(&table, index)?);
             }
         }
-        let branches = if let InsertSource::Select(query) = source {
-            // The branches omit a final ORDER BY, which must be valid nevertheless.
-            self.check_query(&format!("{} SELECT 1 FROM ({query})", dml.with), None, Usage::Rows)?;
-            split_insert_query(&dml.with, query)?
-        } else {
-            let selection = dml.to_select(&table)?;
-            supplied = selection.assigned_columns;
-            vec![InsertBranch { query: selection.sql, clauses: None }]
+        let is_union_all = selection.operators.iter().all(|it| *it == CompoundOperator::UnionAll);
+        let operands = match is_union_all && selection.limit.is_none() && !has_nested_with {
+            true => selection.arms.into_iter().map(Query::from).collect(),
+            false => vec![selection],
         };
-        if branches.len() > usize::from(u16::MAX) {
-            return Err(MigrateError::unsupported("a UNION ALL of more than 65,535 queries"));
-        }
-
         let mut producers = Vec::new();
-        for branch in &branches {
-            let (mut producer, result_cells) = self.compile_branch(&table, branch)?;
-            if result_cells.len() != supplied.len() && !supplied.is_empty() {
-                let message = format!(
-                    "{} values for {} columns of table {}",
-                    result_cells.len(),
-                    supplied.len(),
-                    table.name
-                );
-                return Err(MigrateError::invalid(message));
-            }
+        for operand in operands {
+            let (mut producer, result_cells) =
+                self.compile_operand(&table, operand, has_nested_with)?;
             producer.cells = defaults.clone();
-            supplied
-                .iter()
-                .zip(result_cells)
-                .for_each(|(&index, cell)| producer.cells[index] = cell);
+            for (&index, cell) in assigned_columns.iter().zip(result_cells) {
+                producer.cells[index] = cell;
+            }
             producer.content_key = content_key.clone();
-            if dml.conflict_policy == ConflictPolicy::Ignore {
+            if conflict_policy == ConflictPolicy::Ignore {
                 producer.validation = Validation::IgnoreConstraints;
             }
+            self.check_stored_ties(&table, &producer)?;
             producers.push(producer);
         }
-        let ignores = check_upserts(&table, upserts)?;
-        let on_collision = match dml.conflict_policy {
-            _ if content_key.is_some_and(|key| key.on_duplicate == DuplicateRule::Keep) => {
-                CollisionRule::Keep
-            }
-            _ if ignores => CollisionRule::Ignore,
-            ConflictPolicy::Abort => CollisionRule::Fail,
-            ConflictPolicy::Ignore => CollisionRule::Ignore,
-            ConflictPolicy::Replace => CollisionRule::Replace,
-        };
         self.unverified_tables.insert(table.id);
         if on_collision == CollisionRule::Replace {
-            let children = self
-                .schema
-                .list_references_to(table.id)
-                .filter(|(_, key)| key.parent_columns != table.primary_key);
-            self.unverified_tables.extend(children.map(|(child, _)| child.id));
+            self.check_replaced_parent(&table)?;
         }
         self.push_insert_step(format!("insert into {}", table.name), table, producers, on_collision)
+    }
+
+    /// A step overwrites a replaced row in place, so it runs no `ON DELETE` action.
+    fn check_replaced_parent(&mut self, table: &TableSchema) -> Result<()> {
+        for (_, key) in self.list_children(table.id) {
+            if self.rules.is_new && key.get_effect(ParentEvent::Delete) != ChildEffect::Verify {
+                return Err(MigrateError::Unsupported {
+                    feature: format!(
+                        "REPLACE into {} with the ON DELETE action of foreign key {}",
+                        table.name, key.name
+                    ),
+                    hint: "UPDATE or DELETE the existing rows, then write an INSERT OR IGNORE",
+                });
+            }
+        }
+        let children = self.schema.list_references_to(table.id);
+        let children = children.filter(|(_, key)| key.parent_columns != table.primary_key);
+        self.unverified_tables.extend(children.map(|(child, _)| child.id));
+        Ok(())
     }
 
     /// Adds the step that adds the rows of `producers` to those of `table`.
@@ -120,74 +106,69 @@ impl Compiler {
         Ok(())
     }
 
-    /// Returns the producer of `branch`, without cells, and the cell for each of its result columns.
-    fn compile_branch(
+    /// Returns the producer of `query`, without cells, and the cell for each of its result columns.
+    fn compile_operand(
         &mut self,
         target: &TableSchema,
-        branch: &InsertBranch,
+        mut query: Query,
+        is_whole: bool,
     ) -> Result<(Producer, Vec<Cell>)> {
-        let analysis = self.check_query(&branch.query, None, Usage::Rows)?;
+        let analysis = self.analyze_query(&query, Usage::Result)?;
         let mut cells: Vec<Cell> = (0..analysis.columns.len()).map(Cell::Result).collect();
-        let (origin, origin_column, clauses) = match (analysis.shape, &branch.clauses) {
-            (Shape::PerRow(table), Some(clauses)) => {
-                (Origin::Row(table), KEY_COLUMN.to_owned(), clauses)
-            }
-            (Shape::PerPartition(table, column), Some(clauses)) => {
-                let name = self.get_table(table)?.get_column_names(&[column]).concat();
-                (Origin::Partition(table, column), quote_identifier(&name), clauses)
-            }
-            _ => {
-                return Ok((
-                    self.compile_producer(target, Origin::Whole, Usage::Rows, &|_| {
-                        branch.query.clone()
-                    })?,
-                    cells,
-                ));
-            }
-        };
-        let mut producer = self.compile_producer(target, origin, Usage::Rows, &|rewrite| {
-            clauses.format_query(
-                &origin_column,
-                clauses.filter.as_ref().map(|filter| rewrite(filter, true)),
-            )
-        })?;
-        if let Origin::Row(source) = origin {
-            let source = self.get_table(source)?;
-            for (cell, column) in cells.iter_mut().zip(&analysis.columns) {
-                if let Some(index) = column.copied_from.and_then(|id| source.get_column_index(id)) {
-                    *cell = Cell::Source(index);
+        let (mut origin, mut is_plain_copy) = (Origin::Whole, false);
+        match (analysis.shape, query.get_select_mut().filter(|_| !is_whole)) {
+            (Shape::PerRow(table), Some(select)) => {
+                let source = self.get_table(table)?;
+                for (cell, column) in cells.iter_mut().zip(&analysis.columns) {
+                    if let Some(index) =
+                        column.copied_from.and_then(|id| source.get_column_index(id))
+                    {
+                        *cell = Cell::Source(index);
+                    }
                 }
+                is_plain_copy = cells.iter().all(|cell| matches!(cell, Cell::Source(_)))
+                    && select.from.len() == 1
+                    && select.filter.is_none();
+                select_origin(select, source.columns.len());
+                origin = Origin::Row(table);
             }
-            let is_plain_copy = cells.iter().all(|cell| matches!(cell, Cell::Source(_)));
-            if is_plain_copy && clauses.joins.is_empty() && clauses.filter.is_none() {
-                producer.query = None;
+            (Shape::PerPartition(table, column), Some(select)) => {
+                let index = self.get_table(table)?.get_column_index(column);
+                select_origin(select, index.expect("the analysis found the column in the table"));
+                origin = Origin::Partition(table, column);
             }
+            _ => {}
         }
+        let mut producer = self.compile_producer(target, origin, Usage::Result, &query)?;
+        producer.query.take_if(|_| is_plain_copy);
         Ok((producer, cells))
     }
 }
 
-/// Returns whether `upserts` ignore a collision in the primary key. No other form is supported.
-fn check_upserts(table: &TableSchema, upserts: &[Upsert]) -> Result<bool> {
-    for upsert in upserts {
-        if !upsert.assignments.is_empty() {
-            let cause =
-                "with ON CONFLICT DO UPDATE, the result depends on the order of the inserted rows";
+/// Returns what `insert` does with a collision in the primary key. It can resolve no other.
+fn select_collision_rule(insert: &Mutation) -> Result<CollisionRule> {
+    let primary_key = insert.table.primary_key.iter().copied().collect();
+    for upsert in &insert.upserts {
+        if upsert.update.is_some() {
             return Err(MigrateError::nondeterministic(
-                cause,
+                "with ON CONFLICT DO UPDATE, the result depends on the order of the inserted rows",
                 "write an UPDATE ... FROM, then an INSERT OR IGNORE",
             ));
         }
-        let target =
-            upsert.target.as_ref().map(|names| find_column_ids(table, names)).transpose()?;
-        if target.is_some_and(|target| {
-            target.len() != table.primary_key.len()
-                || target.iter().any(|column| !table.primary_key.contains(column))
-        }) {
+        if upsert.target.as_ref().is_some_and(|target| *target != primary_key) {
             return Err(MigrateError::unsupported(
                 "ON CONFLICT with a target other than the primary key",
             ));
         }
     }
-    Ok(!upserts.is_empty())
+    let content_key = insert.table.get_migration_content_key();
+    Ok(match insert.conflict_policy {
+        _ if content_key.is_some_and(|key| key.on_duplicate == DuplicateRule::Keep) => {
+            CollisionRule::Keep
+        }
+        _ if !insert.upserts.is_empty() => CollisionRule::Ignore,
+        ConflictPolicy::Abort => CollisionRule::Fail,
+        ConflictPolicy::Ignore => CollisionRule::Ignore,
+        ConflictPolicy::Replace => CollisionRule::Replace,
+    })
 }

@@ -8,23 +8,32 @@ mod alter_table;
 mod cascade;
 mod definitions;
 mod insert;
+mod insert_order;
+mod key_dependence;
 mod query;
 mod rekey;
 mod rename;
+mod selection;
 mod update;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_base::Hasher;
-use anabranch_sql::{
-    DeterministicEngine, Dml, DmlAction, Token, get_source_text, split_statements, tokenize,
-    translate_dialect,
+use anabranch_frontend::{
+    DmlVerb, Mutation, Token, TokenReader, get_source_text, resolve_default, split_statements,
+    tokenize,
 };
+use anabranch_sql::DeterministicEngine;
 use anabranch_table::{ChainHash, ColumnId, Index, IndexId, Schema, TableId, TableSchema};
 
+use self::insert_order::list_rows;
+use self::key_dependence::{KEY_HINT, find_key_name, record_step};
+use self::update::RowEdit;
+use crate::analysis::StoredValues;
 use crate::ddl::{Ddl, parse_ddl};
 use crate::lineage::{Copying, Transition, Unmoved};
+use crate::rules::Rules;
 use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Step};
 use crate::{LineageMap, MigrateError, MigrationFile, Result, compute_chain_hash};
 
@@ -36,9 +45,12 @@ pub(crate) struct Compilation {
     pub schema: Arc<Schema>,
     pub steps: Vec<Step>,
     pub lineage_map: LineageMap,
+    /// See [`Rules::refuse`].
+    pub is_refused: bool,
 }
 
 struct Compiler {
+    rules: Rules,
     schema: Schema,
     chain_hash: ChainHash,
     /// The file name and line of the current statement.
@@ -50,6 +62,7 @@ struct Compiler {
     hidden_indexes: Vec<(TableId, Index)>,
     /// Tables that this migration created and has not inserted into. They need no steps.
     empty_tables: BTreeSet<TableId>,
+    stored: StoredValues,
     /// Tables whose UNIQUE constraints and foreign keys the current statement may have broken.
     unverified_tables: BTreeSet<TableId>,
     /// The foreign keys whose actions are being compiled, to detect a cycle.
@@ -59,16 +72,23 @@ struct Compiler {
     engine: DeterministicEngine,
 }
 
-pub(crate) fn compile_migration(previous: &Schema, file: &MigrationFile) -> Result<Compilation> {
+pub(crate) fn compile_migration(
+    previous: &Schema,
+    file: &MigrationFile,
+    rules: Rules,
+) -> Result<Compilation> {
     if previous.version.0.checked_add(1) != Some(file.version.0) {
         return Err(MigrateError::VersionMismatch {
             previous: previous.version,
             actual: file.version,
         });
     }
-    let mut compiler = Compiler::new(previous, compute_chain_hash(&previous.chain_hash, file)?);
+    let mut compiler =
+        Compiler::new(previous, compute_chain_hash(&previous.chain_hash, file)?, rules);
     let text = file.normalize_text();
     let (mut line, mut counted_offset) = (1, 0);
+    // The line on which each column first got a value that depends on other rows.
+    let mut dependence_lines = BTreeMap::new();
     for tokens in split_statements(&tokenize(&text)?) {
         line += text[counted_offset..tokens[0].offset].matches('\n').count();
         counted_offset = tokens[0].offset;
@@ -76,17 +96,38 @@ pub(crate) fn compile_migration(previous: &Schema, file: &MigrationFile) -> Resu
         compiler
             .compile_statement(&text, tokens)
             .map_err(|error| error.locate(file, Some(line)))?;
+        for &column in &compiler.stored.dependent_columns {
+            dependence_lines.entry(column).or_insert(line);
+        }
     }
-    compiler.validate_views(previous).map_err(|error| error.locate(file, None))?;
+    for column in &compiler.stored.dependent_columns {
+        if let Some(name) = find_key_name(&compiler.schema, column.0, column.1, &compiler.rules) {
+            let cause = format!(
+                "the key {name} depends on other rows, so clones that migrate at different commits \
+                 would give one row different keys"
+            );
+            let line = dependence_lines.get(column).copied();
+            compiler.rules.refuse(cause, KEY_HINT).map_err(|error| error.locate(file, line))?;
+        }
+    }
+    if compiler.rules.is_new {
+        compiler.validate_views(previous).map_err(|error| error.locate(file, None))?;
+    }
     let schema =
         Schema { version: file.version, chain_hash: compiler.chain_hash, ..compiler.schema };
     let lineage_map = LineageMap::new(previous, &schema, compiler.transitions);
-    Ok(Compilation { schema: Arc::new(schema), steps: compiler.steps, lineage_map })
+    Ok(Compilation {
+        schema: Arc::new(schema),
+        steps: compiler.steps,
+        lineage_map,
+        is_refused: compiler.rules.is_refused(),
+    })
 }
 
 impl Compiler {
-    fn new(previous: &Schema, chain_hash: ChainHash) -> Self {
+    fn new(previous: &Schema, chain_hash: ChainHash, rules: Rules) -> Self {
         Self {
+            rules,
             schema: previous.clone(),
             chain_hash,
             location: String::new(),
@@ -99,6 +140,7 @@ impl Compiler {
                 .collect(),
             hidden_indexes: Vec::new(),
             empty_tables: BTreeSet::new(),
+            stored: StoredValues::default(),
             unverified_tables: BTreeSet::new(),
             active_cascades: Vec::new(),
             next_serial: 0,
@@ -114,20 +156,14 @@ impl Compiler {
             return Ok(());
         }
         if tokens[0].is_any_keyword(&["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"]) {
-            let dml = Dml::parse(&translate_dialect(get_source_text(source, tokens))?)?;
-            if dml.returning.is_some() {
-                return Err(MigrateError::unsupported("RETURNING"));
+            let mutation = self.resolve_mutation(get_source_text(source, tokens))?;
+            if tokens.iter().any(|token| token.is_keyword("DEFAULT")) {
+                self.check_assigned_defaults(&mutation)?;
             }
-            match &dml.action {
-                DmlAction::Insert { columns, source, upserts } => {
-                    self.compile_insert(&dml, columns.as_deref(), source, upserts)?
-                }
-                DmlAction::Update { assignments, from, filter } => {
-                    self.compile_update_or_delete(&dml, assignments, from.clone(), filter.clone())?
-                }
-                DmlAction::Delete { filter } => {
-                    self.compile_update_or_delete(&dml, &[], None, filter.clone())?
-                }
+            match mutation.verb {
+                DmlVerb::Insert => self.compile_insert(mutation, has_nested_with(tokens))?,
+                DmlVerb::Update => self.compile_update(mutation)?,
+                DmlVerb::Delete => self.delete_with_cascades(&RowEdit::from_mutation(mutation)?)?,
             }
             return self.finish_statement();
         }
@@ -147,6 +183,18 @@ impl Compiler {
             }
         }
         self.finish_statement()
+    }
+
+    /// Fails with the name of the column if `mutation` assigns a default that is not deterministic.
+    fn check_assigned_defaults(&self, mutation: &Mutation) -> Result<()> {
+        let rows = list_rows(&mutation.selection);
+        for &index in &mutation.assigned_columns {
+            let default = resolve_default(&mutation.table, index)?;
+            if rows.iter().any(|row| row.contains(&&default)) {
+                self.evaluate_default(&mutation.table, index)?;
+            }
+        }
+        Ok(())
     }
 
     /// Restores the invariants that hold between statements.
@@ -246,7 +294,7 @@ impl Compiler {
             self.transitions.extend(transition);
         }
         let (location, is_local) = (self.location.clone(), table.is_local);
-        self.steps.push(Step {
+        let step = Step {
             location,
             description,
             input_schema,
@@ -254,8 +302,16 @@ impl Compiler {
             is_local,
             transition_count,
             operation,
-        });
+        };
+        record_step(&mut self.stored, &step);
+        self.steps.push(step);
     }
+}
+
+/// Returns whether a statement has a `WITH` clause at its start and another outside parentheses.
+fn has_nested_with(tokens: &[Token<'_>]) -> bool {
+    let mut reader = TokenReader::new(tokens);
+    reader.accept("WITH") && reader.take_until(&["WITH"]).len() < tokens.len() - 1
 }
 
 fn is_temporary(table: TableId) -> bool {

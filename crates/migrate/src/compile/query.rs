@@ -4,33 +4,58 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_sql::{
-    CheckEvaluator, SqlError, evaluate_constant, quote_identifier, translate_dialect,
+use anabranch_frontend::{
+    self as frontend, Action, Catalog, Mutation, PrintedQuery, Select, print_query, resolve_check,
+    resolve_constant, resolve_default, resolve_statement, resolve_stored_check,
 };
-use anabranch_table::{Check, ColumnId, Index, IndexId, Schema, TableId, TableSchema, Value};
+use anabranch_sql::{CheckEvaluator, SqlError, evaluate_expression};
+use anabranch_table::{
+    Check, ColumnId, ColumnType, Index, IndexId, Schema, TableId, TableSchema, Value,
+};
 
 use super::Compiler;
-use crate::analysis::{Analysis, Reference, Shape, Usage, analyze_query, correlate_subqueries};
-use crate::step::{Origin, Producer, Query, Validation};
+use super::selection::correlate_subqueries;
+use crate::analysis::{Analysis, Reference, Shape, TIE_CAUSE, TIE_HINT, Usage, analyze_query};
+use crate::rules::Rules;
+use crate::step::{Cell, Origin, Producer, Query, Validation};
 use crate::{MigrateError, Result};
 
-/// Returns the text to use for an expression. The flag states that only its truth matters.
-pub(super) type ExpressionRewriter<'a> = &'a dyn Fn(&str, bool) -> String;
-
 impl Compiler {
-    /// Analyzes `sql`, and fails unless it is valid and deterministic.
+    /// Resolves an INSERT, UPDATE or DELETE against the working schema.
+    pub(super) fn resolve_mutation(&self, sql: &str) -> Result<Mutation> {
+        let catalog = Catalog::new(&self.schema);
+        let resolved = match resolve_statement(&catalog, sql, &[]) {
+            // An earlier release accepted operations on the wrong types.
+            Err(_) if !self.rules.is_new => {
+                self.rules.mark_refused();
+                resolve_statement(&Catalog { is_lenient: true, ..catalog }, sql, &[])?
+            }
+            result => result?,
+        };
+        match resolved.action {
+            Action::Mutation(mutation) if mutation.returning.is_none() => Ok(*mutation),
+            Action::Mutation(_) => Err(MigrateError::unsupported("RETURNING")),
+            Action::Query(_) => Err(MigrateError::unsupported("a query")),
+        }
+    }
+
+    pub(super) fn analyze_query(&self, query: &frontend::Query, usage: Usage) -> Result<Analysis> {
+        analyze_query(query, usage, &self.stored, &self.rules)
+    }
+
+    /// Prints and analyzes `query`, and fails unless SQLite accepts it and it is deterministic.
     pub(super) fn check_query(
         &mut self,
-        sql: &str,
+        query: &frontend::Query,
         source: Option<TableId>,
         usage: Usage,
-    ) -> Result<Analysis> {
-        let schema = self.freeze_schema();
-        match self.engine.analyze_query(&schema, sql, source) {
-            Ok(_) => analyze_query(&schema, sql, source, usage),
+    ) -> Result<(PrintedQuery, Analysis)> {
+        let (schema, printed) = (self.freeze_schema(), print_query(query));
+        match self.engine.check_query(&schema, &printed, source) {
+            Ok(_) => Ok((printed, self.analyze_query(query, usage)?)),
             // The analysis names the cause more precisely.
             Err(error @ SqlError::Nondeterministic(_)) => {
-                analyze_query(&schema, sql, source, usage).and(Err(error.into()))
+                self.analyze_query(query, usage).and(Err(error.into()))
             }
             Err(error) => Err(error.into()),
         }
@@ -44,61 +69,79 @@ impl Compiler {
     ) -> Result<Value> {
         let column = &table.columns[column_index];
         let Some(default) = &column.default else { return Ok(Value::Null) };
-        let sql = format!("SELECT ({})", translate_dialect(default)?);
-        let context = format!("in the default of {}.{}", table.name, column.name);
-        let value = evaluate_constant(default);
+        let column = format!("{}.{}", table.name, column.name);
+        let expression = resolve_default(table, column_index)?;
+        let value = evaluate_expression(expression.clone());
         if !value.as_ref().is_err_and(|error| error.get_code() != ErrorCode::Nondeterministic) {
-            analyze_query(&self.schema, &sql, None, Usage::Rows)
-                .map_err(|error| error.qualify_cause(&context))?;
+            let select = Select::new(vec![expression.into()], Vec::new());
+            self.analyze_query(&select.into(), Usage::Result)
+                .map_err(|error| error.qualify_cause(&format!("in the default of {column}")))?;
         }
-        Ok(table.coerce_cell(column_index, value?)?)
+        let column_type = table.columns[column_index].column_type;
+        column_type.coerce(value?).map_err(|cause| MigrateError::InvalidDefault {
+            column,
+            default: default.clone(),
+            cause: cause.into(),
+        })
     }
 
     /// Fails unless the default is a value of the column's type. It may read the clock or a random
     /// source as long as no migration uses it.
     pub(super) fn validate_default(&self, table: &TableSchema, column_index: usize) -> Result<()> {
+        if let Some(default) =
+            table.columns[column_index].default.as_ref().filter(|_| self.rules.is_new)
+        {
+            resolve_constant(default)?;
+        }
         match self.evaluate_default(table, column_index) {
             Err(error) if error.get_code() != ErrorCode::Nondeterministic => Err(error),
             _ => Ok(()),
         }
     }
 
-    /// Fails unless `expression` is a deterministic function of one row of `table`.
+    /// Fails unless `expression` is a deterministic function of one row of `table`. Returns the
+    /// columns that it reads.
     pub(super) fn validate_check(
         &mut self,
-        table: &TableSchema,
+        table: &Arc<TableSchema>,
         expression: &str,
     ) -> Result<Vec<ColumnId>> {
-        let sql = format!(
-            "SELECT 1 FROM {} WHERE ({})",
-            quote_identifier(&table.name),
-            translate_dialect(expression)?
-        );
+        let is_new = self.rules.is_new && table.checks.iter().all(|it| it.expression != expression);
+        let resolve = if is_new { resolve_check } else { resolve_stored_check };
         let analysis = self
-            .check_query(&sql, None, Usage::Rows)
+            .analyze_query(&resolve(table, expression)?, Usage::Result)
             .map_err(|error| error.qualify_cause("in a CHECK constraint"))?;
-        let [reference] = &analysis.references[..] else {
-            return Err(MigrateError::invalid("a CHECK constraint cannot read a table".into()));
-        };
         // Otherwise an empty table would accept a constraint that fails every write.
         let check = Check { name: String::new(), expression: expression.to_owned() };
-        CheckEvaluator::new(&TableSchema { checks: vec![check], ..table.clone() })?;
-        Ok(reference.read_columns.iter().copied().collect())
+        CheckEvaluator::new(&TableSchema { checks: vec![check], ..TableSchema::clone(table) })?;
+        Ok(analysis.references[0].read_columns.iter().copied().collect())
     }
 
-    /// Compiles the query that `format_query` returns, for a step that writes `target`.
+    /// Refuses a result that is 0 or 0.0 by the query plan, if its column would store the difference.
+    pub(super) fn check_stored_ties(&self, table: &TableSchema, producer: &Producer) -> Result<()> {
+        for (column, cell) in table.columns.iter().zip(&producer.cells) {
+            if let (Cell::Result(index), Some(query)) = (cell, &producer.query)
+                && query.variations[*index].is_tied
+                && matches!(column.column_type, ColumnType::Text | ColumnType::Json)
+            {
+                self.rules.refuse(TIE_CAUSE, TIE_HINT)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Compiles `query` for a step that writes `target`.
     pub(super) fn compile_producer(
         &mut self,
         target: &TableSchema,
         origin: Origin,
         usage: Usage,
-        format_query: &dyn Fn(ExpressionRewriter<'_>) -> String,
+        query: &frontend::Query,
     ) -> Result<Producer> {
-        let mut sql = format_query(&|expression, _| expression.to_owned());
-        let mut analysis = self.check_query(&sql, origin.get_table(), usage)?;
+        let (mut printed, mut analysis) = self.check_query(query, origin.get_table(), usage)?;
         if matches!(origin, Origin::Row(_)) && !matches!(analysis.shape, Shape::PerRow(_)) {
             return Err(MigrateError::unsupported(
-                "an aggregate, a window function or a RIGHT JOIN directly in UPDATE or DELETE",
+                "a window function directly in UPDATE or DELETE",
             ));
         }
         for reference in &analysis.references {
@@ -114,21 +157,23 @@ impl Compiler {
                 ));
             }
         }
+        let variations = analysis.columns.iter().map(|column| column.variation).collect();
         // A correlated form that no index serves would be quadratic, so it must be linked throughout.
-        let correlated = format_query(&|expression, is_condition| {
-            correlate_subqueries(&self.schema, expression, is_condition)
-        });
-        if correlated != sql
-            && let Ok(other) = analyze_query(&self.schema, &correlated, origin.get_table(), usage)
+        if let Some(select) = query.get_select().filter(|_| origin != Origin::Whole)
+            && let Some(correlated) = correlate_subqueries(select, &analysis.non_null_sets)
+            && let correlated = correlated.into()
+            && let Ok(other) =
+                analyze_query(&correlated, usage, &self.stored, &Rules::for_applied_migration())
             && self.is_batchable(&other.references)
             && count_untraceable(&other.references) < count_untraceable(&analysis.references)
         {
-            (sql, analysis) = (correlated, other);
+            (printed, analysis) = (print_query(&correlated), other);
         }
         let Analysis { references, is_recursive, .. } = analysis;
         let is_batchable = !is_recursive && self.is_batchable(&references);
         let query = Some(Query {
-            sql,
+            printed,
+            variations,
             is_batchable,
             is_recursive,
             is_one_per_source: usage == Usage::OnePerSource,

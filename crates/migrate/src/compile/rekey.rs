@@ -4,11 +4,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_sql::{quote_identifier, translate_dialect};
+use anabranch_frontend::quote_identifier;
 use anabranch_table::{ColumnId, ColumnType, DuplicateRule, Schema, TableId, TableSchema, Value};
 
 use super::definitions::resolve_content_key;
-use super::update::{Assignment, RowFilter, create_rekey};
+use super::update::{RowEdit, create_rekey};
 use super::{Compiler, find_column_ids, list_copying_cells};
 use crate::ddl::ContentKeyDefinition;
 use crate::step::{Cell, CollisionRule, Operation, Producer, Validation};
@@ -147,24 +147,19 @@ impl Compiler {
                 table.name
             )));
         }
-        let expression = using.map(|using| translate_dialect(&using)).transpose()?;
-        let (filter, assignments) = (
-            RowFilter::new(&table, None),
-            [Assignment { column, expression, new_type: Some(new_type) }],
-        );
         let referring_columns = list_referring_columns(&self.schema, id, column);
+        let needs_map = using.is_some() && !referring_columns.is_empty();
+        let edit = self.create_conversion(&table, &[column], using.map(|it| vec![it]), new_type)?;
         let mut map = None;
-        if !referring_columns.is_empty() && assignments[0].expression.is_some() {
+        if needs_map {
             let cells = vec![Cell::Source(index), Cell::Result(0)];
-            let producer =
-                Producer { cells, ..self.compile_selection(&table, &filter, &assignments)? };
+            let producer = Producer { cells, ..self.compile_selection(&edit)? };
             // In a composite key one old value occurs in several rows. If they get different new
             // values, the foreign keys fail their verification.
             let map = map.insert(self.create_value_map(&table, &[old_type], &[new_type]));
             self.fill_value_map(map, &table, producer, CollisionRule::Ignore)?;
         }
-        self.update_rows(id, &filter, &assignments, CollisionRule::Fail)?;
-        self.validate_default(&*self.get_table(id)?, index)?;
+        self.convert_columns(&edit, CollisionRule::Fail)?;
         self.rewrite_references(referring_columns, map.as_ref(), new_type, CollisionRule::Fail)
     }
 
@@ -178,26 +173,44 @@ impl Compiler {
     ) -> Result<()> {
         for (id, columns) in columns {
             let table = self.get_table(id)?;
-            let filter = RowFilter::new(&table, None);
-            let create_assignment = |(&column, name): (&ColumnId, String)| {
-                let old_value = format!("{}.{}", filter.alias, quote_identifier(&name));
-                let expression = map.map(|map| {
-                    format!("SELECT new_0 FROM {0} WHERE {0}.old_0 = {old_value}", map.name)
-                });
-                Assignment { column, expression, new_type: Some(new_type) }
-            };
-            let assignments: Vec<_> = columns
-                .iter()
-                .zip(table.get_column_names(&columns))
-                .map(create_assignment)
-                .collect();
-            self.update_rows(id, &filter, &assignments, on_collision)?;
-            let table = self.get_table(id)?;
-            table
-                .get_column_indexes(&columns)
-                .try_for_each(|index| self.validate_default(&table, index))?;
+            let values = map.map(|map| {
+                let (map, table_name) = (&map.name, quote_identifier(&table.name));
+                let format_lookup = |name: &String| {
+                    let old_value = format!("{table_name}.{}", quote_identifier(name));
+                    format!("SELECT new_0 FROM {map} WHERE {map}.old_0 = {old_value}")
+                };
+                table.get_column_names(&columns).iter().map(format_lookup).collect()
+            });
+            let edit = self.create_conversion(&table, &columns, values, new_type)?;
+            self.convert_columns(&edit, on_collision)?;
         }
         Ok(())
+    }
+
+    /// Returns the edit that gives `columns` the type `new_type` and the SQL `values`, or else
+    /// their own values.
+    fn create_conversion(
+        &self,
+        table: &TableSchema,
+        columns: &[ColumnId],
+        values: Option<Vec<String>>,
+        new_type: ColumnType,
+    ) -> Result<RowEdit> {
+        let new_type = Some(new_type);
+        if let Some(values) = values {
+            return Ok(RowEdit { new_type, ..self.create_update(table, columns, &values, "")? });
+        }
+        let cells = table.get_column_indexes(columns).map(Cell::Source);
+        let assignments = columns.iter().copied().zip(cells).collect();
+        Ok(RowEdit { table: table.id, select: None, assignments, new_type })
+    }
+
+    /// Applies the conversion `edit`. The defaults of its columns must fit their new type.
+    fn convert_columns(&mut self, edit: &RowEdit, on_collision: CollisionRule) -> Result<()> {
+        self.update_rows(edit, on_collision)?;
+        let table = self.get_table(edit.table)?;
+        let mut indexes = edit.assignments.iter().filter_map(|(id, _)| table.get_column_index(*id));
+        indexes.try_for_each(|index| self.validate_default(&table, index))
     }
 }
 

@@ -1,106 +1,96 @@
 //! Renames a table or a column, also in the text of views and CHECK constraints.
-//!
-//! Only name resolution can tell which identifiers denote the renamed object. SQLite does that for
-//! its own `ALTER TABLE`, so the catalog is copied into an empty database and renamed there.
 
-use anabranch_sql::{
-    TokenReader, describe_views, get_source_text, quote_identifier, tokenize, translate_dialect,
+use anabranch_frontend::{
+    Catalog, SchemaObject, StatementError, TokenEdits, TokenKind, find_occurrences, print_query,
+    quote_identifier, tokenize,
 };
-use anabranch_table::{Schema, TableId, View};
-use rusqlite::Connection;
+use anabranch_table::Schema;
 
-use super::Compiler;
 use crate::ddl::format_identifier;
+use crate::rules::Rules;
 use crate::{MigrateError, Result};
 
-impl Compiler {
-    /// Renames the table `id`, or its column at `column_index`.
-    pub(super) fn rename(
-        &mut self,
-        id: TableId,
-        column_index: Option<usize>,
-        new_name: String,
-    ) -> Result<()> {
-        let (previous, previous_table) = (self.schema.clone(), self.get_table(id)?);
-        let table_name = quote_identifier(&previous_table.name);
-        // A view that is invalid for now keeps its text.
-        let results = describe_views(&self.freeze_schema(), &previous.views);
-        let valid_views = previous.views.iter().zip(results).filter(|(_, result)| result.is_ok());
-        let mut views: Vec<View> = valid_views.map(|(view, _)| view.clone()).collect();
-        let view_count = views.len();
-        views.extend(previous_table.checks.iter().enumerate().map(|(index, check)| View {
-            name: format!("anabranch_check_{index}"),
-            column_names: Vec::new(),
-            query: format!("SELECT ({}) FROM {table_name}", check.expression),
-        }));
-
-        let table = self.schema.get_table_mut(id)?;
-        let name = column_index.map_or(&mut table.name, |index| &mut table.columns[index].name);
-        let old_name = std::mem::replace(name, new_name.clone());
-        self.schema.validate()?;
-        if views.is_empty() || old_name.eq_ignore_ascii_case(&new_name) {
-            return Ok(());
-        }
-        for view in &mut views {
-            view.query = translate_dialect(&view.query)?;
-        }
-        let subject = column_index.map(|_| quote_identifier(&old_name)).unwrap_or_default();
-        let statement = format!(
-            "ALTER TABLE {table_name} RENAME {subject} TO {}",
-            format_identifier(&new_name)
-        );
-        let definitions = rename_in_sqlite(&previous, &views, &statement)
-            .map_err(|error| MigrateError::invalid(format!("cannot rename {old_name}: {error}")))?;
-
-        for (index, (view, definition)) in views.iter().zip(&definitions).enumerate() {
-            let tokens = tokenize(definition)?;
-            let mut reader = TokenReader::new(&tokens);
-            reader.take_until(&["AS"]);
-            reader.expect("AS")?;
-            if let Some(check_index) = index.checked_sub(view_count) {
-                reader.expect("SELECT")?;
-                self.schema.get_table_mut(id)?.checks[check_index].expression =
-                    get_source_text(definition, reader.take_group()?).into();
-            } else if let Some(view) =
-                self.schema.views.iter_mut().find(|other| other.name == view.name)
-            {
-                view.query = get_source_text(definition, reader.get_remaining()).into();
-            }
-        }
-        Ok(())
+/// Returns `previous` with `object` named `new_name`.
+pub(super) fn rename_object(
+    previous: &Schema,
+    object: SchemaObject,
+    new_name: &str,
+    rules: &Rules,
+) -> Result<Schema> {
+    let mut schema = previous.clone();
+    let table = schema.get_table_mut(object.table)?;
+    let prefix = format!("SELECT 1 FROM {} WHERE ", quote_identifier(&table.name));
+    let prefix_length = tokenize(&prefix)?.len();
+    for check in &mut table.checks {
+        let uses = find_uses(previous, &format!("{prefix}{}", check.expression), object)?;
+        let indexes =
+            uses.token_indexes.iter().filter_map(|index| index.checked_sub(prefix_length));
+        check.expression = replace_names(&check.expression, indexes, object, new_name)?;
     }
+    let name = object.column_index.map_or(&mut table.name, |index| &mut table.columns[index].name);
+    let old_name = std::mem::replace(name, new_name.to_owned());
+    schema.validate()?;
+
+    // A view that is invalid for now keeps its text.
+    let uses: Vec<_> =
+        previous.views.iter().map(|it| find_uses(previous, &it.query, object).ok()).collect();
+    for (view, uses) in schema.views.iter_mut().zip(&uses) {
+        let indexes = uses.iter().flat_map(|uses| &uses.token_indexes).copied();
+        view.query = replace_names(&view.query, indexes, object, new_name)?;
+    }
+    for (view, expected) in schema.views.iter().zip(uses).filter(|_| rules.is_new) {
+        let cause = match (expected, find_uses(&schema, &view.query, object)) {
+            (Some(_), Err(error)) => error.to_string(),
+            (Some(expected), Ok(actual)) if actual != expected => "its meaning would change".into(),
+            _ => continue,
+        };
+        return Err(MigrateError::Unsupported {
+            feature: format!(
+                "renaming {old_name} to {new_name} under view {} ({cause})",
+                view.name
+            ),
+            hint: "drop the view, and create it again after the rename",
+        });
+    }
+    Ok(schema)
 }
 
-/// Returns the `CREATE VIEW` statement of each of `views` after `statement` ran.
-fn rename_in_sqlite(
-    schema: &Schema,
-    views: &[View],
-    statement: &str,
-) -> rusqlite::Result<Vec<String>> {
-    let format_list = |names: Vec<&String>| match names.is_empty() {
-        true => String::new(),
-        false => format!(
-            "({})",
-            names.into_iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", ")
-        ),
-    };
-    let connection = Connection::open_in_memory()?;
-    for table in schema.tables.values() {
-        let columns =
-            format_list(table.list_visible_columns().map(|(_, column)| &column.name).collect());
-        connection
-            .execute(&format!("CREATE TABLE {} {columns}", quote_identifier(&table.name)), [])?;
+/// What a rename must leave unchanged in a query.
+#[derive(PartialEq, Eq)]
+struct Uses {
+    /// The tokens that denote the renamed object. They change if a name is captured.
+    token_indexes: Vec<usize>,
+    /// It changes with the columns that `NATURAL` joins.
+    printed_token_count: usize,
+}
+
+fn find_uses(schema: &Schema, query: &str, object: SchemaObject) -> Result<Uses, StatementError> {
+    let catalog = Catalog { is_lenient: true, ..Catalog::new(schema) };
+    let (resolved, offsets) = find_occurrences(&catalog, query, object)?;
+    let tokens = tokenize(query)?;
+    Ok(Uses {
+        token_indexes: (0..tokens.len())
+            .filter(|&it| offsets.contains(&tokens[it].offset))
+            .collect(),
+        printed_token_count: tokenize(&print_query(&resolved).sql)?.len(),
+    })
+}
+
+/// Returns `text` with `name` in place of the tokens at `indexes`. It quotes as SQLite does.
+fn replace_names(
+    text: &str,
+    indexes: impl Iterator<Item = usize>,
+    object: SchemaObject,
+    name: &str,
+) -> Result<String> {
+    let (tokens, mut edits) = (tokenize(text)?, TokenEdits::default());
+    for index in indexes {
+        let is_word = tokens[index].kind == TokenKind::Word && object.column_index.is_some();
+        edits.replace(
+            index,
+            1,
+            if is_word { format_identifier(name) } else { quote_identifier(name) },
+        );
     }
-    for View { name, column_names, query } in views {
-        let columns = format_list(column_names.iter().collect());
-        connection
-            .execute(&format!("CREATE VIEW {} {columns} AS {query}", quote_identifier(name)), [])?;
-    }
-    connection.execute(statement, [])?;
-    let read_definition = |view: &View| {
-        connection.query_row("SELECT sql FROM sqlite_schema WHERE name = ?1", [&view.name], |row| {
-            row.get(0)
-        })
-    };
-    views.iter().map(read_definition).collect()
+    Ok(edits.apply(text, &tokens))
 }

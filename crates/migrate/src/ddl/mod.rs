@@ -2,7 +2,7 @@
 
 mod parser;
 
-use anabranch_sql::quote_identifier;
+use anabranch_frontend::{is_keyword, quote_identifier};
 use anabranch_table::{ColumnType, DuplicateRule, ForeignKeyAction, MergeRule, View};
 pub(crate) use parser::parse_ddl;
 
@@ -109,8 +109,5 @@ pub(crate) enum ColumnChange {
 pub fn format_identifier(name: &str) -> String {
     let is_word = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_')
         && name.starts_with(|first: char| !first.is_ascii_digit());
-    // `keyword_token` requires at least two bytes.
-    let is_keyword =
-        name.len() >= 2 && sqlite3_parser::dialect::keyword_token(name.as_bytes()).is_some();
-    if is_word && !is_keyword { name.to_owned() } else { quote_identifier(name) }
+    if is_word && !is_keyword(name) { name.to_owned() } else { quote_identifier(name) }
 }

@@ -305,7 +305,7 @@ impl<'a> Evaluator<'a> {
         let result = engine.run_query(
             context.nodes(),
             input,
-            &query.sql,
+            &query.printed,
             source.as_ref(),
             &limits,
             &mut |row| match visit(self, row) {

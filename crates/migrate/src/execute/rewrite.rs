@@ -164,7 +164,8 @@ impl StepExecutor<'_> {
 
     /// Returns the query results that the stored output row was built from.
     fn recover_results(&self, producer: &Producer, key: &Key, value: &[u8]) -> Result<Vec<Value>> {
-        let mut results = vec![Value::Null; producer.cells.len()];
+        let result_count = producer.query.as_ref().map_or(0, |query| query.printed.columns.len());
+        let mut results = vec![Value::Null; result_count];
         for (cell, value) in producer.cells.iter().zip(self.step.table.decode_row(key, value)?) {
             if let Cell::Result(index) = cell {
                 results[*index] = value;

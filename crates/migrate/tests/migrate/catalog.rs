@@ -18,7 +18,7 @@ fn constant_rows_join_late_rows_and_collide_with_them() {
 #[test]
 fn insert_or_ignore_yields_to_a_late_row_and_returns_when_it_is_deleted() {
     let mut migration = create_tracker()
-        .migrate("INSERT OR IGNORE INTO config VALUES ('limit', '30'), ('limit', '10')");
+        .migrate("INSERT OR IGNORE INTO config SELECT 'limit', 40 - id * 10 FROM comments");
     let query = "SELECT value FROM config WHERE key = 'limit'";
     assert_eq!(migration.query(query), "10");
     assert_eq!(

@@ -230,3 +230,68 @@ fn window_function_is_not_evaluated_per_batch() {
         .get_compile_error("UPDATE issues SET priority = rank() OVER (ORDER BY id)");
     assert!(error.to_string().contains("window function"), "{error}");
 }
+
+#[test]
+fn tie_between_equal_values_is_refused_where_the_result_shows_it() {
+    let database = create_database();
+    let costs = "(SELECT coalesce(cost, 0) AS x FROM issues)";
+    for query in [
+        "SELECT json_object('cost', min(x)) FROM #",
+        "SELECT max(x) FROM #",
+        "SELECT 1 WHERE (SELECT min(x) FROM #) / 2 > 0",
+        "SELECT id FROM issues WHERE kind = (SELECT min(x) FROM #)",
+        "SELECT DISTINCT x FROM #",
+        "SELECT typeof(x) FROM # GROUP BY x",
+        "SELECT x FROM # ORDER BY x LIMIT 1",
+        "SELECT sum(DISTINCT x ORDER BY x) FROM #",
+        "SELECT group_concat(x ORDER BY x) FROM #",
+        "SELECT min(x) OVER () FROM #",
+        "SELECT priority FROM issues UNION SELECT cost FROM issues",
+        "SELECT max(iif(kind = 'bug' COLLATE NOCASE, id, status)) FROM issues",
+        "SELECT one.n FROM issues LEFT JOIN (SELECT 1 AS n) one ON priority = 1 LIMIT 1",
+    ] {
+        let sql = format!("INSERT INTO notes {}", query.replace('#', costs));
+        assert_eq!(
+            database.get_compile_error(&sql).get_code(),
+            ErrorCode::Nondeterministic,
+            "{sql}"
+        );
+        assert!(database.migrate_applied(&sql).plan.is_refused(), "{sql}");
+    }
+    for (value, expected) in [
+        ("(SELECT min(x) FROM #)", "0.0"),
+        ("(SELECT max(x) / 2.0 FROM #)", "0.0"),
+        ("(SELECT CAST(min(x) AS INTEGER) || '' FROM #)", "0.0"),
+        ("(SELECT count(DISTINCT x) FROM # WHERE x <= (SELECT min(x) FROM #))", "1.0"),
+        ("(SELECT x FROM # ORDER BY x LIMIT 1)", "0.0"),
+        ("(SELECT length(max(value)) FROM json_each(json_array(issues.id, 1, 1.0)))", "1.0"),
+    ] {
+        let sql = format!("UPDATE issues SET cost = {}", value.replace('#', costs));
+        assert_eq!(
+            database.migrate(&sql).query("SELECT DISTINCT cost FROM issues"),
+            expected,
+            "{sql}"
+        );
+    }
+}
+
+#[test]
+fn two_spellings_of_a_number_in_the_data_refuse_only_a_new_migration() {
+    let database = create_database();
+    for sql in [
+        "INSERT INTO notes SELECT DISTINCT value FROM issues, json_each(tags)",
+        "INSERT INTO notes SELECT max(tags ->> 0) FROM issues",
+        "UPDATE issues SET kind = (SELECT name FROM users WHERE email = issues.priority)",
+    ] {
+        assert_eq!(
+            database.get_compile_error(sql).get_code(),
+            ErrorCode::Nondeterministic,
+            "{sql}"
+        );
+        assert!(!database.migrate_applied(sql).plan.is_refused(), "{sql}");
+    }
+    let migration = database.migrate(
+        "INSERT INTO notes SELECT DISTINCT CAST(value AS TEXT) FROM issues, json_each(tags)",
+    );
+    assert_eq!(migration.query("SELECT * FROM notes"), "x; y");
+}

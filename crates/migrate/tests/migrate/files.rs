@@ -95,3 +95,16 @@ fn invalid_directories_name_the_cause() {
         );
     }
 }
+
+#[test]
+fn new_file_must_be_small_enough_to_publish() {
+    let database = Database::new(TEXT, "");
+    let statement = "DELETE FROM t --";
+    let largest = statement.to_owned() + &" ".repeat((16 << 20) - statement.len() - "test".len());
+    assert_eq!(database.migrate(&largest).query("SELECT count(*) FROM t"), "0");
+    let oversized = largest + " ";
+    let error = database.get_compile_error(&oversized);
+    assert_eq!(error.get_code(), ErrorCode::Limit);
+    assert!(error.to_string().contains("0002_test.sql has 16777217 bytes"), "{error}");
+    assert!(!database.migrate_applied(&oversized).plan.is_refused());
+}

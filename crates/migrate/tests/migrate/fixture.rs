@@ -78,12 +78,20 @@ impl Database {
         RowId { table: table.id, key: table.parse_key(key).unwrap() }
     }
 
-    pub fn compile(&self, sql: &str) -> Result<Plan> {
+    fn create_file(&self, sql: &str) -> MigrationFile {
         let version = SchemaVersion(self.snapshot.schema.version.0 + 1);
-        Plan::compile(
-            &self.snapshot.schema,
-            &MigrationFile { version, name: "test".into(), text: sql.into() },
-        )
+        MigrationFile { version, name: "test".into(), text: sql.into() }
+    }
+
+    pub fn compile(&self, sql: &str) -> Result<Plan> {
+        Plan::compile(&self.snapshot.schema, &self.create_file(sql))
+    }
+
+    /// Runs `sql` as a migration that an earlier release published.
+    #[track_caller]
+    pub fn migrate_applied(&self, sql: &str) -> Migration {
+        let plan = Plan::compile_applied(&self.snapshot.schema, &self.create_file(sql));
+        plan.and_then(|plan| self.run_plan(plan)).unwrap_or_else(|error| panic!("{sql}: {error}"))
     }
 
     #[track_caller]
@@ -92,7 +100,11 @@ impl Database {
     }
 
     pub fn try_migrate(&self, sql: &str) -> Result<Migration> {
-        let plan = Arc::new(self.compile(sql)?);
+        self.run_plan(self.compile(sql)?)
+    }
+
+    fn run_plan(&self, plan: Plan) -> Result<Migration> {
+        let plan = Arc::new(plan);
         let run = plan.run(&self.create_context(), &self.snapshot)?;
         Ok(Migration { input: self.clone(), plan, run })
     }

@@ -61,13 +61,26 @@ fn deep_and_exponential_statements_are_refused() {
     for sql in [
         format!("UPDATE issues SET priority = {}1{}", "(".repeat(100_000), ")".repeat(100_000)),
         format!("UPDATE issues SET priority = 1{}", " + 1".repeat(100_000)),
-        format!("UPDATE issues SET priority = 1{}", " + 1".repeat(900)),
+        format!("UPDATE issues SET priority = 1{}", " + 1".repeat(1000)),
         format!(
             "WITH t0 AS (SELECT 1 FROM issues){doubling} INSERT INTO notes SELECT count(*) FROM t39"
         ),
     ] {
         create_tracker().get_compile_error(&sql);
     }
+}
+
+#[test]
+fn statements_at_the_depth_limits_compile() {
+    let subqueries = format!("{}990{}", "(SELECT ".repeat(40), ")".repeat(40));
+    for expression in [format!("0{}", " + 1".repeat(990)), subqueries] {
+        let migration =
+            create_tracker().migrate(&format!("UPDATE issues SET priority = {expression}"));
+        assert_eq!(migration.query("SELECT DISTINCT priority FROM issues"), "990");
+    }
+    let query = format!("{}issues{}", "(SELECT id FROM ".repeat(190), ")".repeat(190));
+    let migration = create_tracker().migrate(&format!("INSERT INTO notes SELECT id FROM {query}"));
+    assert_eq!(migration.query("SELECT * FROM notes"), "a; b; c");
 }
 
 #[test]

@@ -8,6 +8,8 @@ mod fixture;
 mod foreign_keys;
 mod fuzz;
 mod generated;
+mod key_dependence;
+mod meaning;
 mod propagation;
 mod rekey;
 mod resume;

@@ -18,7 +18,7 @@ fn run_that_is_cancelled_again_and_again_finishes() {
     let migration = database.migrate(
         "UPDATE issues SET priority = (SELECT count(*) FROM events WHERE issue_id = issues.id);
          ALTER TABLE events REKEY id ORDERED BY created_at ON DUPLICATE KEEP;
-         ALTER TABLE issues REKEY id ON DUPLICATE KEEP",
+         ALTER TABLE issues REKEY id FROM (tags)",
     );
 
     // No attempt lasts long enough for the whole migration, so each must keep its predecessors' work.

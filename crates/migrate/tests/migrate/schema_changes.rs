@@ -246,7 +246,7 @@ fn invalid_statements_name_their_line_and_cause() {
             "must cover every other column",
         ),
         ("INSERT INTO config SELECT 1", "1 values for 2 columns"),
-        ("UPDATE issues SET absent = 1", "no column named absent"),
+        ("UPDATE issues SET absent = 1", "no such column: issues.absent"),
         ("SELECT 1", "expected CREATE"),
     ] {
         let error = database.get_compile_error(&format!("-- comment\nDROP TABLE notes;\n\n{sql}"));
@@ -258,4 +258,56 @@ fn invalid_statements_name_their_line_and_cause() {
     }
     let error = database.get_compile_error("ALTER TABLE issues DROP COLUMN kind");
     assert!(error.to_string().contains("view kinds is invalid after the migration"), "{error}");
+}
+
+#[test]
+fn type_change_names_the_default_that_no_longer_fits() {
+    let database = create_tracker();
+    let change = "ALTER status TYPE INTEGER USING length(status)";
+    let error = database.get_compile_error(&format!("ALTER TABLE issues {change}"));
+    assert!(
+        error.to_string().contains("the default 'open' does not fit column issues.status"),
+        "{error}"
+    );
+    assert!(error.get_hint().unwrap().contains("DROP DEFAULT"));
+    let sql = format!(
+        "ALTER TABLE issues ALTER status DROP DEFAULT, {change}, ALTER status SET DEFAULT 4"
+    );
+    assert_eq!(database.migrate(&sql).query("SELECT status FROM issues"), "4; 4; 6");
+}
+
+#[test]
+fn rename_keeps_the_rows_of_a_view_or_is_refused() {
+    let create_database =
+        |query| create_tracker().migrate(&format!("CREATE VIEW v AS {query}")).get_output();
+    for query in [
+        "SELECT * FROM comments ORDER BY body LIMIT 1",
+        "SELECT comments.* FROM main.comments WHERE comments.body ~* 'T' || 'WO'",
+        "SELECT body FROM comments UNION SELECT body FROM notes ORDER BY body DESC LIMIT 1",
+        "SELECT id AS body FROM comments ORDER BY body DESC LIMIT 1",
+        "SELECT (SELECT body FROM notes comments), [body]::text FROM comments",
+        "WITH comments AS (SELECT 1 AS body) SELECT comments.body FROM comments",
+    ] {
+        let database = create_database(query);
+        let migration =
+            database.migrate("ALTER TABLE comments RENAME body TO text, RENAME TO remarks");
+        assert_eq!(
+            migration.query("SELECT * FROM v"),
+            database.query("SELECT * FROM v"),
+            "{query}"
+        );
+    }
+    for query in [
+        "SELECT (SELECT kind FROM comments WHERE id = 1) FROM issues",
+        "SELECT count(*) FROM comments NATURAL JOIN events",
+        "SELECT body FROM comments, issues",
+        "SELECT body FROM (SELECT body FROM comments)",
+    ] {
+        let error =
+            create_database(query).get_compile_error("ALTER TABLE comments RENAME body TO kind");
+        assert!(
+            error.to_string().contains("renaming body to kind under view v"),
+            "{query}: {error}"
+        );
+    }
 }

@@ -193,7 +193,11 @@ impl Connection {
             Some(tables.rfind(|table| table.name.eq_ignore_ascii_case(name))?.list_columns())
         };
         let (schema, source_table) = (&*self.schema, self.source_table);
-        let catalog = Catalog { schema, source_table, find_external_table: Some(&find_table) };
+        let catalog = Catalog {
+            source_table,
+            find_external_table: Some(&find_table),
+            ..Catalog::new(schema)
+        };
         Ok(resolve_statement(&catalog, text, parameter_types)?)
     }
 

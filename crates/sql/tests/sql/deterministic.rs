@@ -2,6 +2,7 @@
 
 use std::ops::{Bound, ControlFlow};
 
+use anabranch_frontend::{Catalog, print_query, resolve_query};
 use anabranch_sql::{
     CheckEvaluator, DeterministicEngine, Engine, QueryLimits, RowSelection, SourceRows, SqlError,
     evaluate_constant, find_check_violations,
@@ -30,11 +31,13 @@ fn run_query(
     let source =
         selection.map(|selection| SourceRows { table: database.get_table("t").id, selection });
     let limits = QueryLimits { instruction_limit, is_cancelled: None };
+    let source_table = source.as_ref().map(|source| source.table);
+    let catalog = Catalog { source_table, ..Catalog::new(&database.transaction.snapshot.schema) };
     let mut rows = Vec::new();
     DeterministicEngine::new().run_query(
         &database.nodes,
         &database.transaction.snapshot,
-        sql,
+        &print_query(&resolve_query(&catalog, sql)?),
         source.as_ref(),
         &limits,
         &mut |row| {

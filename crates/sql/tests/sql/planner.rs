@@ -104,3 +104,27 @@ fn page_joined_with_subqueries_is_sorted_instead_of_scanned() {
     assert!(plan.contains("i: search primary key (id = ?)"), "{plan}");
     assert_eq!(database.query(&query), "1007; 507; 7");
 }
+
+#[test]
+fn in_subquery_keeps_its_collation_and_affinity_on_an_indexed_column() {
+    let mut database = create_database();
+    database.execute(
+        "INSERT INTO t (id, owner, body) VALUES (1, 'a', 'A'), (2, 'A', 'A'), (5, '05', 'A')",
+    );
+    for (condition, expected) in [
+        ("owner IN (SELECT body COLLATE NOCASE FROM t)", "1; 2"),
+        ("owner IN (SELECT trim(body COLLATE NOCASE) FROM t)", "1; 2"),
+        ("owner IN (SELECT 'x' UNION SELECT 'a ' COLLATE RTRIM)", "1"),
+        ("owner IN (VALUES ('A' COLLATE NOCASE))", "1; 2"),
+        ("(owner, id) IN (SELECT body COLLATE NOCASE, id FROM t)", "1; 2"),
+        ("(owner, body) IN (SELECT id, body FROM t)", "5"),
+        ("(owner, body) IN (VALUES (CAST(5 AS REAL), 'A'))", "5"),
+        ("owner IN (SELECT id FROM t)", "5"),
+    ] {
+        let sql = format!("SELECT id FROM t WHERE {condition} ORDER BY id");
+        assert_eq!(database.query(&sql), expected, "{condition}");
+    }
+    let plan =
+        database.explain("SELECT * FROM t WHERE (owner, body) IN (SELECT body, body FROM t u)");
+    assert_eq!(plan[0], "t: search index by_owner (owner = ?)");
+}

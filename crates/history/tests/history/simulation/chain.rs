@@ -1,11 +1,13 @@
 //! Generates random schemas and migration chains.
 
+use anabranch_migrate::Plan;
 use anabranch_table::{ColumnType, DuplicateRule, MergeRule, Value};
 use itertools::Itertools;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use crate::fixture::create_file;
 use crate::oracle::Oracle;
 use crate::oracle::migration::Migrated;
 use crate::oracle::schema::{
@@ -18,6 +20,23 @@ pub const VALUE_COUNT: i64 = 3;
 
 /// Returns an oracle without commits, and the text of each of its migrations.
 pub fn generate_chain(random: &mut StdRng) -> (Oracle, Vec<String>) {
+    loop {
+        let (oracle, texts) = generate_candidate(random);
+        if !has_dependent_key(&texts) {
+            return (oracle, texts);
+        }
+    }
+}
+
+/// Returns whether one of the migrations is refused because a key depends on other rows.
+fn has_dependent_key(texts: &[String]) -> bool {
+    let result = (1..).zip(texts).try_fold(Default::default(), |schema, (version, text)| {
+        Plan::compile(&schema, &create_file(version, text)).map(|plan| plan.schema().clone())
+    });
+    result.is_err_and(|error| error.to_string().contains("depends on other rows"))
+}
+
+fn generate_candidate(random: &mut StdRng) -> (Oracle, Vec<String>) {
     let version_count = *[1, 2, 2, 3, 3, 3, 3, 4, 4].choose(random).unwrap();
     let mut generator = Generator {
         random,

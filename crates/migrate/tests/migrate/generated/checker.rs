@@ -169,6 +169,8 @@ impl Checker {
     fn check_sql(&self, case: &Case, in_sql: &Outcome) -> Result<(), Fault> {
         if let [Some(distinct), Some(colliding), Some(sqlite)] =
             [&case.distinct.query, &case.colliding.query, &case.sqlite.query]
+// A tie between 0 and 0.0 shows in a query, even if it is stored as one value.
+&& case.distinct.order_dependence == OrderDependence::None
         {
             let expected = self.reference.run_query(sqlite).map(|rows| Contents::new([rows]));
             let actual = run_query(&self.distinct.database, distinct);
@@ -230,11 +232,11 @@ fn is_unresolved_collision(text: &str, migrated: &Outcome) -> bool {
 fn describe_refusal(error: &MigrateError) -> Option<String> {
     match error {
         MigrateError::Statement { cause, .. } => describe_refusal(cause),
-        MigrateError::Nondeterministic { hint, .. } => Some(format!("hint: {hint}")),
+
         MigrateError::Sql(SqlError::Unsupported(feature)) => {
             Some(feature.split(" through ").next()?.into())
         }
-        _ => None,
+        _ => error.get_hint().map(|hint| format!("hint: {hint:.70}")),
     }
 }
 

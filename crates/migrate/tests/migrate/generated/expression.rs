@@ -43,7 +43,7 @@ impl Generator {
                 format!("'{}'", self.pick(&texts))
             }
             Blob => self.pick(&["x''", "x'00'", "x'61'", "x'ff01'"]).into(),
-            Boolean => self.pick(&BOOLEANS)[0].into(),
+            Boolean => self.pick(&BOOLEANS)[1].into(),
             Timestamp => format!("'{}'", self.pick(&TIMESTAMPS)[0]),
             Uuid => format!("'{}'", self.pick(&UUIDS)[0]),
             Json => self.pick(&["'[]'", "'[1]'", "'[5, 1, 5]'", "'[2,3]'"]).into(),
@@ -80,6 +80,14 @@ impl Generator {
         }
     }
 
+    /// As [`Self::generate_value`], but a timestamp or a UUID is no plain text.
+    pub fn generate_typed_value(&mut self, column_type: ColumnType) -> String {
+        match column_type {
+            Timestamp | Uuid => self.generate_typed_constant(column_type),
+            _ => self.generate_value(column_type),
+        }
+    }
+
     fn generate_typed_constant(&mut self, column_type: ColumnType) -> String {
         let literal = self.generate_compared_literal(column_type);
         match column_type {
@@ -95,7 +103,7 @@ impl Generator {
     /// Returns an expression that needs no parentheses as an operand.
     pub fn generate_expression(&mut self, column_type: ColumnType, depth: usize) -> String {
         match self.pick_index(if depth == 0 { 8 } else { 18 }) {
-            0 => self.generate_value(column_type),
+            0 => self.generate_typed_value(column_type),
             1..=7 => self.generate_operand(column_type),
             _ => self.generate_computation(column_type, depth - 1),
         }

@@ -19,7 +19,12 @@ const JOIN_OPERATORS: [&[&str]; 8] = [
 impl Generator {
     /// Returns a FROM clause without its keyword, and pushes its scope. No item is named
     /// `reserved`, which is the target of an UPDATE or else empty.
-    pub fn generate_from_clause(&mut self, depth: usize, reserved: &str) -> String {
+    pub fn generate_from_clause(
+        &mut self,
+        depth: usize,
+        reserved: &str,
+        results: &[Column],
+    ) -> String {
         let item_count = self.pick(&[1, 1, 1, 1, 2, 2, 2, 3]);
         let (mut texts, mut items) = (Vec::new(), Vec::new());
         for _ in 0..item_count {
@@ -43,7 +48,8 @@ impl Generator {
             };
             self.append_item(&mut items, relation, reserved)
         });
-        self.scopes.push(Scope::new(items));
+        let result_aliases = results.iter().map(|result| result.name.clone()).collect();
+        self.scopes.push(Scope { result_aliases, ..Scope::new(items) });
 
         let mut merged_columns = Vec::new();
         let mut text = texts[0].clone();

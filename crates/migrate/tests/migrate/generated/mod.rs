@@ -57,7 +57,6 @@ fn check_seed(seed: u64, report: &Mutex<Report>) {
 }
 
 #[test]
-#[ignore = "sql and migrate do not share one front end yet"]
 fn generated_statements_have_one_meaning() {
     let seeds = std::env::var("ANABRANCH_STATEMENT_SEEDS").map_or(DEFAULT_SEEDS, |text| {
         let (first, end) = text.split_once("..").expect("the seeds must be FIRST..END");

@@ -101,8 +101,9 @@ impl Generator {
     }
 
     pub fn generate_values(&mut self, types: &[ColumnType]) -> String {
-        let rows = (0..=self.pick_index(3))
-            .map(|_| format!("({})", join_list(types.iter().map(|&it| self.generate_value(it)))));
+        let rows = (0..=self.pick_index(3)).map(|_| {
+            format!("({})", join_list(types.iter().map(|&it| self.generate_typed_value(it))))
+        });
         format!("VALUES {}", join_list(rows))
     }
 
@@ -188,8 +189,7 @@ impl Generator {
             let inner = self.generate_select(columns, inner_grouping, false, depth);
             return format!("SELECT {} FROM ({inner}) AS starred", self.pick(&["*", "starred.*"]));
         }
-        let from = self.generate_from_clause(depth, "");
-        self.get_scope().result_aliases = columns.iter().map(|it| it.name.clone()).collect();
+        let from = self.generate_from_clause(depth, "", columns);
         let results: Vec<String> = (columns.iter().enumerate())
             .map(|(index, column)| self.generate_result(index, column.column_type, grouping, depth))
             .collect();

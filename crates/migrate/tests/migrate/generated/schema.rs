@@ -111,6 +111,8 @@ impl Generator {
         }
         for &(index, parent) in template.foreign_keys {
             let [on_delete, on_update] = [(); 2].map(|()| match self.pick_index(10) {
+                // In a self-reference, SQLite's RESTRICT depends on the order in which it writes rows.
+                0 if parent == name => self.pick(&["NO ACTION", "SET DEFAULT"]),
                 0 => self.pick(&["NO ACTION", "RESTRICT", "SET DEFAULT"]),
                 1..=4 if index >= key_length => "SET NULL",
                 _ => "CASCADE",

@@ -139,7 +139,7 @@ impl Generator {
         let target = self.enter_target(table);
         // The FROM clause cannot read the target.
         let target_item = self.scopes.remove(0).items.remove(0);
-        let from = self.generate_from_clause(depth, &target_item.name);
+        let from = self.generate_from_clause(depth, &target_item.name, &[]);
         let scope = self.get_scope();
         // SQLite calls the bare name of a merged column ambiguous after some joins.
         scope.merged_columns.clear();

@@ -30,6 +30,8 @@ pub(super) fn generate_node_identity(
         Issuer::new(create_authority_parameters(cluster_id), KeyPair::from_pem(authority_key)?);
     let mut parameters = CertificateParams::new([host.to_owned()])?;
     parameters.distinguished_name.push(DnType::CommonName, host);
+    parameters.use_authority_key_identifier_extension = true;
+    parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
     let key = KeyPair::generate()?;
     let certificate = parameters.signed_by(&key, &issuer)?;

@@ -99,6 +99,9 @@ ID: during that boot the page cache is exact. It is synced at start and at a cle
 the witness holds the floor, so a second restart cannot launder a rollback. It is off unless a path is given, because
 it is unsound on a machine that is restored as a whole.
 
+Release 0.2.0 changed that default, and closed gaps in the argument about membership changes. See
+[old memberships](stale-membership.md) and [the simulation](consensus-simulation.md).
+
 ## Evidence
 
 - The history above is a test, with and without a witness. With the probe removed it fails. A second test keeps C

@@ -17,13 +17,14 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::watch;
 
-use crate::ApplicationError;
 use crate::context::Context;
 use crate::storage::Log;
+use crate::summary::LogSummary;
 use crate::types::{
     Checkpoint, CheckpointData, Command, Entry, LogId, ProposalId, RaftTypes, Snapshot,
-    SnapshotMeta, StoredMembership, get_payload_length,
+    SnapshotData, SnapshotMeta, StoredMembership, get_payload_length,
 };
+use crate::{ApplicationError, platform};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// These bound the time for which a node that is catching up shows no progress.
@@ -85,16 +86,21 @@ impl Applier {
         task: impl FnOnce(&ApplierState) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let state = self.0.clone();
-        tokio::task::spawn_blocking(move || task(&state)).await?
+        platform::spawn_blocking(move || task(&state)).await?
     }
 
-    async fn save_checkpoint(&self, checkpoint: Checkpoint) -> io::Result<()> {
+    async fn save_checkpoint(
+        &self,
+        checkpoint: Checkpoint,
+        leader_summary: Option<LogSummary>,
+    ) -> io::Result<()> {
         // A crash returns to the previous checkpoint until the new one is durable.
         let retain = |old: Arc<Checkpoint>| {
             self.0.context.retention.retain_manifest(old.data.manifest.clone())
         };
         let _guard = self.0.log.get_checkpoint().map(retain);
-        self.0.log.save_checkpoint(checkpoint).await
+        let summary = leader_summary.unwrap_or_else(|| self.0.log.get_summary());
+        self.0.log.save_checkpoint(checkpoint, &summary).await
     }
 }
 
@@ -132,6 +138,8 @@ impl ApplierState {
     fn apply_prefix(&self, entries: &[Entry]) -> Result<(usize, bool), ApplicationError> {
         let mut applied = self.lock_applied()?;
         let (entry, index) = (&entries[0], entries[0].log_id.index);
+        let last_applied = applied.meta.last_log_id;
+        assert!(Some(entry.log_id) > last_applied, "entry {index} follows {last_applied:?}");
         let (mut entry_count, mut has_effect) = (1, true);
         match &entry.payload {
             // A new leader's first entry.
@@ -146,7 +154,13 @@ impl ApplierState {
             EntryPayload::Normal(Command::Proposal { id, .. }) => {
                 has_effect = applied.next_proposal == Some(*id);
                 if has_effect {
-                    entry_count = self.context.application.apply(&list_proposals(entries, *id))?;
+                    let proposals = list_proposals(entries, *id);
+                    entry_count = self.context.application.apply(&proposals)?;
+                    assert!(
+                        (1..=proposals.len()).contains(&entry_count),
+                        "the application applied {entry_count} of {} proposals",
+                        proposals.len()
+                    );
                     let sequence = id.sequence + entry_count as u64;
                     applied.next_proposal = Some(ProposalId { sequence, ..*id });
                 }
@@ -202,19 +216,19 @@ fn list_proposals(entries: &[Entry], first_id: ProposalId) -> Vec<(u64, &Bytes)>
 }
 
 impl RaftSnapshotBuilder<RaftTypes> for Applier {
-    type SnapshotData = CheckpointData;
+    type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let checkpoint =
             self.run_blocking(|state| state.retry_transient(|| state.create_checkpoint())).await?;
-        self.save_checkpoint(checkpoint.clone()).await?;
+        self.save_checkpoint(checkpoint.clone(), None).await?;
         self.0.context.counters.lock().created_checkpoint_count += 1;
-        Ok(checkpoint.into())
+        Ok(checkpoint.into_snapshot(None))
     }
 }
 
 impl RaftStateMachine<RaftTypes> for Applier {
-    type SnapshotData = CheckpointData;
+    type SnapshotData = SnapshotData;
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
@@ -238,6 +252,7 @@ impl RaftStateMachine<RaftTypes> for Applier {
                 }
                 entries = &entries[entry_count..];
             }
+            state.log.publish_committed();
             Ok(())
         };
         if Handle::current().runtime_flavor() != RuntimeFlavor::MultiThread {
@@ -255,10 +270,10 @@ impl RaftStateMachine<RaftTypes> for Applier {
     async fn install_snapshot(
         &mut self,
         meta: &SnapshotMeta,
-        data: CheckpointData,
+        SnapshotData { data, leader_summary }: SnapshotData,
     ) -> io::Result<()> {
         let checkpoint = Checkpoint { meta: meta.clone(), data };
-        self.save_checkpoint(checkpoint.clone()).await?;
+        self.save_checkpoint(checkpoint.clone(), leader_summary).await?;
         self.restore_checkpoint(Some(Arc::new(checkpoint))).await?;
         let index = meta.last_log_id.map(|log_id| log_id.index);
         tracing::info!(index, "installed the leader's checkpoint");
@@ -267,6 +282,10 @@ impl RaftStateMachine<RaftTypes> for Applier {
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(self.0.log.get_checkpoint().map(|checkpoint| Checkpoint::clone(&checkpoint).into()))
+        Ok(self
+            .0
+            .log
+            .get_checkpoint()
+            .map(|checkpoint| Checkpoint::clone(&checkpoint).into_snapshot(None)))
     }
 }

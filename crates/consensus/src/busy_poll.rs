@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 /// The longest uninterrupted polling.
 const MAX_POLL_DURATION: Duration = Duration::from_millis(15);
@@ -41,9 +41,11 @@ pub struct BusyPollGuard {
 impl BusyPoller {
     /// Returns a poller for the workers of `runtime`.
     pub fn new(runtime: Handle) -> Self {
-        let processor_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let count_processors = || std::thread::available_parallelism().map_or(1, usize::from);
+        let is_enabled = runtime.runtime_flavor() == RuntimeFlavor::MultiThread
+            && count_processors() >= MIN_PROCESSOR_COUNT;
         let state = PollState { guards: Weak::new(), refill_time: Instant::now() };
-        let runtime = (processor_count >= MIN_PROCESSOR_COUNT).then_some(runtime);
+        let runtime = is_enabled.then_some(runtime);
         Self { runtime, state: Arc::new(Mutex::new(state)) }
     }
 

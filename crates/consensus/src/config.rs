@@ -1,7 +1,7 @@
 //! The settings of a node.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,10 +33,7 @@ pub struct Config {
     pub bootstrap_path: PathBuf,
     /// A file that proves at restart that the log was not rolled back, so that the node resumes
     /// without hearing from other voters. It costs one unsynced write for each sync of the log.
-    ///
-    /// It is off by default because it is only sound where it is never restored together with
-    /// `data_directory`. Set it when such a location exists. See `journal/disk-loss-safety.md`.
-    pub witness_path: Option<PathBuf>,
+    pub witness: Option<WitnessLocation>,
     /// The file system of every path above.
     pub file_system: Arc<dyn FileSystem>,
     /// The timeouts, which should be the same on every node.
@@ -48,6 +45,23 @@ pub struct Config {
     pub checkpoint_bytes: u64,
     /// The preallocated length of a log segment.
     pub segment_length: u64,
+}
+
+/// The path of a witness, which must never be restored together with the data directory.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WitnessLocation {
+    /// The witness is valid only during the boot that wrote it.
+    Volatile(PathBuf),
+    /// The witness is also valid after a clean shutdown and a reboot.
+    Persistent(PathBuf),
+}
+
+impl WitnessLocation {
+    /// Returns the path of the file.
+    pub fn get_path(&self) -> &Path {
+        let (Self::Volatile(path) | Self::Persistent(path)) = self;
+        path
+    }
 }
 
 /// The timeouts of failure detection. They affect availability, never safety.
@@ -102,7 +116,7 @@ impl Config {
             data_directory,
             node_credential,
             tls: None,
-            witness_path: None,
+            witness: None,
             file_system: Arc::new(OsFileSystem),
             timeouts: Timeouts::default(),
             checkpoint_entry_count: 10_000,
@@ -113,15 +127,16 @@ impl Config {
 
     pub(crate) fn validate(&self) -> Result<(), ConsensusError> {
         let distinct_count = self.initial_voters.iter().collect::<BTreeSet<_>>().len();
-        let is_inside_data = |path: &PathBuf| path.starts_with(&self.data_directory);
+        let is_inside_data =
+            |witness: &WitnessLocation| witness.get_path().starts_with(&self.data_directory);
         let problem = if self.cluster_id.is_empty() || self.cluster_id.contains('\n') {
             "cluster_id must be one non-empty line"
         } else if self.node_credential.is_empty() {
             "node_credential must not be empty"
         } else if distinct_count == 0 || distinct_count != self.initial_voters.len() {
             "initial_voters must be a non-empty list of distinct addresses"
-        } else if self.witness_path.as_ref().is_some_and(is_inside_data) {
-            "witness_path must be outside data_directory"
+        } else if self.witness.as_ref().is_some_and(is_inside_data) {
+            "the witness must be outside data_directory"
         } else if self.checkpoint_entry_count == 0 || self.checkpoint_bytes == 0 {
             "checkpoint_entry_count and checkpoint_bytes must be positive"
         } else {

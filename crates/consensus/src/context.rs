@@ -1,16 +1,20 @@
 //! The state that the tasks of a node share for the life of the process.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::leadership::LeadershipSlot;
 use crate::network::Links;
+use crate::recovery::ForcedStart;
 use crate::retention::Retention;
 use crate::session::Session;
 use crate::storage::Log;
+use crate::summary::LogSummary;
+use crate::types::LogId;
 use crate::{BusyPoller, Config, ConsensusError, Counters, StateMachine};
 
 /// How far the node has come toward taking part in the cluster.
@@ -37,6 +41,13 @@ pub(crate) struct Context {
     pub recovery_reason: Mutex<Option<String>>,
     /// The first damage that was reported since the log was opened.
     pub damage: watch::Sender<Option<String>>,
+    /// Set while the log holds proposals that another node's history lacks.
+    alarm: Mutex<Option<String>>,
+    /// The nodes that have shown a log, whether or not this node's membership names them.
+    pub peer_addresses: Mutex<BTreeSet<String>>,
+    /// Notified when the log's verification is withdrawn.
+    pub verification_withdrawn: Notify,
+    pub forced_start: Mutex<Option<ForcedStart>>,
     /// Held while openraft starts, and while the vote is written without openraft.
     pub startup_lock: tokio::sync::Mutex<()>,
     /// Set by a graceful shutdown, after which the node neither campaigns nor takes proposals.
@@ -60,6 +71,10 @@ impl Context {
             counters: Mutex::default(),
             recovery_reason: Mutex::new(Some("the node is starting".into())),
             damage: watch::Sender::new(None),
+            alarm: Mutex::default(),
+            peer_addresses: Mutex::default(),
+            verification_withdrawn: Notify::new(),
+            forced_start: Mutex::default(),
             startup_lock: tokio::sync::Mutex::new(()),
             is_resigning: AtomicBool::new(false),
             phase: Mutex::new(Phase::Closed),
@@ -99,6 +114,46 @@ impl Context {
         if self.recovery_reason.lock().replace(reason.clone()).as_ref() != Some(&reason) {
             tracing::info!(address = self.config.address, reason, "the node is not serving");
         }
+    }
+
+    /// Returns the node to recovery, where `log` counts as old if `missing_entry` is given.
+    pub fn report_missing_entry(&self, log: &Log, missing_entry: Option<LogId>) {
+        if log.set_unverified(missing_entry) {
+            if let Some(LogId { index, .. }) = missing_entry {
+                tracing::error!(address = self.config.address, index, "the log lacks an entry");
+            }
+            self.verification_withdrawn.notify_one();
+        }
+    }
+
+    /// Raises the alarm, and fails with its text, if `log` holds possibly acknowledged proposals
+    /// that are lost to the history `other` of the node at `address`.
+    pub fn check_lost_proposals(
+        &self,
+        log: &Log,
+        address: &str,
+        other: &LogSummary,
+    ) -> Result<(), String> {
+        let has_diverged = log.get_summary().has_entries_lost_by(other);
+        let Some(index) = log.find_proposal_absent_from(other).filter(|_| has_diverged) else {
+            return Ok(());
+        };
+        let alarm = format!(
+            "this node holds committed entries up to index {index} that the history of {address} \
+             lacks; it keeps them and does not serve; see \"Diverged nodes\" in docs/operations.md"
+        );
+        if self.alarm.lock().replace(alarm.clone()).is_none() {
+            tracing::error!(address = self.config.address, alarm, "the histories have diverged");
+        }
+        Err(alarm)
+    }
+
+    pub fn get_alarm(&self) -> Option<String> {
+        self.alarm.lock().clone()
+    }
+
+    pub fn clear_alarm(&self) {
+        *self.alarm.lock() = None;
     }
 
     pub fn report_damage(&self, reason: &str) {

@@ -108,7 +108,8 @@ impl LeadershipSlot {
         let (sender, proposals) = mpsc::unbounded_channel();
         *self.queue.lock() = Some((leadership, sender));
         self.is_active.send_replace(true);
-        self.published.send_replace(Some(leadership));
+        let previous = self.published.send_replace(Some(leadership));
+        assert_eq!(previous, None, "{leadership:?} overlaps another leadership");
         let next_id = ProposalId { epoch: leadership.epoch, sequence: 0 };
         Epoch { slot: self, proposals, next_id, pending: VecDeque::new() }
     }
@@ -183,6 +184,7 @@ pub(crate) async fn maintain_leadership(session: &Session) {
         let Some(term) = get_term() else { continue };
         let epoch = async {
             let response = tokio::select! {
+                biased;
                 response = session.raft.client_write(Command::BeginEpoch) => response.ok()?,
                 never = session.transfer_leadership_while_lagging() => match never {},
             };
@@ -192,8 +194,9 @@ pub(crate) async fn maintain_leadership(session: &Session) {
             context.leadership.publish_leadership(leadership).serve_proposals(session).await
         };
         tokio::select! {
-            _ = epoch => {}
+            biased;
             () = session.wait_until(|| get_term() != Some(term)) => {}
+            _ = epoch => {}
         }
         // openraft may go on rejecting writes for a moment, as during a transfer.
         tokio::time::sleep(context.config.timeouts.heartbeat_interval / 10).await;

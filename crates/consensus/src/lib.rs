@@ -17,24 +17,33 @@ mod leadership;
 mod membership;
 mod network;
 mod node;
+#[cfg(not(test))]
+mod platform;
 mod read_index;
 mod recovery;
 mod retention;
 mod session;
+#[cfg(test)]
+mod simulation;
 mod status;
 mod storage;
+mod summary;
 mod supervisor;
+mod term;
 mod types;
 
 pub use application::{ApplicationError, CheckpointWriter, StateMachine};
 pub use busy_poll::{BusyPollGuard, BusyPoller};
-pub use config::{Config, Timeouts};
+pub use config::{Config, Timeouts, WitnessLocation};
 pub use error::{ConsensusError, LogError};
 pub use leadership::{Leadership, MAX_PAYLOAD_LENGTH, Proposal};
 pub use network::Peer;
 pub use node::Node;
+pub use recovery::{RecoveryReport, request_forced_recovery};
 pub use retention::Retained;
 pub use session::draw_checkpoint_fraction;
+#[cfg(test)]
+use simulation::platform;
 pub use status::{Counters, MemberStatus, Role, Status};
 pub use storage::prepare_bootstrap;
 pub use types::{MemberRole, NodeId};

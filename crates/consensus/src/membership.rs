@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::ConsensusError;
 use crate::network::{Lane, Request};
 use crate::session::Session;
+use crate::summary::LogSummary;
 use crate::types::{Member, MemberRole, Membership, NodeId, StoredMembership, generate_node_id};
 
 pub(crate) const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -38,18 +39,19 @@ pub(crate) enum MembershipChange {
     },
 }
 
-/// Commits `change` on the leader.
+/// Commits `change` on the leader, and returns the summary of the leader's log.
 pub(crate) async fn request_change(
     session: &Session,
     change: MembershipChange,
     may_forward: bool,
-) -> Result<(), ConsensusError> {
+) -> Result<LogSummary, ConsensusError> {
     let leader_address = session.get_leader_address();
     if session.get_own_leader_id().is_some() {
         let change = commit_change(session, &change);
-        return tokio::time::timeout(CHANGE_TIMEOUT, change)
+        tokio::time::timeout(CHANGE_TIMEOUT, change)
             .await
-            .map_err(ConsensusError::unavailable)?;
+            .map_err(ConsensusError::unavailable)??;
+        return Ok(session.log.get_summary());
     }
     let Some(address) = leader_address.as_ref().filter(|_| may_forward) else {
         return Err(ConsensusError::NotLeader { leader_address });
@@ -62,7 +64,16 @@ async fn commit_change(session: &Session, change: &MembershipChange) -> Result<(
     let _guard = session.membership_lock.lock().await;
     // Even a change without effect is committed, which proves to the caller that a quorum exists.
     let (current, _) = session.log.get_memberships();
-    commit_edit(session, &current, plan_change(current.membership(), change)?, false).await
+    let edit = plan_change(current.membership(), change)?;
+    if let MembershipChange::Remove { address } = change {
+        let removed_ids = list_ids_at(current.membership(), address);
+        let remaining_ids = current.voter_ids().filter(|id| !removed_ids.contains(id)).collect();
+        if !has_quorum(session, &current, &remaining_ids) {
+            let message = format!("without {address}, too few voters would be up to date");
+            return Err(ConsensusError::Unavailable(message));
+        }
+    }
+    commit_edit(session, &current, edit, false).await
 }
 
 async fn commit_edit(
@@ -71,6 +82,11 @@ async fn commit_edit(
     edit: Edit,
     retains_demoted_voters: bool,
 ) -> Result<(), ConsensusError> {
+    let learners = current.nodes().filter(|(id, _)| !current.voter_ids().any(|it| it == **id));
+    let mut addresses = BTreeSet::new();
+    for (_, Member { address, .. }) in learners {
+        assert!(addresses.insert(address), "{address} has two learners");
+    }
     tracing::info!(address = session.context.config.address, ?edit, "changing the membership");
     let precondition =
         Precondition::LastMembershipLogId { last_membership_log_id: *current.log_id() };
@@ -126,6 +142,21 @@ fn plan_change(membership: &Membership, change: &MembershipChange) -> Result<Edi
     }
 }
 
+/// Returns whether `node_id` holds the `current` membership and nearly all committed entries.
+fn has_caught_up(session: &Session, current: &StoredMembership, node_id: NodeId) -> bool {
+    let committed_index = session.get_committed_index().unwrap_or(0);
+    let membership_index = current.log_id().map_or(0, |log_id| log_id.index);
+    let required_index = committed_index.saturating_sub(MAX_PROMOTION_LAG).max(membership_index);
+    session.get_matched_index(node_id) >= Some(required_index)
+}
+
+/// Returns whether `voter_ids` could commit by themselves. A membership takes effect before it is
+/// committed, so one without a quorum could never be changed again.
+fn has_quorum(session: &Session, current: &StoredMembership, voter_ids: &BTreeSet<NodeId>) -> bool {
+    2 * voter_ids.iter().filter(|id| has_caught_up(session, current, **id)).count()
+        > voter_ids.len()
+}
+
 /// On the leader: takes one step toward a set of voters that matches the assigned roles.
 pub(crate) async fn reconcile_voters(session: &Session) -> Result<(), ConsensusError> {
     let _guard = session.membership_lock.lock().await;
@@ -140,10 +171,7 @@ pub(crate) async fn reconcile_voters(session: &Session) -> Result<(), ConsensusE
         let edit = Edit::ReplaceAllVoters(voter_ids.clone());
         return commit_edit(session, &current, edit, membership.nodes().any(is_demoted)).await;
     }
-    let committed_index = session.get_metrics().local_committed.map_or(0, |log_id| log_id.index);
-    let membership_index = current.log_id().map_or(0, |log_id| log_id.index);
-    let required_index = committed_index.saturating_sub(MAX_PROMOTION_LAG).max(membership_index);
-    let is_caught_up = |id: &NodeId| session.get_matched_index(*id) >= Some(required_index);
+    let is_caught_up = |id: &NodeId| has_caught_up(session, &current, *id);
     for (&id, member) in membership.nodes() {
         let ids_at_address = list_ids_at(membership, &member.address);
         let other_voter_ids = voter_ids - &ids_at_address;
@@ -161,9 +189,8 @@ pub(crate) async fn reconcile_voters(session: &Session) -> Result<(), ConsensusE
             }
             (MemberRole::Replica, true) if id == session.log.get_node_id() => {
                 session.transfer_leadership().await;
-                return Ok(());
             }
-            (MemberRole::Replica, true) => {
+            (MemberRole::Replica, true) if has_quorum(session, &current, &other_voter_ids) => {
                 let edit = Edit::ReplaceAllVoters(other_voter_ids);
                 return commit_edit(session, &current, edit, ids_at_address.len() == 1).await;
             }

@@ -17,7 +17,7 @@ use crate::storage::{self, LogDirectory};
 use crate::supervisor::Supervisor;
 use crate::{
     BusyPollGuard, Config, ConsensusError, Leadership, MemberRole, Peer, Proposal, Retained,
-    StateMachine, Status,
+    StateMachine, Status, recovery,
 };
 
 /// The threads that run Raft and its connections. The application's calls run on others.
@@ -28,7 +28,7 @@ const WORKER_THREAD_COUNT: usize = 3;
 /// The node has its own runtime. Its asynchronous methods may be awaited on any tokio runtime.
 #[derive(Clone)]
 pub struct Node {
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     /// Changing or dropping the value stops the node, which then drops its receiver.
     stop: Arc<watch::Sender<()>>,
 }
@@ -44,6 +44,41 @@ impl Node {
         application: Arc<dyn StateMachine>,
         server: &Server,
     ) -> Result<Self, ConsensusError> {
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(WORKER_THREAD_COUNT)
+            .thread_name("raft")
+            .enable_all()
+            .build()
+            .with_path(&config.data_directory)?;
+        let (node, service, task) = match Self::create(config, application, runtime.handle()) {
+            Ok(parts) => parts,
+            Err(error) => {
+                // The caller may be asynchronous, and then must not wait for the threads.
+                runtime.shutdown_background();
+                return Err(error);
+            }
+        };
+        {
+            let _runtime = runtime.enter();
+            server.register(Channel::Node, service, NodeService::get_limits());
+        }
+        let (task, stop_receiver) = (runtime.spawn(task), node.stop.subscribe());
+        let owner = std::thread::Builder::new().name("raft-owner".into()).spawn(move || {
+            let _ = runtime.block_on(task);
+            // The log is closed. A fetch or a checkpoint writer of the application may linger.
+            runtime.shutdown_timeout(Duration::from_secs(1));
+            drop(stop_receiver);
+        });
+        owner.with_path(&node.context.config.data_directory)?;
+        Ok(node)
+    }
+
+    /// Reads the log. Returns the node, the handler of its calls and the task that runs it.
+    pub(crate) fn create(
+        config: Config,
+        application: Arc<dyn StateMachine>,
+        runtime: &tokio::runtime::Handle,
+    ) -> Result<(Self, Arc<NodeService>, impl Future<Output = ()> + use<>), ConsensusError> {
         config.validate()?;
         config.to_raft_config()?;
         let directory = LogDirectory::open(&config)?;
@@ -53,39 +88,21 @@ impl Node {
             }
             opened => opened,
         };
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(WORKER_THREAD_COUNT)
-            .thread_name("raft")
-            .enable_all()
-            .build()
-            .with_path(&config.data_directory)?;
-        let context = Context::new(config, application, runtime.handle().clone());
-        {
-            let _runtime = runtime.enter();
-            let service = Arc::new(NodeService::new(context.clone()));
-            server.register(Channel::Node, service, NodeService::get_limits());
-        }
-
-        let (stop, stop_receiver) = watch::channel(());
-        let mut supervisor = Supervisor::new(context.clone(), directory);
-        let task_context = context.clone();
-        let mut task_stop_receiver = stop_receiver.clone();
-        let task = runtime.spawn(async move {
+        let context = Context::new(config, application, runtime.clone());
+        let service = Arc::new(NodeService::new(context.clone()));
+        let (stop, mut stop_receiver) = watch::channel(());
+        let node = Self { context: context.clone(), stop: Arc::new(stop) };
+        let task = async move {
+            let mut supervisor = Supervisor::new(context.clone(), directory);
             tokio::select! {
-                _ = task_stop_receiver.changed() => {}
+                biased;
+                _ = stop_receiver.changed() => {}
                 () = supervisor.run(opened) => {}
             }
-            task_context.set_recovery_reason("the node has stopped".into());
+            context.set_recovery_reason("the node has stopped".into());
             supervisor.stop_run().await;
-        });
-        let owner = std::thread::Builder::new().name("raft-owner".into()).spawn(move || {
-            let _ = runtime.block_on(task);
-            // The log is closed. A fetch or a checkpoint writer of the application may linger.
-            runtime.shutdown_timeout(Duration::from_secs(1));
-            drop(stop_receiver);
-        });
-        owner.with_path(&context.config.data_directory)?;
-        Ok(Self { context, stop: Arc::new(stop) })
+        };
+        Ok((node, service, task))
     }
 
     /// Returns a receiver of this node's current leadership.
@@ -133,6 +150,17 @@ impl Node {
         })?
     }
 
+    /// Returns a proof of what is committed, for a client to show with its later requests.
+    pub fn create_receipt(&self) -> Option<Vec<u8>> {
+        recovery::create_receipt(&self.context.config, &self.context.get_log()?)
+    }
+
+    /// Fails if `receipt` proves that this node is a sole voter whose disk was rolled back. The node
+    /// then stops serving. Bytes that no node of this cluster created are ignored.
+    pub fn check_receipt(&self, receipt: &[u8]) -> Result<(), ConsensusError> {
+        recovery::check_receipt(&self.context, receipt)
+    }
+
     /// Returns the leader's address, if this node has heard from it recently.
     pub fn get_leader_address(&self) -> Option<String> {
         self.context.get_session().ok()?.get_leader_address()
@@ -156,7 +184,7 @@ impl Node {
     }
 
     async fn change_membership(&self, change: MembershipChange) -> Result<(), ConsensusError> {
-        membership::request_change(&*self.context.get_session()?, change, true).await
+        membership::request_change(&*self.context.get_session()?, change, true).await.map(drop)
     }
 
     /// Returns this node's view of itself and the cluster.

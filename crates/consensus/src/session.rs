@@ -16,8 +16,8 @@ use crate::read_index::{self, ReadRequest};
 use crate::recovery::{self, Verdict};
 use crate::storage::Log;
 use crate::supervisor::Interruption;
-use crate::types::{LeaderId, MemberRole, NodeId, Raft, RaftMetrics};
-use crate::{ConsensusError, leadership, membership};
+use crate::types::{LeaderId, MemberRole, NodeId, Raft, RaftMetrics, is_sole_voter};
+use crate::{ConsensusError, leadership, membership, platform};
 
 pub(crate) struct Session {
     pub context: Arc<Context>,
@@ -28,6 +28,8 @@ pub(crate) struct Session {
     pub checkpoint_request: Notify,
     /// Serializes the leader's membership changes.
     pub membership_lock: tokio::sync::Mutex<()>,
+    /// The last leader whose log was found to continue this node's history.
+    pub admitted_leader: parking_lot::Mutex<Option<LeaderId>>,
 }
 
 impl Session {
@@ -37,7 +39,10 @@ impl Session {
         log: &Log,
         applier: &Applier,
     ) -> Result<(Arc<Self>, impl Future<Output = Interruption> + use<>), ConsensusError> {
-        let config = Arc::new(context.config.to_raft_config()?);
+        // A sole voter asks nobody for a vote, so only this setting holds it to its floor.
+        let enable_elect = log.get_floor().is_none();
+        let config =
+            Arc::new(openraft::Config { enable_elect, ..context.config.to_raft_config()? });
         let network = NetworkFactory { context: context.clone(), log: log.clone() };
         let raft =
             Raft::new(log.get_node_id(), config, network, log.clone(), applier.clone()).await;
@@ -50,6 +55,7 @@ impl Session {
             read_requests,
             checkpoint_request: Notify::new(),
             membership_lock: tokio::sync::Mutex::new(()),
+            admitted_leader: parking_lot::Mutex::default(),
         });
         Ok((session.clone(), async move { session.run_tasks(read_receiver).await }))
     }
@@ -58,15 +64,26 @@ impl Session {
         // openraft closes this channel when it stops, also by a panic.
         let mut changes = self.raft.server_metrics();
         tokio::select! {
+            biased;
+            () = self.wait_until_unverified() => {
+                return Interruption::Retry("the log must be verified again".into());
+            }
             interruption = self.monitor_isolation() => return interruption,
             () = async { while changes.changed().await.is_ok() {} } => {}
-            () = leadership::maintain_leadership(self) => {}
-            () = read_index::serve_reads(self, read_requests) => {}
             () = self.compact_log() => {}
             () = self.run_leader_duties() => {}
+            // These two can exhaust the task's budget, so they come last.
+            () = read_index::serve_reads(self, read_requests) => {}
+            () = leadership::maintain_leadership(self) => {}
         }
         let state = self.read_metrics(|metrics| metrics.running_state.clone());
         Interruption::Retry(format!("Raft has stopped: {state:?}"))
+    }
+
+    async fn wait_until_unverified(&self) {
+        while self.log.is_verified() {
+            self.context.verification_withdrawn.notified().await;
+        }
     }
 
     pub fn get_metrics(&self) -> RaftMetrics {
@@ -82,7 +99,7 @@ impl Session {
         let timeout = self.context.config.timeouts.get_leader_timeout();
         self.read_metrics(|metrics| {
             // A sole voter sends no heartbeat that would advance `last_quorum_acked`.
-            let has_quorum = metrics.membership_config.voter_ids().eq([metrics.id])
+            let has_quorum = is_sole_voter(&metrics.membership_config, metrics.id)
                 || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < timeout);
             (metrics.state == ServerState::Leader && has_quorum).then_some(metrics.vote.leader_id)
         })
@@ -113,7 +130,7 @@ impl Session {
         *self.applier.watch_applied_index().borrow()
     }
 
-    fn get_committed_index(&self) -> Option<u64> {
+    pub fn get_committed_index(&self) -> Option<u64> {
         self.read_metrics(|metrics| metrics.local_committed.map(|log_id| log_id.index))
     }
 
@@ -200,6 +217,8 @@ impl Session {
     }
 
     async fn run_leader_duties(&self) {
+        self.wait_until(|| self.log.get_floor().is_none()).await;
+        self.raft.runtime_config().elect(true);
         loop {
             tokio::time::sleep(self.context.config.timeouts.heartbeat_interval).await;
             if self.get_own_leader_id().is_none() {
@@ -255,16 +274,17 @@ impl Session {
     async fn monitor_isolation(&self) -> Interruption {
         let timeout = self.context.config.timeouts.get_silence_timeout();
         loop {
-            self.wait_until(|| self.get_leader_address().is_none()).await;
             let has_leader = self.wait_until(|| self.get_leader_address().is_some());
             if tokio::time::timeout(timeout, has_leader).await.is_ok() {
+                self.context.clear_alarm();
+                self.wait_until(|| self.get_leader_address().is_none()).await;
                 continue;
             }
             let floor = self.log.get_floor();
             match recovery::consult_peers(&self.context, &self.log, floor.is_some()).await {
                 Verdict::Rejoin(reason) => return Interruption::Rejoin(reason),
-                Verdict::Resume(bound) if bound.last_log_id < floor => {
-                    let _ = self.log.set_floor(bound.last_log_id);
+                Verdict::Resume { bound, .. } if bound.last_log_id < floor => {
+                    let _ = self.log.lower_floor(bound.last_log_id);
                 }
                 _ => {}
             }
@@ -275,5 +295,5 @@ impl Session {
 /// Returns the fraction of a checkpoint limit at which the next checkpoint starts. All nodes apply
 /// the same entries, so with a fixed limit their checkpoints would load every disk of a quorum at once.
 pub fn draw_checkpoint_fraction() -> f64 {
-    rand::random_range(0.75..=1.0)
+    platform::draw_random(750..1001) as f64 / 1000.0
 }

@@ -39,6 +39,9 @@ pub struct Status {
     pub recovery_reason: Option<String>,
     /// The error that keeps the log from being written, such as a full disk.
     pub write_error: Option<String>,
+    /// Set while the node holds committed entries that another node's history lacks. It keeps them
+    /// and does not serve until an operator acts.
+    pub alarm: Option<String>,
     /// The node's Raft term.
     pub term: u64,
     /// The leader, if the node has heard from one recently.
@@ -87,10 +90,14 @@ pub struct Counters {
     pub log_sync_count: u64,
     /// The total length of those batches.
     pub log_written_bytes: u64,
+    /// The attempts to write a batch that failed.
+    pub log_write_error_count: u64,
     /// The checkpoints that this node created.
     pub created_checkpoint_count: u64,
     /// The checkpoints that this node received from a leader.
     pub installed_checkpoint_count: u64,
+    /// The rounds of probes or of requests to join, which a node makes while it has no leader.
+    pub recovery_attempt_count: u64,
     /// The number of times that this node joined under a new ID.
     pub join_count: u64,
 }
@@ -98,6 +105,7 @@ pub struct Counters {
 impl Status {
     pub(crate) fn collect(context: &Context) -> Self {
         let mut status = Self { counters: *context.counters.lock(), ..Self::default() };
+        status.alarm = context.get_alarm();
         if let Some(log) = context.get_log() {
             let position = log.get_position();
             status.node_id = Some(log.get_node_id());

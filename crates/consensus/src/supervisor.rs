@@ -2,22 +2,24 @@
 //!
 //! A log is discarded only after the other nodes have committed its replacement, which proves that
 //! they form a quorum without it. Until then the node keeps returning to the log that it has.
+//! A log with committed proposals that their history lacks is never discarded.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
+use tokio::time::Instant;
 
 use crate::applier::Applier;
 use crate::context::{Context, Phase};
 use crate::membership::{CHANGE_TIMEOUT, MembershipChange};
 use crate::network::{Lane, Request};
-use crate::recovery::{self, Verdict};
 use crate::session::Session;
 use crate::storage::{self, Log, LogDirectory};
+use crate::summary::LogSummary;
 use crate::types::{NodeId, generate_node_id};
-use crate::{ConsensusError, LogError};
+use crate::{ConsensusError, LogError, platform, recovery};
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// How long a node asks to join before it tries its own log again.
@@ -45,7 +47,7 @@ pub(crate) struct Supervisor {
 }
 
 async fn run_blocking<T: Send + 'static>(task: impl FnOnce() -> T + Send + 'static) -> T {
-    let result = tokio::task::spawn_blocking(task).await;
+    let result = platform::spawn_blocking(task).await;
     result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
@@ -74,10 +76,13 @@ impl Supervisor {
             let (Interruption::Retry(reason) | Interruption::Rejoin(reason)) = &interruption;
             tracing::warn!(address = self.context.config.address, reason, "the node is recovering");
             *self.context.recovery_reason.lock() = Some(reason.clone());
+            let old_log = self.log.clone();
             self.stop_run().await;
             let new_node_id = match &interruption {
-                Interruption::Retry(_) => tokio::time::sleep(RETRY_DELAY).map(|()| None).await,
-                Interruption::Rejoin(reason) => self.join_cluster(reason).await,
+                Interruption::Rejoin(reason) if self.context.get_alarm().is_none() => {
+                    self.join_cluster(reason, old_log).await
+                }
+                _ => tokio::time::sleep(RETRY_DELAY).map(|()| None).await,
             };
             let (context, directory) = (self.context.clone(), self.directory.clone());
             opened = run_blocking(move || match new_node_id {
@@ -114,10 +119,11 @@ impl Supervisor {
         self.context.set_phase(Phase::Verifying(log.clone()));
         let mut damage = self.context.damage.subscribe();
         let interruption = tokio::select! {
+            biased;
+            _ = damage.wait_for(Option::is_some) => Interruption::Retry(String::new()),
             result = self.verify_and_run(&log) => {
                 result.unwrap_or_else(|error| Interruption::Retry(error.to_string()))
             }
-            _ = damage.wait_for(Option::is_some) => Interruption::Retry(String::new()),
         };
         self.context.damage.borrow().clone().map_or(interruption, Interruption::Rejoin)
     }
@@ -130,22 +136,8 @@ impl Supervisor {
             .await
             .map_err(ConsensusError::unavailable)?;
 
-        // A fence costs an election, so nodes that start together first get time to answer.
-        let fence_time = Instant::now() + context.config.timeouts.get_silence_timeout();
-        while !log.is_verified() {
-            match recovery::consult_peers(&context, log, Instant::now() >= fence_time).await {
-                Verdict::Resume(bound) => {
-                    if let Some(leader_id) = bound.leader_id {
-                        log.raise_vote(leader_id).await.map_err(ConsensusError::unavailable)?;
-                    }
-                    log.set_floor(bound.last_log_id).map_err(ConsensusError::unavailable)?;
-                    break;
-                }
-                Verdict::Rejoin(reason) => return Ok(Interruption::Rejoin(reason)),
-                Verdict::Wait(reason) => context.set_recovery_reason(reason),
-                Verdict::Fence(_) => {}
-            }
-            tokio::time::sleep(context.config.timeouts.heartbeat_interval).await;
+        if let Some(reason) = recovery::verify_log(&context, log).await? {
+            return Ok(Interruption::Rejoin(reason));
         }
 
         let guard = context.startup_lock.lock().await;
@@ -156,8 +148,18 @@ impl Supervisor {
         Ok(tasks.await)
     }
 
-    /// Returns the new node ID if the cluster has committed it as a learner.
-    async fn join_cluster(&mut self, reason: &str) -> Option<NodeId> {
+    /// Returns the new node ID if the cluster has committed it as a learner, and `old_log` may go.
+    async fn join_cluster(&mut self, reason: &str, old_log: Option<Log>) -> Option<NodeId> {
+        let (address, summary) = self.request_join(reason).await?;
+        if let Some(log) = old_log {
+            self.context.check_lost_proposals(&log, &address, &summary).ok()?;
+        }
+        self.context.counters.lock().join_count += 1;
+        Some(std::mem::replace(&mut self.unused_node_id, generate_node_id()))
+    }
+
+    /// Returns the address that accepted the request, and the summary of its leader's log.
+    async fn request_join(&mut self, reason: &str) -> Option<(String, LogSummary)> {
         let context = &self.context;
         context.set_phase(Phase::Joining);
         let own_address = &context.config.address;
@@ -166,25 +168,19 @@ impl Supervisor {
         let request = Request::ChangeMembership { change, may_forward: true };
         let deadline = Instant::now() + JOIN_PERIOD;
         while Instant::now() < deadline {
+            self.known_addresses.extend(context.peer_addresses.lock().iter().cloned());
             for address in self.known_addresses.iter().filter(|address| *address != own_address) {
-                match context
-                    .links
-                    .send_request(address, Lane::Control, &request, CHANGE_TIMEOUT)
-                    .await
-                {
-                    Ok(()) => {
-                        context.counters.lock().join_count += 1;
-                        return Some(std::mem::replace(
-                            &mut self.unused_node_id,
-                            generate_node_id(),
-                        ));
-                    }
+                let call =
+                    context.links.send_request(address, Lane::Control, &request, CHANGE_TIMEOUT);
+                match call.await {
+                    Ok(summary) => return Some((address.clone(), summary)),
                     Err(error) => {
                         *context.recovery_reason.lock() =
                             Some(format!("{reason}; cannot join: {error}"));
                     }
                 }
             }
+            context.counters.lock().recovery_attempt_count += 1;
             tokio::time::sleep(2 * context.config.timeouts.heartbeat_interval).await;
         }
         None

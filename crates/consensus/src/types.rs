@@ -7,6 +7,9 @@ use openraft::EntryPayload;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
+use crate::platform;
+use crate::summary::LogSummary;
+
 /// Identifies one lifetime of a node's log. A node that discards its log takes a new ID.
 pub type NodeId = u64;
 
@@ -65,15 +68,23 @@ pub(crate) struct Checkpoint {
     pub data: CheckpointData,
 }
 
-impl From<Checkpoint> for Snapshot {
-    fn from(Checkpoint { meta, data }: Checkpoint) -> Self {
-        Self { meta, snapshot: data }
+impl Checkpoint {
+    pub fn into_snapshot(self, leader_summary: Option<LogSummary>) -> Snapshot {
+        Snapshot { meta: self.meta, snapshot: SnapshotData { data: self.data, leader_summary } }
     }
+}
+
+/// What openraft passes on with a checkpoint's metadata.
+#[derive(Clone, Debug)]
+pub(crate) struct SnapshotData {
+    pub data: CheckpointData,
+    /// For a received checkpoint, the log of its sender, which describes the entries in it.
+    pub leader_summary: Option<LogSummary>,
 }
 
 openraft::declare_raft_types!(
     /// The response to a command says whether it was applied.
-    pub(crate) RaftTypes: D = Command, R = bool, Node = Member
+    pub(crate) RaftTypes: D = Command, R = bool, Node = Member, AsyncRuntime = platform::RaftRuntime
 );
 
 pub(crate) type Raft = openraft::Raft<RaftTypes, crate::applier::Applier>;
@@ -84,12 +95,16 @@ pub(crate) type LogId = alias::LogIdOf<RaftTypes>;
 pub(crate) type Vote = alias::VoteOf<RaftTypes>;
 pub(crate) type Membership = openraft::Membership<NodeId, Member>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<RaftTypes>;
-pub(crate) type Snapshot = alias::SnapshotOf<RaftTypes, CheckpointData>;
+pub(crate) type Snapshot = alias::SnapshotOf<RaftTypes, SnapshotData>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<RaftTypes>;
 
 /// Returns a random ID. Zero is reserved, and the limit keeps IDs exact as JSON numbers.
 pub(crate) fn generate_node_id() -> NodeId {
-    rand::random_range(1 << 16..1 << 53)
+    platform::draw_random(1 << 16..1 << 53)
+}
+
+pub(crate) fn is_sole_voter(membership: &StoredMembership, node_id: NodeId) -> bool {
+    membership.voter_ids().eq([node_id])
 }
 
 /// Returns the payload of `entry` if it is a proposal with dependencies.

@@ -31,6 +31,8 @@ pub struct NodeDescription {
     pub address: SocketAddr,
     pub data_directory: PathBuf,
     config_file: PathBuf,
+    /// Absent in the output of release 0.1.0.
+    witness_file: Option<PathBuf>,
 }
 
 impl NodeDescription {
@@ -44,6 +46,8 @@ pub struct Node {
     pub description: NodeDescription,
     /// The binary and the environment of the node's next start.
     pub product: Product,
+    /// Whether each start finds no witness, as after a reboot.
+    pub loses_witness: bool,
     log_path: PathBuf,
     process: Option<Process>,
 }
@@ -60,12 +64,19 @@ impl Node {
     /// Starts the node unless it is running.
     pub fn start_process(&mut self) -> Result<()> {
         if !self.is_running() {
+            if self.loses_witness {
+                self.remove_witness();
+            }
             let log = File::options().create(true).append(true).open(&self.log_path)?;
             let config_file = convert_path(&self.description.config_file)?;
             let mut command = self.product.create_command(&["server", "--config", config_file]);
             self.process = Some(Process::spawn(command.stdout(log.try_clone()?).stderr(log))?);
         }
         Ok(())
+    }
+
+    fn remove_witness(&self) {
+        self.description.witness_file.iter().for_each(|path| _ = fs::remove_file(path));
     }
 
     /// Sends SIGKILL and waits for the process to end.
@@ -108,6 +119,7 @@ impl Cluster {
         let create_node = |(index, description)| Node {
             description,
             product: product.clone(),
+            loses_witness: false,
             log_path: directories.output.join(format!("node-{index}.log")),
             process: None,
         };
@@ -123,9 +135,8 @@ impl Cluster {
     }
 
     /// Replaces the existing setting `key` in each node's configuration, or removes it.
-    pub fn replace_setting(&self, key: &str, value: Option<u64>) -> Result<()> {
+    pub fn replace_setting(&self, key: &str, value: u64) -> Result<()> {
         let prefix = format!("\n{key} = ");
-        let replacement = value.map(|value| format!("{prefix}{value}")).unwrap_or_default();
         for node in &self.nodes {
             let path = &node.description.config_file;
             let config = fs::read_to_string(path)?;
@@ -133,7 +144,7 @@ impl Cluster {
             let (before, rest) =
                 parts.with_context(|| format!("{} lacks {key}", path.display()))?;
             let after = rest.split_once('\n').unwrap_or_default().1;
-            fs::write(path, format!("{before}{replacement}\n{after}"))?;
+            fs::write(path, format!("{before}{prefix}{value}\n{after}"))?;
         }
         Ok(())
     }

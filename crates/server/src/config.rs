@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, ServerError};
+use crate::witness::OBSOLETE_WITNESS_FILE;
 
 /// With less, the pages and batches of ordinary clients would not fit.
 const MIN_REQUEST_MEMORY_MIB: usize = 128;
@@ -39,7 +40,7 @@ pub struct Config {
     /// The one-use marker that lets a first voter start with an empty disk.
     pub bootstrap_file: PathBuf,
     /// A file that is never rolled back together with `data_directory`. It lets a restarted voter
-    /// prove its disk current while another voter is down.
+    /// prove its disk current while another voter is down. The default is in `/dev/shm`.
     pub witness_file: Option<PathBuf>,
     /// The file that holds the process ID and stays locked while the node runs.
     pub pid_file: Option<PathBuf>,
@@ -119,6 +120,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
         let directory = std::path::absolute(path).with_path("resolve", path)?.with_file_name("");
+        config.witness_file.take_if(|path| path.as_os_str() == OBSOLETE_WITNESS_FILE);
         let tls_paths = config
             .tls
             .iter_mut()
@@ -138,6 +140,7 @@ impl Config {
         Ok(Some(ServerTls::from_pem(chain.as_bytes(), key.as_bytes())?))
     }
 
+    /// Returns the settings of the consensus layer, without a witness.
     pub(crate) fn load_consensus_config(&self) -> Result<anabranch_consensus::Config> {
         let credential = read_text(&self.node_credential_file)?.trim().to_owned();
         if credential.is_empty() {
@@ -155,7 +158,6 @@ impl Config {
             config.tls = Some(ClientTls::from_pem(read_text(&tls.ca_file)?.as_bytes())?);
         }
         config.bootstrap_path = self.bootstrap_file.clone();
-        config.witness_path = self.witness_file.clone();
         config.checkpoint_entry_count = self.limits.checkpoint_entry_count;
         Ok(config)
     }

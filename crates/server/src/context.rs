@@ -66,7 +66,7 @@ impl Context {
     }
 
     pub fn get_node_status(&self) -> NodeStatus {
-        use anabranch_consensus::Role;
+        use anabranch_consensus::{Role, Status};
         let address = self.config.address.clone();
         let Ok(node) = self.cluster.get_node() else { return NodeStatus::create_down(address) };
         let status = node.get_status();
@@ -75,10 +75,18 @@ impl Context {
             Role::Follower | Role::Candidate => NodeRole::Follower,
             Role::Learner | Role::Recovering => NodeRole::Learner,
         };
-        let (is_serving, term, applied_index) =
-            (status.is_serving, status.term, status.applied_index);
+        let Status { is_serving, term, applied_index, recovery_reason, alarm, .. } = status;
         let damage = describe_damage(&self.storage, &self.replica.get_state());
-        NodeStatus { address, role, is_serving, term, applied_index, damage }
+        NodeStatus {
+            address,
+            role,
+            is_serving,
+            term,
+            applied_index,
+            recovery_reason,
+            alarm,
+            damage,
+        }
     }
 }
 

@@ -30,6 +30,7 @@ mod state;
 mod storage;
 pub mod testing;
 mod upgrade;
+mod witness;
 
 pub use backup::{back_up_database, restore_database};
 pub use config::{Config, Limits, TlsFiles};

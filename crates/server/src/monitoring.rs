@@ -60,6 +60,7 @@ fn render_metrics(context: &Context) -> String {
     for (name, help, value) in [
         ("is_leader", "1 on the leader.", u64::from(status.role == NodeRole::Leader)),
         ("is_serving", "1 once the node has caught up.", u64::from(status.is_serving)),
+        ("is_diverged", "1 if the cluster lacks its commits.", u64::from(status.alarm.is_some())),
         ("raft_term", "The Raft term.", status.term),
         ("raft_applied_index", "The last applied Raft entry.", status.applied_index),
         ("pending_pushes", "Pushes without a verdict.", context.pipeline.get_pending_count()),

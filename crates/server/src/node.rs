@@ -23,6 +23,7 @@ use crate::replica::{Machine, Replica};
 use crate::service::{Admission, ClientService};
 use crate::storage::{Repairer, Storage};
 use crate::upgrade::{Builds, coordinate_upgrades};
+use crate::witness::prepare_witness;
 
 const MAX_MERGE_THREAD_COUNT: usize = 8;
 const CHECKPOINT_THREAD_COUNT: usize = 2;
@@ -58,7 +59,8 @@ impl RunningNode {
         let listen_address = config.listen_address.as_ref().unwrap_or(&config.address);
         let server = Server::bind(listen_address, config.load_server_tls()?)?;
         let monitoring = config.monitoring_address.as_deref().map(bind_monitoring).transpose()?;
-        let consensus_config = config.load_consensus_config()?;
+        let mut consensus_config = config.load_consensus_config()?;
+        consensus_config.witness = prepare_witness(&config);
         let (context, jobs) = create_context(config)?;
 
         let machine = Arc::new(Machine(Arc::clone(&context)));

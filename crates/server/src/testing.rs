@@ -118,6 +118,12 @@ impl TestCluster {
     }
 }
 
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        self.report.nodes.iter().for_each(|node| _ = std::fs::remove_file(&node.witness_file));
+    }
+}
+
 /// Returns `count` free addresses on a random host of 127.0.0.0/8, so that no concurrent test can
 /// take a port between its selection and its use, or while its node is stopped.
 pub fn create_addresses(count: usize) -> Vec<String> {

@@ -8,6 +8,7 @@ mod manual;
 mod output;
 mod pin_conversion;
 mod remote_failures;
+mod rollback;
 mod serve;
 mod sqlite_import;
 mod support;

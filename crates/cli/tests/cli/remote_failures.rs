@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anabranch_base::{ErrorCode, decode};
@@ -15,29 +14,29 @@ use crate::support::{
     BINARY, CLUSTER_DIRECTORY, CloneDirectory, Output, Process, Sandbox, wait_until,
 };
 
-const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY)";
+pub const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY)";
 
-fn list_nodes(sandbox: &Sandbox) -> Vec<Value> {
+pub fn list_nodes(sandbox: &Sandbox) -> Vec<Value> {
     let report = sandbox.run_json(&["cluster", "status", "--data", CLUSTER_DIRECTORY]);
     report["nodes"].as_array().unwrap().clone()
 }
 
-fn get_text<'a>(object: &'a Value, key: &str) -> &'a str {
+pub fn get_text<'a>(object: &'a Value, key: &str) -> &'a str {
     object[key].as_str().unwrap()
 }
 
-fn kill_node(sandbox: &Sandbox, index: usize) {
+pub fn kill_node(sandbox: &Sandbox, index: usize) {
     let pid = list_nodes(sandbox)[index]["pid"].as_i64().unwrap();
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::KILL).unwrap();
     wait_until("the node has exited", || list_nodes(sandbox)[index]["pid"].is_null());
 }
 
-fn start_node(sandbox: &Sandbox, node: &Value) -> Process {
+pub fn start_node(sandbox: &Sandbox, node: &Value) -> Process {
     let arguments = ["server", "--config", get_text(node, "config_file")];
     Process::spawn_piped(&mut sandbox.create_command(BINARY, &arguments))
 }
 
-fn commit_row(clone: &CloneDirectory, id: usize) {
+pub fn commit_row(clone: &CloneDirectory, id: usize) {
     let sql = format!("INSERT INTO t VALUES ({id})");
     clone.run_json(&["sql", &sql, "--commit", &format!("Add {id}")]);
 }
@@ -67,8 +66,7 @@ fn rolled_back_node_and_lagging_node_answer_nothing_until_the_third_returns() {
         kill_node(&sandbox, a);
         sandbox.run_shell(&format!("rm -r '{disk}' && mv old-disk '{disk}'")).expect_success();
         if !has_witness {
-            let config_file = PathBuf::from(get_text(&nodes[b], "config_file"));
-            std::fs::remove_file(config_file.with_file_name("witness")).unwrap();
+            std::fs::remove_file(get_text(&nodes[b], "witness_file")).unwrap();
         }
         let _processes = [b, c].map(|index| start_node(&sandbox, &nodes[index]));
         wait_until("B and C run", || list_nodes(&sandbox)[b..].iter().all(|it| it["pid"].is_u64()));

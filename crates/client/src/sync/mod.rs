@@ -14,6 +14,7 @@ mod mirror_lock;
 mod pending;
 mod pull;
 mod push;
+mod receipt;
 mod remote;
 mod upstream;
 

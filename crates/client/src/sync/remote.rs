@@ -15,6 +15,7 @@ use anabranch_table::SchemaVersion;
 
 use super::Mirrors;
 use super::leader_hint::{read_leader_hint, write_leader_hint};
+use super::receipt::ReceiptFile;
 use crate::storage::{
     BranchState, CloneState, RemoteConfig, Stores, Update, Upstream, Workspace, edit_configuration,
 };
@@ -68,18 +69,21 @@ impl RemoteBranch {
         claim_guard: Option<ClaimGuard>,
         pull: Option<PullRequest>,
     ) -> Result<SyncReply> {
+        let file = self.database_id.and_then(|id| ReceiptFile::open(stores, id));
         let request = SyncRequest {
             database_id: self.database_id,
             clone: self.identity.clone(),
             commits,
             claim_guard,
             pull,
+            receipt: file.as_ref().map(|file| file.receipt.clone()).unwrap_or_default(),
         };
-        Ok(self.client.sync(
-            self.get_name(),
-            request,
-            stores.get_nodes().get_chunk_store().as_ref(),
-        )?)
+        let chunks = stores.get_nodes().get_chunk_store();
+        let reply = self.client.sync(self.get_name(), request, chunks.as_ref())?;
+        if let Some(file) = file.or_else(|| ReceiptFile::open(stores, reply.database_id)) {
+            file.replace_receipt(&reply.receipt);
+        }
+        Ok(reply)
     }
 
     /// Returns the branch's tip and chain, and learns the database's ID.

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::stream::{self, BoxStream};
@@ -16,6 +16,7 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use super::messages::{AppendResponse, RaftMessage};
 use super::{Lane, Request};
@@ -23,7 +24,7 @@ use crate::ConsensusError;
 use crate::context::Context;
 use crate::storage::Log;
 use crate::types::{
-    Checkpoint, CheckpointData, Member, NodeId, RaftTypes, Snapshot, Vote, get_dependent_payload,
+    Checkpoint, Member, NodeId, RaftTypes, Snapshot, SnapshotData, Vote, get_dependent_payload,
 };
 
 // The transport detects a dead or unreachable node much sooner. These bound a call to a node that
@@ -48,6 +49,8 @@ pub(crate) struct Client {
     target: NodeId,
     address: String,
     append_lane: Lane,
+    /// Whether the last call succeeded, so that the target has checked this leader's log.
+    is_admitted: Arc<AtomicBool>,
 }
 
 impl RaftNetworkFactory<RaftTypes> for NetworkFactory {
@@ -56,7 +59,14 @@ impl RaftNetworkFactory<RaftTypes> for NetworkFactory {
     async fn new_client(&mut self, target: NodeId, member: &Member) -> Client {
         let Self { context, log } = self.clone();
         let address = member.address.clone();
-        Client { context, log, target, address, append_lane: Lane::Replication }
+        Client {
+            context,
+            log,
+            target,
+            address,
+            append_lane: Lane::Replication,
+            is_admitted: Arc::default(),
+        }
     }
 
     async fn new_heartbeat_client(&mut self, target: NodeId, member: &Member) -> Client {
@@ -71,10 +81,13 @@ impl Client {
         message: RaftMessage,
         timeout: Duration,
     ) -> impl Future<Output = RpcResult<T>> + Send + use<T> {
-        let request = Request::Raft { target: self.target, message };
-        self.context
-            .links
-            .send_request(&self.address, lane, &request, timeout)
+        let is_admitted = self.is_admitted.clone();
+        let is_append = matches!(message, RaftMessage::Append(_));
+        let needs_summary = !is_append || !is_admitted.load(Ordering::Relaxed);
+        let summary = needs_summary.then(|| self.log.get_summary());
+        let request = Request::Raft { target: self.target, summary, message };
+        (self.context.links.send_request(&self.address, lane, &request, timeout))
+            .inspect(move |result| is_admitted.store(result.is_ok(), Ordering::Relaxed))
             .map_err(to_rpc_error)
     }
 
@@ -159,7 +172,7 @@ impl<S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Unpin> Pipeline<'_, S> 
 }
 
 impl RaftNetworkV2<RaftTypes> for Client {
-    type SnapshotData = CheckpointData;
+    type SnapshotData = SnapshotData;
 
     async fn append_entries(
         &mut self,
@@ -212,7 +225,7 @@ impl RaftNetworkV2<RaftTypes> for Client {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
-        let checkpoint = Checkpoint { meta: snapshot.meta, data: snapshot.snapshot };
+        let checkpoint = Checkpoint { meta: snapshot.meta, data: snapshot.snapshot.data };
         let _guard = self.context.retention.retain_manifest(checkpoint.data.manifest.clone());
         let message = RaftMessage::InstallCheckpoint { vote, checkpoint };
         tokio::select! {

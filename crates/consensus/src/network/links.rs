@@ -1,21 +1,22 @@
 //! The outgoing connections of a node, which are opened on demand and replaced after a failure.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_base::{ErrorCode, decode, encode};
-use anabranch_protocol::transport::{Channel, ConnectOptions, MultiplexedConnection, Refusal};
+use anabranch_protocol::transport::{Channel, ConnectOptions, Refusal};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 
 use super::messages::{Request, format_credential};
+use crate::platform::MultiplexedConnection;
 use crate::{Config, ConsensusError};
 
 /// A class of traffic with its own connection, so that a long message delays no urgent one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lane {
     Control,
     Replication,
@@ -28,7 +29,7 @@ pub(crate) struct Links(Arc<LinkTable>);
 struct LinkTable {
     options: ConnectOptions,
     runtime: Handle,
-    connections: Mutex<HashMap<(String, Lane), MultiplexedConnection>>,
+    connections: Mutex<BTreeMap<(String, Lane), MultiplexedConnection>>,
 }
 
 impl Links {

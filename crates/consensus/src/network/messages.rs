@@ -10,19 +10,24 @@ use serde::{Deserialize, Serialize};
 
 use crate::Config;
 use crate::membership::MembershipChange;
+use crate::summary::LogSummary;
 use crate::types::{Checkpoint, LogId, NodeId, RaftTypes, Vote};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// A message of the Raft protocol. A node with another ID than `target` refuses it, so a node
     /// that has lost its log never answers in the name of its predecessor.
-    Raft { target: NodeId, message: RaftMessage },
+    ///
+    /// `summary` describes the sender's log. Only an append that follows a successful one omits it.
+    Raft { target: NodeId, summary: Option<LogSummary>, message: RaftMessage },
     /// Raises the receiver's term to `minimum_term`, then returns `Option<NodeReport>`.
-    Probe { sender_id: NodeId, minimum_term: u64 },
+    Probe { sender_id: NodeId, summary: LogSummary, minimum_term: u64 },
     /// Returns a `u64` that is at least every index committed before the request.
     ReadIndex,
-    /// Returns `()` when the change is committed.
+    /// Returns the leader's `LogSummary` when the change is committed.
     ChangeMembership { change: MembershipChange, may_forward: bool },
+    /// Returns a `RecoveryReport`.
+    ForceRecovery { may_forward: bool },
     /// Returns the application's `Bytes`.
     Application(Bytes),
 }

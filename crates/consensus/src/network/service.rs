@@ -1,8 +1,8 @@
 //! The receiving side of the calls between nodes.
 //!
 //! This is the only path into openraft, so it enforces the rules that openraft does not know: a
-//! message is for this node ID, dependencies are durable before an acknowledgement, and no vote
-//! goes to a candidate below the floor.
+//! message is for this node ID, its sender's log continues this node's history, dependencies are
+//! durable before an acknowledgement, and no vote goes to a candidate below the floor.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,9 +19,10 @@ use tokio::sync::oneshot;
 use super::messages::{AppendResponse, RaftMessage, Request, format_credential};
 use crate::context::Context;
 use crate::session::Session;
+use crate::summary::LogSummary;
 use crate::types::{LogId, NodeId, RaftTypes, get_dependent_payload};
 use crate::{
-    ApplicationError, ConsensusError, MAX_PAYLOAD_LENGTH, Peer, StateMachine, membership,
+    ApplicationError, ConsensusError, MAX_PAYLOAD_LENGTH, Peer, StateMachine, membership, platform,
     read_index, recovery,
 };
 
@@ -96,7 +97,11 @@ impl Service for NodeService {
 fn encode_response<T: Serialize>(
     result: Result<T, impl ToString>,
 ) -> Result<Bytes, ConsensusError> {
-    Ok(encode(&Ok::<T, Refusal>(result.map_err(ConsensusError::unavailable)?)).into())
+    result.map(encode_success).map_err(ConsensusError::unavailable)
+}
+
+fn encode_success<T: Serialize>(value: T) -> Bytes {
+    encode(&Ok::<T, Refusal>(value)).into()
 }
 
 impl NodeService {
@@ -120,10 +125,11 @@ impl NodeService {
     ) -> Result<Bytes, ConsensusError> {
         let context = &self.context;
         match request {
-            Request::Raft { target, message } => {
-                self.dispatch_raft_message(target, sender.clone(), message, ticket).await
+            Request::Raft { target, summary, message } => {
+                self.dispatch_raft_message(target, sender.clone(), summary, message, ticket).await
             }
-            Request::Probe { sender_id, minimum_term } => {
+            Request::Probe { sender_id, summary, minimum_term } => {
+                recovery::observe_peer(context, sender.get_address(), &summary);
                 encode_response(recovery::answer_probe(context, sender_id, minimum_term).await)
             }
             Request::ReadIndex => {
@@ -131,13 +137,15 @@ impl NodeService {
             }
             Request::ChangeMembership { change, may_forward } => {
                 let session = context.get_session()?;
-                membership::request_change(&session, change, may_forward).await?;
-                Ok(encode(&Ok::<(), Refusal>(())).into())
+                membership::request_change(&session, change, may_forward).await.map(encode_success)
+            }
+            Request::ForceRecovery { may_forward } => {
+                recovery::force_recovery(context, may_forward).await.map(encode_success)
             }
             Request::Application(request) => {
                 let application = context.application.clone();
                 let handler = move || application.handle_peer_call(request);
-                encode_response(tokio::task::spawn_blocking(handler).await)
+                encode_response(platform::spawn_blocking(handler).await)
             }
         }
     }
@@ -146,15 +154,20 @@ impl NodeService {
         &self,
         target: NodeId,
         sender: Peer,
+        summary: Option<LogSummary>,
         message: RaftMessage,
         ticket: Option<Ticket>,
     ) -> Result<Bytes, ConsensusError> {
+        if let Some(summary) = &summary {
+            recovery::observe_peer(&self.context, sender.get_address(), summary);
+        }
         let session = self.context.get_session()?;
         let node_id = session.log.get_node_id();
         if target != node_id {
             let message = format!("the message is for node ID {target}, but this is {node_id}");
             return Err(ConsensusError::Unavailable(message));
         }
+        admit_sender(&session, &sender, summary.as_ref(), &message).await?;
         match message {
             RaftMessage::Append(request) => {
                 encode_response(self.append_entries(&session, request, sender, ticket).await)
@@ -167,7 +180,11 @@ impl NodeService {
                 let _guard = self.context.retention.retain_manifest(manifest.clone());
                 self.run_fetch(move |application| application.fetch_checkpoint(&manifest, &sender))
                     .await?;
-                encode_response(session.raft.install_full_snapshot(vote, checkpoint.into()).await)
+                if let Some(summary) = &summary {
+                    session.log.retain_checkpoint_prefix(&checkpoint, summary);
+                }
+                let snapshot = checkpoint.into_snapshot(summary);
+                encode_response(session.raft.install_full_snapshot(vote, snapshot).await)
             }
             RaftMessage::TransferLeadership(request) => {
                 encode_response(session.raft.handle_transfer_leader(request).await)
@@ -221,7 +238,7 @@ impl NodeService {
     ) -> Result<(), ConsensusError> {
         let guard = self.fetch_lock.clone().lock_owned().await;
         let context = self.context.clone();
-        let task = tokio::task::spawn_blocking(move || {
+        let task = platform::spawn_blocking(move || {
             let _guard = guard;
             fetch(&*context.application).inspect_err(|error| match error {
                 ApplicationError::Damaged(reason) => context.report_damage(reason),
@@ -230,6 +247,41 @@ impl NodeService {
         });
         task.await.map_err(ConsensusError::unavailable)?.map_err(ConsensusError::unavailable)
     }
+}
+
+/// Fails unless the log of `sender` continues this node's history. openraft would otherwise let the
+/// sender overwrite committed entries, or reply with a term that lets it outrank this history.
+async fn admit_sender(
+    session: &Session,
+    sender: &Peer,
+    summary: Option<&LogSummary>,
+    message: &RaftMessage,
+) -> Result<(), ConsensusError> {
+    let leader_id = match message {
+        RaftMessage::Append(request) => Some(request.vote.leader_id),
+        _ => None,
+    };
+    if leader_id.is_some() && leader_id == *session.admitted_leader.lock() {
+        return Ok(());
+    }
+    let (context, log) = (&session.context, &session.log);
+    let Some(summary) = summary.filter(|_| log.is_verified()) else {
+        return Err(ConsensusError::unavailable(
+            "the logs of the two nodes have not been compared",
+        ));
+    };
+    let own = log.get_summary();
+    if summary.get_generation() < log.get_generation()
+        || summary.would_overwrite(&own)
+        || summary.diverges_from(&own)
+    {
+        // The probe shows this log to the sender, which stops if that proves its own to be old.
+        let _ = recovery::send_probe(context, log, sender.get_address(), 0).await;
+        return Err(ConsensusError::unavailable("the sender's log lacks a committed entry"));
+    }
+    let mut admitted_leader = session.admitted_leader.lock();
+    *admitted_leader = leader_id.max(*admitted_leader);
+    Ok(())
 }
 
 async fn handle_vote(

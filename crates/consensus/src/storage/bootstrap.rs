@@ -11,8 +11,9 @@ use std::sync::Arc;
 use anabranch_base::Record;
 use openraft::EntryPayload;
 
-use super::image::{LogImage, LogRecord, Metadata, Owner};
+use super::image::{LogImage, LogRecord, Metadata, Owner, Position};
 use super::segments::Segments;
+use super::witness::{Witness, WitnessedState};
 use super::{Log, LogDirectory};
 use crate::error::WithPath;
 use crate::types::{Entry, LeaderId, LogId, Member, MemberRole, Membership, NodeId};
@@ -32,7 +33,8 @@ impl Record for Marker {
 }
 
 /// Writes the marker that lets an initial voter start without an existing cluster. Call it once for
-/// each initial voter, when the cluster is defined.
+/// each initial voter, when the cluster is defined. A configured witness is written too, so that
+/// the first start need not wait for other nodes.
 pub fn prepare_bootstrap(config: &Config) -> Result<(), ConsensusError> {
     config.validate()?;
     let addresses: BTreeSet<_> = config.initial_voters.iter().cloned().collect();
@@ -48,7 +50,12 @@ pub fn prepare_bootstrap(config: &Config) -> Result<(), ConsensusError> {
     if let Some(parent) = path.parent().filter(|parent| !parent.as_os_str().is_empty()) {
         config.file_system.create_directory_all(parent).with_path(parent)?;
     }
-    Ok(config.file_system.write_file_atomically(path, &marker.to_record()).with_path(path)?)
+    config.file_system.write_file_atomically(path, &marker.to_record()).with_path(path)?;
+    if let Some(mut witness) = Witness::open(config, node_id)? {
+        let promised_position = Some(Position::default());
+        witness.write_durably(WitnessedState { promised_position, committed: None }, false)?;
+    }
+    Ok(())
 }
 
 /// Opens the log, or creates it from the marker. Returns `None` if neither exists.

@@ -4,7 +4,7 @@
 //! segment: "ANBRRAFT" | version: u32 | number: u64 | previous_length: u64 | salt: u64 | checksum
 //!          batch ... | seal | zeros
 //! batch:   length: u64 | payload_checksum: u32 | header_checksum: u32 | payload
-//! seal:    a batch with no payload
+//! seal:    a batch with no payload | term: u64 | leader: u64 | index: u64 | checksum: u32
 //! ```
 //!
 //! A batch is written only after the one before it is durable. The seal is written, without a sync,
@@ -12,18 +12,24 @@
 //! valid header anywhere after it was durable and is damaged; otherwise it is a torn write.
 //! `header_checksum` also covers the salt and the batch's offset, so payload bytes cannot be
 //! mistaken for a header.
+//!
+//! The seal names the last committed entry, which is known only after that entry's batch is durable.
+//! Version 1 has no such entry in its seal, and lacks some kinds of record.
 
 use std::path::Path;
 
 use crate::LogError;
+use crate::types::{LeaderId, LogId};
 
 const MAGIC: &[u8; 8] = b"ANBRRAFT";
-const FORMAT_VERSION: u32 = 1;
+pub(super) const FORMAT_VERSION: u32 = 2;
 pub(super) const SEGMENT_HEADER_LENGTH: usize = 40;
 pub(super) const BATCH_HEADER_LENGTH: usize = 16;
+pub(super) const SEAL_LENGTH: usize = BATCH_HEADER_LENGTH + 28;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct SegmentHeader {
+    pub version: u32,
     pub number: u64,
     /// The end of the last batch in the previous segment.
     pub previous_length: u64,
@@ -41,7 +47,7 @@ pub(super) struct SegmentContents<'a> {
 
 impl SegmentHeader {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
+        let mut bytes = [&MAGIC[..], &self.version.to_le_bytes()].concat();
         for field in [self.number, self.previous_length, self.salt] {
             bytes.extend(field.to_le_bytes());
         }
@@ -56,12 +62,12 @@ impl SegmentHeader {
             .filter(|header| crc32fast::hash(&header[..36]) == read_u32(header, 36))
             .ok_or_else(|| LogError::damaged(path, "the segment header is invalid"))?;
         let actual = read_u32(header, 8);
-        if actual != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&actual) {
             let (path, expected) = (path.to_owned(), FORMAT_VERSION);
             return Err(LogError::UnsupportedVersion { path, expected, actual });
         }
         let [number, previous_length, salt] = [12, 20, 28].map(|offset| read_u64(header, offset));
-        Ok(Self { number, previous_length, salt })
+        Ok(Self { version: actual, number, previous_length, salt })
     }
 
     /// Returns the batch that holds `payload` at `offset`.
@@ -72,6 +78,25 @@ impl SegmentHeader {
         bytes.extend(self.compute_header_checksum(offset, &bytes).to_le_bytes());
         bytes.extend(payload);
         bytes
+    }
+
+    /// Returns the seal at `offset` that names the entry `committed`.
+    pub fn encode_seal(&self, offset: u64, committed: Option<LogId>) -> Vec<u8> {
+        let mut bytes = self.encode_batch(offset, &[]);
+        if let Some(LogId { leader_id, index }) = committed {
+            let fields = [leader_id.term, leader_id.node_id, index].map(u64::to_le_bytes);
+            bytes.extend(fields.as_flattened());
+            bytes.extend(self.compute_header_checksum(offset, fields.as_flattened()).to_le_bytes());
+        }
+        bytes
+    }
+
+    /// Returns the committed entry that a seal at `offset` names.
+    pub fn read_seal(&self, bytes: &[u8], offset: usize) -> Option<LogId> {
+        let fields = bytes.get(offset + BATCH_HEADER_LENGTH..offset + SEAL_LENGTH)?;
+        let [term, node_id, index] = [0, 8, 16].map(|offset| read_u64(fields, offset));
+        (self.compute_header_checksum(offset as u64, &fields[..24]) == read_u32(fields, 24))
+            .then(|| LogId::new(LeaderId { term, node_id }, index))
     }
 
     /// Splits the segment `bytes` into batches, ignoring a torn write at the end.

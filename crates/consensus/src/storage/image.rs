@@ -6,18 +6,25 @@ use std::sync::Arc;
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
-use crate::types::{Checkpoint, Entry, LeaderId, LogId, NodeId, StoredMembership, Vote};
+use crate::summary::LogSummary;
+use crate::types::{
+    Checkpoint, Entry, LeaderId, LogId, NodeId, StoredMembership, Vote, is_sole_voter,
+};
 
 /// The payload of a batch is a list of records. The variant order is part of the format.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum LogRecord {
-    /// Ends the first batch of each segment, so that earlier segments can be removed.
+    /// Follows the other records of a segment's first batch, so that earlier segments can be removed.
     Metadata(Metadata),
     Vote(Vote),
     Entry(Entry),
     TruncateFrom(u64),
     PurgeThrough(LogId),
     Checkpoint(Arc<Checkpoint>),
+    // Format version 2 added these. Each sets the field of `Metadata` with its name.
+    Committed(Option<LogId>),
+    MissingEntry(Option<LogId>),
+    TermStarts(Arc<[LogId]>),
 }
 
 impl LogRecord {
@@ -44,6 +51,26 @@ pub(super) struct Metadata {
     pub vote: Option<Vote>,
     pub last_purged: Option<LogId>,
     pub checkpoint: Option<Arc<Checkpoint>>,
+    /// The last entry that the node knows to be committed. A power loss may set it back.
+    #[serde(skip)]
+    pub committed: Option<LogId>,
+    /// A committed entry whose absence shows that the log is old, until the node has caught up.
+    #[serde(skip)]
+    pub missing_entry: Option<LogId>,
+    /// The first entry of each recent leader that the checkpoint covers.
+    #[serde(skip)]
+    pub term_starts: Arc<[LogId]>,
+}
+
+impl Metadata {
+    pub fn to_records(&self) -> [LogRecord; 4] {
+        [
+            LogRecord::Metadata(self.clone()),
+            LogRecord::Committed(self.committed),
+            LogRecord::MissingEntry(self.missing_entry),
+            LogRecord::TermStarts(self.term_starts.clone()),
+        ]
+    }
 }
 
 /// An upper bound on what a node has promised to others.
@@ -95,18 +122,80 @@ impl LogImage {
             LogRecord::TruncateFrom(index) => {
                 self.entries.split_off(index);
                 self.memberships.split_off(index);
+                self.metadata.committed = self.metadata.committed.min(self.get_last_log_id());
             }
             LogRecord::PurgeThrough(log_id) => {
                 self.metadata.last_purged = self.metadata.last_purged.max(Some(*log_id));
                 self.remove_purged_entries();
             }
-            // A checkpoint from the leader may overtake one that is being created.
+            // Format version 1 also recorded a checkpoint that another had overtaken.
             LogRecord::Checkpoint(new) if new.meta.last_log_id < self.get_checkpoint_log_id() => {}
             LogRecord::Checkpoint(new) => {
                 self.metadata.checkpoint = Some(new.clone());
                 self.remove_superseded_memberships();
             }
+            LogRecord::Committed(log_id) => self.metadata.committed = *log_id,
+            LogRecord::MissingEntry(log_id) => self.metadata.missing_entry = *log_id,
+            LogRecord::TermStarts(log_ids) => self.metadata.term_starts = log_ids.clone(),
         }
+    }
+
+    /// Records that `log_id` is committed, if the log holds it.
+    pub fn raise_committed(&mut self, log_id: Option<LogId>) {
+        if log_id > self.metadata.committed && log_id.is_some_and(|id| self.contains_entry(id)) {
+            self.metadata.committed = log_id;
+        }
+    }
+
+    pub fn contains_entry(&self, log_id: LogId) -> bool {
+        self.entries.get(&log_id.index).is_some_and(|entry| entry.log_id == log_id)
+    }
+
+    pub fn get_committed(&self) -> Option<LogId> {
+        self.metadata.committed.max(self.get_checkpoint_log_id())
+    }
+
+    /// Like [`Self::get_committed`], given that all records are durable. A sole voter needs no more.
+    pub fn get_committed_once_durable(&self) -> Option<LogId> {
+        let is_own = |log_id: &LogId| log_id.leader_id.node_id == self.metadata.node_id;
+        let last_log_id = self.get_last_log_id().filter(|id| is_own(id) && self.is_sole_voter());
+        self.get_committed().max(last_log_id)
+    }
+
+    pub fn is_sole_voter(&self) -> bool {
+        let membership = self.memberships.values().next_back();
+        membership.is_some_and(|membership| is_sole_voter(membership, self.metadata.node_id))
+    }
+
+    pub fn get_summary(&self) -> LogSummary {
+        let checkpoint_log_id = self.get_checkpoint_log_id();
+        let mut term_starts = self.metadata.term_starts.to_vec();
+        // A checkpoint of format version 1 tells only of its last entry.
+        term_starts.extend(checkpoint_log_id);
+        let mut index = checkpoint_log_id.next_index();
+        while let Some(first) = self.entries.get(&index) {
+            term_starts.push(first.log_id);
+            index = self.find_term_end(first.log_id);
+        }
+        term_starts.dedup_by_key(|log_id| log_id.leader_id);
+        let (last, committed) = (self.get_position().last_log_id, self.get_committed());
+        let summary = LogSummary { term_starts, last, committed };
+        debug_assert!(summary.term_starts.is_sorted(), "leaders are out of order: {summary:?}");
+        debug_assert!(!summary.lacks_entry(committed), "a committed entry is absent: {summary:?}");
+        summary
+    }
+
+    /// Returns the index after the last entry of the leader of `first`, by binary search.
+    fn find_term_end(&self, first: LogId) -> u64 {
+        let (mut start, mut end) = (first.index + 1, self.get_last_log_id().next_index());
+        while start < end {
+            let middle = start.midpoint(end);
+            match self.contains_entry(LogId::new(first.leader_id, middle)) {
+                true => start = middle + 1,
+                false => end = middle,
+            }
+        }
+        start
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
@@ -127,7 +216,7 @@ impl LogImage {
             .find_map(|(expected, &actual)| (expected != actual).then_some(expected))
     }
 
-    fn get_checkpoint_log_id(&self) -> Option<LogId> {
+    pub fn get_checkpoint_log_id(&self) -> Option<LogId> {
         self.metadata.checkpoint.as_ref().and_then(|checkpoint| checkpoint.meta.last_log_id)
     }
 

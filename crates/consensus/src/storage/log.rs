@@ -7,22 +7,24 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
-use std::thread::JoinHandle;
 
 use bytes::Bytes;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
-use openraft::{LogIdOptionExt, RaftLogReader};
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::image::{LogImage, LogRecord, Position};
 use super::segments::Segments;
-use super::witness::Witness;
-use super::writer::{LogState, SharedLog, Writer};
+use super::witness::{LogAge, Witness};
+use super::writer::{LogState, Writer};
 use crate::error::WithPath;
+use crate::platform::WriterThread;
+use crate::summary::{LogSummary, MAX_TERM_START_COUNT};
+use crate::term::get_generation;
 use crate::types::{
-    Checkpoint, Entry, LeaderId, LogId, NodeId, RaftTypes, StoredMembership, Vote,
-    get_dependent_payload, get_payload_length,
+    Checkpoint, Command, Entry, LeaderId, LogId, Membership, NodeId, RaftTypes, StoredMembership,
+    Vote, get_dependent_payload, get_payload_length,
 };
 use crate::{Config, Counters, LogError};
 
@@ -36,15 +38,14 @@ pub(crate) struct Log {
 }
 
 struct WriterHandle {
-    shared: Arc<SharedLog>,
-    thread: Mutex<Option<JoinHandle<()>>>,
+    state: Arc<Mutex<LogState>>,
+    thread: WriterThread,
 }
 
 impl WriterHandle {
     fn close(&self) {
-        self.shared.state.lock().is_closed = true;
-        self.shared.wakeup.notify_one();
-        self.thread.lock().take().map(JoinHandle::join);
+        self.state.lock().is_closed = true;
+        self.thread.join();
     }
 }
 
@@ -58,25 +59,34 @@ impl Log {
     /// Starts the writer. `has_new_id` says that the node ID has never been used.
     pub(super) fn start(
         config: &Config,
-        segments: Segments,
-        image: LogImage,
+        mut segments: Segments,
+        mut image: LogImage,
         has_new_id: bool,
     ) -> Result<Self, LogError> {
         let node_id = image.metadata.node_id;
-        let witness = config.witness_path.as_ref();
-        let witness =
-            witness.map(|path| Witness::open(&*config.file_system, path, node_id)).transpose()?;
-        let is_verified = has_new_id
-            || witness.as_ref().is_some_and(|witness| witness.proves_current(image.get_position()));
-        let state = LogState { image, is_verified, ..LogState::default() };
-        if let Some(witness) = &witness {
-            witness.write_durably(state.get_promised_position(), false)?;
+        image.raise_committed(image.get_committed_once_durable());
+        let mut witness = Witness::open(config, node_id)?;
+        let age = match &witness {
+            _ if has_new_id => LogAge::Current,
+            Some(witness) => witness.determine_log_age(&image),
+            None => LogAge::Unknown,
+        };
+        // The log records the evidence before the witness is overwritten.
+        if let LogAge::RolledBack(log_id) = age {
+            let record = LogRecord::MissingEntry(image.metadata.missing_entry.max(Some(log_id)));
+            image.apply_record(&record);
+            segments.append(&[record], &image.metadata)?;
         }
-        let shared = Arc::new(SharedLog { state: Mutex::new(state), ..SharedLog::default() });
-        let writer = Writer { shared: shared.clone(), segments, witness };
-        let thread = std::thread::Builder::new().name("raft-log".into()).spawn(|| writer.run());
-        let thread = Mutex::new(Some(thread.with_path(&config.data_directory)?));
-        Ok(Self { writer: Arc::new(WriterHandle { shared, thread }), node_id })
+        let is_verified = age == LogAge::Current && image.metadata.missing_entry.is_none();
+        let state = LogState::new(image, is_verified);
+        if let Some(witness) = &mut witness {
+            witness.write_durably(state.get_witnessed_state(), false)?;
+        }
+        let state = Arc::new(Mutex::new(state));
+        let mut writer = Writer::new(state.clone(), segments, witness);
+        let thread =
+            WriterThread::start(move || writer.run_step()).with_path(&config.data_directory)?;
+        Ok(Self { writer: Arc::new(WriterHandle { state, thread }), node_id })
     }
 
     /// Blocks until the submitted records are written or fail. Later submissions fail.
@@ -108,8 +118,36 @@ impl Log {
     }
 
     pub fn contains_entry(&self, log_id: LogId) -> bool {
+        self.lock_state().image.contains_entry(log_id)
+    }
+
+    pub fn is_sole_voter(&self) -> bool {
+        self.lock_state().image.is_sole_voter()
+    }
+
+    pub fn get_summary(&self) -> LogSummary {
+        self.lock_state().image.get_summary()
+    }
+
+    pub fn get_committed(&self) -> Option<LogId> {
+        self.lock_state().image.get_committed()
+    }
+
+    /// Returns the generation of the history that this log holds or is catching up with.
+    pub fn get_generation(&self) -> u64 {
         let state = self.lock_state();
-        state.image.entries.get(&log_id.index).is_some_and(|entry| entry.log_id == log_id)
+        get_generation(state.image.get_position().last_log_id.max(state.floor))
+    }
+
+    /// Returns the index of the last entry that `other` lacks and that is or may cover a proposal.
+    pub fn find_proposal_absent_from(&self, other: &LogSummary) -> Option<u64> {
+        let image = &self.lock_state().image;
+        let is_proposal = |entry: &&Entry| {
+            matches!(entry.payload, EntryPayload::Normal(Command::Proposal { .. }))
+        };
+        let proposal = image.entries.values().rfind(is_proposal).map(|entry| entry.log_id);
+        let log_id = proposal.or(image.metadata.last_purged)?;
+        other.lacks_entry(Some(log_id)).then_some(log_id.index)
     }
 
     pub fn list_dependent_payloads(&self) -> Vec<Bytes> {
@@ -124,6 +162,7 @@ impl Log {
 
     pub fn add_counters(&self, counters: &mut Counters) {
         let state = self.lock_state();
+        counters.log_write_error_count += state.write_error_count;
         counters.log_sync_count += state.sync_count;
         counters.log_written_bytes += state.written_bytes;
     }
@@ -138,55 +177,139 @@ impl Log {
         self.lock_state().floor
     }
 
+    /// Returns a committed entry that the log was found to lack, until the log has caught up.
+    pub fn get_missing_entry(&self) -> Option<LogId> {
+        self.lock_state().image.metadata.missing_entry
+    }
+
+    /// Withdraws the verification, and records that the log lacks `missing_entry`. Returns whether
+    /// that is new.
+    pub fn set_unverified(&self, missing_entry: Option<LogId>) -> bool {
+        let mut is_new = false;
+        let _ = self.submit_change(IOFlushed::noop(), |state| {
+            is_new = std::mem::take(&mut state.is_verified);
+            if missing_entry > state.image.metadata.missing_entry {
+                is_new |= state.image.metadata.missing_entry.is_none();
+                state.add_record(LogRecord::MissingEntry(missing_entry));
+            }
+        });
+        is_new
+    }
+
+    /// Records that this node has promised nothing beyond `bound`, and durably raises its vote
+    /// accordingly. It must not be called while openraft runs.
+    pub async fn set_verified(&self, bound: Position) -> io::Result<()> {
+        self.write_change(|state| {
+            raise_vote(state, bound.leader_id);
+            (state.is_verified, state.floor) = (true, bound.last_log_id);
+        })
+        .await
+    }
+
     /// Records that this node has acknowledged no committed entry after `floor`.
-    pub fn set_floor(&self, floor: Option<LogId>) -> io::Result<()> {
-        let mut state = self.lock_state();
-        (state.is_verified, state.floor) = (true, floor);
-        drop(state);
-        self.submit_records([], IOFlushed::noop())
+    pub fn lower_floor(&self, floor: Option<LogId>) -> io::Result<()> {
+        self.submit_change(IOFlushed::noop(), |state| state.floor = state.floor.min(floor))
     }
 
     /// Durably raises the vote to `leader_id`. It must not be called while openraft runs.
     pub async fn raise_vote(&self, leader_id: LeaderId) -> io::Result<()> {
-        let is_higher = Some(leader_id) > self.get_position().leader_id;
-        let vote = Vote::new(leader_id.term, leader_id.node_id);
-        self.write_records(is_higher.then_some(LogRecord::Vote(vote))).await
+        self.write_change(|state| raise_vote(state, Some(leader_id))).await
     }
 
-    pub async fn save_checkpoint(&self, checkpoint: Checkpoint) -> io::Result<()> {
-        self.write_records([LogRecord::Checkpoint(Arc::new(checkpoint))]).await
+    /// Durably appends `membership` as the leader of `term`, without an election, and accepts the
+    /// log as it is. It must not be called while openraft runs.
+    pub async fn start_generation(&self, term: u64, membership: Membership) -> io::Result<()> {
+        let leader_id = LeaderId { term, node_id: self.node_id };
+        self.write_change(|state| {
+            let last_log_id = state.image.get_position().last_log_id;
+            let log_id = LogId::new(leader_id, last_log_id.next_index());
+            assert!(get_generation(Some(log_id)) > get_generation(last_log_id), "term {term}");
+            // A crash may have left a received checkpoint ahead of the entries.
+            if let Some(last) = last_log_id.filter(|last| !state.image.contains_entry(*last)) {
+                state.add_record(LogRecord::PurgeThrough(last));
+            }
+            raise_vote(state, Some(leader_id));
+            let payload = EntryPayload::Membership(membership);
+            state.add_record(LogRecord::Entry(Entry { log_id, payload }));
+            (state.is_verified, state.floor) = (true, None);
+        })
+        .await
     }
 
-    async fn write_records(&self, records: impl IntoIterator<Item = LogRecord>) -> io::Result<()> {
+    /// Marks as committed the entries that a checkpoint from the log `leader` covers.
+    ///
+    /// If a later entry conflicts with the checkpoint, openraft truncates all that it has not seen
+    /// committed, before the checkpoint is durable. A crash would then lose acknowledged entries.
+    pub fn retain_checkpoint_prefix(&self, checkpoint: &Checkpoint, leader: &LogSummary) {
+        let image = &mut self.lock_state().image;
+        let entries = image.entries.range(..checkpoint.meta.last_log_id.next_index());
+        let mut log_ids = entries.map(|(_, entry)| Some(entry.log_id));
+        let last_common = log_ids.rfind(|log_id| leader.contains_entry(*log_id)).flatten();
+        image.raise_committed(last_common);
+    }
+
+    /// Durably stores `checkpoint`, whose entries are in the log that `summary` describes.
+    pub async fn save_checkpoint(
+        &self,
+        checkpoint: Checkpoint,
+        summary: &LogSummary,
+    ) -> io::Result<()> {
+        let last_log_id = checkpoint.meta.last_log_id;
+        let end = summary.term_starts.partition_point(|start| Some(*start) <= last_log_id);
+        let term_starts = &summary.term_starts[end.saturating_sub(MAX_TERM_START_COUNT)..end];
+        self.write_change(|state| {
+            // A checkpoint from the leader may overtake one that is being created.
+            if last_log_id >= state.image.get_checkpoint_log_id() {
+                state.add_record(LogRecord::Checkpoint(Arc::new(checkpoint)));
+                state.add_record(LogRecord::TermStarts(term_starts.into()));
+            }
+        })
+        .await
+    }
+
+    /// Writes the last committed entry's ID to the seal soon, without a sync.
+    pub fn publish_committed(&self) {
+        self.writer.thread.wake();
+    }
+
+    /// Makes `change` before the first suspension, and returns when its records are durable.
+    async fn write_change(&self, change: impl FnOnce(&mut LogState)) -> io::Result<()> {
         let (sender, receiver) = RaftTypes::oneshot();
-        self.submit_records(records, IOFlushed::signal(sender))?;
+        self.submit_change(IOFlushed::signal(sender), change)?;
         receiver.await.map_err(|_| create_closed_error())?
     }
 
-    fn submit_records(
+    /// The records that `change` adds are written in one batch, after which `callback` runs.
+    fn submit_change(
         &self,
-        records: impl IntoIterator<Item = LogRecord>,
         callback: IOFlushed<RaftTypes>,
+        change: impl FnOnce(&mut LogState),
     ) -> io::Result<()> {
         let mut state = self.lock_state();
         if state.is_closed {
             return Err(create_closed_error());
         }
-        for record in records {
-            state.image.apply_record(&record);
-            state.unwritten_records.push(record);
-        }
+        change(&mut state);
         if state.floor <= state.image.get_last_log_id() {
             state.floor = None;
+            if state.is_verified && state.image.metadata.missing_entry.is_some() {
+                state.add_record(LogRecord::MissingEntry(None));
+            }
         }
         state.callbacks.push(callback);
         drop(state);
-        self.writer.shared.wakeup.notify_one();
+        self.writer.thread.wake();
         Ok(())
     }
 
     fn lock_state(&self) -> MutexGuard<'_, LogState> {
-        self.writer.shared.state.lock()
+        self.writer.state.lock()
+    }
+}
+
+fn raise_vote(state: &mut LogState, leader_id: Option<LeaderId>) {
+    if let Some(new) = leader_id.filter(|new| Some(*new) > state.image.get_position().leader_id) {
+        state.add_record(LogRecord::Vote(Vote::new(new.term, new.node_id)));
     }
 }
 
@@ -242,7 +365,18 @@ impl RaftLogStorage<RaftTypes> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write_records([LogRecord::Vote(*vote)]).await
+        self.write_change(|state| {
+            let previous = state.image.get_position().leader_id;
+            assert!(Some(vote.leader_id) >= previous, "vote {vote} is behind {previous:?}");
+            state.add_record(LogRecord::Vote(*vote));
+        })
+        .await
+    }
+
+    // `read_committed` is not implemented, so openraft applies nothing before it has a leader.
+    async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
+        self.lock_state().image.raise_committed(committed);
+        Ok(())
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<RaftTypes>) -> io::Result<()>
@@ -250,16 +384,28 @@ impl RaftLogStorage<RaftTypes> for Log {
         I: IntoIterator<Item = Entry> + Send,
         I::IntoIter: Send,
     {
-        self.submit_records(entries.into_iter().map(LogRecord::Entry), callback)
+        self.submit_change(callback, |state| {
+            for entry in entries {
+                let (log_id, last) = (entry.log_id, state.image.get_last_log_id());
+                assert!(log_id.index >= last.next_index(), "entry {log_id} overwrites {last:?}");
+                state.add_record(LogRecord::Entry(entry));
+            }
+        })
     }
 
     // Truncating and purging do not wait for a sync, which would delay heartbeats. Each is durable
     // before any record that follows it.
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
-        self.submit_records([LogRecord::TruncateFrom(last_log_id.next_index())], IOFlushed::noop())
+        self.submit_change(IOFlushed::noop(), |state| {
+            // See `Self::retain_checkpoint_prefix`. openraft purges the entries that this keeps.
+            let last_kept = last_log_id.max(state.image.metadata.committed);
+            state.add_record(LogRecord::TruncateFrom(last_kept.next_index()));
+        })
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        self.submit_records([LogRecord::PurgeThrough(log_id)], IOFlushed::noop())
+        self.submit_change(IOFlushed::noop(), |state| {
+            state.add_record(LogRecord::PurgeThrough(log_id))
+        })
     }
 }

@@ -18,3 +18,6 @@ pub(crate) use bootstrap::{create_empty_log, open_log};
 pub(crate) use image::Position;
 pub(crate) use log::Log;
 pub(crate) use segments::LogDirectory;
+#[cfg(test)]
+pub(crate) use witness::BOOT_ID_PATH;
+pub(crate) use writer::WriterStep;

@@ -8,14 +8,17 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::thread::JoinHandle;
 
 use anabranch_base::{decode, encode};
 use anabranch_store::{File, FileSystem, LockMode, OpenMode};
 
-use super::format::{BATCH_HEADER_LENGTH, SEGMENT_HEADER_LENGTH, SegmentHeader};
+use super::format::{
+    BATCH_HEADER_LENGTH, FORMAT_VERSION, SEAL_LENGTH, SEGMENT_HEADER_LENGTH, SegmentHeader,
+};
 use super::image::{LogImage, LogRecord, Metadata};
 use crate::error::WithPath;
+use crate::platform::{ThreadHandle, spawn_thread};
+use crate::types::LogId;
 use crate::{Config, LogError};
 
 const SEGMENT_SUFFIX: &str = ".log";
@@ -91,7 +94,7 @@ impl LogDirectory {
 }
 
 fn write_zeros(file: &dyn File, range: Range<u64>) -> std::io::Result<()> {
-    let zeros = vec![0; (range.end - range.start).min(ZERO_BLOCK_LENGTH) as usize];
+    let zeros = vec![0; range.end.saturating_sub(range.start).min(ZERO_BLOCK_LENGTH) as usize];
     range.clone().step_by(ZERO_BLOCK_LENGTH as usize).try_for_each(|offset| {
         file.write_all_at(&zeros[..(range.end - offset).min(ZERO_BLOCK_LENGTH) as usize], offset)
     })
@@ -110,7 +113,7 @@ pub(super) struct Segments {
     active: Option<ActiveSegment>,
     /// The number and greatest entry index of each needed segment. The last is the active one.
     last_indexes: VecDeque<(u64, Option<u64>)>,
-    spare: Option<JoinHandle<Result<Arc<dyn File>, LogError>>>,
+    spare: Option<ThreadHandle<Result<Arc<dyn File>, LogError>>>,
 }
 
 impl Segments {
@@ -134,7 +137,7 @@ impl Segments {
             return Ok(None);
         }
         directory.sync()?;
-        segments.write_seal();
+        segments.write_seal(image.metadata.committed);
         segments.start_spare(&image.metadata);
         Ok(Some((segments, image)))
     }
@@ -167,10 +170,14 @@ impl Segments {
         let file = self.directory.file_system.open(&path, OpenMode::ReadWrite).with_path(&path)?;
         let length = contents.length as u64;
         if let Some(last_payload) = contents.payloads.last().filter(|_| is_last) {
+            image.raise_committed(header.read_seal(&bytes, contents.length));
             // The last batch may be in the page cache only, even marked clean by a failed sync.
             let start = contents.length - last_payload.len() - BATCH_HEADER_LENGTH;
+            let seal = header.encode_seal(length, image.metadata.committed);
+            let is_sealed = bytes[contents.length..].starts_with(&seal);
+            let zeros_start = length + if is_sealed { seal.len() as u64 } else { 0 };
             file.write_all_at(&bytes[start..contents.length], start as u64)
-                .and_then(|()| write_zeros(&*file, length..contents.written_length as u64))
+                .and_then(|()| write_zeros(&*file, zeros_start..contents.written_length as u64))
                 .and_then(|()| file.sync_data())
                 .with_path(&path)?;
         }
@@ -184,9 +191,12 @@ impl Segments {
     pub fn append(&mut self, records: &[LogRecord], metadata: &Metadata) -> Result<u64, LogError> {
         let payload = encode(records);
         let batch_length = (BATCH_HEADER_LENGTH + payload.len()) as u64;
-        let capacity = self.directory.segment_length.saturating_sub(BATCH_HEADER_LENGTH as u64);
+        let capacity = self.directory.segment_length.saturating_sub(SEAL_LENGTH as u64);
         match &mut self.active {
-            Some(active) if active.length + batch_length <= capacity => {
+            Some(active)
+                if active.header.version == FORMAT_VERSION
+                    && active.length + batch_length <= capacity =>
+            {
                 let batch = active.header.encode_batch(active.length, &payload);
                 let file = &active.file;
                 if let Err(error) =
@@ -206,11 +216,11 @@ impl Segments {
         Ok(batch_length)
     }
 
-    /// Records that the last batch is durable.
-    pub fn write_seal(&self) {
+    /// Records that the last batch is durable, and that the entry `committed` is committed.
+    pub fn write_seal(&self, committed: Option<LogId>) {
         if let Some(ActiveSegment { header, file, length }) = &self.active {
             // Without a seal, damage to the last batch is handled as a rollback.
-            let _ = file.write_all_at(&header.encode_batch(*length, &[]), *length);
+            let _ = file.write_all_at(&header.encode_seal(*length, committed), *length);
         }
     }
 
@@ -220,16 +230,17 @@ impl Segments {
         metadata: &Metadata,
     ) -> Result<(), LogError> {
         let directory = self.directory.clone();
-        let file = match self.spare.take().map(JoinHandle::join) {
+        let file = match self.spare.take().map(ThreadHandle::join) {
             Some(Ok(Ok(file))) => file,
             _ => directory.prepare_spare(self.last_indexes.front().map_or(0, |first| first.0))?,
         };
         let header = SegmentHeader {
+            version: FORMAT_VERSION,
             number: self.active.as_ref().map_or(1, |active| active.header.number + 1),
             previous_length: self.active.as_ref().map_or(0, |active| active.length),
             salt: directory.file_system.generate_nonce(),
         };
-        let payload = encode(&[records, &[LogRecord::Metadata(metadata.clone())]].concat());
+        let payload = encode(&[records, &metadata.to_records()].concat());
         let mut bytes = header.encode();
         bytes.extend(header.encode_batch(SEGMENT_HEADER_LENGTH as u64, &payload));
         let path = directory.get_segment_path(header.number);
@@ -253,15 +264,13 @@ impl Segments {
         let first_needed_number = self.last_indexes[0].0;
         let directory = self.directory.clone();
         // If this fails in any way, `start_segment` repeats it and reports the error.
-        self.spare = std::thread::Builder::new()
-            .name("raft-spare".into())
-            .spawn(move || directory.prepare_spare(first_needed_number))
-            .ok();
+        self.spare =
+            spawn_thread("raft-spare", move || directory.prepare_spare(first_needed_number)).ok();
     }
 }
 
 impl Drop for Segments {
     fn drop(&mut self) {
-        self.spare.take().map(JoinHandle::join);
+        self.spare.take().map(ThreadHandle::join);
     }
 }

@@ -2,97 +2,155 @@
 //!
 //! It is updated after each sync of the log and before the acknowledgement, but is itself not
 //! synced. It is therefore trusted only during the boot that wrote it, when the page cache holds
-//! the last update, or after a shutdown that synced it.
+//! the last update. A persistent witness is also trusted after a shutdown that synced it.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anabranch_base::Record;
-use anabranch_store::{File, FileSystem, OpenMode};
+use anabranch_base::{DecodeError, Record, compute_hash, decode, encode};
+use anabranch_store::{File, OpenMode};
 use serde::{Deserialize, Serialize};
 
-use super::Position;
-use crate::LogError;
+use super::image::{LogImage, Position};
 use crate::error::WithPath;
-use crate::types::NodeId;
+use crate::types::{LogId, NodeId};
+use crate::{Config, LogError, WitnessLocation};
 
-const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+pub(crate) const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 /// The file holds a CRC-32 of the record, the record's length in one byte, and the record.
 const FILE_LENGTH: usize = 256;
+const HEADER_LENGTH: usize = 5;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct WitnessRecord {
     node_id: NodeId,
-    /// `None` while the node does not know what it has promised.
     position: Option<Position>,
     boot_id: Option<[u8; 32]>,
     is_closed: bool,
+    // Version 1 ends here.
+    /// The hash of the cluster ID and the data directory's path.
+    owner_hash: Option<[u8; 32]>,
+    committed: Option<LogId>,
 }
 
 impl Record for WitnessRecord {
     const NAME: &'static str = "witness";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        let (node_id, position, boot_id, is_closed) = decode(Self::NAME, body)?;
+        Ok(Self { node_id, position, boot_id, is_closed, owner_hash: None, committed: None })
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct WitnessedState {
+    /// `None` while the node does not know what it has promised.
+    pub promised_position: Option<Position>,
+    pub committed: Option<LogId>,
+}
+
+/// What a witness proves about a log.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum LogAge {
+    /// The log holds every promise.
+    Current,
+    /// The log was rolled back, and lacks this committed entry.
+    RolledBack(LogId),
+    Unknown,
 }
 
 pub(super) struct Witness {
     path: PathBuf,
     file: Arc<dyn File>,
-    node_id: NodeId,
-    boot_id: Option<[u8; 32]>,
+    is_persistent: bool,
+    /// The last record that this run wrote.
+    record: WitnessRecord,
 }
 
 impl Witness {
-    pub fn open(
-        file_system: &dyn FileSystem,
-        path: &Path,
-        node_id: NodeId,
-    ) -> Result<Self, LogError> {
+    pub fn open(config: &Config, node_id: NodeId) -> Result<Option<Self>, LogError> {
+        let Some(location) = &config.witness else { return Ok(None) };
+        let (file_system, path) = (&config.file_system, location.get_path());
         let file = file_system.open(path, OpenMode::OpenOrCreate).with_path(path)?;
         let mut text = [0; 64];
         let boot_id = file_system
             .open(Path::new(BOOT_ID_PATH), OpenMode::Read)
             .and_then(|file| file.read_at(&mut text, 0))
             .ok()
-            .map(|length| anabranch_base::compute_hash(&text[..length]));
-        Ok(Self { path: path.to_owned(), file, node_id, boot_id })
+            .map(|length| compute_hash(&text[..length]));
+        let owner = (&config.cluster_id, config.data_directory.as_os_str().as_encoded_bytes());
+        let owner_hash = Some(compute_hash(&encode(&owner)));
+        let record = WitnessRecord {
+            node_id,
+            position: None,
+            boot_id,
+            is_closed: false,
+            owner_hash,
+            committed: None,
+        };
+        let is_persistent = matches!(location, WitnessLocation::Persistent(_));
+        Ok(Some(Self { path: path.to_owned(), file, is_persistent, record }))
     }
 
-    /// Returns whether the file proves that a log at `position` holds every promise.
-    pub fn proves_current(&self, position: Position) -> bool {
-        self.read_record().is_some_and(|record| {
-            record.node_id == self.node_id
-                && (record.is_closed || (self.boot_id.is_some() && record.boot_id == self.boot_id))
-                && record.position.is_some_and(|promised| position.merge(promised) == position)
-        })
+    /// Compares the file, as the previous run left it, with the log `image`.
+    pub fn determine_log_age(&self, image: &LogImage) -> LogAge {
+        let (own, position) = (&self.record, image.get_position());
+        let is_absent = |log_id| image.get_summary().lacks_entry(Some(log_id));
+        let is_valid = |stored: &WitnessRecord| {
+            (stored.is_closed || (own.boot_id.is_some() && stored.boot_id == own.boot_id))
+                && stored.owner_hash.is_none_or(|hash| Some(hash) == own.owner_hash)
+        };
+        let Some(stored) = self.read_record().filter(is_valid) else { return LogAge::Unknown };
+        let has_same_id = stored.node_id == own.node_id;
+        if has_same_id && stored.position.is_some_and(|bound| position.merge(bound) == position) {
+            return LogAge::Current;
+        }
+        // A node takes a new ID only after an entry has assigned it.
+        let next_log_id = position.last_log_id.map(|id| LogId::new(id.leader_id, id.index + 1));
+        match stored.committed.max(next_log_id.filter(|_| !has_same_id)) {
+            Some(log_id) if is_absent(log_id) && stored.owner_hash.is_some() => {
+                LogAge::RolledBack(log_id)
+            }
+            _ => LogAge::Unknown,
+        }
     }
 
-    pub fn write_position(&self, position: Option<Position>) -> Result<(), LogError> {
-        self.write_record(position, false)
+    pub fn write_state(&mut self, state: WitnessedState) -> Result<(), LogError> {
+        let WitnessedState { promised_position: position, committed } = state;
+        if (position, committed) == (self.record.position, self.record.committed) {
+            return Ok(());
+        }
+        self.write_record(WitnessRecord { position, committed, ..self.record })
     }
 
     /// Writes and syncs the file at the start or the end of a run.
     pub fn write_durably(
-        &self,
-        position: Option<Position>,
+        &mut self,
+        state: WitnessedState,
         is_closed: bool,
     ) -> Result<(), LogError> {
-        self.write_record(position, is_closed)?;
+        let WitnessedState { promised_position: position, committed } = state;
+        let is_closed = is_closed && self.is_persistent;
+        self.write_record(WitnessRecord { position, committed, is_closed, ..self.record })?;
         self.file.sync_data().with_path(&self.path)
     }
 
-    fn write_record(&self, position: Option<Position>, is_closed: bool) -> Result<(), LogError> {
-        let Self { node_id, boot_id, .. } = *self;
-        let record = WitnessRecord { node_id, position, boot_id, is_closed }.to_record();
-        let checksum = crc32fast::hash(&record).to_le_bytes();
-        let mut bytes = [&checksum[..], &[record.len() as u8], &record].concat();
+    fn write_record(&mut self, record: WitnessRecord) -> Result<(), LogError> {
+        let encoded = record.to_record();
+        assert!(HEADER_LENGTH + encoded.len() <= FILE_LENGTH, "{} bytes", encoded.len());
+        let checksum = crc32fast::hash(&encoded).to_le_bytes();
+        let mut bytes = [&checksum[..], &[encoded.len() as u8], &encoded].concat();
         bytes.resize(FILE_LENGTH, 0);
-        self.file.write_all_at(&bytes, 0).with_path(&self.path)
+        self.file.write_all_at(&bytes, 0).with_path(&self.path)?;
+        self.record = record;
+        Ok(())
     }
 
     fn read_record(&self) -> Option<WitnessRecord> {
         let mut bytes = [0; FILE_LENGTH];
         self.file.read_exact_at(&mut bytes, 0).ok()?;
-        let record = bytes[5..].get(..bytes[4].into())?;
+        let record = bytes[HEADER_LENGTH..].get(..bytes[4].into())?;
         let is_valid = bytes[..4] == crc32fast::hash(record).to_le_bytes();
         is_valid.then(|| WitnessRecord::from_record(record).ok())?
     }

@@ -8,27 +8,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::storage::IOFlushed;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 use super::image::{LogImage, LogRecord, Metadata, Position};
 use super::segments::Segments;
-use super::witness::Witness;
+use super::witness::{Witness, WitnessedState};
 use crate::LogError;
 use crate::types::{LogId, RaftTypes};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct SharedLog {
-    pub state: Mutex<LogState>,
-    pub wakeup: Condvar,
-}
-
-#[derive(Default)]
 pub(super) struct LogState {
     /// The result of every submitted record, durable or not.
     pub image: LogImage,
-    pub unwritten_records: Vec<LogRecord>,
+    unwritten_records: Vec<LogRecord>,
     pub callbacks: Vec<IOFlushed<RaftTypes>>,
     /// Whether the log and `floor` are known to cover every promise that this node ID has made.
     pub is_verified: bool,
@@ -37,14 +31,26 @@ pub(super) struct LogState {
     pub is_closed: bool,
     /// The error that the writer is retrying.
     pub write_error: Option<String>,
+    pub write_error_count: u64,
     pub sync_count: u64,
     pub written_bytes: u64,
 }
 
 impl LogState {
-    pub fn get_promised_position(&self) -> Option<Position> {
+    pub fn new(image: LogImage, is_verified: bool) -> Self {
+        Self { image, is_verified, ..Self::default() }
+    }
+
+    pub fn add_record(&mut self, record: LogRecord) {
+        self.image.apply_record(&record);
+        self.unwritten_records.push(record);
+    }
+
+    pub fn get_witnessed_state(&self) -> WitnessedState {
+        let position = self.image.get_position();
         let floor = Position { leader_id: None, last_log_id: self.floor };
-        self.is_verified.then(|| self.image.get_position().merge(floor))
+        let promised_position = self.is_verified.then(|| position.merge(floor));
+        WitnessedState { promised_position, committed: self.image.get_committed_once_durable() }
     }
 }
 
@@ -52,72 +58,99 @@ struct Batch {
     records: Vec<LogRecord>,
     callbacks: Vec<IOFlushed<RaftTypes>>,
     metadata: Metadata,
-    promised_position: Option<Position>,
+    witnessed: WitnessedState,
+}
+
+/// What the writer's thread does after a step.
+pub(crate) enum WriterStep {
+    Continue,
+    WaitForWork,
+    RetryAfter(Duration),
+    Exit,
 }
 
 pub(super) struct Writer {
-    pub shared: Arc<SharedLog>,
-    pub segments: Segments,
-    pub witness: Option<Witness>,
+    state: Arc<Mutex<LogState>>,
+    segments: Segments,
+    witness: Option<Witness>,
+    failed_batch: Option<Batch>,
+    /// The committed entry that the last batch names, and the one that the seal names.
+    durable_committed: Option<LogId>,
+    sealed_committed: Option<LogId>,
 }
 
 impl Writer {
-    pub fn run(mut self) {
-        while let Some(mut batch) = self.take_batch() {
-            while let Err(error) = self.write_batch(&mut batch) {
-                let mut state = self.shared.state.lock();
-                if state.write_error.replace(error.to_string()).is_none() {
-                    tracing::error!(%error, "cannot write the log; acknowledgements are suspended");
-                }
-                if state.is_closed {
-                    state.callbacks.clear();
-                    return;
-                }
-                // Submissions also signal the condition, and must not shorten the delay.
-                self.shared.wakeup.wait_while_for(
-                    &mut state,
-                    |state| !state.is_closed,
-                    RETRY_DELAY,
-                );
-            }
-            if self.shared.state.lock().write_error.take().is_some() {
-                tracing::info!("the log is writable again");
-            }
-            self.segments.write_seal();
-            batch.callbacks.into_iter().for_each(|callback| callback.io_completed(Ok(())));
-        }
-        let position = self.shared.state.lock().get_promised_position();
-        if let Some(Err(error)) = self.witness.map(|witness| witness.write_durably(position, true))
-        {
-            tracing::warn!(%error, "cannot close the witness");
-        }
+    pub fn new(state: Arc<Mutex<LogState>>, segments: Segments, witness: Option<Witness>) -> Self {
+        let (failed_batch, durable_committed) = (None, None);
+        let sealed_committed = state.lock().image.metadata.committed;
+        Self { state, segments, witness, failed_batch, durable_committed, sealed_committed }
     }
 
-    /// Waits for submissions. Returns `None` when the log is closed and none are left.
-    fn take_batch(&self) -> Option<Batch> {
-        let mut state = self.shared.state.lock();
-        while state.callbacks.is_empty() {
-            if state.is_closed {
-                return None;
+    /// Writes at most one batch.
+    pub fn run_step(&mut self) -> WriterStep {
+        let mut batch = match self.take_batch() {
+            Ok(batch) => batch,
+            Err(step) => return step,
+        };
+        if let Err(error) = self.write_batch(&mut batch) {
+            let mut state = self.state.lock();
+            state.write_error_count += 1;
+            if state.write_error.replace(error.to_string()).is_none() {
+                tracing::error!(%error, "cannot write the log; acknowledgements are suspended");
             }
-            self.shared.wakeup.wait(&mut state);
+            if state.is_closed {
+                state.callbacks.clear();
+                return WriterStep::Exit;
+            }
+            self.failed_batch = Some(batch);
+            return WriterStep::RetryAfter(RETRY_DELAY);
         }
-        Some(Batch {
-            records: std::mem::take(&mut state.unwritten_records),
-            callbacks: std::mem::take(&mut state.callbacks),
-            metadata: state.image.metadata.clone(),
-            promised_position: state.get_promised_position(),
-        })
+        if self.state.lock().write_error.take().is_some() {
+            tracing::info!("the log is writable again");
+        }
+        self.sealed_committed = batch.metadata.committed;
+        self.segments.write_seal(self.sealed_committed);
+        batch.callbacks.into_iter().for_each(|callback| callback.io_completed(Ok(())));
+        WriterStep::Continue
+    }
+
+    /// Returns the next batch, or else the step that an idle writer takes.
+    fn take_batch(&mut self) -> Result<Batch, WriterStep> {
+        if let Some(batch) = self.failed_batch.take() {
+            return Ok(batch);
+        }
+        let mut state = self.state.lock();
+        let (committed, witnessed) = (state.image.metadata.committed, state.get_witnessed_state());
+        if state.callbacks.is_empty() && committed == self.sealed_committed {
+            assert!(state.unwritten_records.is_empty(), "a record has no callback");
+            if !state.is_closed {
+                return Err(WriterStep::WaitForWork);
+            }
+            drop(state);
+            if let Some(witness) = &mut self.witness
+                && let Err(error) = witness.write_durably(witnessed, true)
+            {
+                tracing::warn!(%error, "cannot close the witness");
+            }
+            return Err(WriterStep::Exit);
+        }
+        let mut records = std::mem::take(&mut state.unwritten_records);
+        if !records.is_empty() && committed != self.durable_committed {
+            records.push(LogRecord::Committed(committed));
+            self.durable_committed = committed;
+        }
+        let callbacks = std::mem::take(&mut state.callbacks);
+        Ok(Batch { records, callbacks, metadata: state.image.metadata.clone(), witnessed })
     }
 
     fn write_batch(&mut self, batch: &mut Batch) -> Result<(), LogError> {
         if !batch.records.is_empty() {
             let length = self.segments.append(&batch.records, &batch.metadata)?;
             batch.records.clear();
-            let mut state = self.shared.state.lock();
+            let mut state = self.state.lock();
             state.sync_count += 1;
             state.written_bytes += length;
         }
-        self.witness.iter().try_for_each(|witness| witness.write_position(batch.promised_position))
+        self.witness.iter_mut().try_for_each(|witness| witness.write_state(batch.witnessed))
     }
 }

@@ -6,7 +6,7 @@ use anabranch_consensus::{Role, prepare_bootstrap};
 use anabranch_store::SimulatedFileSystem;
 
 use crate::application::BLOB_FLAG;
-use crate::harness::{Cluster, DiskImage, OBSERVATION_PERIOD, enable_witness, lengthen_timeouts};
+use crate::harness::{Cluster, DiskImage, enable_witness, lengthen_timeouts};
 
 /// A and B hold an acknowledged write, C lags, A goes down, B restarts from an older disk.
 #[tokio::test]
@@ -143,6 +143,33 @@ async fn only_voter_keeps_its_log_when_damage_is_reported() {
 }
 
 #[tokio::test]
+async fn only_an_authentic_receipt_stops_a_rolled_back_sole_voter() {
+    let cluster = Cluster::start(1).await;
+    let old_disk = cluster.copy_disk(0);
+    cluster.write_values([1]).await;
+    let receipt = cluster.get_process(0).node.create_receipt().unwrap();
+    cluster.get_process(0).node.check_receipt(&receipt).unwrap();
+    cluster.kill_node(0).await;
+    cluster.replace_disk(0, &old_disk);
+    cluster.start_node(0).await;
+    cluster.wait_until_serving([0]).await;
+
+    let node = cluster.get_process(0).node;
+    for index in 0..receipt.len() {
+        let mut forged = receipt.clone();
+        forged[index] ^= 0xff;
+        node.check_receipt(&forged).unwrap();
+        node.check_receipt(&receipt[..index]).unwrap();
+    }
+    cluster.assert_values([0], []).await;
+    node.check_receipt(&receipt).unwrap_err();
+    cluster.wait_for_status(0, |status| status.role == Role::Recovering).await;
+    cluster.kill_node(0).await;
+    cluster.start_node(0).await;
+    cluster.assert_unavailable(&[0]).await;
+}
+
+#[tokio::test]
 async fn witness_lets_a_voter_restart_while_another_is_down() {
     let cluster = Cluster::start_with(3, 0, enable_witness).await;
     cluster.write_values([1]).await;
@@ -229,7 +256,7 @@ async fn full_disks_stop_acknowledgements_until_space_is_free() {
     };
     let fill_disk = async |index: usize| {
         disks[index].set_capacity(Some(disks[index].get_used_bytes()));
-        cluster.wait_for_status(index, |status| status.write_error.is_some()).await;
+        cluster.wait_for_status(index, |status| status.write_error.is_some()).await
     };
     let inject_faults = async {
         let (old_leader, ..) = cluster.wait_for_leader().await;
@@ -237,11 +264,19 @@ async fn full_disks_stop_acknowledgements_until_space_is_free() {
         let is_new = |leader: &(usize, _, _)| leader.0 != old_leader;
         let (leader, ..) =
             cluster.wait_until("a new leader", || cluster.find_leader().filter(is_new)).await;
-        fill_disk(3 - leader - old_leader).await;
+        let follower = 3 - leader - old_leader;
+        let full_status = fill_disk(follower).await;
         // One write may have been acknowledged before the second disk was full.
         let greatest_count = value_count.get() + 100;
-        tokio::time::sleep(OBSERVATION_PERIOD).await;
+        let error_count = full_status.counters.log_write_error_count + 25;
+        cluster
+            .wait_for_status(follower, |status| {
+                status.counters.log_write_error_count >= error_count
+            })
+            .await;
         assert!(value_count.get() <= greatest_count, "acknowledged without a quorum");
+        let status = cluster.get_status(leader);
+        assert!(status.committed_index < full_status.last_log_index, "{status:?}");
         disks.iter().for_each(|disk| disk.set_capacity(None));
         is_done.set(true);
     };

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_consensus::{
-    Config, ConsensusError, Leadership, LogError, Node, Proposal, Role, Status, prepare_bootstrap,
+    Config, ConsensusError, Leadership, LogError, Node, Proposal, Role, Status, WitnessLocation,
+    prepare_bootstrap,
 };
 use anabranch_protocol::transport::Server;
 use parking_lot::Mutex;
@@ -18,8 +19,8 @@ use crate::proxy::{Backend, BlockedRoutes, Route, start_proxy};
 
 /// The limit on waiting for something that must happen.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a test watches for something that must not happen: several election timeouts.
-pub const OBSERVATION_PERIOD: Duration = Duration::from_millis(2500);
+/// More than the time for which a node delays a recovery that it cannot prove safe.
+const MIN_OBSERVATION_PERIOD: Duration = Duration::from_millis(2500);
 
 #[derive(Clone)]
 pub struct Process {
@@ -330,10 +331,19 @@ impl Cluster {
         }
     }
 
-    /// Asserts that none of the nodes leads or answers a read.
+    /// Asserts that none of the nodes leads or answers a read, until each has failed to recover
+    /// twice more. A running node tries that only after a whole election has had time to finish.
     pub async fn assert_unavailable(&self, indexes: &[usize]) {
-        let deadline = Instant::now() + OBSERVATION_PERIOD;
-        while Instant::now() < deadline {
+        let get_count = |index: &usize| self.get_status(*index).counters.recovery_attempt_count;
+        // A learner may go on hearing from a leader that has no quorum.
+        let is_voter = |index: &usize| self.get_status(*index).role != Role::Learner;
+        let final_counts: Vec<_> =
+            indexes.iter().map(|index| get_count(index) + 2 * u64::from(is_voter(index))).collect();
+        let start_time = Instant::now();
+        while indexes.iter().zip(&final_counts).any(|(index, count)| get_count(index) < *count)
+            || start_time.elapsed() < MIN_OBSERVATION_PERIOD
+        {
+            assert!(start_time.elapsed() < TIMEOUT, "nodes {indexes:?} do not try to recover");
             for &index in indexes {
                 let process = self.get_process(index);
                 assert_eq!(process.get_leadership(), None, "node {index}");
@@ -352,5 +362,6 @@ pub fn lengthen_timeouts(config: &mut Config) {
 }
 
 pub fn enable_witness(config: &mut Config) {
-    config.witness_path = Some(config.data_directory.with_extension("witness"));
+    config.witness =
+        Some(WitnessLocation::Persistent(config.data_directory.with_extension("witness")));
 }

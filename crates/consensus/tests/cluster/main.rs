@@ -4,7 +4,6 @@ mod application;
 mod disk_faults;
 mod fault_schedules;
 mod harness;
-mod measurements;
 mod membership;
 mod proxy;
 mod replication;

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_consensus::{ConsensusError, Role};
+use anabranch_consensus::{ConsensusError, MemberRole, Role};
 use futures_util::future::{join_all, try_join_all};
 
 use crate::application::{BLOB_FLAG, encode_value};
-use crate::harness::{Cluster, OBSERVATION_PERIOD, TIMEOUT, lengthen_timeouts};
+use crate::harness::{Cluster, TIMEOUT, lengthen_timeouts};
 
 #[tokio::test]
 async fn proposals_are_applied_in_order_and_survive_a_restart_of_all_nodes() {
@@ -90,8 +90,11 @@ async fn isolated_follower_does_not_raise_its_term() {
 
 #[tokio::test]
 async fn blocked_apply_and_fetch_cause_no_election() {
-    let cluster = Cluster::start_with(3, 0, lengthen_timeouts).await;
+    let cluster = Cluster::start_with(3, 1, lengthen_timeouts).await;
     let (leader, process, leadership) = cluster.wait_for_leader().await;
+    process.node.set_member(cluster.get_address(3), MemberRole::Replica).await.unwrap();
+    cluster.start_node(3).await;
+    let initial_status = cluster.wait_for_status(3, |status| status.is_serving).await;
     let mut guards = Vec::new();
     for index in 0..3 {
         let application = cluster.get_process(index).application;
@@ -101,11 +104,21 @@ async fn blocked_apply_and_fetch_cause_no_election() {
     let values: Vec<u64> = (0..3000).chain([BLOB_FLAG, 3000]).collect();
     let proposals: Vec<_> =
         values.iter().map(|&value| process.propose_value(leadership, value)).collect();
-    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    for follower in (0..3).filter(|index| *index != leader) {
+        let fetch_count = &cluster.get_process(follower).application.started_fetch_count;
+        cluster.wait_until("a fetch", || (*fetch_count.borrow() > 0).then_some(())).await;
+    }
+    // A control: once this replica has given up on the leader, so would a voter without heartbeats.
+    cluster.isolate_node(3);
+    let attempt_count = initial_status.counters.recovery_attempt_count;
+    cluster
+        .wait_for_status(3, |status| status.counters.recovery_attempt_count > attempt_count)
+        .await;
 
     let status = cluster.get_status(leader);
     assert!(status.committed_index + 2 <= status.last_log_index, "acknowledged before the fetch");
     for index in 0..3 {
+        assert_eq!(cluster.get_status(index).term, initial_status.term, "node {index}");
         let retained = cluster.get_process(index).node.get_retained_payloads().unwrap();
         assert!(retained.payloads.contains(&encode_value(BLOB_FLAG)), "node {index}");
     }

@@ -76,6 +76,7 @@ impl FailoverOptions {
             workload,
             voter_count: 3,
             uses_tls: false,
+            loses_witnesses: false,
             settings,
             schedule,
             interrupts_clients: false,

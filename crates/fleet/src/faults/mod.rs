@@ -193,26 +193,24 @@ impl FaultOptions {
             Some(_) => create_isolation_schedule(seed, workload.get_duration()),
         };
         let mut settings = Vec::new();
-        if seed.is_multiple_of(2) {
-            // Only its peers can then tell a node that its disk was rolled back.
-            settings.push(("witness_file", None));
-        }
         // With the defaults, a short run never writes a checkpoint or reads a chunk back.
         if seed % 5 >= 2 || self.is_rotation {
-            settings.push(("checkpoint_entry_count", Some(8)));
-            settings.push(("scrub_chunks_per_second", Some(5000)));
+            settings.push(("checkpoint_entry_count", 8));
+            settings.push(("scrub_chunks_per_second", 5000));
         }
         if seed % 5 == 4 {
-            settings.push(("cache_mib", Some(0)));
+            settings.push(("cache_mib", 0));
         }
         if seed % 13 >= 8 {
             // A clone that is a few commits behind then copies trees instead of replaying.
-            settings.push(("tree_difference_commit_count", Some(2)));
+            settings.push(("tree_difference_commit_count", 2));
         }
         Scenario {
             workload,
             voter_count: self.voter_count,
             uses_tls: seed % 7 >= 4,
+            // Only its peers can then tell a node that its disk was rolled back.
+            loses_witnesses: seed.is_multiple_of(2),
             settings,
             schedule,
             interrupts_clients: true,

@@ -35,8 +35,9 @@ pub struct Scenario {
     pub workload: Workload,
     pub voter_count: usize,
     pub uses_tls: bool,
-    /// Changes to the nodes' configuration; `None` removes a key.
-    pub settings: Vec<(&'static str, Option<u64>)>,
+    /// Changes to the nodes' configuration.
+    pub settings: Vec<(&'static str, u64)>,
+    pub loses_witnesses: bool,
     pub schedule: Vec<Episode>,
     /// Whether commands and migrators are also killed and paused.
     pub interrupts_clients: bool,
@@ -145,6 +146,7 @@ impl Scenario {
             cluster = Cluster::create(product, directories, 1, self.uses_tls)?;
         }
         self.settings.iter().try_for_each(|&(key, value)| cluster.replace_setting(key, value))?;
+        cluster.nodes.iter_mut().for_each(|node| node.loses_witness = self.loses_witnesses);
         let directory = directories.work.path().join("faults");
         let mut injector = Injector::new(cluster, shim_library, directory)?;
         let cluster = &mut injector.cluster;

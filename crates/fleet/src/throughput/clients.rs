@@ -91,6 +91,7 @@ impl<'a> Clients<'a> {
         let (id, name) = (CloneId(compute_hash(&agent.to_le_bytes())), format!("agent-{agent}"));
         let store_index = (agent as usize).checked_rem(self.store_tips.len());
         let request = SyncRequest {
+            receipt: Vec::new(),
             database_id: None,
             clone: Some(CloneIdentity { id, name, version, chain_hash, ..Default::default() }),
             commits: push.commits.clone(),

@@ -213,6 +213,10 @@ pub struct NodeStatus {
     pub term: u64,
     /// The index of the last Raft entry that it applied.
     pub applied_index: u64,
+    /// Why it neither votes nor serves, while it recovers.
+    pub recovery_reason: Option<String>,
+    /// Set while it holds acknowledged writes that another node's history lacks.
+    pub alarm: Option<String>,
     /// What it lacks.
     pub damage: NodeDamage,
 }
@@ -237,6 +241,8 @@ impl NodeStatus {
             is_serving: false,
             term: 0,
             applied_index: 0,
+            recovery_reason: None,
+            alarm: None,
             damage: NodeDamage::default(),
         }
     }

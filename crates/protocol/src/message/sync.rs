@@ -103,6 +103,8 @@ pub struct SyncRequest {
     pub claim_guard: Option<ClaimGuard>,
     /// The entries to pull. They are sent whatever the verdict of the push.
     pub pull: Option<PullRequest>,
+    /// The last [`SyncReply::receipt`] that the caller has, or nothing.
+    pub receipt: Vec<u8>,
 }
 
 /// Asks for the entries after one entry.
@@ -139,6 +141,8 @@ pub struct SyncReply {
     pub staged: Option<(SchemaVersion, ChainHash)>,
     /// The answer to the pull, if the request had one.
     pub pulled: Option<Pulled>,
+    /// Proves what the remote had committed. It stops a sole voter that is rolled back later.
+    pub receipt: Vec<u8>,
     /// Set by the client library if an earlier attempt of the same call got no answer. That attempt
     /// can still be merged, so refused commits stay in doubt until they are settled.
     #[serde(skip)]

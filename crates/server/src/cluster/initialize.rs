@@ -18,6 +18,7 @@ use super::{
 };
 use crate::config::{read_text, read_toml};
 use crate::error::{Result, ServerError};
+use crate::witness::prepare_witness;
 use crate::{Config, Limits, TlsFiles};
 
 const CA_KEY_FILE: &str = "ca.key";
@@ -105,9 +106,7 @@ fn create_template(
         data_directory: "data".into(),
         node_credential_file: CREDENTIAL_FILE.into(),
         bootstrap_file: "bootstrap".into(),
-        // A restored machine image would roll this file back together with the data, so a node
-        // on its own host gets a witness only where its operator chooses the location.
-        witness_file: is_local.then(|| "witness".into()),
+        witness_file: None,
         pid_file: Some("node.pid".into()),
         log_level: None,
         tls: uses_tls.then(|| TlsFiles {
@@ -146,7 +145,12 @@ fn write_node_files(
     let config_path = node_directory.join(CONFIG_FILE);
     write_toml(&config_path, config)?;
     if config.initial_voters.contains(&config.address) {
-        let consensus_config = Config::load(&config_path)?.load_consensus_config()?;
+        let config = Config::load(&config_path)?;
+        let mut consensus_config = config.load_consensus_config()?;
+        if config.initial_voters.len() == 1 {
+            // Otherwise its first start would wait for the members of a cluster that has grown.
+            consensus_config.witness = prepare_witness(&config);
+        }
         anabranch_consensus::prepare_bootstrap(&consensus_config)?;
     }
     Ok(())

@@ -12,11 +12,13 @@ mod certificates;
 mod initialize;
 mod local;
 pub(crate) mod ports;
+mod recover;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
+pub use anabranch_consensus::RecoveryReport;
 use anabranch_protocol::{
     ClientOptions, Credentials, NodeRole, NodeStatus, RemoteClient, RemoteUrl,
 };
@@ -24,10 +26,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::initialize::{InitOptions, initialize_cluster};
 pub use self::local::{UpOptions, start_cluster, stop_cluster};
+pub use self::recover::recover_cluster;
 use crate::Config;
 use crate::config::{read_text, read_toml};
 use crate::error::{Result, ServerError};
 use crate::process::read_running_pid;
+use crate::witness::get_witness_location;
 
 const CLUSTER_FILE: &str = "cluster.toml";
 const TOKEN_FILE: &str = "admin.token";
@@ -59,10 +63,16 @@ pub struct NodeReport {
     pub data_directory: PathBuf,
     /// The argument of `server --config`.
     pub config_file: PathBuf,
+    /// The file that proves its disk current.
+    pub witness_file: PathBuf,
     /// Its part in the cluster. A paused node is down but has a `pid`.
     pub role: NodeRole,
     /// Whether it has caught up and answers reads.
     pub is_serving: bool,
+    /// See [`NodeStatus::recovery_reason`].
+    pub recovery_reason: Option<String>,
+    /// See [`NodeStatus::alarm`].
+    pub alarm: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,6 +98,7 @@ pub fn get_cluster_status(directory: &Path) -> Result<ClusterReport> {
                 scope.spawn(move || {
                     let status = fetch_node_status(&node.address, credentials)?;
                     (node.role, node.is_serving) = (status.role, status.is_serving);
+                    (node.recovery_reason, node.alarm) = (status.recovery_reason, status.alarm);
                     Ok::<_, ServerError>(())
                 })
             })
@@ -120,10 +131,22 @@ fn read_cluster(directory: &Path) -> Result<ClusterReport> {
     let ClusterFile { addresses } = read_toml(&directory.join(CLUSTER_FILE))?;
     let read_node = |index| {
         let config_file = get_node_directory(directory, index).join(CONFIG_FILE);
-        let Config { address, data_directory, pid_file, .. } = Config::load(&config_file)?;
+        let config = Config::load(&config_file)?;
+        let witness_file = get_witness_location(&config).get_path().to_owned();
+        let Config { address, data_directory, pid_file, .. } = config;
         let pid = pid_file.as_deref().and_then(read_running_pid);
         let role = NodeRole::Down;
-        Ok(NodeReport { pid, address, data_directory, config_file, role, is_serving: false })
+        Ok(NodeReport {
+            pid,
+            address,
+            data_directory,
+            config_file,
+            witness_file,
+            role,
+            is_serving: false,
+            recovery_reason: None,
+            alarm: None,
+        })
     };
     Ok(ClusterReport {
         nodes: (0..addresses.len()).map(read_node).collect::<Result<_>>()?,

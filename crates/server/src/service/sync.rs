@@ -41,7 +41,8 @@ impl Context {
         request: SyncRequest,
         reservation: Reservation,
     ) -> Result<Bytes> {
-        let SyncRequest { database_id, clone, commits, claim_guard, pull } = request;
+        let SyncRequest { database_id, clone, commits, claim_guard, pull, receipt } = request;
+        self.cluster.get_node()?.check_receipt(&receipt)?;
         let scope = SyncScope { path, database_id, pull };
         if commits.is_empty() {
             let state = self.read_pull_state(&scope).await?;
@@ -168,6 +169,7 @@ impl Context {
                 first_live_version: log.branch.get_first_live_version(),
                 staged: staged.map(|upgrade| (upgrade.migration.version, upgrade.chain_hash)),
                 pulled: scope.pull.map(|pull| context.pull_entries(log, &pull)).transpose()?,
+                receipt: context.cluster.get_node()?.create_receipt().unwrap_or_default(),
                 has_unanswered_attempt: false,
             }))
         };

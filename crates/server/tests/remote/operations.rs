@@ -5,7 +5,9 @@ use std::os::unix::fs::PermissionsExt;
 
 use anabranch_base::ErrorCode;
 use anabranch_protocol::{NodeRole, PushVerdict};
-use anabranch_server::cluster::{InitOptions, get_cluster_status, initialize_cluster};
+use anabranch_server::cluster::{
+    InitOptions, get_cluster_status, initialize_cluster, recover_cluster,
+};
 use anabranch_server::testing::TestCluster;
 use anabranch_server::{Config, Limits};
 
@@ -30,6 +32,7 @@ fn initialization_off_loopback_writes_certificates_and_private_secrets() {
     assert_eq!(report.url, "anabranch://a.invalid:7000,b.invalid:7000,c.invalid:7000");
     let config = Config::load(&report.nodes[1].config_file).unwrap();
     assert_eq!((&*config.address, &config.witness_file), ("b.invalid:7000", &None));
+    assert!(report.nodes[1].witness_file.starts_with("/dev/shm"));
     for path in [config.node_credential_file, config.tls.unwrap().key_file] {
         assert_eq!(std::fs::metadata(path).unwrap().permissions().mode() & 0o077, 0);
     }
@@ -128,6 +131,50 @@ fn monitoring_reports_health_and_counts() {
 fn sole_voter_keeps_leading_beyond_the_election_timeout() {
     let cluster = TestCluster::start(1);
     let mut clone = create_tracker(&cluster);
-    std::thread::sleep(std::time::Duration::from_secs(1));
+    let (node, start_time) = (cluster.get_node(0), std::time::Instant::now());
+    let term = node.get_status().term;
+    let timeouts = anabranch_consensus::Timeouts::default();
+    wait_until("the node has been idle for several election timeouts", || {
+        let has_timed_out = start_time.elapsed() > 4 * timeouts.election_timeout_max;
+        let status = node.get_status();
+        assert_eq!((status.role, status.is_serving, status.term), (NodeRole::Leader, true, term));
+        has_timed_out
+    });
     clone.write("INSERT INTO issues (id) VALUES (1)");
+    assert_eq!(node.get_status().term, term);
+}
+
+#[test]
+#[ignore = "needs openssl"]
+fn certificates_pass_strict_verification() {
+    let directory = tempfile::tempdir().unwrap();
+    // The second call signs with the stored key of the authority.
+    for addresses in [["a.invalid:7000", "192.0.2.1:7000"], ["b.invalid:7000", "[::1]:7000"]] {
+        let addresses = addresses.map(String::from).into();
+        let options = InitOptions { addresses, ..InitOptions::default() };
+        initialize_cluster(directory.path(), &options).unwrap();
+    }
+    let output = std::process::Command::new("openssl")
+        .args(["verify", "-x509_strict", "-purpose", "sslserver", "-CAfile", "ca.pem"])
+        .args((1..=4).map(|number| format!("node{number}/node.pem")))
+        .current_dir(directory.path())
+        .output()
+        .expect("this test needs the openssl program");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
+fn diverged_node_shows_its_alarm_in_the_metrics() {
+    let mut cluster = TestCluster::start(3);
+    let mut clone = create_tracker(&cluster);
+    cluster.stop_node(2);
+    clone.write("INSERT INTO issues (id) VALUES (1)");
+    (0..2).for_each(|index| cluster.stop_node(index));
+    cluster.start_node(2);
+    recover_cluster(&cluster.get_report().nodes[2].config_file, None).unwrap();
+    cluster.start_node(0);
+    let has_alarm = |index| fetch_page(&cluster, index, "/metrics").contains("_is_diverged 1\n");
+    wait_until("the returning node raises the alarm", || has_alarm(0));
+    assert!(!has_alarm(2));
+    assert!(fetch_page(&cluster, 0, "/health").starts_with("HTTP/1.1 503"));
 }

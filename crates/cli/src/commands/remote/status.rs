@@ -7,6 +7,7 @@ use anabranch_protocol::{
 use itertools::Itertools;
 use serde_json::{Value, json};
 
+use crate::commands::cluster::print_node_problem;
 use crate::error::{CommandError, Result};
 use crate::output::{BOLD, Output, YELLOW};
 use crate::quantity::format_unix_seconds;
@@ -27,6 +28,9 @@ pub fn print_status(client: &RemoteClient, output: &mut Output) -> Result<()> {
     };
     let rows = status.nodes.iter().cloned().map(convert_node);
     output.print_table(["node", "role", "serving", "term", "applied index"], rows)?;
+    for node in &status.nodes {
+        print_node_problem(&node.address, &node.alarm, &node.recovery_reason, output)?;
+    }
     for warning in status.nodes.iter().flat_map(describe_damage) {
         output.print_spans(&[(YELLOW, &warning)])?;
     }

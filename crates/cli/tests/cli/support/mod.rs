@@ -154,7 +154,12 @@ impl Sandbox {
 impl Drop for Sandbox {
     fn drop(&mut self) {
         if self.get_directory().join(CLUSTER_DIRECTORY).exists() {
-            self.run_command(&["cluster", "down", "--data", CLUSTER_DIRECTORY]);
+            let down =
+                self.run_command(&["cluster", "down", "--json", "--data", CLUSTER_DIRECTORY]);
+            let report: Value = serde_json::from_str(&down.stdout).unwrap_or_default();
+            for node in report["nodes"].as_array().into_iter().flatten() {
+                let _ = std::fs::remove_file(node["witness_file"].as_str().unwrap_or_default());
+            }
         }
     }
 }

@@ -1,4 +1,5 @@
 mod crashes;
+mod versions;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -18,11 +19,14 @@ use super::image::{LogRecord, Metadata};
 use super::*;
 use crate::applier::Applier;
 use crate::context::Context;
+use crate::summary::LogSummary;
 use crate::types::{
     Checkpoint, CheckpointData, Command, Entry, LeaderId, LogId, Member, Membership, ProposalId,
     RaftTypes, SnapshotMeta, StoredMembership, Vote,
 };
-use crate::{ApplicationError, CheckpointWriter, Config, LogError, Peer, StateMachine};
+use crate::{
+    ApplicationError, CheckpointWriter, Config, LogError, Peer, StateMachine, WitnessLocation,
+};
 
 const NODE_ID: u64 = 7;
 
@@ -169,7 +173,7 @@ fn segment_has_pinned_bytes() {
         LogRecord::PurgeThrough(log_id),
         LogRecord::Checkpoint(Arc::new(checkpoint)),
     ];
-    let header = SegmentHeader { number: 1, previous_length: 2, salt: 3 };
+    let header = SegmentHeader { version: 1, number: 1, previous_length: 2, salt: 3 };
     let bytes = [header.encode(), header.encode_batch(40, &encode(&records))].concat();
     assert_eq!(
         format_hash(&compute_hash(&bytes)),
@@ -184,7 +188,7 @@ async fn other_format_version_is_not_mistaken_for_damage() {
     write_sample_log(&config, 1).await;
     let path = list_segment_paths(&config).remove(0);
     let mut bytes = fs::read(&path).unwrap();
-    bytes[8] = 2;
+    bytes[8] = 3;
     let checksum = crc32fast::hash(&bytes[..36]);
     bytes[36..40].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, bytes).unwrap();
@@ -264,7 +268,7 @@ fn mutated_batches_never_panic_the_decoder() {
     let mut random = StdRng::seed_from_u64(1);
     let records =
         vec![LogRecord::Metadata(Metadata::default()), LogRecord::Entry(create_entry(1, 0, 9))];
-    let header = SegmentHeader { number: 1, previous_length: 0, salt: 0 };
+    let header = SegmentHeader { version: 2, number: 1, previous_length: 0, salt: 0 };
     for _ in 0..20_000 {
         let mut mutate = |mut bytes: Vec<u8>| {
             let index = random.random_range(0..2 * bytes.len());
@@ -286,11 +290,31 @@ fn mutated_batches_never_panic_the_decoder() {
 }
 
 #[tokio::test]
+async fn conflicting_checkpoint_truncates_no_entry_that_it_covers() {
+    let directory = TempDir::new().unwrap();
+    let config = create_config(directory.path());
+    write_sample_log(&config, 6).await;
+    let mut log = reopen_log(&config).unwrap().unwrap();
+    let last = Some(create_log_id(2, 4));
+    let term_starts = vec![create_log_id(1, 0), create_log_id(2, 3)];
+    let checkpoint = Checkpoint {
+        meta: SnapshotMeta { last_log_id: last, ..SnapshotMeta::default() },
+        data: CheckpointData { next_proposal: None, manifest: Bytes::new() },
+    };
+    log.retain_checkpoint_prefix(&checkpoint, &LogSummary { term_starts, last, committed: last });
+    log.truncate_after(None).await.unwrap();
+    log.close();
+    assert_eq!(count_entries(&config), Ok(3));
+}
+
+#[tokio::test]
 async fn witness_proves_only_a_log_that_holds_every_promise() {
     let directory = TempDir::new().unwrap();
     let witness_path = directory.path().join("witness");
-    let config =
-        Config { witness_path: Some(witness_path.clone()), ..create_config(directory.path()) };
+    let config = Config {
+        witness: Some(WitnessLocation::Persistent(witness_path.clone())),
+        ..create_config(directory.path())
+    };
     let is_verified = || reopen_log(&config).unwrap().unwrap().is_verified();
     write_sample_log(&config, 1).await;
     let path = list_segment_paths(&config).remove(0);
@@ -310,7 +334,8 @@ async fn witness_proves_only_a_log_that_holds_every_promise() {
 
     for (floor_index, expected) in [(1, false), (0, true)] {
         let log = reopen_log(&config).unwrap().unwrap();
-        log.set_floor(Some(create_log_id(1, floor_index))).unwrap();
+        let last_log_id = Some(create_log_id(1, floor_index));
+        log.set_verified(Position { leader_id: None, last_log_id }).await.unwrap();
         log.close();
         assert_eq!(is_verified(), expected, "floor at index {floor_index}");
     }

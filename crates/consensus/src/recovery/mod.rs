@@ -1,0 +1,129 @@
+//! What a restarted node learns from its peers before it trusts its own log.
+//!
+//! A rolled-back disk may have forgotten votes and acknowledgements. Any quorum that counted them
+//! also contains another node, so the greatest position among enough other nodes bounds them. The
+//! node raises its vote to that bound, and treats the log ID as a floor: it supports no candidate
+//! below it, itself included, until its own log reaches it.
+//!
+//! A node that did not answer may still hold a forgotten reply and complete its quorum later. In
+//! that case the nodes that did answer are first moved to a term that it cannot have reached.
+//!
+//! The membership on the disk may be old too. So the node also probes whoever contacts it, and
+//! returns to recovery whenever it finds evidence of a later history.
+//! `journal/disk-loss-safety.md` and `journal/stale-membership.md` have the full argument.
+
+mod evidence;
+mod forced;
+mod probe;
+mod verdict;
+
+use tokio::time::Instant;
+
+pub(crate) use self::evidence::{check_receipt, create_receipt, observe_peer};
+pub(crate) use self::forced::{ForcedStart, force_recovery};
+pub use self::forced::{RecoveryReport, request_forced_recovery};
+use self::probe::{ProbeScope, run_probe_round};
+pub(crate) use self::probe::{answer_probe, send_probe};
+pub(crate) use self::verdict::Verdict;
+use crate::ConsensusError;
+use crate::context::Context;
+use crate::storage::Log;
+use crate::term::{ERA_SHIFT, draw_unused_term};
+use crate::types::{LeaderId, NodeId};
+
+/// The candidate in a vote that only raises the term. No node has this ID.
+const FENCE_NODE_ID: NodeId = 0;
+
+/// Returns when `log` is verified, or with the reason for which the node must rejoin.
+pub(crate) async fn verify_log(
+    context: &Context,
+    log: &Log,
+) -> Result<Option<String>, ConsensusError> {
+    let timeouts = &context.config.timeouts;
+    // A fence costs an election, so nodes that start together first get time to answer.
+    let fence_time = Instant::now() + timeouts.get_silence_timeout();
+    // By then the members of a newer membership have replaced their connections to this node.
+    let contact_deadline = fence_time + timeouts.get_silence_timeout();
+    #[cfg(test)]
+    if crate::simulation::ReintroducedFault::TrustedMembership.is_active() && log.is_sole_voter() {
+        log.set_verified(log.get_position()).await.map_err(ConsensusError::unavailable)?;
+    }
+    while !log.is_verified() {
+        let forced_start = context.forced_start.lock().take();
+        if let Some(forced_start) = forced_start {
+            forced_start.execute(context, log).await?;
+            continue;
+        }
+        match consult_peers(context, log, Instant::now() >= fence_time).await {
+            Verdict::Resume { is_proven: false, .. } if Instant::now() < contact_deadline => {
+                let reason = "the node waits for members that its log may not name";
+                context.set_recovery_reason(reason.into());
+            }
+            Verdict::Resume { mut bound, is_proven } => {
+                if !is_proven {
+                    let term = draw_unused_term(bound.get_term());
+                    bound.leader_id = Some(LeaderId { term, node_id: FENCE_NODE_ID });
+                }
+                log.set_verified(bound).await.map_err(ConsensusError::unavailable)?;
+                continue;
+            }
+            Verdict::Rejoin(reason) => return Ok(Some(reason)),
+            Verdict::Wait(reason) => context.set_recovery_reason(reason),
+            Verdict::Fence { .. } => {}
+        }
+        tokio::time::sleep(timeouts.heartbeat_interval).await;
+    }
+    // A request that arrived during the last round fails, since the node has resumed without it.
+    context.forced_start.lock().take();
+    Ok(None)
+}
+
+/// Probes the other members. With `may_fence`, which causes an election if a member does not
+/// answer, the verdict is never [`Verdict::Fence`].
+pub(crate) async fn consult_peers(context: &Context, log: &Log, may_fence: bool) -> Verdict {
+    let mut verdict = probe_and_decide(context, log, 0).await;
+    let Verdict::Fence { bound: first_bound, .. } = verdict else { return verdict };
+    if !may_fence {
+        return verdict;
+    }
+    // An era is entered only after enough nodes are in the one before it. So no node is more than
+    // one era ahead of the greatest that was reported, and the last step here overtakes all.
+    let reported_era = first_bound.get_term() >> ERA_SHIFT;
+    for era in reported_era..=reported_era + 2 {
+        verdict = probe_and_decide(context, log, era << ERA_SHIFT).await;
+        if matches!(verdict, Verdict::Rejoin(_) | Verdict::Wait(_)) {
+            return verdict;
+        }
+    }
+    match verdict {
+        Verdict::Fence { bound, is_proven } => Verdict::Resume { bound, is_proven },
+        other => other,
+    }
+}
+
+async fn probe_and_decide(context: &Context, log: &Log, minimum_term: u64) -> Verdict {
+    let round = run_probe_round(context, log, ProbeScope::Voters, minimum_term).await;
+    if round.list_reports().any(|report| report.is_leader) {
+        context.clear_alarm();
+        return verdict::decide_verdict(&round);
+    }
+    // A history of an earlier generation is one whose loss the operator has accepted.
+    let generation = round.own.summary.get_generation();
+    let diverged = (round.diverged.iter())
+        .filter(|(_, report)| report.summary.get_generation() >= generation)
+        .max_by_key(|(_, report)| report.is_leader);
+    let Some((address, other)) = diverged else { return verdict::decide_verdict(&round) };
+    if other.is_leader {
+        context.report_missing_entry(log, other.summary.committed);
+        return match context.check_lost_proposals(log, address, &other.summary) {
+            Ok(()) => Verdict::Rejoin(format!("the log has diverged from that of {address}")),
+            Err(alarm) => Verdict::Wait(alarm),
+        };
+    }
+    let verdict = verdict::decide_verdict(&round);
+    // A node that is about to resume may yet find a quorum with its own history.
+    if log.is_verified() || matches!(verdict, Verdict::Wait(_)) {
+        let _ = context.check_lost_proposals(log, address, &other.summary);
+    }
+    verdict
+}

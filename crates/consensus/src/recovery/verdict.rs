@@ -1,0 +1,223 @@
+//! The decision whether the answers to a round of probes bound what this node has promised.
+
+use std::collections::BTreeSet;
+
+use super::FENCE_NODE_ID;
+use super::probe::{NodeReport, ProbeRound};
+use crate::storage::Position;
+use crate::types::{LeaderId, LogId, MemberRole, NodeId, is_sole_voter};
+
+const OPERATOR_HINT: &str = "if no other node will return, `anabranch cluster recover` resumes";
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    /// The node may keep its ID. It has promised nothing beyond `bound`. That is not proven if some
+    /// quorum has no other node with a log, so that waiting can reveal no more.
+    Resume { bound: Position, is_proven: bool },
+    /// Enough nodes answered, provided that they first move to a later era.
+    Fence { bound: Position, is_proven: bool },
+    /// The node must join under a new ID, for the given reason.
+    Rejoin(String),
+    /// The node may not take part yet, for the given reason.
+    Wait(String),
+}
+
+pub(super) fn decide_verdict(round: &ProbeRound) -> Verdict {
+    let own = &round.own;
+    // The greatest log holds every committed entry that any of these nodes holds.
+    let rank = |report: &&NodeReport| (report.summary.last, report.is_leader);
+    let newest = [own].into_iter().chain(round.list_reports()).max_by_key(rank).unwrap_or(own);
+    let own_member = newest.membership.get_node(&own.node_id);
+    let own_index = own.summary.last.map(|log_id| log_id.index);
+    if newest.is_leader && own_member.is_none() {
+        return Verdict::Rejoin(format!("node ID {} is no longer a member", own.node_id));
+    }
+    if let Some(matched_index) = newest.matched_index.filter(|index| Some(*index) > own_index) {
+        let reason =
+            format!("the log was rolled back: it lacks acknowledged entry {matched_index}");
+        return Verdict::Rejoin(reason);
+    }
+    let is_proven = match check_answers(round, newest) {
+        Ok(is_proven) => is_proven,
+        Err(reason) => return Verdict::Wait(format!("{reason}; {OPERATOR_HINT}")),
+    };
+
+    let get_position = |report: &NodeReport| Position {
+        leader_id: report.leader_id,
+        last_log_id: get_floor_bound(report, newest),
+    };
+    let bound = round.list_reports().map(get_position).fold(get_position(own), Position::merge);
+    let may_have_voted = own_member.is_some_and(|member| member.role == MemberRole::Voter)
+        || newest.has_voter(own.node_id);
+    // A removed leader goes on leading for a moment, and then it is in none of these memberships.
+    let is_leader_known = bound.leader_id.is_none_or(|LeaderId { node_id, .. }| {
+        node_id == FENCE_NODE_ID || newest.has_voter(node_id)
+    });
+    if !may_have_voted || (list_silent_voters(round, newest).is_empty() && is_leader_known) {
+        Verdict::Resume { bound, is_proven }
+    } else {
+        Verdict::Fence { bound, is_proven }
+    }
+}
+
+/// Returns the last entry of `report` that can have counted in a quorum. A floor beyond it might
+/// exceed the log of every node that can be elected.
+fn get_floor_bound(report: &NodeReport, newest: &NodeReport) -> Option<LogId> {
+    let summary = &report.summary;
+    if newest.membership.voter_ids().any(|id| id == report.node_id) {
+        summary.last
+    } else if newest.has_voter(report.node_id) {
+        summary.committed.max(summary.last.min(*newest.membership.log_id()))
+    } else {
+        summary.committed
+    }
+}
+
+/// Fails with the reason to wait, unless the nodes that answered with intact logs intersect every
+/// quorum of the `newest` membership or no other can answer. Returns whether the bound is proven.
+fn check_answers(round: &ProbeRound, newest: &NodeReport) -> Result<bool, String> {
+    let own = &round.own;
+    let intact_reports = round.list_reports().filter(|report| report.missing_entry.is_none());
+    let intact_ids: BTreeSet<NodeId> = intact_reports.clone().map(|it| it.node_id).collect();
+    let is_intersected = |ids: &BTreeSet<NodeId>| (ids - &intact_ids).len() <= ids.len() / 2;
+    let voter_sets = newest.membership.membership().get_joint_config();
+    let silent_addresses = list_silent_voters(round, newest);
+    let has_silent_voter = |ids: &BTreeSet<NodeId>| {
+        let mut voters = ids.iter().filter_map(|id| newest.membership.get_node(id));
+        voters.any(|voter| silent_addresses.contains(voter.address.as_str()))
+    };
+    let mut open_sets = voter_sets.iter().filter(|ids| !is_intersected(ids));
+    if voter_sets.is_empty() || open_sets.clone().any(has_silent_voter) {
+        return Err(format!("too few voters have answered; silent: {silent_addresses:?}"));
+    }
+    if let Some(missing) = own.missing_entry {
+        let is_held = round.list_reports().any(|report| report.summary.last >= Some(missing))
+            || !own.summary.lacks_entry(Some(missing));
+        // No learner can be elected to send its entries to a sole voter.
+        if !is_held || is_sole_voter(&newest.membership, own.node_id) {
+            let index = missing.index;
+            return Err(format!(
+                "the log is an old copy, and no voter has committed entry {index}"
+            ));
+        }
+    }
+    if open_sets.clone().next().is_none() {
+        return Ok(true);
+    }
+    // Every address has answered, so waiting for these voters cannot reveal more.
+    let has_log = |id: &&NodeId| **id == own.node_id || intact_ids.contains(id);
+    if open_sets.any(|ids| ids.iter().filter(has_log).count() <= ids.len() / 2) {
+        return Err("too many voters have lost their logs".into());
+    }
+    // No membership can be newer than that of a leader with a quorum.
+    Ok(newest.is_leader)
+}
+
+fn list_silent_voters<'a>(round: &ProbeRound, newest: &'a NodeReport) -> BTreeSet<&'a str> {
+    let addresses = newest.list_voters().map(|(_, address)| address.as_str());
+    addresses
+        .filter(|address| *address != round.own_address && !round.answers.contains_key(*address))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::summary::LogSummary;
+    use crate::types::{Member, Membership, StoredMembership};
+
+    /// Returns the report of `node_id` in a cluster with `voter_sets`. An address is its ID.
+    fn create_report(node_id: NodeId, index: u64, voter_sets: &[&[NodeId]]) -> NodeReport {
+        let sets: Vec<BTreeSet<_>> =
+            voter_sets.iter().map(|ids| ids.iter().copied().collect()).collect();
+        let create_member =
+            |id: &NodeId| (*id, Member { address: id.to_string(), ..Member::default() });
+        let members: BTreeMap<_, _> = sets.iter().flatten().map(create_member).collect();
+        let leader_id = LeaderId { term: 1, node_id: 1 };
+        NodeReport {
+            node_id,
+            leader_id: Some(leader_id),
+            summary: LogSummary { last: Some(LogId::new(leader_id, index)), ..Default::default() },
+            membership: StoredMembership::new(None, Membership::new(sets, members).unwrap()),
+            ..NodeReport::default()
+        }
+    }
+
+    /// Returns the round of node 1, whose log ends at index 0. The log of node N ends at index N.
+    fn create_round(
+        voter_sets: &[&[NodeId]],
+        intact_ids: &[NodeId],
+        emptied_ids: &[NodeId],
+    ) -> ProbeRound {
+        let intact =
+            intact_ids.iter().map(|&id| (id.to_string(), Some(create_report(id, id, voter_sets))));
+        let answers = intact.chain(emptied_ids.iter().map(|id| (id.to_string(), None))).collect();
+        let own = create_report(1, 0, &[&[1]]);
+        ProbeRound { own_address: "1".into(), own, answers, diverged: Vec::new() }
+    }
+
+    fn describe_verdict(round: &ProbeRound) -> String {
+        let get_index = |bound: Position| bound.last_log_id.unwrap().index;
+        match decide_verdict(round) {
+            Verdict::Resume { bound, is_proven: true } => format!("resume at {}", get_index(bound)),
+            Verdict::Resume { bound, .. } => format!("unproven at {}", get_index(bound)),
+            Verdict::Fence { bound, .. } => format!("fence at {}", get_index(bound)),
+            Verdict::Rejoin(_) => "rejoin".into(),
+            Verdict::Wait(_) => "wait".into(),
+        }
+    }
+
+    #[test]
+    fn answers_must_intersect_every_quorum_of_the_newest_membership() {
+        let decide = |sets: &[&[NodeId]], intact: &[NodeId], emptied: &[NodeId]| {
+            describe_verdict(&create_round(sets, intact, emptied))
+        };
+        assert_eq!(decide(&[&[1]], &[], &[]), "unproven at 0");
+        assert_eq!(decide(&[&[1, 2, 3]], &[2, 3], &[]), "resume at 3");
+        assert_eq!(decide(&[&[1, 2, 3]], &[2], &[]), "wait");
+        assert_eq!(decide(&[&[1, 2, 3]], &[2], &[3]), "unproven at 2");
+        let own = create_report(1, 0, &[&[1, 2, 3]]);
+        assert_eq!(
+            describe_verdict(&ProbeRound { own, ..create_round(&[], &[], &[2, 3]) }),
+            "wait"
+        );
+        let five: &[&[NodeId]] = &[&[1, 2, 3, 4, 5]];
+        assert_eq!(decide(five, &[2, 3, 4, 5], &[]), "resume at 5");
+        assert_eq!(decide(five, &[2, 3, 4], &[]), "fence at 4");
+        assert_eq!(decide(five, &[2, 3], &[]), "wait");
+        assert_eq!(decide(five, &[2, 3], &[4]), "wait");
+        assert_eq!(decide(&[&[1, 2, 3], &[1, 2, 4]], &[2, 3], &[]), "wait");
+    }
+
+    #[test]
+    fn known_rollback_is_not_accepted_without_proof() {
+        let decide = |sets: &[&[NodeId]], intact: &[NodeId], emptied: &[NodeId], index| {
+            let mut round = create_round(sets, intact, emptied);
+            round.own.missing_entry = create_report(1, index, sets).summary.last;
+            describe_verdict(&round)
+        };
+        assert_eq!(decide(&[&[1]], &[], &[], 1), "wait");
+        assert_eq!(decide(&[&[1, 2, 3]], &[2], &[3], 2), "unproven at 2");
+        assert_eq!(decide(&[&[1, 2, 3]], &[2], &[3], 3), "wait");
+        assert_eq!(decide(&[&[1, 2, 3]], &[2, 3], &[], 3), "resume at 3");
+        assert_eq!(decide(&[&[1, 2]], &[2], &[], 3), "wait");
+    }
+
+    #[test]
+    fn leader_detects_a_rollback_or_a_removal() {
+        let decide = |voter_ids: &[NodeId], matched_index| {
+            let report = create_report(2, 9, &[voter_ids]);
+            let report = NodeReport { is_leader: true, matched_index, ..report };
+            describe_verdict(&ProbeRound {
+                own: create_report(1, 5, &[&[1, 2]]),
+                answers: BTreeMap::from([("2".into(), Some(report))]),
+                ..create_round(&[], &[], &[])
+            })
+        };
+        assert_eq!(decide(&[1, 2], Some(5)), "resume at 9");
+        assert_eq!(decide(&[1, 2], Some(6)), "rejoin");
+        assert_eq!(decide(&[2], None), "rejoin");
+    }
+}

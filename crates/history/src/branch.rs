@@ -9,9 +9,10 @@ use std::collections::BTreeMap;
 use anabranch_base::{HASH_LENGTH, Record, compute_hash, encode};
 use anabranch_migrate::{Lineage, MigrationRun};
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot, TableId, TableTrees};
-use anabranch_tree::{Tree, VisitTrees};
+use anabranch_tree::{NodeStore, Tree, VisitTrees, persist_trees};
 use serde::{Deserialize, Serialize};
 
+use crate::memory::MAX_UNPERSISTED_SIZE;
 use crate::{EntryReference, HistoryError, Result};
 
 /// Identifies one schema version of a branch.
@@ -177,6 +178,24 @@ impl Branch {
     /// Returns the value without in-memory nodes. Its trees must have been persisted.
     pub fn to_stored(&self) -> Result<Self> {
         Ok(Self::from_record(&self.to_record())?)
+    }
+
+    /// Returns the size of the tree nodes that are only in memory.
+    pub(crate) fn get_unpersisted_bytes(&self) -> u64 {
+        let mut byte_count = 0;
+        self.visit_trees(&mut |tree| byte_count += tree.get_unpersisted_bytes());
+        byte_count
+    }
+
+    /// Writes the tree nodes that are only in memory, without a sync, and frees them if they are many.
+    pub(crate) fn spill_trees(&mut self, nodes: &NodeStore) -> Result<()> {
+        if self.get_unpersisted_bytes() > MAX_UNPERSISTED_SIZE {
+            let mut trees = Vec::new();
+            self.visit_trees(&mut |tree| trees.push(tree.clone()));
+            persist_trees(nodes, &trees)?;
+            *self = self.to_stored()?;
+        }
+        Ok(())
     }
 
     /// Marks `version` and all older ones as retired and releases what only they needed.

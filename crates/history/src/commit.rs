@@ -44,6 +44,7 @@ pub enum CommitKind {
     Claim,
     /// Changes that were uncommitted when their clone migrated. They stay writes of the older
     /// version and are delivered as a part of the user's next commit, which descends from them.
+    /// The parts of a resolution that spans several pushes have this kind too.
     Carried,
     /// The header of a log entry. A merge between branches copies the source's entries in this
     /// form, because the source's commits name them as parents.
@@ -104,6 +105,9 @@ pub struct Commit {
 }
 
 impl Commit {
+    /// The message of each part of a resolution.
+    pub const RESOLUTION_PART_MESSAGE: &str = "Part of a resolution";
+
     /// Computes the ID of `content`.
     pub fn new(content: CommitContent) -> Self {
         let commit = Self { id: CommitId::default(), content: Arc::new(content) };
@@ -129,6 +133,11 @@ impl Commit {
         matches!(self.kind, CommitKind::Entry { .. })
     }
 
+    /// Returns whether this is a part of a later resolving commit, whose nonce it has.
+    pub fn is_resolution_part(&self) -> bool {
+        self.kind == CommitKind::Carried && self.message == Self::RESOLUTION_PART_MESSAGE
+    }
+
     /// Returns whether a user made this commit, so that it is listed and counted.
     pub fn is_visible(&self) -> bool {
         matches!(self.kind, CommitKind::Regular | CommitKind::Claim)
@@ -137,6 +146,16 @@ impl Commit {
     /// Returns the oldest version that the commit writes to or amends.
     pub fn get_oldest_written_version(&self) -> Option<SchemaVersion> {
         self.list_affected_changesets().map(|changeset| changeset.version).min()
+    }
+
+    /// Returns the number of row writes and bulk writes that the commit makes or amends.
+    pub fn count_writes(&self) -> usize {
+        let tables = self.list_affected_changesets().flat_map(|changeset| &changeset.tables);
+        let count_writes = |(_, writes): &(_, TableWrites)| match writes {
+            TableWrites::Rows(writes) => writes.len(),
+            TableWrites::Bulk(_) => 1,
+        };
+        tables.map(count_writes).sum()
     }
 
     /// Returns the trees of bulk writes. Their chunks must be present to merge the commit.
@@ -148,6 +167,12 @@ impl Commit {
         });
         let trees = bulk_writes.flat_map(|write| write.list_trees());
         trees.filter(|tree| !tree.is_empty()).cloned().collect()
+    }
+}
+
+impl AsRef<Self> for Commit {
+    fn as_ref(&self) -> &Self {
+        self
     }
 }
 

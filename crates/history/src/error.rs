@@ -87,6 +87,17 @@ pub enum HistoryError {
         /// The computed hash.
         actual: String,
     },
+    /// A merge needs more memory than [`crate::History::with_max_merge_size`] allows.
+    #[error(
+        "merging the commits needs more than {max_size} bytes for their rows and those rows' history"
+    )]
+    MemoryLimit {
+        /// The limit.
+        max_size: usize,
+    },
+    /// The earlier pushes of a batch have used its memory. The push can be repeated.
+    #[error("the other pushes of the batch have used its memory")]
+    BatchFull,
     /// Stored history contradicts the schema or itself.
     #[error("the stored history is inconsistent: {0}")]
     Inconsistent(String),
@@ -101,6 +112,8 @@ impl HistoryError {
             Self::Sql(error) => error.get_code(),
             Self::Migrate(error) => error.get_code(),
             Self::Decode(error) => error.get_code(),
+            Self::MemoryLimit { .. } => ErrorCode::Limit,
+            Self::BatchFull => ErrorCode::Unavailable,
             Self::InvalidCommit { .. } => ErrorCode::InvalidInput,
             Self::ChainMismatch { .. } | Self::RetiredVersion(_) => ErrorCode::SchemaVersion,
             Self::VersionNotHeld(_) | Self::EntryNotHeld(_) => ErrorCode::Missing,

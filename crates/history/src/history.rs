@@ -46,12 +46,18 @@ pub struct History {
     bulk: BulkContext,
     cache: Arc<VersionCache>,
     pub(crate) bulk_row_count: usize,
+    pub(crate) max_merge_size: usize,
 }
 
 impl History {
     /// Returns a history that reads and writes the trees of `bulk`, within its resource limits.
     pub fn new(bulk: BulkContext) -> Self {
-        Self { bulk, cache: Arc::default(), bulk_row_count: BULK_ROW_COUNT }
+        Self {
+            bulk,
+            cache: Arc::default(),
+            bulk_row_count: BULK_ROW_COUNT,
+            max_merge_size: usize::MAX,
+        }
     }
 
     /// Returns a history over another store or with other limits that shares this one's caches.
@@ -63,6 +69,12 @@ impl History {
     /// pair of trees. The default is [`BULK_ROW_COUNT`]; nodes need not agree on the value.
     pub fn with_bulk_row_count(self, bulk_row_count: usize) -> Self {
         Self { bulk_row_count, ..self }
+    }
+
+    /// Returns a history whose merges fail with [`HistoryError::MemoryLimit`] if the rows, writes and
+    /// sets of ancestors that they hold exceed `max_merge_size` bytes. By default there is no limit.
+    pub fn with_max_merge_size(self, max_merge_size: usize) -> Self {
+        Self { max_merge_size, ..self }
     }
 
     /// Returns the store of all trees.
@@ -131,7 +143,7 @@ impl History {
         {
             return Ok(true);
         }
-        let reader = TimelineReader::new(self.get_nodes(), branch, timeline);
+        let reader = TimelineReader::new(self, branch, timeline);
         Ok(reader.find_commit(&commit.get_id(), 0)?.is_some())
     }
 

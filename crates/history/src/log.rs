@@ -6,7 +6,11 @@ use anabranch_base::Record;
 use anabranch_tree::{Direction, NodeStore, map_batch};
 use bytes::Bytes;
 
-use crate::log_records::{decode_index, encode_first_key, list_insertions, read_records};
+use crate::log_records::{
+    create_excerpt_insertion, decode_index, encode_first_key, list_insertions, read_records,
+};
+use crate::memory::list_batches;
+use crate::timeline::Excerpt;
 use crate::{Branch, Entry, EntryReference, HistoryError, Result};
 
 /// From this many entries on, the thread pool encodes, decodes and hashes them.
@@ -148,13 +152,36 @@ impl Branch {
         nodes: &NodeStore,
         last_index: u64,
     ) -> Result<impl Iterator<Item = Result<Entry>> + use<'a>> {
-        let mut records =
-            read_records(nodes, &self.log, 1..=last_index, Direction::Backward, usize::MAX);
-        Ok((0..=last_index.min(self.tip.index)).rev().map(move |index| {
+        Ok(self.read_history_after(nodes, 0, last_index))
+    }
+
+    /// Like [`Self::read_history`], but takes the entry with `absent_index` as absent.
+    pub(crate) fn read_history_after<'a>(
+        &'a self,
+        nodes: &NodeStore,
+        absent_index: u64,
+        last_index: u64,
+    ) -> impl Iterator<Item = Result<Entry>> + use<'a> {
+        let indexes = absent_index + 1..=last_index;
+        let mut records = read_records(nodes, &self.log, indexes, Direction::Backward, usize::MAX);
+        (0..=last_index.min(self.tip.index)).rev().map(move |index| {
             let record = records.next().ok_or(HistoryError::EntryNotHeld(index))??;
             let entry = Entry::from_record(&record)?;
             self.require_trees(&entry).map(|()| entry)
-        }))
+        })
+    }
+
+    /// Like [`Self::read_entries`], in batches of bounded size.
+    pub(crate) fn read_entry_batches(
+        &self,
+        nodes: &NodeStore,
+        indexes: RangeInclusive<u64>,
+        direction: Direction,
+    ) -> Result<impl Iterator<Item = Result<Vec<Entry>>> + use<>> {
+        let batches =
+            list_batches(self.read_encoded_entries(nodes, indexes, direction)?, Bytes::len);
+        Ok(batches
+            .map(|batch| batch?.iter().map(|record| Ok(Entry::from_record(record)?)).collect()))
     }
 
     /// Fails unless the chunks of [`Entry::list_trees`] are present for this entry of the log.
@@ -186,7 +213,11 @@ impl Branch {
     fn insert_log_records(&mut self, nodes: &NodeStore, entries: &[Entry]) -> Result<()> {
         let list_edits =
             |entry: &Entry| list_insertions(entry.get_index(), entry.to_record().into());
-        let edits: Vec<_> = map_entries(entries, list_edits).into_iter().flatten().collect();
+        let mut edits: Vec<_> = map_entries(entries, list_edits).into_iter().flatten().collect();
+        for entry in entries {
+            let excerpt = Excerpt::from_entry(entry);
+            edits.extend(excerpt.map(|it| create_excerpt_insertion(entry.get_index(), &it)));
+        }
         self.log = self.log.apply(nodes, &edits)?;
         Ok(())
     }

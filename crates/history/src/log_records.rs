@@ -4,14 +4,21 @@
 //! values are limited. A long record is therefore split into parts. The key of the first part is the
 //! entry's index, and the keys of the others append a part number. The first part of a split record
 //! is short, so that reading the entry's leading fields costs little.
+//!
+//! The keys of excerpts have a prefix that puts them after all entries.
 
 use std::ops::{Bound, RangeInclusive};
 
+use anabranch_base::{decode, encode};
 use anabranch_tree::{Cursor, Direction, Edit, NodeStore, Tree};
 use bytes::Bytes;
 
+use crate::timeline::Excerpt;
 use crate::{HistoryError, Result};
 
+const EXCERPT_PREFIX: &[u8] = &[0xff];
+/// The keys of entries stay below [`EXCERPT_PREFIX`].
+const MAX_INDEX: u64 = u64::MAX >> 1;
 const MAX_UNSPLIT_LENGTH: usize = 256 << 10;
 const FIRST_PART_LENGTH: usize = 128;
 const MAX_PART_LENGTH: usize = 1 << 20;
@@ -23,6 +30,26 @@ pub(crate) fn encode_first_key(index: u64) -> [u8; 8] {
 
 fn encode_part_key(index: u64, part_number: u32) -> Vec<u8> {
     [&encode_first_key(index)[..], &part_number.to_be_bytes()].concat()
+}
+
+fn encode_excerpt_key(index: u64) -> Vec<u8> {
+    [EXCERPT_PREFIX, &encode_first_key(index)].concat()
+}
+
+/// Returns the edit that stores the excerpt of the entry with `index`.
+pub(crate) fn create_excerpt_insertion(index: u64, excerpt: &Excerpt) -> Edit {
+    Edit::put(encode_excerpt_key(index), encode(excerpt))
+}
+
+/// Returns the last excerpt of an entry up to `last_index`, with the entry's index.
+pub(crate) fn find_last_excerpt(
+    nodes: &NodeStore,
+    log: &Tree,
+    last_index: u64,
+) -> Result<Option<(u64, Excerpt)>> {
+    let mut excerpts = scan_excerpts(nodes, log, 0..=last_index, Direction::Backward);
+    let Some((key, value)) = excerpts.next()? else { return Ok(None) };
+    Ok(Some((decode_index(&key[EXCERPT_PREFIX.len()..])?, decode("entry excerpt", value)?)))
 }
 
 /// Returns the index of the entry that `key` belongs to.
@@ -47,9 +74,12 @@ pub(crate) fn remove_records(
     log: &Tree,
     indexes: RangeInclusive<u64>,
 ) -> Result<Tree> {
-    let (mut parts, mut edits) = (scan_parts(nodes, log, indexes, Direction::Forward), Vec::new());
-    while let Some(key) = parts.next_key()? {
-        edits.push(Edit { key: Bytes::copy_from_slice(key), value: None });
+    let mut edits = Vec::new();
+    for scan in [scan_parts, scan_excerpts] {
+        let mut cursor = scan(nodes, log, indexes.clone(), Direction::Forward);
+        while let Some(key) = cursor.next_key()? {
+            edits.push(Edit { key: Bytes::copy_from_slice(key), value: None });
+        }
     }
     Ok(log.apply(nodes, &edits)?)
 }
@@ -98,7 +128,19 @@ fn scan_parts(
     indexes: RangeInclusive<u64>,
     direction: Direction,
 ) -> Cursor {
-    let (first, last) =
-        (encode_first_key(*indexes.start()), encode_part_key(*indexes.end(), u32::MAX));
+    let (first, last) = (
+        encode_first_key(*indexes.start()),
+        encode_part_key(MAX_INDEX.min(*indexes.end()), u32::MAX),
+    );
+    log.range(nodes, Bound::Included(&first[..]), Bound::Included(&last[..]), direction)
+}
+
+fn scan_excerpts(
+    nodes: &NodeStore,
+    log: &Tree,
+    indexes: RangeInclusive<u64>,
+    direction: Direction,
+) -> Cursor {
+    let (first, last) = (encode_excerpt_key(*indexes.start()), encode_excerpt_key(*indexes.end()));
     log.range(nodes, Bound::Included(&first[..]), Bound::Included(&last[..]), direction)
 }

@@ -6,7 +6,9 @@
 
 use std::collections::HashSet;
 
+use anabranch_base::encode;
 use anabranch_table::RowId;
+use itertools::Itertools;
 
 use crate::{
     Branch, ClaimGuard, Commit, Conflict, Entry, History, HistoryError, MergeOutcome, MergeRequest,
@@ -15,6 +17,9 @@ use crate::{
 
 /// A push with more listed row writes than this delays other pushes noticeably.
 const EXPENSIVE_WRITE_COUNT: usize = 1000;
+
+/// The encoded length at which the conflicts of a verdict end.
+const MAX_CONFLICT_LIST_LENGTH: usize = 1 << 20;
 
 /// The commits of one push.
 #[derive(Clone, Debug, Default)]
@@ -65,6 +70,19 @@ pub enum Verdict {
     Failed(HistoryError),
 }
 
+impl Verdict {
+    /// Keeps the first of `conflicts` up to a total size. The clone finds the others by itself, or in
+    /// its next push.
+    fn from_conflicts(conflicts: Vec<Conflict>) -> Self {
+        let mut length = 0;
+        let conflicts = conflicts.into_iter().take_while_inclusive(|conflict| {
+            length += encode(conflict).len();
+            length < MAX_CONFLICT_LIST_LENGTH
+        });
+        Self::Conflicted(conflicts.collect())
+    }
+}
+
 /// The state of a branch after a batch.
 pub struct BatchOutcome {
     /// The branch with `entries` appended.
@@ -110,6 +128,17 @@ impl History {
             if group.is_empty() {
                 continue;
             }
+            if !outcome.entries.is_empty()
+                && outcome
+                    .branch
+                    .get_unpersisted_bytes()
+                    .saturating_sub(branch.get_unpersisted_bytes())
+                    > self.max_merge_size as u64
+            {
+                let refuse = |&index| (index, Verdict::Failed(HistoryError::BatchFull));
+                verdicts.extend(group.iter().map(refuse));
+                continue;
+            }
             let members: Vec<_> = group.iter().map(|&push_index| &pushes[push_index]).collect();
             match self.merge_group(&mut outcome, &members, time) {
                 Verdict::Accepted { entry_index } => verdicts
@@ -142,7 +171,9 @@ impl History {
                 }
             }
             Ok(MergeOutcome::Unchanged) => {}
-            Ok(MergeOutcome::Conflicted(result)) => return Verdict::Conflicted(result.conflicts),
+            Ok(MergeOutcome::Conflicted(result)) => {
+                return Verdict::from_conflicts(result.conflicts);
+            }
             Err(error) => return Verdict::Failed(error),
         }
         Verdict::Accepted { entry_index: state.branch.tip.index }
@@ -219,7 +250,7 @@ impl History {
                 staged_file: staged.map(|staged| staged.file.clone()),
             }),
             Ok(MergeOutcome::Unchanged) => Err(Verdict::Accepted { entry_index: branch.tip.index }),
-            Ok(MergeOutcome::Conflicted(result)) => Err(Verdict::Conflicted(result.conflicts)),
+            Ok(MergeOutcome::Conflicted(result)) => Err(Verdict::from_conflicts(result.conflicts)),
             Err(error) => Err(Verdict::Failed(error)),
         }
     }

@@ -10,20 +10,18 @@ use anabranch_table::{Key, RowChange, SchemaVersion, TableId, TableSchema};
 use anabranch_tree::{Direction, Edit, NodeStore, Tree, map_batch};
 use bytes::Bytes;
 use itertools::Itertools;
+use parking_lot::Mutex;
 
-use crate::branch::VersionState;
 use crate::changeset::{edit_rows, read_row};
 use crate::effect::{TreeEffect, VersionEffect};
 use crate::history::get_table;
 use crate::log::PARALLEL_ENTRY_COUNT;
 use crate::log_records::remove_records;
+use crate::memory::drain_and_map;
 use crate::{Branch, Entry, History, HistoryError, Result, RowDelta};
 
 /// Fewer rows than this are read on the calling thread.
 const PARALLEL_ROW_COUNT: usize = 64;
-
-/// The number of entries that a rewind holds in memory.
-const REWIND_BATCH_SIZE: usize = 4096;
 
 /// The net effect of consecutive entries on one tree.
 struct PendingEffect<'a, T> {
@@ -61,9 +59,9 @@ impl<'a, T> PendingEffect<'a, T> {
 }
 
 impl PendingEffect<'_, RowDelta> {
-    /// Returns the net change of each row of `rows`.
-    fn list_row_changes(
-        &self,
+    /// Removes the changes of as many rows as fit in memory, and returns their net changes to `rows`.
+    fn take_row_changes(
+        &mut self,
         nodes: &NodeStore,
         table: &TableSchema,
         rows: &Tree,
@@ -85,10 +83,10 @@ impl PendingEffect<'_, RowDelta> {
             Ok(RowChange { key: key.clone(), before, after })
         };
         let deltas = self.sort_changes();
-        let groups = deltas.chunk_by(|left, right| left.0 == right.0).collect_vec();
-        let changes: Result<Vec<_>> =
-            map_batch(&groups, groups.len(), PARALLEL_ROW_COUNT, compute_change);
-        let mut changes = changes?;
+        let mut groups = deltas.chunk_by(|left, right| left.0 == right.0).collect_vec();
+        let mut changes =
+            drain_and_map(&mut groups, PARALLEL_ROW_COUNT, compute_change, RowChange::get_size)?;
+        self.changes = groups.concat();
         changes.retain(|change| change.before != change.after);
         Ok(changes)
     }
@@ -194,10 +192,12 @@ impl History {
         rewound.version_records =
             rewound.version_records.apply(nodes, &removed_records.collect_vec())?;
 
-        let entries = branch.read_history(nodes, branch.tip.index)?;
-        let entries = entries.take(branch.tip.index.saturating_sub(index) as usize);
-        for batch in &entries.chunks(REWIND_BATCH_SIZE) {
-            let batch: Vec<Entry> = batch.try_collect()?;
+        for batch in branch.read_entry_batches(nodes, index + 1..=u64::MAX, Direction::Backward)? {
+            let batch = batch?;
+            batch.iter().try_for_each(|entry| branch.require_trees(entry))?;
+            if rewound.tip != branch.tip {
+                rewound.spill_trees(nodes)?;
+            }
             self.apply_effects(&mut rewound, batch.iter(), Direction::Backward)?;
             for entry in &batch {
                 (rewound.tip, rewound.end_position) = (entry.previous, entry.first_position);
@@ -236,8 +236,7 @@ impl History {
                 self.apply_lineage_effects(branch, version, &effects, direction)?;
             }
             if branch.versions.contains_key(&version) {
-                let state = self.apply_row_effects(branch, version, &effects, direction)?;
-                branch.versions.insert(version, state);
+                self.apply_row_effects(branch, version, &effects, direction)?;
             }
         }
         Ok(())
@@ -245,11 +244,11 @@ impl History {
 
     fn apply_row_effects(
         &self,
-        branch: &Branch,
+        branch: &mut Branch,
         version: SchemaVersion,
         effects: &[(&Entry, &VersionEffect)],
         direction: Direction,
-    ) -> Result<VersionState> {
+    ) -> Result<()> {
         let mut head_effects: BTreeMap<TableId, PendingEffect<RowDelta>> = BTreeMap::new();
         let mut base_effects: BTreeMap<TableId, PendingEffect<RowDelta>> = BTreeMap::new();
         let deltas: Vec<_> =
@@ -271,7 +270,6 @@ impl History {
         }
 
         let nodes = self.get_nodes();
-        let mut state = branch.get_state(version)?.clone();
         let mut head = self.get_head_at(branch, version)?;
         for (table_id, effect) in &mut head_effects {
             if let Some(rows) = effect.replacement.take() {
@@ -279,22 +277,39 @@ impl History {
             }
         }
         let row_count = head_effects.values().map(|effect| effect.changes.len()).sum();
-        let head_effects = Vec::from_iter(head_effects);
-        let head_changes: Result<Vec<_>> =
-            map_batch(&head_effects, row_count, PARALLEL_ROW_COUNT, |(id, effect)| {
-                let (table, rows) = (get_table(&head.schema, *id)?, head.get_rows_tree(*id));
-                Ok((*id, effect.list_row_changes(nodes, table, &rows, direction)?))
-            });
-        head.apply_changes(nodes, &head_changes?)?;
+        let mut head_effects = head_effects.into_iter().map(Mutex::new).collect_vec();
+        loop {
+            let head_changes: Result<Vec<_>> =
+                map_batch(&head_effects, row_count, PARALLEL_ROW_COUNT, |effect| {
+                    let (id, effect) = &mut *effect.lock();
+                    let (table, rows) = (get_table(&head.schema, *id)?, head.get_rows_tree(*id));
+                    Ok((*id, effect.take_row_changes(nodes, table, &rows, direction)?))
+                });
+            head.apply_changes(nodes, &head_changes?)?;
+            branch.get_state_mut(version)?.head = head.tables;
+            head_effects.retain_mut(|effect| !effect.get_mut().1.changes.is_empty());
+            if head_effects.is_empty() {
+                break;
+            }
+            branch.spill_trees(nodes)?;
+            head = self.get_head_at(branch, version)?;
+        }
         for (table_id, mut effect) in base_effects {
             let table = get_table(&head.schema, table_id)?;
-            let rows = effect.replacement.take().unwrap_or_else(|| state.get_base_tree(table_id));
-            let changes = effect.list_row_changes(nodes, table, &rows, direction)?;
-            state.base.insert(table_id, edit_rows(nodes, table, &rows, changes)?);
+            let replacement = effect.replacement.take().map(|rows| (table_id, rows));
+            branch.get_state_mut(version)?.base.extend(replacement);
+            loop {
+                let rows = branch.get_state_mut(version)?.base.entry(table_id).or_default();
+                let changes = effect.take_row_changes(nodes, table, rows, direction)?;
+                *rows = edit_rows(nodes, table, rows, changes)?;
+                if effect.changes.is_empty() {
+                    break;
+                }
+                branch.spill_trees(nodes)?;
+            }
         }
-        state.base.retain(|_, rows| !rows.is_empty());
-        state.head = head.tables;
-        Ok(state)
+        branch.get_state_mut(version)?.base.retain(|_, rows| !rows.is_empty());
+        Ok(())
     }
 
     fn apply_lineage_effects(

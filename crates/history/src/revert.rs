@@ -21,7 +21,7 @@ impl History {
         timeline: &dyn Timeline,
         commits: &[Commit],
     ) -> Result<Result<Vec<Amendment>, Conflict>> {
-        let reader = TimelineReader::new(self.get_nodes(), branch, timeline);
+        let reader = TimelineReader::new(self, branch, timeline);
         let mut amendments = invert_commits(commits);
         match retract_copies(self, &reader, commits)? {
             Ok(retractions) => amendments.extend(retractions),

@@ -115,6 +115,16 @@ impl Ancestors {
             || sequence.list_ids().any(|id| self.find_last_position(id) >= Some(position))
     }
 
+    /// Returns each sequence that the set names, with [`Self::find_last_position`].
+    pub(crate) fn list_sequences(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.sequences.iter().copied()
+    }
+
+    /// Returns the memory of the part above the prefix, in bytes.
+    pub(crate) fn get_size(&self) -> usize {
+        size_of_val(&self.ranges[..]) + size_of_val(&self.sequences[..])
+    }
+
     /// Returns the last position up to which the set has every member of `sequence`.
     pub(crate) fn find_last_position(&self, sequence: u64) -> Option<u64> {
         let index = self.sequences.binary_search_by_key(&sequence, |&(first, _)| first).ok()?;

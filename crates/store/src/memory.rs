@@ -13,6 +13,7 @@ use crate::{Chunk, ChunkHash, ChunkStore, Result, StoreError};
 pub struct MemoryStore {
     read_count: Arc<AtomicUsize>,
     chunks: Arc<RwLock<HashMap<ChunkHash, Chunk>>>,
+    read_bytes: Arc<AtomicUsize>,
 }
 
 impl MemoryStore {
@@ -31,6 +32,11 @@ impl MemoryStore {
         self.chunks.read().len()
     }
 
+    /// Returns the total length of the chunks that have been read.
+    pub fn get_read_bytes(&self) -> usize {
+        self.read_bytes.load(Ordering::Relaxed)
+    }
+
     /// Returns all chunks, ordered by hash.
     pub fn list_chunks(&self) -> Vec<Chunk> {
         let mut chunks: Vec<_> = self.chunks.read().values().cloned().collect();
@@ -47,7 +53,9 @@ impl MemoryStore {
 impl ChunkStore for MemoryStore {
     fn get_chunk(&self, hash: &ChunkHash) -> Result<Chunk> {
         self.read_count.fetch_add(1, Ordering::Relaxed);
-        self.chunks.read().get(hash).cloned().ok_or(StoreError::Missing(*hash))
+        let chunk = self.chunks.read().get(hash).cloned().ok_or(StoreError::Missing(*hash))?;
+        self.read_bytes.fetch_add(chunk.bytes().len(), Ordering::Relaxed);
+        Ok(chunk)
     }
 
     fn contains_chunk(&self, hash: &ChunkHash) -> Result<bool> {

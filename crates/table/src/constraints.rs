@@ -4,6 +4,7 @@
 //! constraints need SQL and are evaluated by a higher layer, which reports the same [`Violation`].
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anabranch_tree::NodeStore;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,8 @@ use crate::{
 
 /// Bounds the memory and the messages of a violation, which may involve a whole table.
 const MAX_VIOLATION_ROW_COUNT: usize = 10_000;
+/// Once the violations of one check list this many rows, each further one lists only two.
+const MAX_TOTAL_ROW_COUNT: usize = 250_000;
 
 /// The kind of constraint that rows break. The variant order is part of the protocol: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -65,7 +68,7 @@ pub fn find_violations(
     changes: &[RowChange],
 ) -> Result<Vec<Violation>> {
     let table = after.schema.require_table(table)?;
-    let checker = Checker { nodes, snapshot: after };
+    let checker = Checker::new(nodes, after);
     let mut violations = Vec::new();
     for index in table.indexes.iter().filter(|index| index.is_unique) {
         let cells = list_changed_cells(table, &index.columns, changes, |change| &change.after);
@@ -109,9 +112,21 @@ fn list_changed_cells<'a>(
 pub(crate) struct Checker<'a> {
     pub nodes: &'a NodeStore,
     pub snapshot: &'a Snapshot,
+    /// The number of rows that the violations so far list.
+    listed_row_count: AtomicUsize,
 }
 
-impl Checker<'_> {
+impl<'a> Checker<'a> {
+    pub fn new(nodes: &'a NodeStore, snapshot: &'a Snapshot) -> Self {
+        Self { nodes, snapshot, listed_row_count: AtomicUsize::new(0) }
+    }
+
+    /// Returns the most rows that the next violation lists. Two rows are enough to prove it.
+    fn get_max_row_count(&self) -> usize {
+        let listed_count = self.listed_row_count.load(Ordering::Relaxed);
+        MAX_TOTAL_ROW_COUNT.saturating_sub(listed_count).clamp(2, MAX_VIOLATION_ROW_COUNT)
+    }
+
     /// Checks that at most one row holds `values` in the columns of `index`.
     pub fn check_unique(
         &self,
@@ -119,14 +134,16 @@ impl Checker<'_> {
         index: &Index,
         values: &[Value],
     ) -> Result<Option<Violation>> {
-        let rows = self.find_rows(table, &index.columns, values, MAX_VIOLATION_ROW_COUNT)?;
+        let max_row_count = self.get_max_row_count();
+        let rows = self.find_rows(table, &index.columns, values, max_row_count)?;
         if rows.len() < 2 {
             return Ok(None);
         }
+        self.listed_row_count.fetch_add(rows.len(), Ordering::Relaxed);
         let columns = table.get_column_names(&index.columns);
         let message = format!(
             "UNIQUE constraint failed: {}{} rows of {} have ({}) = ({})",
-            if rows.len() == MAX_VIOLATION_ROW_COUNT { "at least " } else { "" },
+            if rows.len() == max_row_count { "at least " } else { "" },
             rows.len(),
             table.name,
             columns.join(", "),
@@ -150,10 +167,11 @@ impl Checker<'_> {
             return Ok(None);
         }
         let mut rows =
-            self.find_rows(child, &foreign_key.columns, values, MAX_VIOLATION_ROW_COUNT)?;
+            self.find_rows(child, &foreign_key.columns, values, self.get_max_row_count())?;
         if rows.is_empty() {
             return Ok(None);
         }
+        self.listed_row_count.fetch_add(rows.len(), Ordering::Relaxed);
         let columns = child.get_column_names(&foreign_key.columns);
         let message = format!(
             "FOREIGN KEY constraint failed: {} ({}) = ({}) has no matching row in {} ({})",

@@ -12,7 +12,10 @@ use anabranch_tree::{Edit, NodeStore, Tree, VisitTrees};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessPath, Index, IndexId, Key, Result, RootHash, Row, Schema, TableId, TableSchema};
+use crate::{
+    AccessPath, AsValueRef, Index, IndexId, Key, Result, RootHash, Row, Schema, TableId,
+    TableSchema,
+};
 
 /// The number of row changes from which trees are edited in parallel. Below it, starting the
 /// thread pool costs a one-shot process more than it saves.
@@ -215,6 +218,13 @@ fn list_index_edits(table: &TableSchema, index: &Index, changes: &[RowChange]) -
 }
 
 impl RowChange {
+    /// Returns the memory of the change, in bytes.
+    pub fn get_size(&self) -> usize {
+        let cells = self.before.iter().chain(&self.after).flatten();
+        let sizes = cells.map(|cell| size_of_val(cell) + cell.as_value_ref().get_variable_length());
+        size_of::<Self>() + self.key.len() + sizes.sum::<usize>()
+    }
+
     /// Returns whether the change inserts or deletes the row, or changes one of `columns`.
     pub fn affects_columns(&self, table: &TableSchema, columns: &[crate::ColumnId]) -> bool {
         table.has_changed_cells(columns, self.before.as_ref(), self.after.as_ref())

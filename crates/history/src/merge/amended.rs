@@ -10,7 +10,7 @@ use anabranch_table::{ColumnId, Key, SchemaVersion, TableSchema};
 use super::cell::DecodedWrite;
 use crate::changeset::read_row;
 use crate::stamp::{Stamp, find_heads};
-use crate::timeline::TimelineReader;
+use crate::timeline::{SkippedCopies, TimelineReader};
 use crate::{AmendmentKind, CommitId, Result, RowDelta};
 
 /// Whether a write counts.
@@ -88,9 +88,21 @@ pub(crate) fn list_amended_writes(
     key: &Key,
     first_position: u64,
 ) -> Result<Vec<AmendedWrite>> {
+    list_amended_writes_except(reader, version, table, key, first_position, &SkippedCopies::None)
+}
+
+/// Like [`list_amended_writes`], but may leave out the writes that only `skipped` commits amend.
+pub(crate) fn list_amended_writes_except(
+    reader: &TimelineReader,
+    version: SchemaVersion,
+    table: &TableSchema,
+    key: &Key,
+    first_position: u64,
+    skipped: &SkippedCopies,
+) -> Result<Vec<AmendedWrite>> {
+    let read = |position, skipped| read_amendments(reader, version, table, key, position, skipped);
     let mut writes = Vec::new();
-    for ((id, column), amendments) in read_amendments(reader, version, table, key, first_position)?
-    {
+    for ((id, column), amendments) in read(first_position, skipped)? {
         // A log that was restored from a backup can have a graft in place of the target.
         if let Some(target) = reader.find_commit_near(&id, amendments[0].0.position)?
             && target.id == id
@@ -98,10 +110,12 @@ pub(crate) fn list_amended_writes(
             writes.push(AmendedWrite { target, column, amendments });
         }
     }
-    // Earlier amendments of the same writes lie between their targets and `first_position`.
+    // Earlier amendments of the same writes lie between their targets and `first_position`, or were skipped.
     let oldest_position = writes.iter().map(|write| write.target.position).min();
-    if let Some(position) = oldest_position.filter(|&position| position < first_position) {
-        let mut all = read_amendments(reader, version, table, key, position)?;
+    if let Some(position) = oldest_position
+        .filter(|&position| position < first_position || !matches!(skipped, SkippedCopies::None))
+    {
+        let mut all = read(position, &SkippedCopies::None)?;
         for write in &mut writes {
             write.amendments = all.remove(&(write.target.id, write.column)).unwrap_or_default();
             debug_assert!(!write.amendments.is_empty(), "a longer scan lost an amendment");
@@ -116,9 +130,13 @@ fn read_amendments(
     table: &TableSchema,
     key: &Key,
     first_position: u64,
+    skipped: &SkippedCopies,
 ) -> Result<AmendmentLists> {
-    let mut records = reader.list_row_amendments(version, table.id, key, first_position)?;
-    for (stamp, amendments) in reader.list_bulk_amendments(version, table.id, first_position)? {
+    let mut records =
+        reader.list_row_amendments(version, table.id, key, first_position, skipped)?;
+    for (stamp, amendments) in
+        reader.list_bulk_amendments(version, table.id, first_position, skipped)?
+    {
         for (target, kind, before, after) in amendments {
             let get_row = |tree| read_row(reader.nodes, table, tree, key);
             let (before, after) = (get_row(&before)?, get_row(&after)?);

@@ -7,8 +7,9 @@ use anabranch_table::{
 };
 use parking_lot::Mutex;
 
-use super::validate::{list_batches, visit_batches};
+use super::validate::visit_batches;
 use crate::history::get_table;
+use crate::memory::list_batches;
 use crate::{Conflict, History, Result};
 
 /// Returns the violations that `changes`, already applied to `head`, take part in.
@@ -38,11 +39,13 @@ pub(super) fn find_difference_conflicts(
     let context = history.get_context();
     let violations = Mutex::new(find_bulk_violations(context, head, table_id, &before, max_count)?);
     if !table.checks.is_empty() {
-        let batches = list_batches(diff_rows(history.get_nodes(), table, &before, &after));
+        let batches = list_batches(
+            diff_rows(history.get_nodes(), table, &before, &after),
+            RowChange::get_size,
+        );
         let batches = batches.take_while(|_| violations.lock().len() < max_count);
         visit_batches(batches, |batch| -> Result<()> {
-            let changes = batch.into_iter().collect::<Result<Vec<_>, _>>()?;
-            let found = find_check_violations(table, &changes)?;
+            let found = find_check_violations(table, &batch?)?;
             violations.lock().extend(found);
             Ok(())
         })?;

@@ -13,13 +13,13 @@ use super::constraints::{find_change_conflicts, find_difference_conflicts};
 use super::pool::{drop_in_background, run_both};
 use super::rebase::RebasedRows;
 use super::row::RowMerger;
-use super::validate::list_batches;
-use super::window::{BulkWrites, Window, scan_window};
+use super::window::{BulkWrites, Window, scan_long_window};
 use super::{OrConflicts, PARALLEL_ROW_COUNT};
 use crate::base_view::BaseView;
 use crate::changeset::{edit_rows, read_row};
 use crate::effect::{BaseEffect, ImpliedDeltas, TreeEffect, list_implied_deltas, list_overrides};
 use crate::history::get_table;
+use crate::memory::{drain_and_map, list_batches};
 use crate::record::list_row_changes;
 use crate::{BulkWrite, Conflict, Entry, Result, RowDelta, TableWrites};
 
@@ -165,7 +165,7 @@ impl HeadMerger<'_> {
         rebased: &mut RebasedRows,
         is_prepared: bool,
     ) -> Result<BTreeMap<TableId, TableWork>> {
-        let RowMerger { branch, reader, version, .. } = self.rows;
+        let RowMerger { history, branch, reader, version, .. } = self.rows;
         let mut work: BTreeMap<TableId, TableWork> = BTreeMap::new();
         let mut add_rows = |rows: Vec<RowId>, is_rebased: bool| {
             for RowId { table, key } in rows {
@@ -183,12 +183,16 @@ impl HeadMerger<'_> {
         let mut differences = Vec::new();
         if rebased.is_unbounded {
             let first_position = branch.get_first_position(version);
-            let written = scan_window(reader, version, first_position)?;
+            let (written, key_trees) = scan_long_window(history, reader, version, first_position)?;
             add_rows(written.rows, true);
+            for (table, keys) in key_trees {
+                work.entry(table).or_default().differences.push((Tree::default(), keys));
+            }
             differences.extend(written.bulk_writes);
         } else if let Some((first_position, bulk_writes)) = self.find_adoptable_writes()? {
             // The author's tree is the result, except for rows that others have written.
-            let unseen = scan_window(reader, version, first_position)?;
+            let (unseen, mut key_trees) =
+                scan_long_window(history, reader, version, first_position)?;
             let has_bulk_amendment = incoming.bulk_writes.len() > bulk_writes.len();
             if !unseen.has_older_writes && unseen.bulk_writes.is_empty() && !has_bulk_amendment {
                 let is_adopted =
@@ -197,6 +201,8 @@ impl HeadMerger<'_> {
                 for (table, write) in bulk_writes {
                     let work = work.entry(table).or_default();
                     work.differences.push((write.before, current.get_rows_tree(table)));
+                    work.differences
+                        .extend(key_trees.remove(&table).map(|keys| (Tree::default(), keys)));
                     work.adopted_rows = Some(write.after);
                 }
                 return Ok(work);
@@ -298,16 +304,27 @@ impl TableMerger<'_> {
         keys: &[(Key, bool)],
         conflicts: &mut Vec<Conflict>,
     ) -> Result<Vec<RowChange>> {
-        let merge_key = |(key, is_rebased): &(Key, bool)| self.merge_key(key, *is_rebased);
+        let merge_key = |(key, is_rebased): &(Key, bool)| {
+            let outcome = self.merge_key(key, *is_rebased)?;
+            self.rows.reader.budget.reserve(outcome.0.get_size()).map(|()| outcome)
+        };
         let outcomes: Result<Vec<_>> = map_batch(keys, keys.len(), PARALLEL_ROW_COUNT, merge_key);
-        let mut changes = Vec::with_capacity(keys.len());
-        for (change, conflict) in outcomes? {
+        Ok(self.collect_changes(outcomes?, conflicts))
+    }
+
+    fn collect_changes(
+        &self,
+        outcomes: Vec<(RowChange, Option<Conflict>)>,
+        conflicts: &mut Vec<Conflict>,
+    ) -> Vec<RowChange> {
+        let mut changes = Vec::with_capacity(outcomes.len());
+        for (change, conflict) in outcomes {
             conflicts.extend(conflict.filter(|_| conflicts.len() < self.max_conflict_count));
             if change.before != change.after {
                 changes.push(change);
             }
         }
-        Ok(changes)
+        changes
     }
 
     fn merge_key(&self, key: &Key, is_rebased: bool) -> Result<(RowChange, Option<Conflict>)> {
@@ -343,11 +360,17 @@ impl TableMerger<'_> {
         let keys =
             keys.dedup_by(|left, right| matches!((left, right), (Ok(a), Ok(b)) if a.0 == b.0));
         let mut rows = self.start_rows.clone();
-        for batch in list_batches(keys) {
-            let batch = batch.into_iter().collect::<Result<Vec<_>>>()?;
-            rows = edit_rows(nodes, self.base.table, &rows, self.merge_keys(&batch, conflicts)?)?;
-            persist_trees(nodes, [&rows])?;
-            rows = rows.to_stored();
+        let merge_key = |(key, is_rebased): &(Key, bool)| self.merge_key(key, *is_rebased);
+        for batch in list_batches(keys, |(key, _)| key.len()) {
+            let mut batch = batch?;
+            while !batch.is_empty() {
+                let get_size = |(change, _): &(RowChange, _)| change.get_size();
+                let outcomes = drain_and_map(&mut batch, PARALLEL_ROW_COUNT, merge_key, get_size)?;
+                let changes = self.collect_changes(outcomes, conflicts);
+                rows = edit_rows(nodes, self.base.table, &rows, changes)?;
+                persist_trees(nodes, [&rows])?;
+                rows = rows.to_stored();
+            }
         }
         Ok(rows)
     }

@@ -164,7 +164,7 @@ impl History {
         request: MergeRequest,
     ) -> Result<MergeOutcome> {
         let nodes = self.get_nodes();
-        let mut reader = TimelineReader::new(nodes, branch, timeline);
+        let mut reader = TimelineReader::new(self, branch, timeline);
         let commits = placement::place_commits(&reader, request.commits, request.token_ids)?;
         if commits.is_empty() && request.upgrades.is_empty() {
             return Ok(MergeOutcome::Unchanged);
@@ -179,10 +179,12 @@ impl History {
             Some(prepared) if prepared.is_usable(nodes, branch, &entry)? => Some(&prepared.merged),
             _ => None,
         };
+        let late_commits = validate::LateCommits::default();
         let index_commit = |(stamp, commit): &(_, &Commit)| {
             if prepared.is_none() {
-                validate::validate_commit(self, &output, stamp, commit)?;
+                validate::validate_commit(self, &output, &late_commits, stamp, commit)?;
             }
+            reader.budget.reserve(stamp.ancestors.get_size() * commit.count_writes())?;
             let mut records = RecordBlock::with_commit_capacity();
             list_commit_records(stamp, commit, &mut records);
             Ok(records)
@@ -240,7 +242,7 @@ impl History {
         timeline: &dyn Timeline,
         commits: &[Commit],
     ) -> Result<Vec<Commit>> {
-        let reader = TimelineReader::new(self.get_nodes(), branch, timeline);
+        let reader = TimelineReader::new(self, branch, timeline);
         let placed = placement::place_commits(&reader, commits, &[])?;
         Ok(placed.into_iter().map(|accepted| accepted.commit).collect())
     }
@@ -286,7 +288,7 @@ pub(crate) fn index_commits<'a>(
     timeline: &'a dyn Timeline,
     request: MergeRequest,
 ) -> Result<(TimelineReader<'a>, Entry)> {
-    let mut reader = TimelineReader::new(history.get_nodes(), branch, timeline);
+    let mut reader = TimelineReader::new(history, branch, timeline);
     let commits = placement::place_commits(&reader, request.commits, request.token_ids)?;
     let entry = Entry { commits, ..Entry::new(branch, request.time) };
     let mut records = RecordBlock::default();

@@ -38,7 +38,9 @@ pub(super) fn place_commits(
         }
         match lookup.map_or_else(|| assigner.look_up_commit(commit), Ok)? {
             Lookup::Entry => {}
-            Lookup::Present(stamp) => drop(assigner.stamps.insert(stamp.id, stamp)),
+            Lookup::Present(stamp) => {
+                assigner.stamps.insert(stamp.id, stamp);
+            }
             Lookup::Absent(parents) => {
                 assigner.append_commit(commit, parents, token_ids.get(index).copied().flatten());
             }
@@ -195,6 +197,7 @@ impl<'a> PositionAssigner<'a> {
         }
         let mut parents = self.find_parents(commit)?;
         if let Some(stamp) = self.reader.find_commit(&id, self.find_min_position(&parents)?)? {
+            self.reader.budget.reserve(stamp.ancestors.get_size())?;
             return Ok(Lookup::Present(stamp));
         }
         for ParentCommit { stamp, is_header } in &parents.commits {
@@ -248,6 +251,8 @@ impl<'a> PositionAssigner<'a> {
                 let stamp = self.find_parent(&id, search_position)?;
                 stamp.ok_or(HistoryError::UnknownParent { commit: commit.id(), parent: id })?
             };
+            // The ancestors of a commit are at most those of its parents together.
+            self.reader.budget.reserve(stamp.ancestors.get_size())?;
             search_position.get_or_insert(stamp.position);
             let is_header = matches!(parent, Parent::Entry(_));
             parents.commits.push(ParentCommit { stamp, is_header });

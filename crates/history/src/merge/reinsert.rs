@@ -11,6 +11,7 @@ use super::row::RowMerger;
 use crate::Result;
 use crate::history::get_table;
 use crate::stamp::Stamp;
+use crate::timeline::SkippedCopies;
 
 fn is_counted_delete(write: &DecodedWrite) -> bool {
     write.is_delete() && !write.write.kind.is_legacy()
@@ -23,8 +24,12 @@ pub(super) fn has_update_of_deleted_row<'a>(
     row: &RowId,
     writes: impl IntoIterator<Item = &'a DecodedWrite>,
 ) -> Result<bool> {
-    for update in writes.into_iter().filter(|write| write.is_update()) {
-        if has_unseen_delete(rows, update, rows.version, table, row)? {
+    let updates: Vec<_> = writes.into_iter().filter(|write| write.is_update()).collect();
+    if has_unseen_delete(rows, &updates, rows.version, table, row)? {
+        return Ok(true);
+    }
+    for update in updates {
+        if has_unseen_delete_of_sources(rows, update, rows.version, row)? {
             return Ok(true);
         }
     }
@@ -58,10 +63,13 @@ pub(super) fn has_delete_of_updated_base(
 /// restoring a delete.
 pub(super) fn may_delete_older_row(rows: &RowMerger, row: &RowId) -> Result<bool> {
     let (reader, position) = (rows.reader, rows.reader.branch.end_position);
+    let skipped = &SkippedCopies::None;
     for &version in rows.branch.versions.keys().filter(|&&version| version < rows.version) {
-        if reader.may_have_delete(version, row, position)?
-            || !reader.list_row_amendments(version, row.table, &row.key, position)?.is_empty()
-            || !reader.list_bulk_amendments(version, row.table, position)?.is_empty()
+        if reader.may_have_delete(version, row, position, skipped)?
+            || !reader
+                .list_row_amendments(version, row.table, &row.key, position, skipped)?
+                .is_empty()
+            || !reader.list_bulk_amendments(version, row.table, position, skipped)?.is_empty()
         {
             return Ok(true);
         }
@@ -69,30 +77,43 @@ pub(super) fn may_delete_older_row(rows: &RowMerger, row: &RowId) -> Result<bool
     Ok(false)
 }
 
-/// Returns whether commits that `update` did not see have deleted `row` of `version`, or all rows
-/// that its author saw migrated into it.
+/// Returns whether a commit that one of `updates` did not see has deleted `row` of `version`.
 fn has_unseen_delete(
     rows: &RowMerger,
-    update: &DecodedWrite,
+    updates: &[&DecodedWrite],
     version: SchemaVersion,
     table: &TableSchema,
     row: &RowId,
 ) -> Result<bool> {
-    let prefix = update.stamp.ancestors.get_prefix();
-    if rows.reader.may_have_delete(version, row, prefix)? {
-        let writes = rows.list_writes(version, table, &row.key, prefix)?;
-        if writes.iter().any(|it| is_counted_delete(it) && !update.stamp.includes(&it.stamp)) {
-            return Ok(true);
-        }
+    let sets = updates.iter().map(|update| &update.stamp.ancestors);
+    let Some(prefix) = sets.clone().map(|set| set.get_prefix()).min() else { return Ok(false) };
+    if !rows.reader.may_have_delete(version, row, prefix, &rows.reader.find_seen_copies(sets)?)? {
+        return Ok(false);
     }
-    if prefix >= rows.older_write_end_position {
+    let is_unseen = |stamp| updates.iter().any(|update| !update.stamp.includes(stamp));
+    let writes = rows.list_writes(version, table, &row.key, prefix)?;
+    Ok(writes.iter().any(|write| is_counted_delete(write) && is_unseen(&write.stamp)))
+}
+
+/// Returns whether commits that `update` did not see have deleted all rows that its author saw
+/// migrated into `row` of `version`.
+fn has_unseen_delete_of_sources(
+    rows: &RowMerger,
+    update: &DecodedWrite,
+    version: SchemaVersion,
+    row: &RowId,
+) -> Result<bool> {
+    if update.stamp.ancestors.get_prefix() >= rows.older_write_end_position {
         return Ok(false);
     }
     let sources = list_observed_sources(rows, update, version, row)?;
     for source in &sources {
         let previous = SchemaVersion(version.0 - 1);
         let schema = rows.history.get_schema(rows.branch, previous)?;
-        if !has_unseen_delete(rows, update, previous, get_table(&schema, source.table)?, source)? {
+        let table = get_table(&schema, source.table)?;
+        if !has_unseen_delete(rows, &[update], previous, table, source)?
+            && !has_unseen_delete_of_sources(rows, update, previous, source)?
+        {
             return Ok(false);
         }
     }

@@ -11,7 +11,9 @@ use std::collections::BTreeSet;
 use anabranch_table::{Key, MergeRule, Row, RowId, SchemaVersion, TableSchema};
 use parking_lot::Mutex;
 
-use super::amended::{AmendedWrite, list_amended_writes, remove_retracted};
+use super::amended::{
+    AmendedWrite, list_amended_writes, list_amended_writes_except, remove_retracted,
+};
 use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::counter::{add_increments, merge_counter};
 use super::reinsert::{
@@ -24,7 +26,7 @@ use super::writes::WriteReader;
 use crate::base_view::{BaseView, LineageView};
 use crate::effect::Observer;
 use crate::stamp::find_heads;
-use crate::timeline::{TimelineReader, WriteFilter};
+use crate::timeline::{SkippedCopies, TimelineReader, WriteFilter};
 use crate::{Branch, Conflict, ConflictKind, History, Result};
 
 /// The merged row. With a conflict, conflicting cells keep the branch's values.
@@ -65,7 +67,10 @@ impl RowMerger<'_> {
             |position| list_amended_writes(self.reader, self.version, table, key, position);
         let filter = WriteFilter::from_position(end_position);
         let mut incoming = self.get_writes().select_all(self.version, table, key, filter)?;
-        let mut amended = list_amended(find_first_unseen_position(&incoming, end_position))?;
+        let seen = self.reader.find_seen_copies(incoming.iter().map(|it| &it.stamp.ancestors))?;
+        let position = find_first_unseen_position(&incoming, end_position);
+        let mut amended =
+            list_amended_writes_except(self.reader, self.version, table, key, position, &seen)?;
         let base_entry = base.get_row(key)?;
         let is_affecting = |write: &AmendedWrite| {
             write.is_amended_since(end_position) || incoming.iter().any(|it| write.is_stale_for(it))
@@ -116,7 +121,9 @@ impl RowMerger<'_> {
         };
         // A delete has superseded every update of an absent row.
         let includes_overwrites = current.is_some() || !amended.is_empty();
-        let filter = WriteFilter { first_position, includes_overwrites, is_included };
+        let skipped =
+            if is_partial && start_position == end_position { &seen } else { &SkippedCopies::None };
+        let filter = WriteFilter { first_position, includes_overwrites, is_included, skipped };
         let mut writes = self.get_writes().select_all(self.version, table, key, filter)?;
         writes.extend(incoming);
         remove_retracted(&mut writes, &amended, |_| true);

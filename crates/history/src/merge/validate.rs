@@ -1,7 +1,6 @@
 //! Checks an incoming commit against the schema. No commit is trusted: one that passes can be
 //! decoded and evaluated by every later merge and replay.
 
-use std::collections::BTreeSet;
 use std::sync::OnceLock;
 
 use anabranch_migrate::Lineage;
@@ -9,9 +8,11 @@ use anabranch_table::{AsValueRef, ColumnId, Key, RowId, SchemaVersion, TableSche
 use anabranch_tree::Tree;
 use anabranch_tree::bulk::Stage;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 
 use super::window::visit_entries;
+use crate::memory::{BATCH_ITEM_COUNT, list_batches};
 use crate::stamp::Stamp;
 use crate::timeline::TimelineReader;
 use crate::{
@@ -19,8 +20,12 @@ use crate::{
     RowDelta, RowWrite, TableWrites,
 };
 
-/// The number of rows that one task of a bulk check covers.
-pub(super) const BATCH_ROW_COUNT: usize = 4096;
+/// The log's commits that write to an older version, from some position on and ordered by that
+/// version. The validations of one merge share them, so that the log is not read for each commit.
+#[derive(Default)]
+pub(super) struct LateCommits(Mutex<(Option<u64>, Vec<VersionedStamp>)>);
+
+type VersionedStamp = (SchemaVersion, Stamp);
 
 /// A reason why a commit is invalid, or a failure to find out.
 enum Rejection {
@@ -48,6 +53,7 @@ fn reject(error: impl std::fmt::Display) -> Rejection {
 pub(super) fn validate_commit(
     history: &History,
     branch: &Branch,
+    late_commits: &LateCommits,
     stamp: &Stamp,
     commit: &Commit,
 ) -> Result<()> {
@@ -56,7 +62,8 @@ pub(super) fn validate_commit(
         let version = commit.schema_version;
         return Err(HistoryError::ChainMismatch { commit: commit.id(), version });
     }
-    let validator = Validator { history, branch, stamp, oldest_unpulled_write: OnceLock::new() };
+    let validator =
+        Validator { history, branch, late_commits, stamp, oldest_unpulled_write: OnceLock::new() };
     validator.validate_changesets(commit).map_err(|rejection| match rejection {
         Rejection::Invalid(reason) => HistoryError::InvalidCommit { commit: commit.id(), reason },
         Rejection::Failed(error) => error,
@@ -84,6 +91,7 @@ pub(super) fn validate_amendment_targets(
 struct Validator<'a> {
     history: &'a History,
     branch: &'a Branch,
+    late_commits: &'a LateCommits,
     stamp: &'a Stamp,
     oldest_unpulled_write: OnceLock<Option<SchemaVersion>>,
 }
@@ -169,17 +177,25 @@ impl Validator<'_> {
         if !ancestors.is_sparse() || ancestors.get_prefix() >= branch.late_end_position {
             return Ok(None);
         }
-        if let Some(oldest) = self.oldest_unpulled_write.get() {
-            return Ok(*oldest);
+        let mut late = self.late_commits.0.lock();
+        let (first_position, commits) = &mut *late;
+        if first_position.is_none_or(|position| ancestors.get_prefix() < position) {
+            let mut found = Vec::new();
+            visit_entries(self.history.get_nodes(), branch, ancestors.get_prefix(), |entry| {
+                for (stamp, commit) in entry.list_stamped_commits() {
+                    let oldest = commit.get_oldest_written_version();
+                    found.extend(
+                        oldest.filter(|&it| it < branch.get_version()).map(|it| (it, stamp)),
+                    );
+                }
+            })?;
+            found.sort_by_key(|(version, _)| *version);
+            (*first_position, *commits) = (Some(ancestors.get_prefix()), found);
         }
-        let mut versions = BTreeSet::new();
-        visit_entries(self.history.get_nodes(), branch, ancestors.get_prefix(), |entry| {
-            let commits = entry.list_stamped_commits().filter(|(stamp, _)| {
-                stamp.position >= ancestors.get_prefix() && ancestors.contains(stamp)
-            });
-            versions.extend(commits.filter_map(|(_, commit)| commit.get_oldest_written_version()));
-        })?;
-        Ok(*self.oldest_unpulled_write.get_or_init(|| versions.pop_first()))
+        let is_unpulled =
+            |stamp: &Stamp| stamp.position >= ancestors.get_prefix() && ancestors.contains(stamp);
+        let find_oldest = || commits.iter().find(|(_, stamp)| is_unpulled(stamp)).map(|it| it.0);
+        Ok(*self.oldest_unpulled_write.get_or_init(find_oldest))
     }
 
     fn validate_write(
@@ -299,7 +315,7 @@ impl Validator<'_> {
         let nodes = self.history.get_nodes();
         tree.validate(nodes, known_valid).map_err(reject)?;
         // One thread computes a difference. If most rows are new, all threads scan all rows instead.
-        if tree.len() / 2 > known_valid.len() + BATCH_ROW_COUNT as u64 {
+        if tree.len() / 2 > known_valid.len() + BATCH_ITEM_COUNT as u64 {
             let stage = Stage::new(format!("validate {}", table.name));
             let scan = self.history.get_context().start_job().scan_tree(&stage, tree, |rows, _| {
                 while let Some((key, row)) = rows.next()? {
@@ -309,23 +325,11 @@ impl Validator<'_> {
             });
             return scan.map(drop);
         }
-        let differences = known_valid.diff(nodes, tree);
-        visit_batches(list_batches(differences), |batch| {
-            batch.into_iter().try_for_each(|difference| {
-                let difference = difference?;
-                let Some(row) = &difference.after else { return Ok(()) };
-                validate_encoded_row(table, &Key(difference.key), row, true)
-            })
+        let rows = known_valid.diff(nodes, tree).filter_map_ok(|it| Some((Key(it.key), it.after?)));
+        visit_batches(list_batches(rows, |(_, row)| row.len()), |batch| {
+            batch?.iter().try_for_each(|(key, row)| validate_encoded_row(table, key, row, true))
         })
     }
-}
-
-/// Groups `items` into vectors of [`BATCH_ROW_COUNT`].
-pub(super) fn list_batches<T>(items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
-    items.batching(|items| {
-        let batch: Vec<T> = items.take(BATCH_ROW_COUNT).collect();
-        (!batch.is_empty()).then_some(batch)
-    })
 }
 
 /// Visits `batches` in parallel, or on the calling thread if there is only one.

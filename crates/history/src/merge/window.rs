@@ -1,12 +1,18 @@
 //! Lists what the end of the log wrote. Only merges of very many rows need this; the others ask
 //! the timeline about single rows.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anabranch_table::{RowId, SchemaVersion, TableId};
-use anabranch_tree::NodeStore;
+use anabranch_tree::{Edit, NodeStore, Tree, persist_trees};
+use itertools::Itertools;
 
 use super::PreparedMerge;
 use crate::timeline::TimelineReader;
-use crate::{Branch, BulkWrite, Entry, Result, TableWrites};
+use crate::{Branch, BulkWrite, Entry, History, Result, TableWrites};
+
+/// A long window lists at most this many times the rows of the largest write that is not a bulk write.
+const SPILL_FACTOR: usize = 50;
 
 pub(super) type BulkWrites = Vec<(TableId, BulkWrite)>;
 
@@ -53,6 +59,31 @@ pub(super) fn scan_window(
     Ok(window)
 }
 
+/// Like [`scan_window`], in bounded memory. The rows that the window does not list are the keys of the
+/// returned trees, which are written without a sync.
+pub(super) fn scan_long_window(
+    history: &History,
+    reader: &TimelineReader,
+    version: SchemaVersion,
+    first_position: u64,
+) -> Result<(Window, BTreeMap<TableId, Tree>)> {
+    let (nodes, branch) = (reader.nodes, reader.branch);
+    let (mut window, mut key_trees) = (Window::default(), BTreeMap::<TableId, Tree>::new());
+    for entry in list_entries(nodes, branch, first_position)? {
+        window.add_entry(&entry?, version);
+        if window.rows.len() > history.bulk_row_count.saturating_mul(SPILL_FACTOR) {
+            let rows = BTreeSet::from_iter(window.rows.drain(..));
+            for (table, rows) in &rows.into_iter().chunk_by(|row| row.table) {
+                let edits = rows.map(|row| Edit::put(row.key.0, "")).collect_vec();
+                let keys = key_trees.entry(table).or_default().apply(nodes, &edits)?;
+                persist_trees(nodes, [&keys])?;
+                key_trees.insert(table, keys.to_stored());
+            }
+        }
+    }
+    Ok((window, key_trees))
+}
+
 /// Visits the entries of `branch` backward, down to the one that has `first_position`.
 pub(crate) fn visit_entries(
     nodes: &NodeStore,
@@ -60,15 +91,20 @@ pub(crate) fn visit_entries(
     first_position: u64,
     mut visit: impl FnMut(&Entry),
 ) -> Result<()> {
-    let mut entries = branch.read_history(nodes, branch.tip.index)?;
-    let mut position = branch.end_position;
-    while position > first_position
-        && let Some(entry) = entries.next().transpose()?
-    {
-        visit(&entry);
-        position = entry.first_position;
-    }
-    Ok(())
+    list_entries(nodes, branch, first_position)?.try_for_each(|entry| entry.map(|it| visit(&it)))
+}
+
+fn list_entries<'a>(
+    nodes: &NodeStore,
+    branch: &'a Branch,
+    first_position: u64,
+) -> Result<impl Iterator<Item = Result<Entry>> + use<'a>> {
+    let (mut entries, mut position) =
+        (branch.read_history(nodes, branch.tip.index)?, branch.end_position);
+    Ok(std::iter::from_fn(move || {
+        let entry = (position > first_position).then(|| entries.next())??;
+        Some(entry.inspect(|entry| position = entry.first_position))
+    }))
 }
 
 impl PreparedMerge {

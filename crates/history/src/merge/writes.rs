@@ -49,9 +49,12 @@ impl WriteReader<'_> {
         let listed = self.reader.list_row_writes(version, table.id, key, filter)?;
         let decode = |(stamp, write)| DecodedWrite::new(table, stamp, write, false);
         let mut writes = listed.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
-        for (stamp, bulk) in
-            self.reader.list_bulk_writes(version, table.id, filter.first_position)?
-        {
+        for (stamp, bulk) in self.reader.list_bulk_writes(
+            version,
+            table.id,
+            filter.first_position,
+            filter.skipped,
+        )? {
             if !(filter.is_included)(stamp.position, stamp.sequence) {
                 continue;
             }

@@ -1,6 +1,6 @@
 //! Finds the writes that only one side of a merge has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{ColumnId, RowId, SchemaVersion};
 
@@ -10,7 +10,7 @@ use crate::history::get_table;
 use crate::merge::{WriteReader, WriteStatus, list_amended_writes};
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{TimelineReader, WriteFilter};
-use crate::{AmendmentKind, Entry, Origin, Result, RowDelta};
+use crate::{AmendmentKind, Commit, CommitId, Entry, Origin, Result, RowDelta};
 
 /// Some cells of one row.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,17 +55,25 @@ pub(super) struct Sides<'a> {
     writes: WriteReader<'a>,
     /// The incoming commits without descendants, leaving out the resolving commit.
     incoming_tips: Vec<Stamp>,
+    /// The resolving commit and its parts.
+    resolving_ids: BTreeSet<CommitId>,
 }
 
 impl<'a> Sides<'a> {
     /// `reader` has indexed `incoming`, the entry of `merge`.
     pub fn new(merge: &'a ConflictedMerge, reader: &'a TimelineReader, incoming: &Entry) -> Self {
+        let commits = incoming.commits.iter().map(|accepted| &accepted.commit);
+        let resolving = commits.clone().rfind(|it| Some(it.id()) == merge.resolving_commit);
+        let parts = commits.filter(|it| {
+            resolving.is_some_and(|whole| it.is_resolution_part() && it.nonce == whole.nonce)
+        });
+        let resolving_ids: BTreeSet<_> = parts.chain(resolving).map(Commit::id).collect();
         let stamps = incoming.list_stamped_commits().map(|(stamp, _)| stamp);
         let stamps = stamps.filter(|it| !merge.separating_commits.contains(&it.id));
-        let stamps: Vec<_> = stamps.filter(|it| Some(it.id) != merge.resolving_commit).collect();
+        let stamps: Vec<_> = stamps.filter(|it| !resolving_ids.contains(&it.id)).collect();
         let incoming_tips = find_heads(stamps.iter(), |it| it).into_iter().cloned().collect();
         let writes = WriteReader { history: merge.history, branch: merge.merged, reader };
-        Self { merge, writes, incoming_tips }
+        Self { merge, writes, incoming_tips, resolving_ids }
     }
 
     /// Returns a position below which no commit belongs to `side` alone.
@@ -78,7 +86,7 @@ impl<'a> Sides<'a> {
     fn find_side(&self, stamp: &Stamp) -> Option<Side> {
         let incoming_side = self.merge.incoming_side;
         if stamp.position >= self.merge.branch.end_position {
-            return (Some(stamp.id) != self.merge.resolving_commit).then_some(incoming_side);
+            return (!self.resolving_ids.contains(&stamp.id)).then_some(incoming_side);
         }
         let is_common = self.incoming_tips.iter().any(|tip| tip.descends_from(stamp));
         (!is_common).then_some(incoming_side.to_opposite())

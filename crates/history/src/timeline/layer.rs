@@ -11,7 +11,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use serde::Serialize;
 
-use super::RecordVisitor;
+use super::{Lookup, RecordVisitor};
 use crate::Result;
 
 /// The length of the big-endian position that ends every record key.
@@ -40,6 +40,19 @@ impl RecordBlock {
         self.bytes.extend_from_slice(subject);
         self.bytes.extend_from_slice(&position.to_be_bytes());
         append_encoded(value, &mut self.bytes);
+        self.add_slot(subject, position, offset);
+    }
+
+    /// Adds a record that [`Layer::list_records`] returned.
+    pub fn add_encoded(&mut self, key: &[u8], value: &[u8]) {
+        let (offset, (subject, position)) = (self.bytes.len(), decode_record_key(key));
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value);
+        self.add_slot(subject, position, offset);
+    }
+
+    /// Indexes the record from `offset` to the end of the block.
+    fn add_slot(&mut self, subject: &[u8], position: u64, offset: usize) {
         self.slots.push(Slot {
             subject_hash: hash_subject(subject),
             position,
@@ -65,6 +78,11 @@ impl RecordBlock {
 /// Returns the key of the record of `subject` at `position`.
 pub(crate) fn encode_record_key(subject: &[u8], position: u64) -> Vec<u8> {
     [subject, &position.to_be_bytes()].concat()
+}
+
+/// Returns the subject and the position of a record's key.
+pub(crate) fn decode_record_key(key: &[u8]) -> (&[u8], u64) {
+    key.split_last_chunk().map_or((key, 0), |(subject, last)| (subject, u64::from_be_bytes(*last)))
 }
 
 fn hash_subject(subject: &[u8]) -> u32 {
@@ -190,19 +208,25 @@ impl Layer {
     }
 }
 
-/// Visits the values of `subject` at `first_position` or later. `layers` are given oldest first.
+/// Visits the values that `lookup` selects. `layers` are given oldest first.
 pub(crate) fn scan_layers<'a>(
     layers: impl IntoIterator<Item = &'a Layer>,
-    subject: &[u8],
-    first_position: u64,
+    lookup: &Lookup,
     visit: RecordVisitor,
 ) -> Result<()> {
-    let hash = hash_subject(subject);
-    for layer in layers.into_iter().filter(|layer| first_position < layer.get_end_position()) {
-        for slot in layer.find_slots(hash, first_position) {
-            let (record_subject, rest) =
-                layer.get_record(slot).split_at(slot.subject_length as usize);
-            if record_subject == subject {
+    let (hash, mut first_position) = (hash_subject(lookup.subject), lookup.first_position);
+    for layer in layers {
+        if layer.get_end_position() <= first_position {
+            continue;
+        }
+        let mut slots = layer.find_slots(hash, first_position);
+        while let Some(slot) = slots.next() {
+            if let Some(end_position) = lookup.skipped.find_range_end(slot.position) {
+                (first_position, slots) = (end_position, layer.find_slots(hash, end_position));
+                continue;
+            }
+            let (subject, rest) = layer.get_record(slot).split_at(slot.subject_length as usize);
+            if subject == lookup.subject {
                 visit(&rest[POSITION_LENGTH..])?;
             }
         }

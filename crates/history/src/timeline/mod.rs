@@ -4,12 +4,14 @@
 //! [`WriteIndex`]; a clone indexes the end of its log on demand with a [`LogTimeline`]. Both hold
 //! the same records, so the merge cannot tell them apart.
 
+mod copies;
 mod layer;
 mod log_timeline;
 mod reader;
 mod records;
 mod write_index;
 
+pub(crate) use copies::{Excerpt, SkippedCopies};
 use layer::scan_layers;
 pub(crate) use layer::{Layer, RecordBlock};
 pub use log_timeline::LogTimeline;
@@ -23,15 +25,28 @@ use anabranch_tree::NodeStore;
 /// Receives the encoded value of each record that a scan finds.
 pub type RecordVisitor<'a> = &'a mut dyn FnMut(&[u8]) -> Result<()>;
 
+/// Selects the records of `subject` at `first_position` or later.
+pub struct Lookup<'a> {
+    subject: &'a [u8],
+    first_position: u64,
+    skipped: &'a SkippedCopies,
+}
+
+impl Lookup<'_> {
+    /// Returns the first position at which the records of the commits copied from `source` are needed.
+    fn get_first_position_of(&self, source: u64) -> u64 {
+        self.first_position.max(self.skipped.get_end_position(source))
+    }
+}
+
 /// A source of history records for one branch. A record's key is a subject and a position.
 pub trait Timeline: Sync {
-    /// Visits the records of `subject` at `first_position` or later, oldest first.
+    /// Visits the records that `lookup` selects, oldest first.
     fn scan(
         &self,
         nodes: &NodeStore,
         branch: &Branch,
-        subject: &[u8],
-        first_position: u64,
+        lookup: &Lookup,
         visit: RecordVisitor,
     ) -> Result<()>;
 

@@ -3,17 +3,20 @@
 use anabranch_base::{decode, decode_prefix};
 use anabranch_table::{Key, RowId, SchemaVersion, TableId};
 use anabranch_tree::NodeStore;
+use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 
+use super::copies::CopiedRanges;
 use super::records::{
-    BulkAmendment, GRAFT_SUBJECT, RowAmendment, encode_amendment_subject, encode_bulk_subject,
-    encode_commit_subject, encode_copy_subject, encode_delete_subject, encode_observer_subject,
-    encode_relocation_subject, encode_sequence_subject, encode_unlisted_subject,
-    encode_write_subject,
+    BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, RowAmendment, encode_amendment_subject,
+    encode_bulk_subject, encode_commit_subject, encode_copy_subject, encode_delete_subject,
+    encode_observer_subject, encode_relocation_subject, encode_sequence_subject,
+    encode_unlisted_subject, encode_write_subject,
 };
-use super::{Layer, RecordVisitor, Timeline, scan_layers};
+use super::{Layer, Lookup, SkippedCopies, Timeline, scan_layers};
+use crate::memory::MemoryBudget;
 use crate::stamp::{Sequence, Stamp};
-use crate::{Branch, BulkWrite, CommitId, Result, RowWrite};
+use crate::{Ancestors, Branch, BulkWrite, CommitId, History, Result, RowWrite};
 
 const RECORD_NAME: &str = "history record";
 
@@ -26,12 +29,19 @@ pub(crate) struct WriteFilter<'a> {
     pub includes_overwrites: bool,
     /// Receives the position and the sequence of each write, before the write is decoded.
     pub is_included: &'a dyn Fn(u64, Sequence) -> bool,
+    /// Commits whose writes `is_included` rejects anyway.
+    pub skipped: &'a SkippedCopies,
 }
 
 impl WriteFilter<'_> {
     /// Selects every write at `first_position` or later.
     pub fn from_position(first_position: u64) -> Self {
-        Self { first_position, includes_overwrites: true, is_included: &|_, _| true }
+        Self {
+            first_position,
+            includes_overwrites: true,
+            is_included: &|_, _| true,
+            skipped: &SkippedCopies::None,
+        }
     }
 }
 
@@ -43,32 +53,77 @@ pub(crate) struct TimelineReader<'a> {
     pub timeline: &'a dyn Timeline,
     /// The records of the incoming commits.
     pub incoming: Layer,
+    /// The budget of the merge that the lookups belong to.
+    pub budget: MemoryBudget,
+    copied_ranges: RwLock<CopiedRanges>,
 }
 
 impl<'a> TimelineReader<'a> {
-    pub fn new(nodes: &'a NodeStore, branch: &'a Branch, timeline: &'a dyn Timeline) -> Self {
-        Self { nodes, branch, timeline, incoming: Layer::default() }
+    pub fn new(history: &'a History, branch: &'a Branch, timeline: &'a dyn Timeline) -> Self {
+        Self {
+            nodes: history.get_nodes(),
+            branch,
+            timeline,
+            incoming: Layer::default(),
+            budget: MemoryBudget::new(history.max_merge_size),
+            copied_ranges: RwLock::new(CopiedRanges::new(branch.end_position, Vec::new())),
+        }
     }
 
-    fn visit_values(
+    /// Returns the values that `lookup` and `is_included` select.
+    fn select_values<T: DeserializeOwned>(
         &self,
-        subject: &[u8],
-        first_position: u64,
-        visit: RecordVisitor,
-    ) -> Result<()> {
-        if first_position < self.branch.end_position {
-            self.timeline.scan(self.nodes, self.branch, subject, first_position, visit)?;
+        lookup: Lookup,
+        is_included: impl Fn(&[u8]) -> Result<bool>,
+    ) -> Result<Vec<T>> {
+        let (mut values, mut total_size) = (Vec::new(), 0);
+        let visit = &mut |value: &[u8]| {
+            if is_included(value)? {
+                let size = size_of::<T>() + value.len();
+                total_size += size;
+                self.budget.reserve(size)?;
+                values.push(decode(RECORD_NAME, value)?);
+            }
+            Ok(())
+        };
+        if lookup.first_position < self.branch.end_position {
+            self.timeline.scan(self.nodes, self.branch, &lookup, visit)?;
         }
-        scan_layers([&self.incoming], subject, first_position, visit)
+        scan_layers([&self.incoming], &lookup, visit)?;
+        // The caller drops the values when it has evaluated one row.
+        self.budget.release(total_size);
+        Ok(values)
     }
 
     fn scan<T: DeserializeOwned>(&self, subject: &[u8], first_position: u64) -> Result<Vec<T>> {
-        let mut values = Vec::new();
-        self.visit_values(subject, first_position, &mut |value| {
-            values.push(decode(RECORD_NAME, value)?);
-            Ok(())
-        })?;
-        Ok(values)
+        self.scan_except(subject, first_position, &SkippedCopies::None)
+    }
+
+    fn scan_except<T: DeserializeOwned>(
+        &self,
+        subject: &[u8],
+        first_position: u64,
+        skipped: &SkippedCopies,
+    ) -> Result<Vec<T>> {
+        self.select_values(Lookup { subject, first_position, skipped }, |_| Ok(true))
+    }
+
+    /// Returns copied commits of the log that each of `sets` contains.
+    pub fn find_seen_copies<'b>(
+        &self,
+        sets: impl Iterator<Item = &'b Ancestors> + Clone,
+    ) -> Result<SkippedCopies> {
+        let names_log_commit = |set: &&Ancestors| {
+            set.list_sequences().any(|(first, _)| first < self.branch.end_position)
+        };
+        let oldest = sets.clone().min_by_key(|set| set.get_prefix()).filter(names_log_commit);
+        let Some(oldest) = oldest else { return Ok(SkippedCopies::None) };
+        let prefix = oldest.get_prefix();
+        if prefix < self.copied_ranges.read().first_position {
+            let ranges = self.scan_except(COPIED_RANGE_SUBJECT, prefix, &SkippedCopies::All)?;
+            *self.copied_ranges.write() = CopiedRanges::new(prefix, ranges);
+        }
+        Ok(self.copied_ranges.read().find_common(oldest, sets).unwrap_or(SkippedCopies::None))
     }
 
     pub fn list_row_writes(
@@ -81,14 +136,14 @@ impl<'a> TimelineReader<'a> {
         let mut writes = Vec::<(Stamp, RowWrite)>::new();
         for is_overwrite in [false].into_iter().chain(filter.includes_overwrites.then_some(true)) {
             let subject = encode_write_subject(version, table, key, is_overwrite);
-            self.visit_values(&subject, filter.first_position, &mut |value| {
+            let WriteFilter { first_position, skipped, .. } = filter;
+            let lookup = Lookup { subject: &subject, first_position, skipped };
+            let found = self.select_values(lookup, |value| {
                 // These are the first fields of the stamp.
                 let (position, sequence) = decode_prefix(RECORD_NAME, value)?;
-                if (filter.is_included)(position, sequence) {
-                    writes.push(decode(RECORD_NAME, value)?);
-                }
-                Ok(())
+                Ok((filter.is_included)(position, sequence))
             })?;
+            if writes.is_empty() { writes = found } else { writes.extend(found) }
         }
         writes.sort_by_key(|(stamp, _)| stamp.position);
         Ok(writes)
@@ -99,8 +154,9 @@ impl<'a> TimelineReader<'a> {
         version: SchemaVersion,
         table: TableId,
         first_position: u64,
+        skipped: &SkippedCopies,
     ) -> Result<Vec<(Stamp, BulkWrite)>> {
-        self.scan_bulk(&encode_bulk_subject(version, table), first_position)
+        self.scan_bulk(&encode_bulk_subject(version, table), first_position, skipped)
     }
 
     /// Returns whether a commit deleted `row` or wrote its table in bulk. It reads no update of the
@@ -110,10 +166,11 @@ impl<'a> TimelineReader<'a> {
         version: SchemaVersion,
         row: &RowId,
         first_position: u64,
+        skipped: &SkippedCopies,
     ) -> Result<bool> {
         let subject = encode_delete_subject(version, row.table, &row.key);
-        Ok(!self.scan::<()>(&subject, first_position)?.is_empty()
-            || !self.list_bulk_writes(version, row.table, first_position)?.is_empty())
+        Ok(!self.scan_except::<()>(&subject, first_position, skipped)?.is_empty()
+            || !self.list_bulk_writes(version, row.table, first_position, skipped)?.is_empty())
     }
 
     /// Returns the writes of kind [`crate::WriteKind::Copy`] with `identity`, retracted or not.
@@ -131,10 +188,11 @@ impl<'a> TimelineReader<'a> {
         &self,
         subject: &[u8],
         first_position: u64,
+        skipped: &SkippedCopies,
     ) -> Result<Vec<T>> {
         let is_timeline_empty = first_position >= self.branch.bulk_end_position;
         let skipped_position = if is_timeline_empty { self.branch.end_position } else { 0 };
-        self.scan(subject, first_position.max(skipped_position))
+        self.scan_except(subject, first_position.max(skipped_position), skipped)
     }
 
     pub fn list_row_amendments(
@@ -143,8 +201,10 @@ impl<'a> TimelineReader<'a> {
         table: TableId,
         key: &Key,
         first_position: u64,
+        skipped: &SkippedCopies,
     ) -> Result<Vec<(Stamp, Vec<RowAmendment>)>> {
-        self.scan(&encode_amendment_subject(version, table, Some(key)), first_position)
+        let subject = encode_amendment_subject(version, table, Some(key));
+        self.scan_except(&subject, first_position, skipped)
     }
 
     pub fn list_bulk_amendments(
@@ -152,8 +212,9 @@ impl<'a> TimelineReader<'a> {
         version: SchemaVersion,
         table: TableId,
         first_position: u64,
+        skipped: &SkippedCopies,
     ) -> Result<Vec<(Stamp, Vec<BulkAmendment>)>> {
-        self.scan_bulk(&encode_amendment_subject(version, table, None), first_position)
+        self.scan_bulk(&encode_amendment_subject(version, table, None), first_position, skipped)
     }
 
     /// Finds a commit, or else its graft. A clone reads its log as far back as a lookup reaches, so
@@ -182,7 +243,7 @@ impl<'a> TimelineReader<'a> {
     }
 
     pub fn has_grafts(&self, first_position: u64) -> Result<bool> {
-        Ok(!self.scan::<()>(GRAFT_SUBJECT, first_position)?.is_empty())
+        Ok(!self.scan_except::<()>(GRAFT_SUBJECT, first_position, &SkippedCopies::All)?.is_empty())
     }
 
     /// Returns whether a later commit belongs to the sequence of `stamp`.

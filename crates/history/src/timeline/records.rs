@@ -8,6 +8,7 @@
 //! | `B` version table             | The stamp and the bulk write of a commit           |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
 //! | `G`                           | None: the commit at this position is a graft       |
+//! | `N`                           | A source, and the range of its commits from here   |
 //! | `A` version table key         | The stamp and a commit's amendments of that row    |
 //! | `D` version table             | The same for its amendments of whole bulk writes   |
 //! | `K` version identity          | The stamp and the key of a copy of that row        |
@@ -24,6 +25,7 @@ use std::collections::BTreeMap;
 use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId};
 use anabranch_tree::Tree;
 
+use super::copies::list_copied_ranges;
 use super::layer::RecordBlock;
 use crate::effect::Observer;
 use crate::stamp::Stamp;
@@ -41,6 +43,7 @@ pub(super) type BulkAmendment = (CommitId, AmendmentKind, Tree, Tree);
 type ObserverLists = BTreeMap<Vec<u8>, Vec<(SchemaVersion, RowId)>>;
 
 pub(super) const GRAFT_SUBJECT: &[u8] = b"G";
+pub(super) const COPIED_RANGE_SUBJECT: &[u8] = b"N";
 
 fn encode_subject(tag: u8, version: SchemaVersion, table: TableId, key: &[u8]) -> Vec<u8> {
     [&[tag][..], &version.0.to_be_bytes(), &table.0.to_be_bytes(), key].concat()
@@ -195,6 +198,9 @@ pub(crate) fn list_entry_records(entry: &Entry, records: &mut RecordBlock) {
 
 /// Appends the records of one entry that are not those of its commits.
 pub(crate) fn list_effect_records(entry: &Entry, records: &mut RecordBlock) {
+    for (source, range) in list_copied_ranges(entry) {
+        records.add_record(COPIED_RANGE_SUBJECT, range.start, &(source, range));
+    }
     // Only an entry with commits relocates rows, so it has a last position.
     let position = entry.get_end_position().saturating_sub(1);
     let mut observers = ObserverLists::new();

@@ -7,17 +7,18 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use anabranch_base::Record;
-use anabranch_tree::{Direction, Edit, NodeStore, Tree, VisitTrees, persist_trees};
+use anabranch_tree::{Direction, Edit, NodeStore, Tree, TreeBuilder, VisitTrees, persist_trees};
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::layer::{RecordBlock, encode_record_key};
-use super::{Layer, RecordVisitor, Timeline, list_entry_records, scan_layers};
+use super::layer::{RecordBlock, decode_record_key, encode_record_key};
+use super::{Layer, Lookup, RecordVisitor, Timeline, list_entry_records, scan_layers};
+use crate::memory::MAX_UNPERSISTED_SIZE;
 use crate::{Branch, Entry, Result};
 
-/// The number of entries whose records one tree edit adds or removes.
-const ENTRY_BATCH_SIZE: usize = 4096;
+/// Removing a record rewrites a leaf, and costs about as much as copying this many records.
+const REMOVAL_COST: u64 = 16;
 /// A layer with more records is not merged again, because every push would wait for that.
 const MAX_MERGED_RECORD_COUNT: usize = 32_768;
 
@@ -95,13 +96,11 @@ impl WriteIndex {
     /// Derives the whole index of `branch` from its log, and writes it without a sync.
     pub fn rebuild(nodes: &NodeStore, branch: &Branch) -> Result<StoredWriteIndex> {
         let mut index = Self::default();
-        let entries = branch.read_entries(nodes, 1..=u64::MAX, Direction::Forward)?;
-        for batch in &entries.chunks(ENTRY_BATCH_SIZE) {
-            for entry in batch {
-                index.add_entry(&entry?);
-            }
+        for batch in branch.read_entry_batches(nodes, 1..=u64::MAX, Direction::Forward)? {
+            batch?.iter().for_each(|entry| index.add_entry(entry));
             index = index.flush(nodes)?.into();
-            persist_trees(nodes, std::slice::from_ref(&index.stored.tree))?;
+            persist_trees(nodes, [&index.stored.tree])?;
+            index.stored.tree = index.stored.tree.to_stored();
         }
         Ok(index.stored)
     }
@@ -109,20 +108,36 @@ impl WriteIndex {
     /// Returns the index of `branch` as it was at the entry with `index`.
     pub fn rewind(&self, nodes: &NodeStore, branch: &Branch, index: u64) -> Result<Self> {
         let mut stored = self.flush(nodes)?;
-        let entries = branch.read_entries(nodes, index + 1..=u64::MAX, Direction::Backward)?;
-        for batch in &entries.chunks(ENTRY_BATCH_SIZE) {
+        let removed_count = branch.count_commits_after(nodes, index)?;
+        stored.end_position = branch.end_position - removed_count;
+        if removed_count * REMOVAL_COST > branch.end_position {
+            stored.tree = copy_records_below(nodes, &stored.tree, stored.end_position)?;
+            return Ok(stored.into());
+        }
+        for batch in branch.read_entry_batches(nodes, index + 1..=u64::MAX, Direction::Backward)? {
             let mut records = RecordBlock::default();
-            for entry in batch {
-                let entry = entry?;
-                list_entry_records(&entry, &mut records);
-                stored.end_position = entry.first_position;
-            }
+            batch?.iter().for_each(|entry| list_entry_records(entry, &mut records));
             let mut edits = list_insertions(Layer::new(records, u64::MAX).list_records());
             edits.iter_mut().for_each(|edit| edit.value = None);
             stored.tree = stored.tree.apply(nodes, &edits)?;
+            if stored.tree.get_unpersisted_bytes() > MAX_UNPERSISTED_SIZE {
+                persist_trees(nodes, [&stored.tree])?;
+                stored.tree = stored.tree.to_stored();
+            }
         }
         Ok(stored.into())
     }
+}
+
+/// Returns a tree of the records of `tree` below `end_position`, written without a sync.
+fn copy_records_below(nodes: &NodeStore, tree: &Tree, end_position: u64) -> Result<Tree> {
+    let (mut cursor, mut builder) = (tree.scan(nodes), TreeBuilder::new(nodes));
+    while let Some((key, value)) = cursor.next()? {
+        if decode_record_key(key).1 < end_position {
+            builder.push(key, value)?;
+        }
+    }
+    Ok(builder.finish()?)
 }
 
 impl Timeline for WriteIndex {
@@ -134,20 +149,25 @@ impl Timeline for WriteIndex {
         &self,
         nodes: &NodeStore,
         _branch: &Branch,
-        subject: &[u8],
-        first_position: u64,
+        lookup: &Lookup,
         visit: RecordVisitor,
     ) -> Result<()> {
+        let &Lookup { subject, first_position, skipped } = lookup;
         if first_position < self.stored.end_position {
             let first = encode_record_key(subject, first_position);
             let last = encode_record_key(subject, u64::MAX);
             let (start, end) = (Bound::Included(&first[..]), Bound::Included(&last[..]));
             let mut cursor = self.stored.tree.range(nodes, start, end, Direction::Forward);
-            while let Some((_, value)) = cursor.next()? {
-                visit(value)?;
+            while let Some((key, value)) = cursor.next()? {
+                let Some(position) = skipped.find_range_end(decode_record_key(key).1) else {
+                    visit(value)?;
+                    continue;
+                };
+                let next = encode_record_key(subject, position);
+                cursor.seek(Bound::Included(&next), end, Direction::Forward);
             }
         }
-        scan_layers(self.layers.iter().map(|layer| &**layer), subject, first_position, visit)
+        scan_layers(self.layers.iter().map(|layer| &**layer), lookup, visit)
     }
 }
 

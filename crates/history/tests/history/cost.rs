@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anabranch_base::encode;
 use anabranch_history::{
-    Branch, Commit, CommitContent, History, HistoryError, LogTimeline, MergeOutcome, MergeRequest,
-    Parent, RecordVisitor, Side, Timeline, Verdict,
+    Branch, Commit, CommitContent, History, HistoryError, LogTimeline, Lookup, MergeOutcome,
+    MergeRequest, Parent, RecordVisitor, Side, Timeline, Verdict,
 };
 use anabranch_store::MemoryStore;
 use anabranch_tree::{BulkContext, NodeStore};
@@ -14,21 +14,20 @@ use anabranch_tree::{BulkContext, NodeStore};
 use crate::fixture::{Database, describe_commit};
 
 #[derive(Default)]
-struct CountingTimeline {
-    inner: LogTimeline,
-    record_count: AtomicUsize,
+pub struct CountingTimeline<T = LogTimeline> {
+    pub inner: T,
+    pub record_count: AtomicUsize,
 }
 
-impl Timeline for CountingTimeline {
+impl<T: Timeline> Timeline for CountingTimeline<T> {
     fn scan(
         &self,
         nodes: &NodeStore,
         branch: &Branch,
-        subject: &[u8],
-        first_position: u64,
+        lookup: &Lookup,
         visit: RecordVisitor,
     ) -> Result<(), HistoryError> {
-        self.inner.scan(nodes, branch, subject, first_position, &mut |value| {
+        self.inner.scan(nodes, branch, lookup, &mut |value| {
             self.record_count.fetch_add(1, Ordering::Relaxed);
             visit(value)
         })
@@ -49,7 +48,7 @@ fn late_commit_reads_the_same_number_of_records_however_often_its_row_was_writte
         for _ in 0..update_count {
             new = new.execute("UPDATE t SET n = n + 1, time = time + 1, owner = owner + 1");
         }
-        let (history, timeline) = (&new.history, CountingTimeline::default());
+        let (history, timeline) = (&new.history, <CountingTimeline>::default());
         let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
         let Ok(MergeOutcome::Merged(merged)) = history.merge(&new.branch, &timeline, request)
         else {
@@ -138,7 +137,7 @@ fn resolving_conflicts_reads_records_in_proportion_to_their_number() {
         let Database { history, branch } = base.execute("UPDATE t SET owner = 'theirs'");
         let parents = vec![Parent::Entry(branch.get_tip()), commits[0].to_parent()];
         let header = describe_commit(&branch, parents, 0);
-        let timeline = CountingTimeline::default();
+        let timeline = <CountingTimeline>::default();
         for (side, expected) in [(Side::Ours, &base.merge(commits[0].clone()).branch), (Side::Theirs, &branch)] {
             let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
             let outcome = history.merge_and_resolve(&branch, &timeline, request, &header, side);

@@ -1,6 +1,7 @@
 //! Tests of commits, log entries and the merge through the public API.
 
 mod ancestry;
+mod branch_cost;
 mod cost;
 mod fixture;
 mod hostile;

@@ -160,10 +160,14 @@ impl Pipeline {
     }
 
     fn admit_push(&self) -> Result<OwnedSemaphorePermit> {
+        self.require_free_memory().and_then(|()| self.admit_job())
+    }
+
+    fn require_free_memory(&self) -> Result<()> {
         if self.is_memory_exhausted.load(Ordering::Relaxed) {
             return Err(ServerError::create_unavailable("the leader's checkpoint is overdue"));
         }
-        self.admit_job()
+        Ok(())
     }
 
     fn queue_job(&self, job: Job) -> Result<()> {

@@ -111,6 +111,7 @@ impl Context {
         if !is_current && !is_planted {
             return Ok(Some(PushVerdict::VersionMismatch));
         }
+        self.pipeline.require_free_memory()?;
         state.check_unfrozen(&path.database)?;
         let push_epoch =
             database.clones.get_push_epoch(self.storage.get_nodes(), &clone.get_fence_id())?;

@@ -31,6 +31,10 @@ use crate::Config;
 use crate::error::{Result, ServerError};
 use crate::state::{DatabaseReference, State};
 
+/// One merge may hold this fraction of `request_memory_mib` in rows. Five merges can run at once, and
+/// each also has its rows encoded in tree nodes.
+const MERGE_MEMORY_DIVISOR: usize = 4;
+
 pub(crate) struct Storage {
     pub view: SharedView,
     /// Reads and writes trees through a store that repairs damaged chunks.
@@ -59,7 +63,14 @@ impl Storage {
         let bulk = bulk
             .with_thread_count(config.limits.upgrade_thread_count.unwrap_or(default_thread_count));
         let (leases, checkpoint_root) = Default::default();
-        Ok(Self { view, history: History::new(bulk), repairer, leases, checkpoint_root })
+        Ok(Self {
+            view,
+            history: History::new(bulk)
+                .with_max_merge_size(config.limits.get_request_memory() / MERGE_MEMORY_DIVISOR),
+            repairer,
+            leases,
+            checkpoint_root,
+        })
     }
 
     /// Returns the store itself, whose reads are never repaired. Untrusted hashes are looked up here.

@@ -6,6 +6,7 @@ mod clone;
 mod damage;
 mod faults;
 mod fuzzing;
+mod memory;
 mod operations;
 mod sync;
 mod upgrade;

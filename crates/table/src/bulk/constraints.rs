@@ -22,6 +22,7 @@ use crate::{
 const ROW_CHECK_COST: u64 = 256;
 const MIN_ROW_CHECK_COUNT: u64 = 4096;
 const BATCH_SIZE: usize = 4096;
+const BATCH_BYTES: usize = 4 << 20;
 
 /// Returns at most `limit` violations that the change of the primary tree of `table` from `before`
 /// to its tree in `after` causes. The cost follows the difference, up to that of
@@ -42,7 +43,13 @@ pub fn find_bulk_violations(
     let mut changes = diff_rows(context.nodes(), schema, before, &rows);
     let mut change_count = 0;
     while violations.len() < limit {
-        let batch = changes.by_ref().take(BATCH_SIZE).collect::<Result<Vec<_>>>()?;
+        let (mut batch, mut size) = (Vec::new(), 0);
+        while batch.len() < BATCH_SIZE
+            && size < BATCH_BYTES
+            && let Some(change) = changes.next()
+        {
+            size += batch.push_mut(change?).get_size();
+        }
         change_count += batch.len() as u64;
         if batch.is_empty() {
             break;
@@ -86,7 +93,7 @@ pub(super) struct ConstraintScanner<'a> {
 
 impl<'a> ConstraintScanner<'a> {
     pub fn new(context: &'a BulkContext, snapshot: &'a Snapshot, limit: usize) -> Self {
-        let checker = Checker { nodes: context.nodes(), snapshot };
+        let checker = Checker::new(context.nodes(), snapshot);
         Self { context, checker, limit, violations: Vec::new() }
     }
 
@@ -109,7 +116,7 @@ impl<'a> ConstraintScanner<'a> {
     }
 
     fn scan_foreign_key(&mut self, child: &TableSchema, key: &ForeignKey) -> Result<()> {
-        let Checker { nodes, snapshot } = self.checker;
+        let Checker { nodes, snapshot, .. } = self.checker;
         let parent = snapshot.schema.require_table(key.parent_table)?;
         let (child_path, child_columns) = child.require_prefix_path(&key.columns)?;
         let (parent_path, parent_columns) = parent.require_prefix_path(&key.parent_columns)?;

@@ -1,0 +1,150 @@
+//! The work of merging a fleet's log into a branch and back, counted in records and bytes.
+
+use std::sync::Arc;
+
+use anabranch_base::Record;
+use anabranch_history::{
+    Commit, CommitContent, History, LogTimeline, MergeOutcome, MergeRequest, Merged, Parent,
+    Timeline, WriteIndex,
+};
+use anabranch_store::MemoryStore;
+use anabranch_tree::{BulkContext, Direction, NodeStore};
+
+use crate::cost::CountingTimeline;
+use crate::fixture::{Database, describe_commit, merge};
+
+const CLONE_COUNT: usize = 50;
+const ROUND_COUNT: usize = 16;
+const SCHEMA: &str =
+    "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, last INTEGER MERGE LATEST)";
+
+/// A remote whose clones each make two commits and sync, in turn. All of them write row 0.
+struct Fleet {
+    store: Arc<MemoryStore>,
+    main: Database,
+    clones: Vec<Database>,
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let store = Arc::new(MemoryStore::default());
+        let main = Database { history: open_history(&store), branch: Default::default() };
+        let rows: Vec<_> = (0..CLONE_COUNT + 2).map(|id| format!("({id}, 0, 0)")).collect();
+        let main =
+            main.migrate(SCHEMA).execute(&format!("INSERT INTO t VALUES {}", rows.join(", ")));
+        Self { store, clones: vec![main.clone(); CLONE_COUNT], main }
+    }
+
+    /// Lets each clone sync once, and returns a copy of the new entries.
+    fn run_round(&mut self) -> Vec<Commit> {
+        let index = self.main.branch.get_tip().index;
+        for (id, clone) in (2..).zip(&mut self.clones) {
+            let sql = format!(
+                "UPDATE t SET n = n + 1 WHERE id = {id}; UPDATE t SET last = last + {id} WHERE id = 0"
+            );
+            let first = clone.commit(&sql);
+            let mut second = CommitContent::clone(&clone.merge(first.clone()).commit(&sql));
+            second.parents = vec![first.parents[0], first.to_parent()];
+            let commits = [first, Commit::new(second)];
+            self.main.branch = merge(&self.main.history, &self.main.branch, &commits, &[]).branch;
+            *clone = self.main.clone();
+        }
+        copy_entries(&self.main, index)
+    }
+
+    /// Merges `commits` with a cold cache. Returns the result, the number of records that the merge
+    /// visited, and the bytes that it read from the store.
+    fn measure_merge(
+        &self,
+        target: &Database,
+        inner: impl Timeline,
+        commits: &[Commit],
+    ) -> (Merged, [usize; 2]) {
+        target.history.get_nodes().put_object(&target.branch, &[]).unwrap();
+        let (history, branch) = (open_history(&self.store), target.branch.to_stored().unwrap());
+        let timeline = CountingTimeline { inner, record_count: 0.into() };
+        let initial_bytes = self.store.get_read_bytes();
+        let request = MergeRequest { commits, ..MergeRequest::default() };
+        let MergeOutcome::Merged(merged) = history.merge(&branch, &timeline, request).unwrap()
+        else {
+            panic!("the commits did not merge");
+        };
+        (*merged, [timeline.record_count.into_inner(), self.store.get_read_bytes() - initial_bytes])
+    }
+}
+
+fn open_history(store: &Arc<MemoryStore>) -> History {
+    History::new(BulkContext::new(&NodeStore::new(store.clone())).with_thread_count(1))
+}
+
+/// Returns the commits and the headers of the entries after `index`.
+fn copy_entries(source: &Database, index: u64) -> Vec<Commit> {
+    let (nodes, mut commits) = (source.history.get_nodes(), Vec::new());
+    for entry in
+        source.branch.read_entries(nodes, index + 1..=u64::MAX, Direction::Forward).unwrap()
+    {
+        let entry = entry.unwrap();
+        commits.extend(entry.commits.iter().map(|accepted| accepted.commit.clone()));
+        commits.push(entry.to_commit());
+    }
+    commits
+}
+
+#[test]
+fn repeated_merges_of_a_fleet_cost_the_same_each_time() {
+    let mut fleet = Fleet::new();
+    let (mut topic, fork_index) = (fleet.main.clone(), fleet.main.branch.get_tip().index);
+    let (mut costs, mut first_back_bytes) = (Vec::new(), None);
+    for _ in 0..ROUND_COUNT {
+        topic = topic.execute("UPDATE t SET n = n + 1 WHERE id = 1");
+        let mut commits = fleet.run_round();
+        let parents =
+            vec![Parent::Entry(topic.branch.get_tip()), commits.last().unwrap().to_parent()];
+        commits.push(Commit::new(describe_commit(&topic.branch, parents, 0)));
+
+        let index = WriteIndex::rebuild(topic.history.get_nodes(), &topic.branch).unwrap();
+        let (on_node, [node_records, _]) =
+            fleet.measure_merge(&topic, WriteIndex::from(index), &commits);
+        let (merged, [records, bytes]) =
+            fleet.measure_merge(&topic, LogTimeline::default(), &commits);
+        assert_eq!(merged.entry, on_node.entry);
+        topic.branch = merged.branch;
+
+        let returning = copy_entries(&topic, fork_index);
+        let (back, [back_records, back_bytes]) =
+            fleet.measure_merge(&fleet.main, LogTimeline::default(), &returning);
+        let round_count = costs.len() + 1;
+        let expected = fleet.main.execute(&format!("UPDATE t SET n = {round_count} WHERE id = 1"));
+        let get_tables = |branch| topic.history.get_head(branch).unwrap().tables;
+        assert_eq!(get_tables(&topic.branch), get_tables(&expected.branch));
+        assert_eq!(get_tables(&back.branch), get_tables(&expected.branch));
+        // A long scan bypasses the cache, so the log of `main` is read up to twice.
+        let bytes_per_round = *first_back_bytes.get_or_insert(back_bytes);
+        assert!(
+            back_bytes <= 2 * bytes_per_round * round_count,
+            "merging back read {back_bytes} bytes"
+        );
+        costs.push([
+            ("records visited on a node", node_records),
+            ("records visited on a clone", records),
+            ("bytes read on a clone", bytes),
+            ("bytes of the entry", merged.entry.to_record().len()),
+            ("records visited merging back, for each round", back_records / round_count),
+            ("bytes merged back, for each round", back.entry.to_record().len() / round_count),
+        ]);
+    }
+    for ((name, early), (_, late)) in costs[ROUND_COUNT / 4].iter().zip(costs[ROUND_COUNT - 1]) {
+        assert!((1..early * 5 / 4).contains(&late), "{name} grew from {early} to {late}");
+    }
+}
+
+#[test]
+fn entry_of_one_merge_grows_with_the_number_of_commits() {
+    let mut fleet = Fleet::new();
+    let topic = fleet.main.execute("UPDATE t SET n = n + 1 WHERE id = 1");
+    let commits: Vec<_> = (0..8).flat_map(|_| fleet.run_round()).collect();
+    let [short, long] = [commits.len() / 4, commits.len()].map(|count| {
+        merge(&topic.history, &topic.branch, &commits[..count], &[]).entry.to_record().len()
+    });
+    assert!(long < short * 9 / 2, "{long} bytes for 4 times the commits of {short} bytes");
+}

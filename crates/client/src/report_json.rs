@@ -9,7 +9,7 @@ impl SyncReport {
     /// Returns the report with the field names of `anabranch sync --json`.
     pub fn to_json(&self) -> Value {
         let acknowledged_commits = self.acknowledged_commits.iter().map(ToString::to_string);
-        json!({
+        let mut report = json!({
             "acknowledged_commits": acknowledged_commits.collect_vec(),
             "pulled_commit_count": self.pulled_commit_count,
             "resolved_conflict_count": self.resolved_conflict_count,
@@ -18,7 +18,11 @@ impl SyncReport {
             "dirty": self.has_uncommitted_changes,
             "bytes_sent": self.bytes_sent,
             "bytes_received": self.bytes_received,
-        })
+        });
+        if let Some(branch) = &self.recovery_branch {
+            report["recovery_branch"] = json!(branch);
+        }
+        report
     }
 }
 

@@ -46,6 +46,14 @@ pub fn print_report(report: &SyncReport, summary: &str, output: &mut Output) -> 
             "run `anabranch migrate --prepare` on each host, then `anabranch push --upgrade` here",
         )?;
     }
+    if let Some(branch) = &report.recovery_branch {
+        output.print_line(format_args!(
+            "This clone's log does not reach back to the backup; the branch {branch:?} keeps all of its rows"
+        ))?;
+        output.print_hint(
+            "run `anabranch push --recover` in an older clone for the earlier commits",
+        )?;
+    }
     if report.has_uncommitted_changes {
         output.print_line("Uncommitted changes were kept and not pushed")?;
     }

@@ -13,6 +13,7 @@ use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
 
+use super::partial_resolutions::insert_partial_resolutions;
 use super::source_log::SourceLog;
 use super::stop::Stop;
 use super::{MergeReport, MergeSource, Merging, Side};
@@ -311,8 +312,8 @@ impl Merging<'_> {
         }
     }
 
-    /// Returns the commit that holds the resolution of `stage` and descends from `commits`.
-    fn create_own_commit(&self, stage: &Stage, commits: &[Commit]) -> Commit {
+    /// Adds to `commits` their descendant that holds the resolution of `stage`, and returns it.
+    fn add_own_commit(&self, stage: &Stage, commits: &mut Vec<Commit>) -> Result<Commit> {
         let head = self.update.get_head();
         let header = self.signature.describe_commit(head, stage.kind, &stage.message);
         let content = self.resolutions[stage.index].to_commit_content(header);
@@ -320,12 +321,17 @@ impl Merging<'_> {
         let written = content.list_affected_changesets().map(|changeset| changeset.version);
         let versions = commits.iter().map(|commit| commit.schema_version).chain(written);
         let schema_version = versions.fold(stage.start.get_version(), Ord::max);
-        Commit::new(CommitContent {
+        let mut content = CommitContent {
             parents: [stage.start_parents.clone(), find_tips(commits)].concat(),
             schema_version,
             chain_hash: head.get_version_info(schema_version).unwrap_or_default().chain_hash,
             ..content
-        })
+        };
+        if stage.kind == CommitKind::Regular {
+            let history = self.update.get_history();
+            insert_partial_resolutions(history, head, commits, &mut content, &stage.start_parents)?;
+        }
+        Ok(commits.push_mut(Commit::new(content)).clone())
     }
 
     fn affects_content_keys(&self, resolution: &Resolution) -> Result<bool> {
@@ -378,14 +384,14 @@ impl Merging<'_> {
             if separates_first {
                 commits.extend(merge_commits(&commits)?.1);
             }
-            let own_commit = needs_commit.then(|| self.create_own_commit(stage, &commits));
-            commits.extend(own_commit.clone());
-            let (outcome, added) = merge_commits(&commits)?;
+            let mut extended = commits.clone();
+            let own_commit =
+                needs_commit.then(|| self.add_own_commit(stage, &mut extended)).transpose()?;
+            let (outcome, added) = merge_commits(&extended)?;
             if added.is_empty() || own_commit.is_none() || separates_first {
-                commits.extend(added);
+                commits = [extended, added].concat();
                 break (outcome, own_commit);
             }
-            commits.pop();
             separates_first = true;
         };
         let (branch, mut conflicts) = match outcome {

@@ -137,19 +137,24 @@ impl Repository {
         let mut kept = workspace.clone();
         self.commit_workspace(&mut kept, "Keep uncommitted changes")?;
         kept.store_objects()?;
-        let mut branches = workspace.read_saved_branches()?;
-        let names =
-            [prefix.to_owned()].into_iter().chain((2..).map(|number| format!("{prefix}-{number}")));
-        let mut free_names =
-            names.filter(|name| !branches.0.contains_key(name) && *name != kept.state.branch_name);
-        let name = free_names.next().unwrap_or_default();
-        branches.0.insert(name.clone(), kept.state.branch);
-        workspace.write_saved_branches(&branches)?;
-        Ok(name)
+        workspace.add_branch(prefix, kept.state.branch)
     }
 }
 
 impl Workspace {
+    /// Saves `state` as a new branch whose name starts with `prefix`. Returns that name.
+    pub(crate) fn add_branch(&mut self, prefix: &str, state: BranchState) -> Result<String> {
+        let mut branches = self.read_saved_branches()?;
+        let names =
+            [prefix.to_owned()].into_iter().chain((2..).map(|number| format!("{prefix}-{number}")));
+        let mut free_names =
+            names.filter(|name| !branches.0.contains_key(name) && *name != self.state.branch_name);
+        let name = free_names.next().unwrap_or_default();
+        branches.0.insert(name.clone(), state);
+        self.write_saved_branches(&branches)?;
+        Ok(name)
+    }
+
     /// Fails if there are uncommitted changes. `operation` is the subject of the message.
     pub(crate) fn require_clean(&self, operation: &str) -> Result<()> {
         if !self.get_working_set().is_dirty() {

@@ -140,7 +140,7 @@ impl Exchange<'_> {
         claim: Claim,
         edited: Option<Workspace>,
     ) -> Result<()> {
-        let reply = self.send(pending, Some(&claim), None)?;
+        let reply = self.push_batches(pending, Some(&claim), None)?;
         let refusal = match reply.verdict {
             Some(PushVerdict::Accepted(_)) => None,
             Some(PushVerdict::Conflicted(conflicts)) => Some(match conflicts.into_iter().next() {

@@ -4,10 +4,12 @@
 //! store's mirror, and the reply has the verdict and the entries after it. The clone's lock is held
 //! throughout, so a sync is atomic for other users of the clone.
 
+mod batches;
 mod claim;
 mod clone;
 mod download;
 mod follow;
+mod grafts;
 mod leader_hint;
 mod mirror;
 mod mirror_lock;
@@ -24,6 +26,7 @@ use anabranch_history::{CommitId, Conflict, ConflictKind};
 use anabranch_protocol::{RemoteClient, SyncReply};
 use anabranch_table::SchemaVersion;
 
+pub(crate) use batches::count_batch_commits;
 pub use clone::CloneRequest;
 pub(crate) use clone::fetch_version;
 pub(crate) use download::Downloader;
@@ -53,6 +56,9 @@ pub struct SyncReport {
     pub upgraded_versions: Vec<SchemaVersion>,
     /// The version that the remote built without switching to it.
     pub staged_version: Option<SchemaVersion>,
+    /// Set if a recovery found that the clone's log does not reach back to the remote's. The commits in
+    /// between need another clone, and this new branch keeps the rows that the clone had.
+    pub recovery_branch: Option<String>,
     /// Whether the clone has uncommitted changes, which are never pushed.
     pub has_uncommitted_changes: bool,
     /// The total length of the requests.

@@ -49,6 +49,12 @@ pub(crate) fn find_tips(commits: &[Commit]) -> Vec<Parent> {
     commits.iter().filter(|commit| !parents.contains(&commit.id())).map(Commit::to_parent).collect()
 }
 
+impl AsRef<Commit> for PendingCommit {
+    fn as_ref(&self) -> &Commit {
+        &self.commit
+    }
+}
+
 impl PendingCommit {
     /// Returns whether the upstream of `state` is known to have the commit. A header shares its
     /// position with the commit before it, so one at the boundary counts as undelivered.

@@ -3,23 +3,18 @@
 //! A commit is durably marked as in doubt before it is sent, and stays so until a verdict excludes
 //! every earlier attempt. Pushing it again is always safe, because the remote skips known commits.
 
-use anabranch_base::{ErrorCode, encode};
+use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, Conflict, VersionInfo};
 use anabranch_protocol::{PullRequest, PushVerdict, SyncReply, UpgradeProgress, UpgradeState};
 use anabranch_table::SchemaVersion;
 
+use super::batches::RequestSize;
 use super::claim::Claim;
 use super::remote::{require_common_chain, require_same_version};
 use super::upstream::Attachment;
 use super::{Exchange, PendingCommit, PulledEntries, VersionRange};
 use crate::storage::BranchState;
 use crate::{Error, Result, VersionError};
-
-/// A long series of commits is pushed in requests of about this many bytes.
-const BATCH_BYTE_COUNT: usize = 8 << 20;
-
-/// A batch with conflicts grows up to this size, in case later commits resolve them.
-const MAX_BATCH_BYTE_COUNT: usize = 64 << 20;
 
 /// What a push does with migrations that the remote lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -85,11 +80,11 @@ impl Exchange<'_> {
         let mirrors = self.open_mirrors()?;
         let start = if should_pull { mirrors.find_start(range)? } else { None };
         let pull = start.as_ref().map(|start| mirrors.create_pull_request(start, range));
-        let reply = match self.push_batches(&pending, pull.clone()) {
+        let reply = match self.push_batches(&pending, None, pull.clone()) {
             // The mirror may have entries that the remote lost while the clone has none of them.
             Err(error) if error.get_code() == ErrorCode::HistoryMismatch && pull.is_some() => {
                 self.open_mirrors()?.remove_all()?;
-                self.push_batches(&self.update.list_unacknowledged_commits()?, None)?
+                self.push_batches(&self.update.list_unacknowledged_commits()?, None, None)?
             }
             reply => reply?,
         };
@@ -141,24 +136,33 @@ impl Exchange<'_> {
         Ok(())
     }
 
-    /// Pushes `pending` in order until a batch is refused, and returns the last reply.
-    fn push_batches(
+    /// Pushes `pending` in order, and then `claim`, until a request is refused. Returns the last reply.
+    pub(super) fn push_batches(
         &mut self,
         mut pending: &[PendingCommit],
+        claim: Option<&Claim>,
         pull: Option<PullRequest>,
     ) -> Result<SyncReply> {
-        let mut byte_limit = BATCH_BYTE_COUNT;
+        let (mut size, mut conflicted) = (RequestSize::new(pending), None);
         loop {
-            let (batch, rest) = pending.split_at(count_fitting_commits(pending, byte_limit));
-            let reply = self.send(batch, None, pull.clone().filter(|_| rest.is_empty()))?;
+            let (batch, rest) = pending.split_at(size.commit_count);
+            let result = match rest.is_empty() {
+                true => self.send(batch, claim, pull.clone()),
+                false => self.send(batch, None, None),
+            };
+            let reply = match result {
+                Err(error) if error.get_code() == ErrorCode::Limit => match conflicted {
+                    None if size.try_shrink() => continue,
+                    conflicted => return conflicted.ok_or(error),
+                },
+                result => result?,
+            };
             match reply.verdict {
                 Some(PushVerdict::Accepted(_)) if !rest.is_empty() => {
-                    (pending, byte_limit) = (rest, BATCH_BYTE_COUNT);
+                    (pending, size, conflicted) = (rest, RequestSize::new(rest), None);
                 }
-                Some(PushVerdict::Conflicted(_))
-                    if !rest.is_empty() && byte_limit < MAX_BATCH_BYTE_COUNT =>
-                {
-                    byte_limit *= 2;
+                Some(PushVerdict::Conflicted(_)) if size.try_grow(pending) => {
+                    conflicted = Some(reply)
                 }
                 _ => return Ok(reply),
             }
@@ -166,7 +170,7 @@ impl Exchange<'_> {
     }
 
     /// Sends one request and records its outcome. `claim` follows the commits of `batch`.
-    pub(super) fn send(
+    fn send(
         &mut self,
         batch: &[PendingCommit],
         claim: Option<&Claim>,
@@ -279,7 +283,7 @@ impl Exchange<'_> {
         };
         let own = (identity.version, identity.chain_hash);
         (identity.version, identity.chain_hash) = (version, info.chain_hash);
-        let result = self.push_batches(&pending, None);
+        let result = self.push_batches(&pending, None, None);
         if let Some(identity) = &mut self.remote.identity {
             (identity.version, identity.chain_hash) = own;
         }
@@ -303,15 +307,4 @@ impl Exchange<'_> {
         self.update.edit_working_set().clear();
         Ok(VersionError::Retired { local, retired, branch }.into())
     }
-}
-
-/// Returns how many leading commits fit in `byte_limit`; at least one, if there is any.
-fn count_fitting_commits(pending: &[PendingCommit], byte_limit: usize) -> usize {
-    let mut byte_count = 0;
-    let is_fitting = |pending: &&PendingCommit| {
-        let has_room = byte_count < byte_limit;
-        byte_count += encode(&pending.commit).len();
-        has_room
-    };
-    pending.iter().take_while(is_fitting).count()
 }

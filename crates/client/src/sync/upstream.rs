@@ -6,14 +6,18 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError};
-use anabranch_protocol::{DEFAULT_BRANCH, SyncReply};
+use anabranch_protocol::{DEFAULT_BRANCH, PushVerdict, SyncReply};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
-use super::{Downloader, Exchange, MissingHistory};
+use super::grafts::{create_grafts, find_backup_end, find_last_absent_index, list_outside_parents};
+use super::{Downloader, Exchange, MissingHistory, list_pending_commits};
 use crate::merging::widen_branch;
 use crate::storage::PushProgress;
 use crate::{Error, Result};
+
+/// The branch that keeps the rows of lost commits which the clone cannot push.
+const RECOVERY_BRANCH: &str = "before-recovery";
 
 /// Why a branch is attached.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,7 +52,18 @@ impl Exchange<'_> {
                 Ok(index) => break index,
                 Err(error) => missing.add(error)?,
             }
-            widen_branch(self.update, missing)?;
+            match widen_branch(self.update, missing) {
+                Err(error)
+                    if attachment == Attachment::Recover
+                        && matches!(
+                            error.get_code(),
+                            ErrorCode::HistoryMismatch | ErrorCode::Missing
+                        ) =>
+                {
+                    break self.graft_log(&reply)?;
+                }
+                result => result?,
+            }
         };
         let head = self.update.get_head();
         let (mut position, mut commit_count) = (head.get_end_position(), head.get_commit_count());
@@ -71,6 +86,39 @@ impl Exchange<'_> {
         (state.upstream, state.progress) = (Some(self.remote.upstream.clone()), progress);
         self.remote.record_contact(self.update);
         Ok(reply.tip.index == 0)
+    }
+
+    /// Gives the remote, whose state is `status`, a graft for each lost parent of the commits that the
+    /// clone holds. Returns the index of the entry that those commits follow.
+    fn graft_log(&mut self, status: &SyncReply) -> Result<u64> {
+        let (stores, head) = (self.update.stores.clone(), self.update.get_head());
+        let index = find_last_absent_index(stores.get_nodes(), head)?;
+        let held =
+            list_pending_commits(stores.get_nodes(), head, &self.update.state.branch, index)?;
+        let mut parents = list_outside_parents(&held);
+        let present_ids = self.remote.settle_commits(&parents)?;
+        parents.retain(|parent| !present_ids.contains(&parent.get_id()));
+        if parents.is_empty() {
+            return Ok(index);
+        }
+        let options = self.update.repository.get_options();
+        let downloader = Downloader { stores: &stores, options, remote: &self.remote };
+        let backup_end = find_backup_end(&downloader, head, index.min(status.tip.index))?;
+
+        // The remote may have lost migrations too, and a graft fits every version.
+        let mut remote = self.remote.clone();
+        if let Some(identity) = &mut remote.identity {
+            identity.version = SchemaVersion(status.chain.len() as u32);
+            identity.chain_hash = status.chain.last().map(|it| it.chain_hash).unwrap_or_default();
+        }
+        let reply = remote.exchange(&stores, create_grafts(parents, backup_end), None, None)?;
+        if !matches!(reply.verdict, Some(PushVerdict::Accepted(..))) {
+            return Err(self.create_version_error(&reply.chain));
+        }
+        self.update.store_objects()?;
+        let state = self.update.state.branch.clone();
+        self.report.recovery_branch = Some(self.update.add_branch(RECOVERY_BRANCH, state)?);
+        Ok(index)
     }
 
     fn create_remote_branch(&mut self) -> Result<SyncReply> {

@@ -1,6 +1,8 @@
 //! Clones with very many or very large unpushed commits.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, Options, ResetMode};
+use anabranch_client::{ConflictPolicy, ErrorCode, Options, ResetMode, Side};
+use anabranch_server::Limits;
+use anabranch_server::testing::TestCluster;
 
 use crate::support::{INCREMENT, Remote, TestClone, assert_converged, assert_fails};
 
@@ -52,4 +54,81 @@ fn backlog_above_the_limit_of_a_tree_value_passes_through_pull_migrate_and_merge
     assert_converged(&remote, &[&clone]);
     let expected = format!("25|{}", 24 * (3 << 20) + 1);
     assert_eq!(clone.query("SELECT count(*), sum(length(body)) FROM t"), expected);
+}
+
+/// Starts a remote that cannot take more than 12.8 MiB of commits in one request.
+fn start_small_remote(schema: &str, rows_sql: &str) -> Remote {
+    let limits = Limits { request_memory_mib: 128, cache_mib: 64, ..Limits::default() };
+    Remote::start_on(TestCluster::start_with(1, false, limits), &[schema], rows_sql)
+}
+
+#[test]
+fn conflicts_throughout_a_backlog_that_exceeds_one_request_are_resolved_and_delivered() {
+    let schema = format!(
+        "{BLOB_SCHEMA}; CREATE TABLE s (id INTEGER PRIMARY KEY, name TEXT, n INTEGER MERGE SUM)"
+    );
+    let cases = [
+        (false, Some(Side::Theirs), "remote|9"),
+        (false, Some(Side::Ours), "backlog 9|9"),
+        (false, None, "chosen|109"),
+        (true, Some(Side::Theirs), "backlog 9|9"),
+        (true, Some(Side::Ours), "remote|9"),
+    ];
+    for (is_branch, side, expected) in cases {
+        let remote = start_small_remote(&schema, "INSERT INTO s VALUES (0, '', 0)");
+        let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+        other.commit_sql("UPDATE s SET name = 'remote'");
+        other.sync();
+        clone.create_branch("topic", None, is_branch).unwrap();
+        for id in 1..=9 {
+            clone.commit_sql(&format!(
+                "INSERT INTO t VALUES ({id}, zeroblob(3 << 20));
+                 UPDATE s SET name = 'backlog {id}', n = n + 1"
+            ));
+        }
+        if is_branch {
+            clone.switch_branch("main").unwrap();
+            clone.sync();
+            assert_fails(clone.merge("topic", ConflictPolicy::Stop), ErrorCode::Conflict);
+        } else {
+            assert_fails(clone.try_sync(), ErrorCode::Conflict);
+        }
+        match side {
+            Some(side) => clone.resolve(side, None, &[]),
+            None => clone.resolve_with_sql("UPDATE s SET name = 'chosen', n = n + 100"),
+        }
+        .unwrap();
+        assert_converged(&remote, &[&clone, &other]);
+        assert_eq!(other.query("SELECT name, n FROM s"), expected);
+        assert_eq!(other.query("SELECT count(*) FROM t"), "9");
+        assert_eq!(other.get_status().unwrap().commit_count, 12);
+    }
+}
+
+#[test]
+fn claim_follows_a_backlog_that_exceeds_one_request() {
+    let remote = start_small_remote(BLOB_SCHEMA, "INSERT INTO t VALUES (0, NULL)");
+    let clone = remote.create_clone("clone");
+    commit_blobs(&clone, 6);
+    clone.claim("UPDATE t SET body = x'01' WHERE id = 0 AND body IS NULL").unwrap();
+    assert_eq!(remote.create_clone("other").query("SELECT count(body) FROM t"), "7");
+}
+
+#[test]
+fn small_commits_to_large_rows_are_pushed_in_as_many_requests_as_the_remote_needs() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER, body BLOB)";
+    let rows = "INSERT INTO t WITH RECURSIVE series (i) AS
+                  (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < 40)
+                SELECT i, 0, zeroblob((1 << 20) + i) FROM series";
+    let remote = start_small_remote(schema, rows);
+    let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+    let client = remote.cluster.create_client("tracker");
+    let count_entries = || client.get_database_status().unwrap().branches[0].tip.index;
+    let initial_count = count_entries();
+    for id in 1..=40 {
+        clone.commit_sql(&format!("UPDATE t SET n = 1 WHERE id = {id}"));
+    }
+    assert_converged(&remote, &[&clone, &other]);
+    assert_eq!(other.query("SELECT sum(n) FROM t"), "40");
+    assert!((3..10).contains(&(count_entries() - initial_count)));
 }

@@ -1,6 +1,6 @@
 //! A backup under load, a restore, and clones that are ahead of the restored remote.
 
-use anabranch_client::{CommitId, ErrorCode, PushOptions};
+use anabranch_client::{CommitId, ConflictPolicy, ErrorCode, PushOptions, Side};
 use anabranch_server::testing::TestCluster;
 use anabranch_server::{back_up_database, restore_database};
 
@@ -110,4 +110,93 @@ fn clone_recovers_an_upgrade_that_the_backup_lacks() {
         assert_converged(&remote, &[&clone]);
         assert_eq!(clone.get_root(), root);
     }
+}
+
+/// Returns a remote that was restored from a backup, a clone from before the backup that had pushed
+/// `sql` 300 times, and a clone from after those pushes that had pushed one increment.
+fn lose_more_than_a_new_clone_holds(
+    shares_store: bool,
+    format_sql: impl Fn(u32) -> String,
+) -> (Remote, TestClone, TestClone) {
+    let mut remote = Remote::start_tracker();
+    let client = remote.cluster.create_client("tracker");
+    back_up_database(&client, &remote.get_path("backup"), &|_| {}).unwrap();
+    let mut old = remote.create_clone("old");
+    for number in 1..=300 {
+        old.commit_sql(&format_sql(number));
+        // Some commits have a lost commit as a parent, and not only a lost entry.
+        if number % 7 == 0 {
+            old.sync()
+        } else {
+            old.push(PushOptions::default()).unwrap()
+        };
+    }
+    remote.shares_store = shares_store;
+    let mut recent = remote.create_clone("recent");
+    recent.commit_sql(INCREMENT);
+    recent.sync();
+    old.sync();
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    (remote, old, recent)
+}
+
+#[test]
+fn clone_with_a_short_log_recovers_its_commits_and_none_applies_twice() {
+    const COUNTS: &str = "SELECT view_count, (SELECT count(*) FROM comments) FROM issues LIMIT 1";
+    let format_sql = |number| format!("{INCREMENT}; INSERT INTO comments VALUES ({number}, 'a')");
+    for is_recent_first in [true, false] {
+        let (remote, old, recent) = lose_more_than_a_new_clone_holds(is_recent_first, format_sql);
+        let other = remote.create_clone("other");
+        other.commit_sql(INCREMENT);
+        other.sync();
+        recent.commit_sql(INCREMENT);
+        assert_fails(recent.try_sync(), ErrorCode::HistoryMismatch);
+        if is_recent_first {
+            let branch = recent.push(RECOVER).unwrap().recovery_branch.unwrap();
+            assert_converged(&remote, &[&recent, &other]);
+            assert_eq!(recent.query(COUNTS), "259|256");
+            assert_eq!(recent.query_at(&branch, COUNTS), "302|300");
+        }
+        old.push(RECOVER).unwrap();
+        assert_eq!(recent.push(RECOVER).unwrap().recovery_branch, None);
+        assert_converged(&remote, &[&old, &recent, &other]);
+        assert_eq!(recent.query(COUNTS), "303|300");
+    }
+}
+
+#[test]
+fn grafted_commits_supersede_the_backup_and_conflict_with_writes_after_the_restore() {
+    let format_sql = |number| format!("UPDATE issues SET title = 'title {number}'");
+    let (remote, old, recent) = lose_more_than_a_new_clone_holds(false, format_sql);
+    let other = remote.create_clone("other");
+    other.commit_sql("UPDATE issues SET title = 'restored' WHERE id = 'b'");
+    other.sync();
+    assert_fails(recent.push(RECOVER), ErrorCode::Conflict);
+    assert_eq!(recent.list_conflicts().unwrap().len(), 1);
+    let keep_theirs = ConflictPolicy::Choose(Side::Theirs);
+    recent.repository.sync(None, keep_theirs).unwrap();
+    assert_fails(old.push(RECOVER), ErrorCode::Conflict);
+    old.repository.sync(None, keep_theirs).unwrap();
+    assert_converged(&remote, &[&old, &recent, &other]);
+    assert_eq!(other.query("SELECT title, view_count FROM issues"), "title 300|1, restored|0");
+}
+
+#[test]
+fn clone_recovers_its_commit_without_the_trees_of_a_lost_bulk_commit() {
+    let mut remote = Remote::start_tracker();
+    let client = remote.cluster.create_client("tracker");
+    back_up_database(&client, &remote.get_path("backup"), &|_| {}).unwrap();
+    let mut old = remote.create_clone("old");
+    old.commit_sql(&format_event_insert(11_000));
+    old.sync();
+    let mut recent = remote.upgrade_to(2);
+    recent.commit_sql(INCREMENT);
+    recent.sync();
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    recent.push(RECOVER).unwrap();
+    old.migrate_to(2);
+    old.push(RECOVER).unwrap();
+    assert_converged(&remote, &[&old, &recent]);
+    let counts = recent.query("SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues");
+    assert_eq!(counts, "1|11002");
 }

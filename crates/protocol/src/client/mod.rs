@@ -27,6 +27,8 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 const RETRY_DELAY: Duration = Duration::from_millis(15);
 /// A pool forwards no keepalives until it has sent the whole request, which must therefore be short.
 const MAX_BORROWED_REQUEST_LENGTH: usize = 64 << 10;
+/// A longer push may be the reason why its node failed, so one call does not send it to another node.
+const MAX_REPEATED_PUSH_LENGTH: usize = 16 << 20;
 /// A client that makes more calls than this amortizes connections of its own.
 const MAX_LOAN_COUNT: u64 = 16;
 
@@ -140,7 +142,9 @@ impl RemoteClient {
     }
 
     fn call<T: DeserializeOwned>(&self, request: &Request, target: Target) -> Result<Answer<T>> {
+        let is_sync = matches!(request, Request::Sync(..));
         let request = request.to_record();
+        let is_repeatable = !is_sync || request.len() <= MAX_REPEATED_PUSH_LENGTH;
         let mut has_unanswered_attempt = false;
         let mut deadline = None;
         let mut attempt_count = 0;
@@ -173,7 +177,9 @@ impl RemoteClient {
             cause.take_if(|_| !is_redirect);
             let (address, reason) = cause.get_or_insert((address, reason));
             let now = Instant::now();
-            if now >= *deadline.get_or_insert(now + self.retry_timeout) {
+            if now >= *deadline.get_or_insert(now + self.retry_timeout)
+                || (has_unanswered_attempt && !is_repeatable)
+            {
                 let message = format!("{} is unavailable; node {address}: {reason}", self.url);
                 break RemoteError::new(ErrorCode::Unavailable, message);
             }

@@ -1,0 +1,110 @@
+//! Distributes a resolution over a series of commits that is too long for one push.
+//!
+//! The remote merges each batch of a push by itself, so it would refuse a batch whose conflicts only
+//! the last commit resolves. Each batch is therefore followed by the part of the resolution that
+//! concerns it. The parts are not listed in the log, and count as parts of the resolving commit.
+
+use std::collections::HashSet;
+
+use anabranch_history::{
+    Branch, Changeset, Commit, CommitContent, CommitKind, History, Parent, RowDelta, TableWrites,
+};
+use anabranch_table::{MergeRule, Schema};
+
+use crate::Result;
+use crate::sync::{count_batch_commits, find_tips};
+
+/// Inserts the parts of `resolution` into `commits`, and makes them its parents. `start_parents`
+/// cover the branch that `commits` are merged into, and `head` has all of their schemas.
+pub(super) fn insert_partial_resolutions(
+    history: &History,
+    head: &Branch,
+    commits: &mut Vec<Commit>,
+    resolution: &mut CommitContent,
+    start_parents: &[Parent],
+) -> Result<()> {
+    if resolution.list_affected_changesets().next().is_none()
+        && resolution.accepted_consequences.is_empty()
+    {
+        return Ok(());
+    }
+    let incoming = std::mem::take(commits);
+    let mut later_ids: HashSet<_> = incoming.iter().map(Commit::id).collect();
+    let (mut rest, mut uncovered_index) = (&incoming[..], 0);
+    loop {
+        let batch = rest.split_off(..count_batch_commits(rest)).unwrap_or_default();
+        commits.extend_from_slice(batch);
+        if rest.is_empty() {
+            return Ok(());
+        }
+        batch.iter().for_each(|commit| _ = later_ids.remove(&commit.id()));
+        // An amendment holds for good. A write supersedes only its ancestors, so it is repeated.
+        let amendments = resolution.amendments.extract_if(.., |it| !later_ids.contains(&it.target));
+        let mut part = CommitContent {
+            kind: CommitKind::Carried,
+            amendments: amendments.collect(),
+            changesets: select_writes(&resolution.changesets, batch),
+            accepted_consequences: resolution.accepted_consequences.clone(),
+            author: resolution.author.clone(),
+            time: resolution.time,
+            nonce: resolution.nonce,
+            message: Commit::RESOLUTION_PART_MESSAGE.to_owned(),
+            ..CommitContent::default()
+        };
+        for changeset in &mut part.changesets {
+            remove_increments(&*history.get_schema(head, changeset.version)?, changeset);
+        }
+        let written = part.list_affected_changesets().map(|changeset| changeset.version);
+        let accepted = part.accepted_consequences.iter().map(|(version, _)| *version);
+        let Some(version) = written.chain(accepted).max() else { continue };
+        (part.schema_version, part.chain_hash) =
+            (version, head.get_version_info(version).unwrap_or_default().chain_hash);
+        part.parents = [start_parents, &find_tips(&commits[uncovered_index..])].concat();
+        uncovered_index = commits.len();
+        resolution.parents.push(commits.push_mut(Commit::new(part)).to_parent());
+    }
+}
+
+/// Returns the writes of `changesets` to the rows that `batch` may affect.
+fn select_writes(changesets: &[Changeset], batch: &[Commit]) -> Vec<Changeset> {
+    let select = |changeset: &Changeset| {
+        let (mut rows, mut bulk_tables) = (HashSet::new(), HashSet::new());
+        for other in batch.iter().flat_map(|commit| commit.list_affected_changesets()) {
+            // A migration can move a write of an older version to any row.
+            if other.version < changeset.version {
+                return Some(changeset.clone());
+            }
+            for (table, writes) in &other.tables {
+                match writes {
+                    TableWrites::Rows(writes) => {
+                        rows.extend(writes.iter().map(|it| (*table, &it.key)))
+                    }
+                    TableWrites::Bulk(_) => _ = bulk_tables.insert(*table),
+                }
+            }
+        }
+        let mut selected = changeset.clone();
+        selected.tables.retain_mut(|(table, writes)| {
+            let TableWrites::Rows(writes) = writes else { return false };
+            writes.retain(|it| bulk_tables.contains(table) || rows.contains(&(*table, &it.key)));
+            !writes.is_empty()
+        });
+        Some(selected).filter(|selected| !selected.tables.is_empty())
+    };
+    changesets.iter().filter_map(select).collect()
+}
+
+/// Removes the updates of `MERGE SUM` cells, which would count each time that they are repeated.
+fn remove_increments(schema: &Schema, changeset: &mut Changeset) {
+    for (table, writes) in &mut changeset.tables {
+        let (Some(table), TableWrites::Rows(writes)) = (schema.get_table(*table), writes) else {
+            continue;
+        };
+        let counters = table.columns.iter().filter(|it| it.merge_rule == Some(MergeRule::Sum));
+        writes.retain_mut(|write| {
+            let RowDelta::Update(cells) = &mut write.delta else { return true };
+            cells.retain(|cell| counters.clone().all(|counter| counter.id != cell.column));
+            !cells.is_empty()
+        });
+    }
+}

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use crate::driver::{Progress, RunDirectories};
 use crate::process::Process;
 use crate::product::{BULK_TIMEOUT, Product, convert_path};
+use crate::rekey::usage::Usage;
 use crate::time::{MILLISECOND, SECOND, get_time, retry_until, sleep_until};
 
 const ELECTION_TIMEOUT: u64 = 60 * SECOND;
@@ -147,6 +148,20 @@ impl Cluster {
             fs::write(path, format!("{before}{prefix}{value}\n{after}"))?;
         }
         Ok(())
+    }
+
+    /// Makes the peak resident memory of each node its current one.
+    pub fn reset_peak_memory(&self) -> Result<()> {
+        let mut processes = self.nodes.iter().flat_map(|node| &node.process);
+        Ok(processes
+            .try_for_each(|it| fs::write(format!("/proc/{}/clear_refs", it.child.id()), "5"))?)
+    }
+
+    /// Returns the largest peak resident memory of a node.
+    pub fn read_peak_mib(&self) -> u64 {
+        let mut usage = Usage::default();
+        self.nodes.iter().flat_map(|node| &node.process).for_each(|it| usage.sample_process(it));
+        usage.peak_resident_mib
     }
 
     /// Starts the nodes that are not running.

@@ -1,6 +1,7 @@
 //! `fleet` generates a tracker database, drives a fleet of clones through a schema rollout, injects
 //! faults, and checks what every client was told. See `docs/testing.md`.
 
+mod branches;
 mod check;
 mod cluster;
 mod dataset;
@@ -71,6 +72,8 @@ enum Command {
     Rekey(rekey::RekeyOptions),
     /// Time single clones, commits, syncs, pulls and upgrades on an idle cluster
     Operations(operations::OperationOptions),
+    /// Measure merging the fleet's commits into a branch, pushing it, and merging it back
+    Branches(branches::BranchOptions),
     /// Measure acknowledged pushes a second on three nodes, and check the final rows
     Throughput(throughput::ThroughputOptions),
     /// Measure this machine's process start, network, hashing, compression and disk
@@ -154,6 +157,7 @@ fn run_command(arguments: Arguments) -> Result<bool> {
                 println!("{}", serde_json::to_string(&report)?);
             }
         }
+        Some(Command::Branches(options)) => branches::measure_branches(&options, &find_product()?)?,
         Some(Command::Roofline(options)) => roofline::measure_primitives(options)?,
         Some(Command::Soak(options)) => match soak::run_soak(&options, &find_product()?)? {
             report if prints_json => println!("{}", serde_json::to_string(&report)?),

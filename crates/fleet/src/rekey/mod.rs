@@ -3,7 +3,7 @@
 //! Each rekey starts from a fresh copy of the same clone, with nothing in the page cache, and must
 //! end at the same root. The last result is also verified and compared with the generated rows.
 
-mod usage;
+pub mod usage;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};

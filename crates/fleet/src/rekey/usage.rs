@@ -60,7 +60,7 @@ impl Usage {
     }
 
     /// A process that is exiting lacks some fields, which then keep their values.
-    fn sample_process(&mut self, process: &Process) {
+    pub fn sample_process(&mut self, process: &Process) {
         let read_file = |name| fs::read_to_string(format!("/proc/{}/{name}", process.child.id()));
         let text = ["status", "io"].map(|name| read_file(name).unwrap_or_default()).concat();
         let find_number = |label: &str| {

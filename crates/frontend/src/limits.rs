@@ -30,3 +30,19 @@ pub(crate) fn check_limit(quantity: &str, value: usize, limit: usize) -> Result<
 fn create_limit_error(quantity: &str, limit: usize) -> StatementError {
     StatementError::Limit(format!("the {quantity} exceeds the limit of {limit}"))
 }
+
+/// Runs `recurse`, which is `depth` levels deep, on a new stack segment if little stack is left.
+///
+/// An unoptimized build needs several MiB for a statement at the limits. Shallow statements skip the
+/// check, because finding the bounds of the main thread's stack reads `/proc`.
+pub(crate) fn run_with_stack<T>(depth: usize, recurse: impl FnOnce() -> T) -> T {
+    const UNCHECKED_DEPTH: usize = 16;
+    /// Enough to copy or drop the deepest expression.
+    const MIN_FREE_BYTES: usize = 1 << 20;
+    const SEGMENT_BYTES: usize = 4 << 20;
+    if depth < UNCHECKED_DEPTH {
+        recurse()
+    } else {
+        stacker::maybe_grow(MIN_FREE_BYTES, SEGMENT_BYTES, recurse)
+    }
+}

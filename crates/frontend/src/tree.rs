@@ -452,6 +452,14 @@ impl Expression {
         if let ExpressionKind::Text(text) = &self.kind { Some(text) } else { None }
     }
 
+    /// Returns the expression inside any [`ExpressionKind::Collate`] nodes.
+    pub fn skip_collations(&self) -> &Self {
+        match self.kind {
+            ExpressionKind::Collate(_) => self.operands[0].skip_collations(),
+            _ => self,
+        }
+    }
+
     /// Returns the operands, and the expressions in the clauses of a call, but not of a subquery.
     pub fn list_children(&self) -> impl Iterator<Item = &Self> {
         let mut clauses = Vec::new();

@@ -3,6 +3,7 @@
 use super::cast::{accept_typed_literal, parse_cast, parse_cast_operator};
 use super::query::{is_query_next, parse_named_source, parse_order_by, parse_query, parse_window};
 use super::{Parser, get_name, is_schema_name};
+use crate::limits::run_with_stack;
 use crate::operators::Precedence;
 use crate::syntax::{
     Arm, Call, ColumnName, Expression, ExpressionKind, Name, Output, Query, Select, Window,
@@ -86,13 +87,14 @@ fn parse_operand<'a>(
 ) -> Result<Expression<'a>> {
     let deepest_sibling = std::mem::take(&mut parser.deepest_leaf);
     parser.expression_depth += 1;
-    parser.record_leaf_depth(parser.expression_depth)?;
-    let mut expression = parse_prefixed(parser)?;
+    let depth = parser.expression_depth;
+    parser.record_leaf_depth(depth)?;
+    let mut expression = run_with_stack(depth, || parse_prefixed(parser))?;
     while let Some(suffix) = parser.reader.peek().and_then(Suffix::classify)
         && suffix.get_precedence() > precedence
     {
         parser.record_leaf_depth(parser.deepest_leaf + 1)?;
-        expression = parse_suffix(parser, expression, suffix)?;
+        expression = run_with_stack(depth, || parse_suffix(parser, expression, suffix))?;
     }
     refuse_subscript(parser)?;
     parser.expression_depth -= 1;
@@ -160,7 +162,7 @@ fn parse_predicate<'a>(
         if is_between {
             parser.expect("AND")?;
         }
-        if is_between || operator == Operator::Like && parser.accept("ESCAPE") {
+        if is_between || !operator.is_comparison() && parser.accept("ESCAPE") {
             operands.push(parse_operand(parser, Precedence::Equality)?);
         }
     }

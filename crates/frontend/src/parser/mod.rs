@@ -11,7 +11,7 @@ use std::collections::HashMap;
 
 use crate::limits::{
     LITERAL_BYTES_PER_NODE, MAX_EXPRESSION_DEPTH, MAX_LIST_LENGTH, MAX_NESTING_DEPTH,
-    MAX_PARAMETER_COUNT, check_limit,
+    MAX_PARAMETER_COUNT, check_limit, run_with_stack,
 };
 use crate::operators::Keywords;
 use crate::syntax::{Expression, Name, Statement};
@@ -121,7 +121,7 @@ impl<'a> Parser<'_, 'a> {
         self.expect("(")?;
         self.parenthesis_depth += 1;
         check_limit("depth of nested parentheses", self.parenthesis_depth, MAX_NESTING_DEPTH)?;
-        let inner = parse(self)?;
+        let inner = run_with_stack(self.parenthesis_depth, || parse(self))?;
         self.parenthesis_depth -= 1;
         self.expect(")").map(|()| inner)
     }

@@ -12,6 +12,10 @@ use crate::{
 };
 
 pub(super) fn write_expression(printer: &mut Printer<'_>, expression: &Expression) {
+    printer.write_nested(|printer| write_node(printer, expression));
+}
+
+fn write_node(printer: &mut Printer<'_>, expression: &Expression) {
     let operands = &expression.operands[..];
     match &expression.kind {
         ExpressionKind::Null => printer.write_text("NULL"),

@@ -14,6 +14,7 @@ use std::fmt::{Display, Write};
 
 use names::Names;
 
+use crate::limits::run_with_stack;
 use crate::{Column, ExpressionKind, NodeId, Query, Select, SubqueryKind};
 
 /// A query in SQLite's dialect, with what is necessary to run it.
@@ -42,6 +43,7 @@ pub fn print_query(query: &Query) -> PrintedQuery {
 pub fn print_query_with(query: &Query, replace_select: SelectReplacer<'_>) -> PrintedQuery {
     let mut printer = Printer {
         sql: String::with_capacity(256),
+        depth: 0,
         names: Names::default(),
         common_table_names: HashMap::new(),
         common_tables: Vec::new(),
@@ -73,6 +75,8 @@ type SelectReplacer<'a> = &'a dyn Fn(&Query, &Select) -> Option<Select>;
 /// The output so far.
 struct Printer<'a> {
     sql: String,
+    /// The number of expressions and queries that enclose the end of `sql`.
+    depth: usize,
     names: Names,
     /// The quoted name of each common table that is printed.
     common_table_names: HashMap<NodeId, String>,
@@ -84,6 +88,13 @@ struct Printer<'a> {
 }
 
 impl Printer<'_> {
+    /// Runs `write` for an expression or a query.
+    fn write_nested(&mut self, write: impl FnOnce(&mut Self)) {
+        self.depth += 1;
+        run_with_stack(self.depth, || write(self));
+        self.depth -= 1;
+    }
+
     fn write_text(&mut self, text: &str) {
         self.sql.push_str(text);
     }

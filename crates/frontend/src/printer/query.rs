@@ -99,7 +99,7 @@ fn write_table_name(printer: &mut Printer<'_>, name: String) {
 
 pub(super) fn write_subquery(printer: &mut Printer<'_>, query: &Query) {
     printer.write_text("(");
-    write_query(printer, query);
+    printer.write_nested(|printer| write_query(printer, query));
     printer.write_text(")");
 }
 

@@ -157,19 +157,22 @@ impl Bindings {
         let mut inputs: Vec<Output> = Vec::new();
         let mut is_ambiguous = false;
         for binding in &self.operands {
-            for (index, column) in binding.list_matches(table, name).into_iter().enumerate() {
+            let mut has_input = false;
+            for column in binding.list_matches(table, name) {
                 match binding.join_kind {
                     _ if inputs.is_empty() => inputs.push(column),
-                    _ if index > 0 || !binding.merges_column(name) => is_ambiguous = true,
+                    _ if has_input || !binding.merges_column(name) => is_ambiguous = true,
+                    // Two items have the name `table`, and either can be absent.
+                    JoinKind::Full if table.is_some() => is_ambiguous = true,
                     JoinKind::Right => (inputs, is_ambiguous) = (vec![column], false),
                     JoinKind::Full => inputs.push(column),
-                    JoinKind::Inner | JoinKind::Cross | JoinKind::Left => {}
+                    JoinKind::Inner | JoinKind::Cross | JoinKind::Left => continue,
                 }
+                has_input = true;
             }
         }
         if is_ambiguous {
-            let name = format_column_name(table, name);
-            return Err(StatementError::Invalid(format!("ambiguous column name: {name}")));
+            return Err(create_ambiguity_error(table, name));
         }
         if inputs.len() < 2 {
             return Ok(inputs.pop());
@@ -206,16 +209,21 @@ impl Bindings {
         Ok(outputs)
     }
 
-    /// Returns the columns of `table.*`.
+    /// Returns the columns of `table.*`, whose names must differ if several items have that name.
     pub fn expand_table_star(&self, table: &str) -> Result<Vec<Output>> {
-        let mut outputs = Vec::new();
+        let (mut outputs, mut names) = (Vec::new(), HashSet::new());
         for binding in &self.operands {
-            let is_match = |&index: &usize| match binding.nested.get(index) {
-                Some(nested) => nested.has_table(Some(table)),
-                None => binding.name.eq_ignore_ascii_case(table),
-            };
-            let indexes = binding.list_visible_columns().map(|(index, _)| index).filter(is_match);
-            outputs.extend(indexes.map(|index| binding.create_output(index)));
+            for (index, column) in binding.list_visible_columns() {
+                let name = match binding.nested.get(index) {
+                    Some(nested) if nested.has_table(Some(table)) => &nested.output.name,
+                    None if binding.name.eq_ignore_ascii_case(table) => &column.name,
+                    _ => continue,
+                };
+                if !names.insert(name.to_ascii_lowercase()) {
+                    return Err(create_ambiguity_error(Some(table), name));
+                }
+                outputs.push(binding.create_output(index));
+            }
         }
         if outputs.is_empty() {
             return Err(StatementError::UnknownTable(table.to_owned()));
@@ -231,6 +239,10 @@ pub(super) fn merge_columns(mut inputs: Vec<Expression>) -> Expression {
     }
     let value_type = inputs.iter().map(|input| input.value_type).collect();
     Expression::new(ExpressionKind::Operation(Operator::MergedColumn), inputs, value_type)
+}
+
+fn create_ambiguity_error(table: Option<&str>, name: &str) -> StatementError {
+    StatementError::Invalid(format!("ambiguous column name: {}", format_column_name(table, name)))
 }
 
 pub(super) fn format_column_name(table: Option<&str>, name: &str) -> String {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::Catalog;
 use super::occurrences::Occurrences;
 use crate::limits::{
-    MAX_EXPANDED_NODE_COUNT, MAX_EXPRESSION_DEPTH, MAX_NESTING_DEPTH, check_limit,
+    MAX_EXPANDED_NODE_COUNT, MAX_EXPRESSION_DEPTH, MAX_NESTING_DEPTH, check_limit, run_with_stack,
 };
 use crate::parser::Parsed;
 use crate::typing::Inference;
@@ -38,6 +38,21 @@ impl<'c> Context<'c> {
             occurrences: Occurrences::default(),
         }
     }
+
+    /// Runs `resolve` for the contents of a new node, whose own size is `node`.
+    pub fn enter_node<T>(
+        &mut self,
+        node: Size,
+        resolve: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.budget.add_subtree(node)?;
+        let (parent, position) = (self.budget.position, &mut self.budget.position);
+        position.expression_depth += node.expression_depth;
+        position.query_depth += node.query_depth;
+        let result = run_with_stack(parent.expression_depth + parent.query_depth, || resolve(self));
+        self.budget.position = parent;
+        result
+    }
 }
 
 /// A resolved view or common table, which each of its uses refers to.
@@ -58,6 +73,8 @@ pub(super) struct Size {
 
 impl Size {
     pub const EXPRESSION: Self = Self { node_count: 1, expression_depth: 1, query_depth: 0 };
+    /// A call inside SQLite's own cast.
+    pub const STRICT_CAST: Self = Self { node_count: 2, expression_depth: 2, query_depth: 0 };
     pub const QUERY: Self = Self { node_count: 1, expression_depth: 0, query_depth: 1 };
 
     pub fn from_node_count(node_count: usize) -> Self {
@@ -92,19 +109,6 @@ impl Budget {
             used.node_count.saturating_sub(*written_node_count),
             MAX_EXPANDED_NODE_COUNT,
         )
-    }
-
-    /// Moves the position into a new node, which is [`Size::EXPRESSION`] or [`Size::QUERY`].
-    pub fn enter_node(&mut self, node: Size) -> Result<()> {
-        self.add_subtree(node)?;
-        self.position.expression_depth += node.expression_depth;
-        self.position.query_depth += node.query_depth;
-        Ok(())
-    }
-
-    pub fn leave_node(&mut self, node: Size) {
-        self.position.expression_depth -= node.expression_depth;
-        self.position.query_depth -= node.query_depth;
     }
 
     /// Starts to measure a subtree, and returns the argument of [`Self::finish_measurement`].

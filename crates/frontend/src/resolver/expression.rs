@@ -8,7 +8,8 @@ use crate::limits::LITERAL_BYTES_PER_NODE;
 use crate::syntax::{self, ExpressionKind as Syntax};
 use crate::typing::{convert_condition, create_call, create_operation, is_aggregate};
 use crate::{
-    Call, Expression, ExpressionKind, Result, SortTerm, StatementError, SubqueryKind, ValueType,
+    CAST_FUNCTION, Call, Expression, ExpressionKind, Result, SortTerm, StatementError,
+    SubqueryKind, ValueType,
 };
 
 pub(super) fn resolve_expression(
@@ -16,16 +17,16 @@ pub(super) fn resolve_expression(
     environment: Environment<'_>,
     expression: &syntax::Expression<'_>,
 ) -> Result<Expression> {
-    context.budget.enter_node(Size::EXPRESSION)?;
-    // Only the rules that recurse are on the stack for each level of a deep expression.
-    let result = match &expression.kind {
+    let size = match &expression.kind {
+        Syntax::Call(call) if call.name.eq_ignore_ascii_case(CAST_FUNCTION) => Size::STRICT_CAST,
+        _ => Size::EXPRESSION,
+    };
+    context.enter_node(size, |context| match &expression.kind {
         Syntax::Call(call) => resolve_call(context, environment, call, &expression.operands),
         Syntax::Subquery(kind, query) => resolve_subquery(context, environment, *kind, query),
         kind => resolve_expressions(context, environment, &expression.operands)
             .and_then(|operands| create_node(context, environment, kind, operands)),
-    };
-    context.budget.leave_node(Size::EXPRESSION);
-    result
+    })
 }
 
 pub(super) fn resolve_expressions(
@@ -65,7 +66,6 @@ pub(super) fn resolve_sort_terms(
 }
 
 /// Returns the node of `kind`, which is neither a call nor a subquery.
-#[inline(never)]
 fn create_node(
     context: &mut Context<'_>,
     environment: Environment<'_>,
@@ -125,7 +125,6 @@ fn get_number_type(text: &str) -> ValueType {
     }
 }
 
-#[inline(never)]
 fn resolve_subquery(
     context: &mut Context<'_>,
     environment: Environment<'_>,
@@ -138,7 +137,6 @@ fn resolve_subquery(
     Ok(Expression::new(ExpressionKind::Subquery(kind, query.into()), Vec::new(), value_type))
 }
 
-#[inline(never)]
 fn resolve_call(
     context: &mut Context<'_>,
     environment: Environment<'_>,

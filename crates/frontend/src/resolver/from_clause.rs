@@ -87,7 +87,6 @@ fn resolve_item(
     outer: Environment<'_>,
     join: &syntax::Join<'_>,
 ) -> Result<(Item, Binding)> {
-    let mut inner_bindings = None;
     let mut item = match &join.source {
         syntax::Source::Named { name, has_schema, .. } => {
             let environment = if *has_schema { Environment::default() } else { outer };
@@ -98,24 +97,32 @@ fn resolve_item(
             let columns = make_names_unique(query.list_columns());
             Item::new(String::new(), Source::Subquery(query.into()), columns)
         }
-        syntax::Source::Joins(syntax) => {
-            context.budget.enter_node(Size::QUERY)?;
-            let FromClause { bindings, joins } = FromClause::resolve_items(context, outer, syntax)?;
-            let scope = Scope::new(inner_bindings.insert(bindings), outer);
-            let joins = joins.resolve_conditions(context, scope.get_environment(), syntax)?;
-            context.budget.leave_node(Size::QUERY);
-            Item::new(String::new(), Source::Joins(joins), [].into())
+        syntax::Source::Joins(joins) => {
+            let alias = join.alias.as_deref().unwrap_or_default();
+            return context
+                .enter_node(Size::QUERY, |context| resolve_group(context, outer, joins, alias));
         }
     };
     context.occurrences.record_item(join, &item);
     if let Some(alias) = &join.alias {
         item.name = alias.to_string();
     }
-    let Some(inner_bindings) = inner_bindings else {
-        let binding = Binding::new(&item);
-        return Ok((item, binding));
-    };
-    let binding = Binding::from_nested(&item, &inner_bindings)?;
+    let binding = Binding::new(&item);
+    Ok((item, binding))
+}
+
+/// Resolves joins in parentheses, whose conditions cannot see the items outside them.
+fn resolve_group(
+    context: &mut Context<'_>,
+    outer: Environment<'_>,
+    syntax: &[syntax::Join<'_>],
+    alias: &str,
+) -> Result<(Item, Binding)> {
+    let FromClause { bindings, joins } = FromClause::resolve_items(context, outer, syntax)?;
+    let scope = Scope::new(&bindings, outer);
+    let joins = joins.resolve_conditions(context, scope.get_environment(), syntax)?;
+    let item = Item::new(alias.to_owned(), Source::Joins(joins), [].into());
+    let binding = Binding::from_nested(&item, &bindings)?;
     let column_count = binding.list_visible_columns().count();
     check_limit("number of columns of joins in parentheses", column_count, MAX_LIST_LENGTH)?;
     context.budget.add_subtree(Size::from_node_count(column_count)).map(|()| (item, binding))
@@ -148,7 +155,6 @@ fn resolve_named_item(
 }
 
 /// Records the `USING` or `NATURAL` columns of `join` in `right`, and returns their equalities.
-#[inline(never)]
 fn resolve_using(
     context: &mut Context<'_>,
     left: &[Binding],

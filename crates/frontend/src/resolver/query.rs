@@ -19,15 +19,15 @@ pub(super) fn resolve_query(
     let with = WithClause::new(&syntax.with, outer)?;
     let mut sort_keys = SortKeys::new(&syntax.ordering.terms, syntax.arms.len() > 1);
     let mut query = Query { operators: syntax.operators.clone(), ..Query::default() };
-    context.budget.enter_node(Size::QUERY)?;
-    for arm in &syntax.arms {
-        query.arms.push(resolve_arm(context, with.get_environment(), arm, &mut sort_keys)?);
-    }
-    unify_arms(context, &mut query)?;
-    query.order_by = sort_keys.into_terms()?;
-    resolve_limit(context, with.get_environment(), &syntax.ordering, &mut query)?;
-    context.budget.leave_node(Size::QUERY);
-    Ok(query)
+    context.enter_node(Size::QUERY, |context| {
+        for arm in &syntax.arms {
+            query.arms.push(resolve_arm(context, with.get_environment(), arm, &mut sort_keys)?);
+        }
+        unify_arms(context, &mut query)?;
+        query.order_by = sort_keys.into_terms()?;
+        resolve_limit(context, with.get_environment(), &syntax.ordering, &mut query)?;
+        Ok(query)
+    })
 }
 
 /// Resolves the first arm of `syntax` as a query of its own.
@@ -37,10 +37,10 @@ pub(super) fn resolve_first_arm(
     syntax: &syntax::Query<'_>,
 ) -> Result<Query> {
     let (with, mut sort_keys) = (WithClause::new(&syntax.with, outer)?, SortKeys::new(&[], false));
-    context.budget.enter_node(Size::QUERY)?;
-    let arm = resolve_arm(context, with.get_environment(), &syntax.arms[0], &mut sort_keys)?;
-    context.budget.leave_node(Size::QUERY);
-    Ok(arm.into())
+    context.enter_node(Size::QUERY, |context| {
+        let arm = resolve_arm(context, with.get_environment(), &syntax.arms[0], &mut sort_keys)?;
+        Ok(arm.into())
+    })
 }
 
 fn resolve_arm(
@@ -76,7 +76,6 @@ pub(super) fn list_column_values(query: &mut Query, index: usize) -> Vec<&mut Ex
 }
 
 /// Checks that all arms and rows have the same columns, and gives each column one type if possible.
-#[inline(never)]
 fn unify_arms(context: &mut Context<'_>, query: &mut Query) -> Result<()> {
     if query.get_select().is_some() {
         return Ok(());

@@ -240,13 +240,7 @@ fn find_equal_result(
         Err(_) => return Ok(None),
         Ok(key) => key,
     };
-    Ok(results.columns.iter().position(|column| {
-        let mut expression = &column.output.expression;
-        while let ExpressionKind::Collate(_) = expression.kind {
-            expression = &expression.operands[0];
-        }
-        *expression == key
-    }))
+    Ok(results.columns.iter().position(|column| *column.output.expression.skip_collations() == key))
 }
 
 fn has_subquery(expression: &syntax::Expression<'_>) -> bool {

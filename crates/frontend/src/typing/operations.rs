@@ -15,7 +15,7 @@ pub(crate) fn create_operation(
     use Operator::*;
     // SQLite reads `x IS TRUE` as a truth test only if no column is named `true`.
     if let (Is | IsNot, [tested, keyword]) = (operator, &mut operands[..])
-        && let ExpressionKind::Boolean(is_true) = keyword.kind
+        && let ExpressionKind::Boolean(is_true) = keyword.skip_collations().kind
     {
         *tested = create_operation(inference, Not, vec![std::mem::take(tested)])?;
         *keyword = create_bit(!is_true);

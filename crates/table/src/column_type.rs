@@ -5,6 +5,7 @@ use std::fmt;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
+use crate::real_text::format_real_as_text;
 use crate::timestamp::TIMESTAMP_RANGE;
 use crate::value::get_canonical_bits;
 use crate::{AsValueRef, Result, TableError, Value, ValueRef, parse_timestamp};
@@ -117,6 +118,7 @@ impl ColumnType {
             (Self::Boolean, ValueRef::Integer(integer @ (0 | 1))) => Value::Boolean(integer == 1),
             (Self::Uuid, ValueRef::Blob(bytes)) => Value::Uuid(bytes.try_into().ok()?),
             (Self::Text, ValueRef::Blob(_)) => return None,
+            (Self::Text, ValueRef::Real(real)) => Value::Text(format_real_as_text(real)),
             (Self::Text, _) => Value::Text(value.to_string()),
             _ => return None,
         })

@@ -21,6 +21,7 @@ mod identifiers;
 mod key;
 pub mod limits;
 mod reader;
+mod real_text;
 mod row;
 mod scan;
 mod schema;

@@ -11,6 +11,7 @@ mod logic_test;
 mod planner;
 mod read_ahead;
 mod read_log;
+mod resolution;
 mod support;
 mod tracker;
 mod typed_comparison;

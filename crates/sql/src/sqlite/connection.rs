@@ -6,7 +6,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::ControlFlow;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 
 use anabranch_frontend::{
     self as frontend, Catalog, Column, PrintedQuery, Resolved, Select, ValueType, find_reads,
@@ -320,12 +320,6 @@ impl Connection {
 }
 
 fn open_sqlite(context: &Context) -> rusqlite::Result<rusqlite::Connection> {
-    static CONFIGURE: Once = Once::new();
-    // Memory statistics take a global lock on every allocation, which serializes parallel migrations.
-    // SAFETY: The option takes one `int`. If SQLite is already initialized, the call only fails.
-    CONFIGURE.call_once(|| unsafe {
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0);
-    });
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let mut sqlite = rusqlite::Connection::open_in_memory_with_flags(flags)?;
     // SAFETY: The handle is open, and a null list keeps no module.

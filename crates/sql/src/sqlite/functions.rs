@@ -1,6 +1,6 @@
 //! The SQL functions that are added to or withheld from SQLite's.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 
 use anabranch_frontend::{CAST_FUNCTION, NORMALIZE_FUNCTION, PACK_FUNCTION};
 use anabranch_table::{TableId, Value};
@@ -9,6 +9,7 @@ use rusqlite::functions::{Context as Call, FunctionFlags};
 use rusqlite::types::ValueRef as RawValue;
 
 use super::conversions::{cast_value, normalize_value, pack_row};
+use super::date_functions::{DATE_FUNCTIONS, DateEvaluator};
 use super::types::{FunctionResult, convert_value};
 use super::{Context, Mode};
 use crate::{ExternalFunction, SqlError};
@@ -41,17 +42,6 @@ const WITHHELD_FUNCTIONS: [&str; 6] = [
     "load_extension",
     "sqlite_log",
     "total_changes",
-];
-
-/// Each date function, with the index of its last time value argument.
-const DATE_FUNCTIONS: [(&str, usize); 7] = [
-    ("date", 0),
-    ("time", 0),
-    ("datetime", 0),
-    ("julianday", 0),
-    ("unixepoch", 0),
-    ("strftime", 1),
-    ("timediff", 1),
 ];
 
 /// Returns an error unless a statement in `mode` may call the function `name`.
@@ -108,17 +98,11 @@ impl FunctionRegistry<'_> {
             Ok(Value::Integer(row_count as i64))
         })?;
         if mode == Mode::Deterministic {
-            // Registering a name hides SQLite's function, so the original runs on a second connection.
-            let delegate = Arc::new(Mutex::new(None));
+            let evaluator = Arc::new(DateEvaluator::default());
             for (name, last_time_index) in DATE_FUNCTIONS {
-                let delegate = delegate.clone();
+                let evaluator = evaluator.clone();
                 self.register(name, -1, true, move |call, _| {
-                    check_date_arguments(name, last_time_index, call)?;
-                    call_date_function(
-                        &mut delegate.lock().unwrap_or_else(PoisonError::into_inner),
-                        name,
-                        call,
-                    )
+                    evaluator.evaluate_call(name, last_time_index, call)
                 })?;
             }
         }
@@ -156,45 +140,6 @@ fn match_regexp(call: &Call<'_>) -> Result<Value, SqlError> {
         RawValue::Text(bytes) | RawValue::Blob(bytes) => regex.is_match(bytes),
         number => regex.is_match(convert_value(number, None)?.to_string().as_bytes()),
     }))
-}
-
-fn check_date_arguments(
-    name: &str,
-    last_time_index: usize,
-    call: &Call<'_>,
-) -> Result<(), SqlError> {
-    if call.len() <= last_time_index {
-        return Err(SqlError::Nondeterministic(format!("{name}() without a time value")));
-    }
-    for index in 0..call.len() {
-        let (RawValue::Text(bytes) | RawValue::Blob(bytes)) = call.get_raw(index) else { continue };
-        // SQLite reads an argument only up to its first NUL.
-        let text = bytes.split(|byte| *byte == 0).next().unwrap_or_default();
-        let words: &[&str] = if index <= last_time_index {
-            &["now", "subsec", "subsecond"]
-        } else {
-            &["localtime", "utc"]
-        };
-        if let Some(word) = words.iter().find(|word| text.eq_ignore_ascii_case(word.as_bytes())) {
-            return Err(SqlError::Nondeterministic(format!("{name}() with the argument '{word}'")));
-        }
-    }
-    Ok(())
-}
-
-fn call_date_function(
-    delegate: &mut Option<rusqlite::Connection>,
-    name: &str,
-    call: &Call<'_>,
-) -> Result<Value, SqlError> {
-    let connection = match delegate {
-        Some(connection) => connection,
-        None => delegate.insert(rusqlite::Connection::open_in_memory()?),
-    };
-    let sql = format!("SELECT {name}(?{})", ", ?".repeat(call.len() - 1));
-    let mut statement = connection.prepare_cached(&sql).map_err(SqlError::from_prepare_error)?;
-    let arguments = rusqlite::params_from_iter((0..call.len()).map(|index| call.get_raw(index)));
-    statement.query_row(arguments, |row| Ok(convert_value(row.get_ref(0)?, None)))?
 }
 
 #[cfg(test)]

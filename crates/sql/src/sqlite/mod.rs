@@ -3,8 +3,10 @@
 mod connection;
 mod context;
 mod conversions;
+mod date_functions;
 mod functions;
 mod row_table;
+mod startup;
 mod types;
 
 pub(crate) use connection::{Connection, ConnectionOptions, Query};

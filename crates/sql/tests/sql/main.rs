@@ -12,6 +12,7 @@ mod planner;
 mod read_ahead;
 mod read_log;
 mod resolution;
+mod sqlite_build;
 mod support;
 mod tracker;
 mod typed_comparison;

@@ -1,6 +1,6 @@
 //! What printed SQL requires of the SQLite connection that runs it.
 
-use anabranch_table::{ColumnType, TableSchema, Value};
+use anabranch_table::{ColumnType, TableSchema, Value, format_timestamp, parse_timestamp};
 
 use crate::TableRows;
 
@@ -16,6 +16,8 @@ pub const CAST_FUNCTION: &str = "anabranch_cast";
 pub const DATE_CAST: &str = "DATE";
 /// The target of a cast that yields a REAL, and fails if that would round an integer.
 pub const NUMERIC_CAST: &str = "NUMERIC";
+/// The target of a cast that yields a TIMESTAMP, or unchanged text for which [`is_time_bound`] holds.
+pub const TIME_BOUND_CAST: &str = "TIME BOUND";
 /// The function `(value, type)` that implements [`Operator::Normalize`](crate::Operator::Normalize).
 pub const NORMALIZE_FUNCTION: &str = "anabranch_normalize";
 /// The function that encodes its arguments as one blob, because a subquery yields only one value.
@@ -35,4 +37,14 @@ pub fn get_table_name(table: &TableSchema, rows: TableRows) -> String {
 /// each operand is transitive, and lets a prefix such as `'2026-03'` bound a range of timestamps.
 pub fn normalize_text(text: &str, column_type: ColumnType) -> Value {
     column_type.parse_text(text).unwrap_or_else(|_| Value::Text(text.to_owned()))
+}
+
+/// Returns whether `text` is a time, or a prefix of a canonical spelling such as `2026-03`.
+pub fn is_time_bound(text: &str) -> bool {
+    let canonical = format_timestamp(0);
+    let has_shape = |(byte, expected): (u8, u8)| {
+        byte == expected || byte.is_ascii_digit() && expected.is_ascii_digit()
+    };
+    text.len() <= canonical.len() && text.bytes().zip(canonical).all(has_shape)
+        || parse_timestamp(text, None).is_ok()
 }

@@ -5,7 +5,7 @@ use anabranch_table::{ColumnType, Value};
 use super::{Inference, ValueType, unite_types};
 use crate::{
     CAST_FUNCTION, Expression, ExpressionKind, Operator, Result, Select, Source, StatementError,
-    SubqueryKind, normalize_text,
+    SubqueryKind, TIME_BOUND_CAST, is_time_bound, normalize_text,
 };
 
 /// Makes the first of `operands` comparable with each of the others. An operand may be a row value
@@ -86,6 +86,13 @@ fn convert_compared_values(
             target = target.or(find_text_target(left, right));
         }
     }
+    // A parameter that is no time fails, as a literal does.
+    if values.iter().any(|value| value.value_type == ValueType::TIMESTAMP) {
+        for value in values.iter_mut().filter(|value| is_parameter(value) && is_untyped(value)) {
+            let arguments = vec![std::mem::take(*value), Expression::from_text(TIME_BOUND_CAST)];
+            **value = Expression::from_call(CAST_FUNCTION, arguments, ValueType::TIMESTAMP);
+        }
+    }
     match target {
         Some(target) => values.iter_mut().for_each(|value| normalize_value(value, target)),
         None => convert_compared_booleans(inference, values)?,
@@ -104,6 +111,13 @@ fn check_compared_pair(
     }
     if let ExpressionKind::Parameter(index) = left.kind {
         inference.parameters[index].is_compared |= !right.value_type.is_empty();
+    }
+    if left.value_type == ValueType::TIMESTAMP
+        && let Some(text) = right.get_text().filter(|text| !is_time_bound(text))
+    {
+        return inference.refuse_types(StatementError::Invalid(format!(
+            "cannot compare '{text:.40}' with a TIMESTAMP; write now() or a time such as '2026-02-28 13:45:00+02:00'"
+        )));
     }
     let description = match right.value_type {
         _ if !left.value_type.contains(ValueType::TIMESTAMP) => return Ok(()),
@@ -152,23 +166,27 @@ fn convert_compared_booleans(
     let is_mixed = boolean_type.intersects(ValueType::ANY_TEXT);
     for value in texts {
         if let Some(text) = value.get_text().filter(|_| is_declared) {
-            let cause = match (parse_boolean(text), is_mixed) {
-                (Some(_), true) => "a value that can be a BOOLEAN or text; cast it to one type",
-                (None, false) if boolean_type.is_only(ValueType::ANY_BOOLEAN) => {
-                    "a BOOLEAN; write TRUE or FALSE"
-                }
-                _ => "",
-            };
-            if !cause.is_empty() {
-                let message = format!("cannot compare '{text:.40}' with {cause}");
-                inference.refuse_types(StatementError::Invalid(message))?;
-            }
+            check_boolean_literal(inference, text, boolean_type)?;
         }
         if !is_mixed && (is_declared || is_untyped(value)) {
             normalize_value(value, ColumnType::Boolean);
         }
     }
     Ok(())
+}
+
+/// Refuses to compare the literal `text` with a value of `other_type` if that is a mistake or has
+/// two readings.
+fn check_boolean_literal(inference: &Inference, text: &str, other_type: ValueType) -> Result<()> {
+    let description = match ColumnType::Boolean.parse_text(text) {
+        Ok(_) if other_type.intersects(ValueType::ANY_TEXT) => {
+            "a value that can be a BOOLEAN or text; cast it to one type"
+        }
+        Err(_) if other_type.is_only(ValueType::ANY_BOOLEAN) => "a BOOLEAN; write TRUE or FALSE",
+        _ => return Ok(()),
+    };
+    let message = format!("cannot compare '{text:.40}' with {description}");
+    inference.refuse_types(StatementError::Invalid(message))
 }
 
 /// Gives the untyped ones among `values`, of which an expression or a result column yields one,
@@ -248,10 +266,6 @@ fn normalize_value(value: &mut Expression, target: ColumnType) {
 pub(super) fn create_bit(is_set: bool) -> Expression {
     let kind = ExpressionKind::Number(if is_set { "1" } else { "0" }.into());
     Expression::new(kind, Vec::new(), ValueType::TRUTH)
-}
-
-fn parse_boolean(text: &str) -> Option<Value> {
-    ColumnType::Boolean.parse_text(text).ok()
 }
 
 fn is_parameter(value: &Expression) -> bool {

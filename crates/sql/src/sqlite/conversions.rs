@@ -1,6 +1,6 @@
 //! The functions through which printed SQL converts values.
 
-use anabranch_frontend::{DATE_CAST, NUMERIC_CAST, normalize_text};
+use anabranch_frontend::{DATE_CAST, NUMERIC_CAST, TIME_BOUND_CAST, is_time_bound, normalize_text};
 use anabranch_table::{ColumnType, Row, Value};
 use rusqlite::functions::Context as Call;
 use rusqlite::types::ValueRef as RawValue;
@@ -19,6 +19,14 @@ fn get_type_name<'c>(call: &'c Call<'_>, index: usize) -> &'c str {
 /// except where PostgreSQL's cast has another result.
 pub(super) fn cast_value(call: &Call<'_>) -> Result<Value, SqlError> {
     let target = get_type_name(call, 1);
+    if target == TIME_BOUND_CAST {
+        return Ok(match convert_value(call.get_raw(0), None)? {
+            Value::Text(text) if is_time_bound(&text) => {
+                normalize_text(&text, ColumnType::Timestamp)
+            }
+            other => ColumnType::Timestamp.coerce(other)?,
+        });
+    }
     let column_type = ColumnType::from_sql_name(target)
         .ok_or_else(|| SqlError::Evaluation(format!("cannot cast to the type {target:?}")))?;
     let has_source = |source: ColumnType| get_type_name(call, 2) == source.as_str();

@@ -223,6 +223,26 @@ fn row_assignment_takes_all_values_from_one_row() {
 }
 
 #[test]
+fn merged_column_of_a_full_join_keeps_its_type_and_affinity() {
+    let mut database = create_database();
+    assert_results(
+        &mut database,
+        &[
+            ("SELECT id FROM issues FULL JOIN imports USING (id) WHERE id = '2'", "2"),
+            ("SELECT id FROM renamed FULL JOIN imports USING (id) WHERE id = '2'", "2"),
+            (
+                "SELECT pinned FROM issues a FULL JOIN issues b USING (pinned) WHERE pinned = 'no'",
+                "false",
+            ),
+        ],
+    );
+    let collated = "(SELECT * FROM (SELECT code COLLATE NOCASE FROM imports))";
+    let error =
+        database.get_error(&format!("SELECT code FROM {collated} NATURAL FULL JOIN imports"));
+    assert!(matches!(error, SqlError::Unsupported(_)), "{error:?}");
+}
+
+#[test]
 fn names_in_dml_resolve_by_scope() {
     assert_results(&mut create_database(), &[
         (

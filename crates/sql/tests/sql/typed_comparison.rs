@@ -80,13 +80,13 @@ fn aggregates_and_the_clock_compare_as_times() {
 }
 
 #[test]
-fn text_that_is_no_value_compares_with_the_canonical_spelling() {
+fn prefix_compares_with_the_canonical_spelling() {
     for mut database in create_databases() {
         for (condition, expected) in [
             ("at >= '2026-03'", "2; 3"),
             ("at < '2026-03'", "1"),
-            ("at = 'yesterday'", ""),
-            ("at < 'yesterday' AND at > ''", "1; 2; 3"),
+            ("at = '2026-03'", ""),
+            ("at < '9999' AND at > ''", "1; 2; 3"),
             ("u >= '0a' AND u < '0b'", "2"),
         ] {
             assert_eq!(
@@ -95,6 +95,22 @@ fn text_that_is_no_value_compares_with_the_canonical_spelling() {
                 "{condition}"
             );
         }
+    }
+}
+
+#[test]
+fn text_that_is_neither_a_time_nor_a_prefix_is_refused() {
+    for mut database in create_databases() {
+        let sql = "DELETE FROM t WHERE at < $1 RETURNING id";
+        for text in ["now", "yesterday", "infinity", "01/02/2026", "2026-03-01 10:00 PST"] {
+            let literal_error = database.get_error(&sql.replace("$1", &format!("'{text}'")));
+            let parameter_error = database.try_execute(sql, &[text.into()]).unwrap_err();
+            for error in [literal_error, parameter_error] {
+                assert!(error.to_string().contains(text), "{error}");
+            }
+        }
+        assert_eq!(database.query_with(sql, &[Value::Null]), "");
+        assert_eq!(database.query_with(sql, &["2026-03".into()]), "1");
     }
 }
 

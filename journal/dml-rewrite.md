@@ -7,6 +7,8 @@ design had measured this and chose to rewrite DML as a SELECT with the `sqlite3-
 
 ## Parsing: clauses, not a syntax tree
 
+This was the design of 0.1.0. It gave wrong rows, and [the front end](sql-front-end.md) replaced it.
+
 | Option | Finding |
 |---|---|
 | `sqlite3-parser`, print the tree | Rejects `VALUES (DEFAULT)` and `x::int`. A printed tree also changes result column names. Not built |

@@ -460,6 +460,23 @@ impl Expression {
         }
     }
 
+    /// Returns whether this expression, or a column of `joins` that it reads, has a `COLLATE`.
+    pub(crate) fn has_collation(&self, joins: &[Join]) -> bool {
+        let ExpressionKind::Column(ColumnReference { item: id, index }) = self.kind else {
+            return matches!(self.kind, ExpressionKind::Collate(_))
+                || self.operands.iter().any(|operand| operand.has_collation(joins));
+        };
+        joins.iter().any(|Join { item, .. }| {
+            match item.source.get_query().filter(|_| item.id == id).map(|query| &query.arms[0]) {
+                Some(Arm::Select(select)) => {
+                    select.results[index].expression.has_collation(&select.from)
+                }
+                Some(Arm::Values(rows)) => rows[0][index].has_collation(&[]),
+                None => matches!(&item.source, Source::Joins(inner) if self.has_collation(inner)),
+            }
+        })
+    }
+
     /// Returns the operands, and the expressions in the clauses of a call, but not of a subquery.
     pub fn list_children(&self) -> impl Iterator<Item = &Self> {
         let mut clauses = Vec::new();

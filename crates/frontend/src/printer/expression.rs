@@ -131,15 +131,12 @@ fn is_searchable(operands: &[Expression]) -> bool {
         kinds.intersects(ValueType::ANY_TEXT) && kinds.intersects(ValueType::ANY_NUMBER)
     });
     let needs_collation = query.arms.iter().any(|arm| match arm {
-        Arm::Select(select) => select.results.iter().any(|it| has_collation(&it.expression)),
-        Arm::Values(rows) => rows.iter().flatten().any(has_collation),
+        Arm::Select(select) => {
+            select.results.iter().any(|result| result.expression.has_collation(&[]))
+        }
+        Arm::Values(rows) => rows.iter().flatten().any(|value| value.has_collation(&[])),
     });
     !needs_affinity && !needs_collation
-}
-
-fn has_collation(expression: &Expression) -> bool {
-    matches!(expression.kind, ExpressionKind::Collate(_))
-        || expression.operands.iter().any(has_collation)
 }
 
 fn write_enclosed(printer: &mut Printer<'_>, prefix: &str, list: &[Expression], suffix: &[&str]) {

@@ -13,8 +13,8 @@ use crate::limits::{MAX_EXPRESSION_DEPTH, MAX_LIST_LENGTH, check_limit};
 use crate::syntax::{self, JoinConstraint};
 use crate::typing::create_operation;
 use crate::{
-    Arm, Expression, ExpressionKind, Item, Join, JoinKind, Operator, Result, SOURCE_TABLE, Source,
-    StatementError, TableRows,
+    Expression, Item, Join, JoinKind, Operator, Result, SOURCE_TABLE, Source, StatementError,
+    TableRows,
 };
 
 /// A FROM clause after the first step.
@@ -212,29 +212,10 @@ fn check_merged_collations(joins: &[Join]) -> Result<()> {
         join.kind == JoinKind::Full || join.kind == JoinKind::Right && joins.len() > 2
     };
     let mut conditions = joins.iter().flat_map(|join| &join.condition);
-    if joins.iter().any(has_merged_column) && conditions.any(|using| has_collation(using, joins)) {
+    if joins.iter().any(has_merged_column) && conditions.any(|using| using.has_collation(joins)) {
         let subject =
             "USING or NATURAL on a column with COLLATE in a FULL or RIGHT JOIN (write ON)";
         return Err(StatementError::Unsupported(subject.into()));
     }
     Ok(())
-}
-
-/// Returns whether `expression`, or a column of `joins` that it reads, has a `COLLATE`.
-fn has_collation(expression: &Expression, joins: &[Join]) -> bool {
-    let ExpressionKind::Column(column) = expression.kind else {
-        return matches!(expression.kind, ExpressionKind::Collate(_))
-            || expression.operands.iter().any(|operand| has_collation(operand, joins));
-    };
-    joins.iter().any(|Join { item, .. }| {
-        match item.source.get_query().map(|query| &query.arms[0]) {
-            _ if let Source::Joins(inner) = &item.source => has_collation(expression, inner),
-            _ if item.id != column.item => false,
-            Some(Arm::Select(select)) => {
-                has_collation(&select.results[column.index].expression, &select.from)
-            }
-            Some(Arm::Values(rows)) => has_collation(&rows[0][column.index], &[]),
-            None => false,
-        }
-    })
 }

@@ -92,6 +92,8 @@ pub struct Select {
     pub is_distinct: bool,
     /// Whether it has `GROUP BY`, or a result with an aggregate over its rows.
     pub is_aggregate: bool,
+    /// Whether an [`ExpressionKind::Alias`] refers to it.
+    pub has_alias_references: bool,
     /// The result columns.
     pub results: Vec<Output>,
     /// The FROM clause. Joins apply from left to right.
@@ -357,6 +359,7 @@ impl Select {
             id: NodeId::allocate(),
             is_distinct: false,
             is_aggregate: false,
+            has_alias_references: false,
             results,
             from,
             filter: None,

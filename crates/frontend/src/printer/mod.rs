@@ -106,9 +106,10 @@ impl Printer<'_> {
     /// Writes `text` between two `quote` characters, which it escapes by doubling.
     fn write_quoted(&mut self, text: &str, quote: char) {
         self.sql.push(quote);
-        for part in text.split_inclusive(quote) {
-            self.sql.push_str(part);
-            self.sql.extend(part.ends_with(quote).then_some(quote));
+        if text.contains(quote) {
+            self.sql.push_str(&text.replace(quote, &String::from_iter([quote; 2])));
+        } else {
+            self.sql.push_str(text);
         }
         self.sql.push(quote);
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt::{self, Display};
 use std::sync::Arc;
 
-use crate::{Arm, Column, Join, NodeId, Query, Source, quote_identifier};
+use crate::{Arm, Column, Join, NodeId, Query, Select, Source, quote_identifier};
 
 #[derive(Default)]
 pub(super) struct Names {
@@ -58,6 +58,12 @@ impl Names {
     pub fn get_select_results(&mut self, select: NodeId) -> ResultNames {
         let next_number = self.select_numbers.len();
         ResultNames::Select(*self.select_numbers.entry(select).or_insert(next_number))
+    }
+
+    /// Returns the names of the results of `select`, unless nothing refers to them by name.
+    pub fn find_used_results(&mut self, select: &Select) -> Option<ResultNames> {
+        let is_used = select.has_alias_references || self.select_numbers.contains_key(&select.id);
+        is_used.then(|| self.get_select_results(select.id))
     }
 
     pub fn get_query_results(&mut self, query: &Query) -> ResultNames {

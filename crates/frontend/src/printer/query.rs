@@ -13,7 +13,7 @@ pub(super) fn write_query(printer: &mut Printer<'_>, query: &Query) {
         }
         match arm {
             Arm::Select(select) => {
-                let names = printer.names.get_select_results(select.id);
+                let names = printer.names.find_used_results(select);
                 let replacement = (printer.replace_select)(query, select).map(Box::new);
                 write_select(printer, replacement.as_ref().unwrap_or(select), names);
             }
@@ -28,13 +28,16 @@ pub(super) fn write_query(printer: &mut Printer<'_>, query: &Query) {
     printer.write_list(" OFFSET ", query.offset.as_deref(), write_expression);
 }
 
-fn write_select(printer: &mut Printer<'_>, select: &Select, names: ResultNames) {
+fn write_select(printer: &mut Printer<'_>, select: &Select, names: Option<ResultNames>) {
     printer.names.add_items(&select.from);
     let keywords = if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " };
     printer.write_list(keywords, select.results.iter().enumerate(), |printer, (index, result)| {
         write_expression(printer, &result.expression);
-        printer.write_text(" AS ");
-        printer.write_value(names.format_name(index));
+        printer.write_list(
+            " AS ",
+            names.map(|names| names.format_name(index)),
+            Printer::write_value,
+        );
     });
     if !select.from.is_empty() {
         printer.write_text(" FROM ");

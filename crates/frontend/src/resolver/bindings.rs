@@ -251,6 +251,15 @@ pub(super) fn format_column_name(table: Option<&str>, name: &str) -> String {
 
 /// Renames the columns of a query in a FROM clause as SQLite does: a repeated `id` becomes `id:1`.
 pub(super) fn make_names_unique(mut columns: Vec<Column>) -> Arc<[Column]> {
+    /// Up to this number of columns, comparing all pairs is faster than hashing.
+    const MAX_PAIRWISE_COUNT: usize = 64;
+    let is_taken = |(index, column): (usize, &Column)| {
+        let earlier_names = columns[..index].iter().map(|earlier| earlier.name.as_str());
+        earlier_names.chain(["true", "false"]).any(|name| name.eq_ignore_ascii_case(&column.name))
+    };
+    if columns.len() <= MAX_PAIRWISE_COUNT && !columns.iter().enumerate().any(is_taken) {
+        return columns.into();
+    }
     // The last suffix that was tried for each name, in lower case.
     let mut suffixes: HashMap<String, usize> = HashMap::new();
     for (index, Column { name, .. }) in columns.iter_mut().enumerate() {

@@ -1,7 +1,9 @@
 //! What all parts of one statement share while it is resolved.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+
+use anabranch_table::TableId;
 
 use super::Catalog;
 use super::occurrences::Occurrences;
@@ -18,6 +20,8 @@ pub(super) struct Context<'c> {
     pub inference: Inference,
     pub budget: Budget,
     pub occurrences: Occurrences,
+    /// The columns of the tables that the statement has used, which all their items share.
+    pub table_columns: BTreeMap<TableId, Arc<[Column]>>,
     /// The views that the statement has used, by name. One that is being resolved is `None`.
     pub views: HashMap<&'c str, Option<Definition>>,
 }
@@ -34,6 +38,7 @@ impl<'c> Context<'c> {
             parameter_types,
             inference: Inference { parameters, is_lenient: catalog.is_lenient },
             budget: Budget { written_node_count: parsed.size, ..Budget::default() },
+            table_columns: BTreeMap::new(),
             views: HashMap::new(),
             occurrences: Occurrences::default(),
         }

@@ -1,5 +1,7 @@
 //! The names that are visible at one position in a statement.
 
+use std::cell::Cell;
+
 use super::bindings::{Bindings, format_column_name};
 use super::common_tables::WithClause;
 use super::context::{Budget, Size};
@@ -29,6 +31,7 @@ pub(super) struct Scope<'e> {
 pub(super) struct Results {
     pub select: NodeId,
     pub columns: Vec<ResultColumn>,
+    pub is_referenced: Cell<bool>,
 }
 
 pub(super) struct ResultColumn {
@@ -79,6 +82,7 @@ impl<'e> Scope<'e> {
             return Err(StatementError::Invalid(message));
         }
         budget.add_subtree(*size)?;
+        results.is_referenced.set(true);
         let kind = ExpressionKind::Alias { select: results.select, index };
         Ok(Expression::new(kind, vec![output.expression.clone()], output.expression.value_type))
     }

@@ -143,7 +143,9 @@ fn resolve_named_item(
     if let Some(definition) = resolve_common_table(context, environment, &name)? {
         Ok(create_item(definition))
     } else if let Some(table) = catalog.schema.find_table(&name) {
-        Ok(Item::from_table(table, TableRows::All))
+        let list_columns = || Item::from_table(table, TableRows::All).columns;
+        let columns = context.table_columns.entry(table.id).or_insert_with(list_columns).clone();
+        Ok(Item::new(table.name.clone(), Source::Table(table.clone(), TableRows::All), columns))
     } else if let Some(view) = catalog.schema.find_view(&name) {
         resolve_view(context, view).map(create_item)
     } else if let Some(table) = source_table.and_then(|table| catalog.schema.get_table(table)) {

@@ -83,6 +83,7 @@ pub(super) fn resolve_select(
     select.having = resolve_condition(context, scope.get_environment(), syntax.having.as_ref())?;
     scope.allows_window = true;
     sort_keys.resolve_terms(context, &scope)?;
+    select.has_alias_references = results.is_referenced.get();
     select.results = results.into_outputs();
     Ok(select)
 }
@@ -122,7 +123,7 @@ pub(super) fn resolve_results(
         }
         check_limit("number of result columns", columns.len(), MAX_LIST_LENGTH)?;
     }
-    Ok(Results { select: NodeId::allocate(), columns })
+    Ok(Results { select: NodeId::allocate(), columns, is_referenced: false.into() })
 }
 
 fn expand_star(

@@ -15,9 +15,11 @@ pub(super) fn convert_compared(
     mut operands: Vec<&mut Expression>,
 ) -> Result<()> {
     let column_count = get_column_count(operands[0]);
-    // `(a, b) IS NULL` and operands of different widths are for SQLite to refuse.
-    if operands.iter().any(|operand| get_column_count(operand) != column_count) {
-        return Ok(());
+    let mut column_counts = operands.iter().map(|operand| get_column_count(operand));
+    if let Some(other_count) = column_counts.find(|count| *count != column_count) {
+        return Err(StatementError::Invalid(format!(
+            "row value misused: one side of a comparison has {column_count} values, and the other has {other_count}"
+        )));
     }
     // A conversion inside a query would change its DISTINCT or ORDER BY, so it gets an outer SELECT.
     for operand in &mut operands {

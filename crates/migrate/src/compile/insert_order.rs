@@ -47,7 +47,11 @@ pub(super) fn has_ordered_collisions(
     let mut rows_by_key = BTreeMap::new();
     rows.iter().enumerate().any(|(index, row)| {
         let key: Vec<_> = constant_columns.iter().map(|values| &values[index]).collect();
-        *rows_by_key.entry(key).or_insert(row) != row
+        let mut cells = rows_by_key.entry(key).or_insert(row).iter().zip(row).zip(assigned_columns);
+        cells.any(|((first, other), &column_index)| {
+            let evaluate = |expression| evaluate_cell(table, column_index, expression);
+            first != other && evaluate(first).is_none_or(|value| Some(value) != evaluate(other))
+        })
     })
 }
 

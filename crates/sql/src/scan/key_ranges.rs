@@ -162,7 +162,7 @@ pub(super) fn read_conditions(
     for &term in terms {
         let column_type = schema.columns[term.column].column_type;
         let mut operands = Vec::new();
-        match term.operator.has_operand().then(|| values.next()).flatten() {
+        match values.next().filter(|_| term.operator.has_operand()) {
             Some((position, _)) if term.operator == Operator::In => {
                 let mut list = arguments.in_values(position)?;
                 while let Some(value) = list.next()? {

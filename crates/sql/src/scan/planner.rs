@@ -87,9 +87,9 @@ pub(super) fn choose_plan(table: &StoredTable, info: &mut IndexInfo) -> Result<S
         .chain(alternatives)
         .map(|candidate| candidate.into_route(&mut used))
         .collect();
-    for (constraint, argument_number) in
-        used.iter().filter(|used| used.term.operator.has_operand()).zip(1..)
-    {
+    // IS NULL takes an argument too. Only that tells SQLite that the plan relies on a condition, so
+    // that it rejects one from the ON clause of a later LEFT JOIN.
+    for (constraint, argument_number) in used.iter().zip(1..) {
         info.constraint_usage(constraint.position).set_argv_index(argument_number);
         if constraint.term.operator == Operator::In {
             info.set_in_constraint(constraint.position, true)?;

@@ -128,3 +128,15 @@ fn in_subquery_keeps_its_collation_and_affinity_on_an_indexed_column() {
         database.explain("SELECT * FROM t WHERE (owner, body) IN (SELECT body, body FROM t u)");
     assert_eq!(plan[0], "t: search index by_owner (owner = ?)");
 }
+
+#[test]
+fn null_test_in_a_left_join_keeps_every_left_row() {
+    let mut database = create_database();
+    database.execute("INSERT INTO t (id, owner) VALUES (1, 'a'), (2, NULL)");
+    for (test, expected) in [("IS NULL", "2|2; 1|NULL"), ("IS NOT NULL", "2|NULL; 1|1")] {
+        let sql = format!(
+            "SELECT t.id, u.id FROM t LEFT JOIN t u ON u.id = t.id AND t.owner {test} ORDER BY t.owner"
+        );
+        assert_eq!(database.query(&sql), expected, "{test}");
+    }
+}

@@ -156,7 +156,12 @@ impl Generator {
         match self.pick_index(8) {
             0 => self.generate_condition(0),
             1 => format!("{left} = {right} AND {}", self.generate_condition(0)),
-            2..=4 => format!("{right} = {left}"),
+            2 => {
+                let (operand, test) =
+                    (self.generate_operand(column_type), self.pick(&["NULL", "NOT NULL"]));
+                format!("{left} = {right} AND {operand} IS {test}")
+            }
+            3 | 4 => format!("{right} = {left}"),
             _ => format!("{left} = {right}"),
         }
     }

@@ -41,6 +41,7 @@ impl Context {
         Ok(Options {
             author: load_author()?,
             retry_timeout: self.retry_timeout,
+            warnings: Some(self.output.create_warning_callback()),
             progress: self.output.create_progress_callback(),
             garbage_collector: GarbageCollector::External(Arc::new(spawn_garbage_collector)),
             ..Options::default()

@@ -1,7 +1,7 @@
 //! The errors of this crate, each with the command that gets the user further.
 
 use anabranch_base::{DecodeError, ErrorCode};
-use anabranch_history::HistoryError;
+use anabranch_history::{CommitId, HistoryError};
 use anabranch_migrate::MigrateError;
 use anabranch_protocol::RemoteError;
 use anabranch_sql::SqlError;
@@ -9,6 +9,10 @@ use anabranch_store::StoreError;
 use anabranch_table::{SchemaVersion, TableError};
 use anabranch_transfer::TransferError;
 use anabranch_tree::TreeError;
+use itertools::Itertools;
+
+/// The most commit IDs that a hint lists.
+const MAX_HINTED_COMMIT_COUNT: usize = 20;
 
 /// The result of an operation on a clone.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -95,6 +99,18 @@ pub enum VersionError {
         /// Its version.
         other_version: SchemaVersion,
     },
+    /// The branch to merge has migrations that the current branch lacks.
+    #[error(
+        "this branch is at schema version {local}, but {source_name} is at version {source_version}"
+    )]
+    OlderThanSource {
+        /// The current branch's version.
+        local: SchemaVersion,
+        /// Names the branch to merge.
+        source_name: String,
+        /// Its version.
+        source_version: SchemaVersion,
+    },
     /// The clone has migrations that the remote lacks.
     #[error("this clone is at schema version {local}, but the remote is at version {remote}")]
     Newer {
@@ -131,16 +147,14 @@ pub enum VersionError {
         /// Its version.
         version: SchemaVersion,
     },
-    /// The clone's unpushed commits wrote to a retired version and were moved to a branch.
-    #[error(
-        "this clone (schema version {local}) has commits written at version {retired}, which the \
-         remote has retired; they are kept on the branch {branch:?}"
-    )]
-    Retired {
-        /// The clone's version.
-        local: SchemaVersion,
-        /// The retired version.
-        retired: SchemaVersion,
+    /// Commits wrote to a retired version or to an input of an irreproducible migration. The
+    /// operation went on without them.
+    #[error("{} commit(s) cannot be delivered and are kept on the branch {branch:?}: {cause}", commits.len())]
+    Undeliverable {
+        /// The commits, oldest first.
+        commits: Vec<CommitId>,
+        /// Why the first of them cannot be delivered.
+        cause: String,
         /// The branch that has the commits.
         branch: String,
     },
@@ -158,6 +172,10 @@ impl VersionError {
     fn get_hint(&self) -> String {
         match self {
             Self::Older { .. } => "run `anabranch migrate`, then repeat the command".into(),
+            Self::OlderThanSource { source_name, .. } => format!(
+                "run `anabranch migrate --from-branch {source_name}` and repeat the command; \
+                 `anabranch push --upgrade` then upgrades this branch on the remote"
+            ),
             Self::Newer { .. } => {
                 "run `anabranch push --upgrade` with an admin token, or `anabranch migrate abort`"
                     .into()
@@ -170,9 +188,10 @@ impl VersionError {
                  `anabranch migrate abort` and repeat the command",
                 local.0 + 1
             ),
-            Self::Retired { branch, .. } => format!(
-                "read them with `anabranch export TABLE --as-of {branch}`; `anabranch sync` \
-                 continues without them"
+            Self::Undeliverable { commits, branch, .. } => format!(
+                "print their rows with `anabranch show COMMIT` ({:.12}; `anabranch log {branch}` \
+                 lists all), write them again at this schema version, and run `anabranch sync`",
+                commits.iter().take(MAX_HINTED_COMMIT_COUNT).format(", ")
             ),
             Self::Unexpected { local, expected } if local < expected => {
                 format!("run `anabranch migrate --to {expected}`")

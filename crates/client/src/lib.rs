@@ -36,6 +36,7 @@ mod storage;
 mod sync;
 mod transfer;
 mod upgrade;
+mod warning;
 
 pub use anabranch_base::ErrorCode;
 pub use anabranch_history::{CommitId, ConflictKind};
@@ -61,6 +62,7 @@ pub use transfer::SqliteImportReport;
 pub use upgrade::{
     AbortReport, CheckedMigration, MigrateReport, MigrationSource, MigrationStatus, RowCountChange,
 };
+pub use warning::{Warning, WarningCallback};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/library.md")]

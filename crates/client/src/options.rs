@@ -7,6 +7,8 @@ use std::time::Duration;
 use anabranch_protocol::Credentials;
 use anabranch_store::{BulkPriority, DEFAULT_LEASE_TIMEOUT, FileSystem, OsFileSystem};
 
+use crate::{Warning, WarningCallback};
+
 /// How far a long operation has come.
 #[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Progress {
@@ -59,6 +61,8 @@ pub struct Options {
     /// The priority of bulk work. By default a migration has a low one, which keeps the commits and
     /// syncs of other clones fast, and all other work has a normal one.
     pub priority: Option<BulkPriority>,
+    /// Receives warnings.
+    pub warnings: Option<WarningCallback>,
     /// Receives progress reports.
     pub progress: Option<ProgressCallback>,
     /// Who collects garbage.
@@ -82,6 +86,7 @@ impl Default for Options {
             memory_limit: None,
             thread_count: None,
             priority: None,
+            warnings: None,
             progress: None,
             garbage_collector: GarbageCollector::default(),
             lease_timeout: DEFAULT_LEASE_TIMEOUT,
@@ -97,6 +102,10 @@ impl Options {
         let mut names = variables.filter_map(|name| std::env::var(name).ok());
         let from_environment = || names.find(|name| !name.is_empty());
         self.author.clone().or_else(from_environment).unwrap_or_else(|| "unknown".to_owned())
+    }
+
+    pub(crate) fn report_warning(&self, warning: Warning) {
+        self.warnings.iter().for_each(|callback| callback(&warning));
     }
 
     pub(crate) fn report_progress(&self, phase: &str, done: u64, total: u64) {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_base::{HASH_LENGTH, Record, compute_hash, encode};
-use anabranch_migrate::{Lineage, MigrationRun};
+use anabranch_migrate::{Lineage, MigrationRun, Plan};
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot, TableId, TableTrees};
 use anabranch_tree::{NodeStore, Tree, VisitTrees, persist_trees};
 use serde::{Deserialize, Serialize};
@@ -33,11 +33,16 @@ pub(crate) struct VersionState {
     /// The non-empty primary trees of the migration's output.
     pub base: BTreeMap<TableId, Tree>,
     /// The migration's state for some earlier head of the previous version. It is a cache that
-    /// propagation brings up to date; present only while the previous version is held.
+    /// propagation brings up to date; present only while the previous version is held, and unless
+    /// the migration is irreproducible.
     pub run: Option<MigrationRun>,
 }
 
 impl VersionState {
+    pub fn get_head_tree(&self, table: TableId) -> Tree {
+        self.head.get(&table).map(|trees| trees.rows.clone()).unwrap_or_default()
+    }
+
     pub fn get_base_tree(&self, table: TableId) -> Tree {
         self.base.get(&table).cloned().unwrap_or_default()
     }
@@ -155,10 +160,20 @@ impl Branch {
     }
 
     /// Replaces the held run of the migration that creates `version` by a run on any other input.
-    pub fn replace_run(&mut self, version: SchemaVersion, run: MigrationRun) {
-        if let Some(held) = self.versions.get_mut(&version).and_then(|state| state.run.as_mut()) {
-            *held = run;
+    /// `None` records that the migration is irreproducible, which no later call reverses.
+    pub fn replace_run(&mut self, version: SchemaVersion, run: Option<MigrationRun>) {
+        if let Some(state) = self.versions.get_mut(&version).filter(|state| state.run.is_some()) {
+            state.run = run;
         }
+    }
+
+    /// Makes `run` the run of its version, and its output that version's base and lineage.
+    pub(crate) fn set_run(&mut self, plan: &Plan, run: MigrationRun) -> Result<()> {
+        let version = plan.schema().version;
+        self.set_lineage(version, run.get_lineage().clone());
+        let state = self.get_state_mut(version)?;
+        (state.base, state.run) = (collect_rows_trees(&run.get_output(plan)), Some(run));
+        Ok(())
     }
 
     /// Releases the trees of the versions below `version`.

@@ -69,7 +69,8 @@ pub struct CommitContent {
     pub kind: CommitKind,
     /// The direct ancestors.
     pub parents: Vec<Parent>,
-    /// The version of the clone that wrote the commit.
+    /// The version of the clone that wrote the commit. In an entry header it is the version that the
+    /// entry's log had reached when the header was copied, and the ID does not cover it.
     pub schema_version: SchemaVersion,
     /// The hash of the migration chain up to `schema_version`.
     pub chain_hash: ChainHash,
@@ -110,6 +111,11 @@ impl Commit {
 
     /// Computes the ID of `content`.
     pub fn new(content: CommitContent) -> Self {
+        if matches!(content.kind, CommitKind::Entry { .. }) && content.schema_version.0 > 0 {
+            let schema_version = SchemaVersion(0);
+            let id = Self::new(CommitContent { schema_version, ..content.clone() }).id;
+            return Self { id, content: Arc::new(content) };
+        }
         let commit = Self { id: CommitId::default(), content: Arc::new(content) };
         let id = CommitId(Hasher::with_domain("commit 1").update(&encode(&commit)).finalize());
         Self { id, ..commit }
@@ -136,6 +142,11 @@ impl Commit {
     /// Returns whether this is a part of a later resolving commit, whose nonce it has.
     pub fn is_resolution_part(&self) -> bool {
         self.kind == CommitKind::Carried && self.message == Self::RESOLUTION_PART_MESSAGE
+    }
+
+    /// Returns the version that a branch must have to accept the commit.
+    pub fn get_required_version(&self) -> SchemaVersion {
+        if self.is_header() { SchemaVersion(0) } else { self.schema_version }
     }
 
     /// Returns whether a user made this commit, so that it is listed and counted.

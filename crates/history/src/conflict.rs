@@ -61,6 +61,9 @@ pub struct Conflict {
     pub columns: Vec<String>,
     /// A description that names the table and the key.
     pub message: String,
+    /// The rows that a migration would drop or rekey because of a late write to the first of `rows`.
+    /// A commit accepts that with [`crate::CommitContent::accepted_consequences`].
+    pub consequences: Vec<(SchemaVersion, RowId)>,
 }
 
 impl Conflict {
@@ -71,13 +74,20 @@ impl Conflict {
             _ => ConflictKind::Check,
         };
         let Violation { rows, columns, message, .. } = violation;
-        Self { version, kind, rows, columns, message }
+        Self { version, kind, rows, columns, message, consequences: Vec::new() }
     }
 
     /// Converts a failure of the migration that follows `version`.
     pub(crate) fn from_failure(version: SchemaVersion, failure: RowFailure) -> Self {
         let RowFailure { rows, columns, message } = failure;
         let message = format!("migration {} would fail: {message}", version.0 + 1);
-        Self { version, kind: ConflictKind::Migration, rows, columns, message }
+        Self {
+            version,
+            kind: ConflictKind::Migration,
+            rows,
+            columns,
+            message,
+            consequences: Vec::new(),
+        }
     }
 }

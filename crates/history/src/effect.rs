@@ -49,6 +49,13 @@ pub(crate) struct BaseEffect {
     pub relocations: Option<Vec<(RowId, Vec<RowId>)>>,
 }
 
+impl BaseEffect {
+    /// Returns the effect of the entry that creates a version whose base has `hash`.
+    pub fn from_new_version(hash: [u8; HASH_LENGTH]) -> Self {
+        Self { hash, relocations: Some(Vec::new()), ..Self::default() }
+    }
+}
+
 /// The value before and after, for each changed key of a lineage tree.
 pub(crate) type LineageEffect = TreeEffect<(Option<Bytes>, Option<Bytes>)>;
 

@@ -122,6 +122,12 @@ impl Entry {
         })
     }
 
+    /// Like [`Self::to_commit`], and states that the entry's commits have passed through the
+    /// migrations up to `log_version`.
+    pub fn to_header(&self, log_version: SchemaVersion) -> Commit {
+        Commit::new(CommitContent { schema_version: log_version, ..(*self.to_commit()).clone() })
+    }
+
     /// Returns the entry's index and ID.
     pub fn compute_reference(&self) -> EntryReference {
         EntryReference { index: self.get_index(), id: self.to_commit().id() }

@@ -56,6 +56,17 @@ pub enum HistoryError {
     /// The operation needs a version that an admin has retired.
     #[error("schema version {0} is retired")]
     RetiredVersion(SchemaVersion),
+    /// A late commit writes to an input of a migration that this release cannot compute again.
+    #[error(
+        "migration {version} accepts no late write to {table}, because this release cannot \
+         reproduce its stored result"
+    )]
+    IrreproducibleMigration {
+        /// The version that the migration creates.
+        version: SchemaVersion,
+        /// The name of the input table.
+        table: String,
+    },
     /// The operation needs the trees of a version that this branch value does not hold.
     #[error("the rows of schema version {0} are not stored here")]
     VersionNotHeld(SchemaVersion),
@@ -98,6 +109,14 @@ pub enum HistoryError {
     /// The earlier pushes of a batch have used its memory. The push can be repeated.
     #[error("the other pushes of the batch have used its memory")]
     BatchFull,
+    /// A migration does not give the result that the entry of its upgrade records.
+    #[error("migration {version} does not give the result that the log records: {cause}")]
+    DivergedMigration {
+        /// The version that the migration creates.
+        version: SchemaVersion,
+        /// How the results differ.
+        cause: String,
+    },
     /// Stored history contradicts the schema or itself.
     #[error("the stored history is inconsistent: {0}")]
     Inconsistent(String),
@@ -115,10 +134,14 @@ impl HistoryError {
             Self::MemoryLimit { .. } => ErrorCode::Limit,
             Self::BatchFull => ErrorCode::Unavailable,
             Self::InvalidCommit { .. } => ErrorCode::InvalidInput,
-            Self::ChainMismatch { .. } | Self::RetiredVersion(_) => ErrorCode::SchemaVersion,
+            Self::ChainMismatch { .. }
+            | Self::RetiredVersion(_)
+            | Self::IrreproducibleMigration { .. } => ErrorCode::SchemaVersion,
             Self::VersionNotHeld(_) | Self::EntryNotHeld(_) => ErrorCode::Missing,
             Self::BrokenLog { .. } | Self::UnknownParent { .. } => ErrorCode::HistoryMismatch,
-            Self::HashMismatch { .. } | Self::Inconsistent(_) => ErrorCode::Corrupt,
+            Self::HashMismatch { .. } | Self::DivergedMigration { .. } | Self::Inconsistent(_) => {
+                ErrorCode::Corrupt
+            }
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anabranch_base::Record;
 use anabranch_migrate::{LineageMap, MigrationFile, Plan};
 use anabranch_table::{
-    ChainHash, Row, RowId, Schema, SchemaVersion, Snapshot, TableId, TableSchema,
+    ChainHash, ColumnId, Row, RowId, Schema, SchemaVersion, Snapshot, TableId, TableSchema,
 };
 use anabranch_tree::{BulkContext, Edit, NodeStore};
 use bytes::Bytes;
@@ -147,25 +147,65 @@ impl History {
         Ok(reader.find_commit(&commit.get_id(), 0)?.is_some())
     }
 
+    /// Returns whether the migration to `version` can give rows another key or copy them.
+    pub fn is_moving_rows(&self, branch: &Branch, version: SchemaVersion) -> Result<bool> {
+        let record = self.get_record(branch, version)?;
+        Ok(record.traced_tables.iter().any(|&table| !record.lineage_map.is_identity(table)))
+    }
+
     /// Returns the migration that creates `version`.
     pub fn get_migration(&self, branch: &Branch, version: SchemaVersion) -> Result<MigrationFile> {
         let encoded = self.read_record(branch, version)?;
         Ok(VersionRecord::from_record(&encoded)?.file)
     }
 
-    /// Returns the compiled migration that creates `version`.
+    /// Returns the compiled migration that creates `version`, even if it would be refused today.
     pub fn get_plan(&self, branch: &Branch, version: SchemaVersion) -> Result<Arc<Plan>> {
-        self.compile_plan(branch, &self.get_record(branch, version)?.file)
+        self.compile_applied_plan(branch, &self.get_record(branch, version)?.file)
     }
 
-    /// Compiles `file` against the version of `branch` that precedes it.
+    /// Compiles `file` against the version of `branch` that precedes it, unless its result cannot be
+    /// reproduced. A new file must also pass the stricter [`Plan::compile`].
     pub fn compile_plan(&self, branch: &Branch, file: &MigrationFile) -> Result<Arc<Plan>> {
+        match self.compile_applied_plan(branch, file)? {
+            plan if plan.is_refused() => Ok(Arc::new(Plan::compile(plan.previous_schema(), file)?)),
+            plan => Ok(plan),
+        }
+    }
+
+    /// Returns whether a later migration of `branch` drops `column` before anything has read it.
+    pub(crate) fn is_column_discarded(
+        &self,
+        branch: &Branch,
+        version: SchemaVersion,
+        table: TableId,
+        column: ColumnId,
+    ) -> Result<bool> {
+        for last in (version.0 + 1..=branch.get_version().0).map(SchemaVersion) {
+            match self.get_schema(branch, last)?.get_table(table) {
+                Some(table) if table.get_column_index(column).is_some() => continue,
+                Some(_) => {}
+                None => break,
+            }
+            for version in (version.0 + 1..=last.0).map(SchemaVersion) {
+                let plan = self.find_plan(branch, version)?;
+                if plan.is_none_or(|plan| plan.get_data_flow().is_reading_column(table, column)) {
+                    return Ok(false);
+                }
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Like [`Self::compile_plan`], with [`Plan::compile_applied`].
+    pub fn compile_applied_plan(&self, branch: &Branch, file: &MigrationFile) -> Result<Arc<Plan>> {
         let previous = self.get_schema(branch, SchemaVersion(file.version.0.saturating_sub(1)))?;
         let chain_hash = anabranch_migrate::compute_chain_hash(&previous.chain_hash, file)?;
         if let Some(plan) = self.cache.plans.lock().get(&chain_hash) {
             return Ok(Arc::clone(plan));
         }
-        let plan = Arc::new(Plan::compile(&previous, file)?);
+        let plan = Arc::new(Plan::compile_applied(&previous, file)?);
         self.cache.plans.lock().insert(chain_hash, Arc::clone(&plan));
         Ok(plan)
     }
@@ -200,7 +240,7 @@ impl History {
             let message = format!("migration {} does not follow version {previous}", file.version);
             return Err(HistoryError::Inconsistent(message));
         }
-        let plan = self.compile_plan(branch, file)?;
+        let plan = self.compile_applied_plan(branch, file)?;
         let (schema, lineage_map) = (Arc::clone(plan.schema()), plan.lineage_map().clone());
         let mut traced_tables = match previous.0 {
             0 => BTreeSet::new(),
@@ -208,16 +248,22 @@ impl History {
         };
         let tables = schema.tables.values().map(|table| table.id);
         traced_tables.extend(tables.filter(|&table| !lineage_map.is_identity(table)));
+        let record = VersionRecord { file: file.clone(), schema, lineage_map, traced_tables };
+        self.append_record(branch, &record).map(|()| plan)
+    }
+
+    /// Extends the chain of `branch` by the version of `record`, as a part of its next entry.
+    pub(crate) fn append_record(&self, branch: &mut Branch, record: &VersionRecord) -> Result<()> {
         branch.chain.push(VersionInfo {
-            chain_hash: schema.chain_hash,
+            chain_hash: record.schema.chain_hash,
             entry_index: branch.tip.index + 1,
             first_position: branch.end_position,
         });
-        let record = VersionRecord { file: file.clone(), schema, lineage_map, traced_tables };
-        let key = Bytes::copy_from_slice(&file.version.0.to_be_bytes());
+        assert_eq!(branch.get_version(), record.file.version);
+        let key = Bytes::copy_from_slice(&record.file.version.0.to_be_bytes());
         let edit = Edit { key, value: Some(record.to_record().into()) };
         branch.version_records = branch.version_records.apply(self.get_nodes(), &[edit])?;
-        Ok(plan)
+        Ok(())
     }
 }
 

@@ -199,6 +199,7 @@ impl History {
             time,
             separation: Some(&SeparationOptions::for_remote(branch, is_expensive)),
             claim_guard: pushes.first().and_then(|push| push.claim_guard.as_ref()),
+            checks_late_commits: true,
             ..MergeRequest::default()
         };
         let (outcome, _) = self.merge_and_separate(branch, index, request)?;
@@ -227,7 +228,11 @@ impl History {
         for &version in
             branch.versions.keys().filter(|&&version| oldest.is_some_and(|v| v < version))
         {
-            if version.0 > 1 && self.get_plan(branch, version)?.needs_recomputation() {
+            let is_recomputed = match self.find_current_run(branch, version)? {
+                Some((plan, _)) => plan.needs_recomputation(),
+                None => branch.get_run(version).is_some(),
+            };
+            if is_recomputed {
                 return Ok(true);
             }
         }

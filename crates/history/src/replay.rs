@@ -110,17 +110,15 @@ impl History {
             branch.retire(version);
         }
         self.apply_effects(&mut branch, entries.iter(), Direction::Forward)?;
-        // Base hashes cover lineage that a retirement releases, so only later ones can be checked.
-        let last_retirement = entries.iter().rposition(|entry| entry.retired_version.is_some());
         for &version in branch.versions.keys() {
-            let effects = entries.iter().enumerate().rev();
             let mut effects =
-                effects.filter_map(|(index, e)| Some((index, e, e.get_effect(version)?)));
-            if let Some((_, entry, effect)) = effects.clone().next() {
+                entries.iter().rev().filter_map(|e| Some((e, e.get_effect(version)?)));
+            if let Some((entry, effect)) = effects.clone().next() {
                 self.verify_root(&branch, entry, effect)?;
             }
-            if let Some((index, entry, effect)) = effects.find(|(.., effect)| effect.base.is_some())
-                && Some(index) > last_retirement
+            // A base hash covers lineage, which is released once the previous version is retired.
+            if let Some((entry, effect)) = effects.find(|(_, effect)| effect.base.is_some())
+                && version > branch.first_live_version
             {
                 verify_base(&branch, entry, effect)?;
             }
@@ -136,7 +134,8 @@ impl History {
     }
 
     /// Appends the upgrade `entry`. `run` is a run of its migration on any input; the new version
-    /// is computed from it and verified against the entry.
+    /// is computed from it and verified against the entry. The rows of a run that an earlier release
+    /// computed are kept, since the entry may be that release's too.
     pub fn apply_upgrade(
         &self,
         branch: &Branch,
@@ -153,7 +152,8 @@ impl History {
         let mut branch = branch.clone();
         let plan = self.extend_chain(&mut branch, file)?;
         branch.append_entries(self.get_nodes(), std::slice::from_ref(entry))?;
-        self.install_version(&mut branch, &plan, plan.propagate(self.get_context(), run, &input)?);
+        let run = plan.propagate_outdated(self.get_context(), run, &input)?;
+        self.install_version(&mut branch, &plan, run);
         self.verify_root(&branch, entry, effect)?;
         verify_base(&branch, entry, effect)?;
         Ok(branch)

@@ -122,7 +122,14 @@ fn retract_copies(
                     table.name
                 );
                 let (kind, rows) = (ConflictKind::Moved, vec![row]);
-                return Ok(Err(Conflict { version, kind, rows, columns: Vec::new(), message }));
+                return Ok(Err(Conflict {
+                    version,
+                    kind,
+                    rows,
+                    columns: Vec::new(),
+                    message,
+                    consequences: Vec::new(),
+                }));
             };
             identities.insert(compute_copy_identity(&row, insert));
         }

@@ -16,6 +16,7 @@ use std::ops::Bound;
 use anabranch_base::{DecodeError, decode, encode};
 use anabranch_table::{ColumnId, Key, RowId, Schema, TableId, split_key_cells};
 use anabranch_tree::{Direction, NodeStore, Tree};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -263,26 +264,38 @@ impl LineageMap {
         before: &Lineage,
         after: &Lineage,
     ) -> Result<BTreeSet<RowId>> {
-        let mut sources = BTreeSet::new();
-        for (index, transition) in self.transitions.iter().enumerate() {
-            let Transition::Regroup { key_cell_count, producers, .. } = transition else {
-                continue;
-            };
+        self.stream_remapped_sources(nodes, before, after).collect()
+    }
+
+    /// Like [`Self::list_remapped_sources`] in bounded memory, with some rows more than once.
+    pub fn stream_remapped_sources(
+        &self,
+        nodes: &NodeStore,
+        before: &Lineage,
+        after: &Lineage,
+    ) -> impl Iterator<Item = Result<RowId>> {
+        let regroups = self.transitions.iter().enumerate().filter_map(|(index, it)| match it {
+            Transition::Regroup { key_cell_count, producers, .. } => {
+                Some((index, *key_cell_count, producers))
+            }
+            Transition::Compute { .. } => None,
+        });
+        let groups = regroups.flat_map(move |(index, key_cell_count, producers)| {
             let get_tree = |lineage: &Lineage| lineage.get(&(index as u32)).cloned();
             let [old_tree, tree] = [before, after].map(|it| get_tree(it).unwrap_or_default());
-            for difference in old_tree.diff(nodes, &tree) {
+            old_tree.diff(nodes, &tree).map(move |difference| {
                 let difference = difference?;
                 let value = difference.after.as_deref().unwrap_or_default();
-                let entry = LineageEntry::decode(*key_cell_count, &difference.key, value)?;
+                let entry = LineageEntry::decode(key_cell_count, &difference.key, value)?;
                 let Some(Some(copying)) = producers.get(usize::from(entry.producer)) else {
-                    continue;
+                    return Ok(Vec::new());
                 };
                 let lineage = if difference.after.is_some() { after } else { before };
                 let origin = RowId { table: copying.table, key: entry.origin };
-                sources.extend(self.trace_rows(nodes, lineage, index, vec![origin])?);
-            }
-        }
-        Ok(sources)
+                self.trace_rows(nodes, lineage, index, vec![origin])
+            })
+        });
+        groups.flatten_ok()
     }
 
     /// Returns the input rows behind `rows`, which exist after `transition_count` transitions.

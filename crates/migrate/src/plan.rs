@@ -94,7 +94,7 @@ impl Plan {
         rules: Rules,
     ) -> Result<Self> {
         let compilation = compile_migration(previous, file, rules)?;
-        let mut hasher = Hasher::with_domain("anabranch migration plan");
+        let mut hasher = Hasher::with_domain("anabranch migration plan 2");
         hasher.update(&compilation.schema.chain_hash.0);
         for step in &compilation.steps {
             hasher
@@ -194,6 +194,25 @@ impl Plan {
         self.execute(context, self.check_run(run).ok(), input)
     }
 
+    /// Like [`Plan::propagate`], but a run of another release is not computed again: only the rows
+    /// that differ in `input` are. The result is then outdated too, and its caller must verify it.
+    pub fn propagate_outdated(
+        &self,
+        context: &BulkContext,
+        run: &MigrationRun,
+        input: &Snapshot,
+    ) -> Result<MigrationRun> {
+        check_chain_hash("run", self.schema.chain_hash, run.0.chain_hash)?;
+        if !self.is_current(run) && run.0.input_root == input.compute_root_hash() {
+            return Ok(run.clone());
+        }
+        if self.is_current(run) || run.0.steps.len() != self.steps.len() {
+            return self.propagate(context, run, input);
+        }
+        let state = Arc::unwrap_or_clone(self.execute(context, Some(&run.0), input)?.0);
+        Ok(MigrationRun(Arc::new(RunState { plan_hash: run.0.plan_hash, ..state })))
+    }
+
     /// Returns the state of `run` if this plan's steps produced it.
     fn check_run<'a>(&self, run: &'a MigrationRun) -> Result<&'a RunState> {
         check_chain_hash("run", self.schema.chain_hash, run.0.chain_hash)?;
@@ -251,6 +270,11 @@ impl Plan {
             output: select_tables(&tables, &self.schema, false),
             lineage,
         })))
+    }
+
+    /// Returns whether a step reads or writes the rows of a local table.
+    pub fn has_local_steps(&self) -> bool {
+        self.steps.iter().any(|step| step.is_local)
     }
 
     /// Returns the local tables after the migration, given those before it. Where a step reads

@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use anabranch_base::ErrorCode;
 use anabranch_consensus::draw_checkpoint_fraction;
 use anabranch_store::{ChunkHash, GcOptions, GcReport, StoreError};
-use anabranch_table::SchemaVersion;
 
 use crate::context::Context;
 use crate::error::{Result, ServerError};
 use crate::replica::{RetainedRoots, list_retained_roots};
+use crate::upgrade::maintain_runs;
 
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A changed state is checkpointed at least this often, which bounds the replay after a restart.
@@ -20,7 +20,6 @@ const MAX_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
 /// The leader refuses pushes while this many times `checkpoint_mib` are unwritten.
 const MAX_CHECKPOINT_BACKLOG: u64 = 8;
 const CONTACT_INTERVAL: Duration = Duration::from_secs(2);
-const RUN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
 /// The longest that uploads can postpone a collection.
 const MAX_COLLECTION_DELAY: Duration = Duration::from_secs(3600);
@@ -35,7 +34,7 @@ const COLLECTION_BYTES_PER_SECOND: u64 = 200 << 20;
 pub(crate) fn start_maintenance(context: &Arc<Context>) {
     tokio::spawn(bound_memory(Arc::clone(context)));
     tokio::spawn(replicate_contacts(Arc::clone(context)));
-    tokio::spawn(refresh_runs(Arc::clone(context)));
+    tokio::spawn(maintain_runs(Arc::clone(context)));
     tokio::spawn(collect_garbage(Arc::clone(context)));
     tokio::spawn(request_collections(Arc::clone(context)));
 }
@@ -64,20 +63,6 @@ async fn replicate_contacts(context: Arc<Context>) {
         tokio::time::sleep(CONTACT_INTERVAL).await;
         // This fails on every node but the leader, which takes their contacts from them.
         drop(context.replicate_contacts().await);
-    }
-}
-
-/// Replay leaves the runs of old migrations behind. A follower keeps them close to its heads, so
-/// that its first merge as the leader is short.
-async fn refresh_runs(context: Arc<Context>) {
-    loop {
-        let start_time = Instant::now();
-        if context.cluster.get_leadership().is_err()
-            && let Err(error) = context.run_blocking(Context::refresh_runs).await
-        {
-            tracing::warn!(%error, "cannot propagate the runs of old migrations");
-        }
-        tokio::time::sleep(RUN_REFRESH_INTERVAL.max(start_time.elapsed())).await;
     }
 }
 
@@ -126,24 +111,6 @@ async fn request_collections(context: Arc<Context>) {
 }
 
 impl Context {
-    fn refresh_runs(&self) -> Result<()> {
-        let _guard = self.storage.get_disk().begin_write()?;
-        for log in self.replica.get_state().list_logs() {
-            let refreshed = self.storage.history.refresh_runs(&log.branch)?;
-            for version in (1..=refreshed.get_version().0).map(SchemaVersion) {
-                let get_root = |branch: &anabranch_history::Branch| {
-                    branch.get_run(version).map(|run| run.get_input_root())
-                };
-                if let Some(run) = refreshed.get_run(version)
-                    && get_root(&refreshed) != get_root(&log.branch)
-                {
-                    self.amend_log(log.id, &|log| log.branch.replace_run(version, run.clone()));
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Deletes the chunks that this node no longer needs. Unless `is_exhaustive`, running requests
     /// get time to finish before the deleted files are closed.
     pub fn collect_garbage(&self, is_exhaustive: bool) -> Result<GcReport> {

@@ -171,7 +171,9 @@ impl Context {
             proposal_count += 1;
         }
         for command in &commands {
-            let get_run = |id, root| self.builds.wait_for_run(id, Some(root));
+            let get_run = |id, branch: &_, entry: &_| {
+                self.builds.wait_for_switch_run(&self.storage.history, id, branch, entry)
+            };
             replay_command(state, &self.storage.history, command, &get_run)?;
         }
         Ok(proposal_count)

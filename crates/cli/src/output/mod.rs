@@ -21,7 +21,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 
 use anabranch_base::get_variable;
-use anabranch_client::ProgressCallback;
+use anabranch_client::{ProgressCallback, WarningCallback};
 use anstyle::{AnsiColor, Style};
 use serde::Serialize;
 use serde_json::json;
@@ -97,6 +97,15 @@ impl Output {
         Some(Arc::new(move |progress| display.update(progress)))
     }
 
+    /// Returns the callback that prints warnings on stderr, also if JSON was requested.
+    pub fn create_warning_callback(&self) -> WarningCallback {
+        let (color, progress) = (self.color, self.progress.clone());
+        Arc::new(move |warning| {
+            progress.iter().for_each(|display| display.clear());
+            print_diagnostic(color, YELLOW, "warning", &warning.to_string());
+        })
+    }
+
     /// Prints the result of the command, if JSON was requested.
     pub fn print_json(&mut self, value: impl Serialize) -> Result<()> {
         if self.is_json {
@@ -158,7 +167,7 @@ impl Output {
     pub fn print_hint(&mut self, hint: &str) -> Result<()> {
         if !self.is_json {
             self.flush()?;
-            self.print_diagnostic(CYAN, "hint", hint);
+            print_diagnostic(self.color, CYAN, "hint", hint);
         }
         Ok(())
     }
@@ -166,22 +175,10 @@ impl Output {
     /// Prints `error` and its hint on stderr.
     pub fn print_error(&self, error: &CommandError) {
         self.clear_progress();
-        self.print_diagnostic(RED, "error", &error.message);
+        print_diagnostic(self.color, RED, "error", &error.message);
         if let Some(hint) = &error.hint {
-            self.print_diagnostic(CYAN, "hint", hint);
+            print_diagnostic(self.color, CYAN, "hint", hint);
         }
-    }
-
-    fn print_diagnostic(&self, style: Style, label: &str, text: &str) {
-        let has_color = self.color.is_enabled_for(&io::stderr());
-        let mut buffer = Vec::new();
-        let mut prefix = &*format!("{label}: ");
-        let result = text.lines().try_for_each(|line| {
-            let spans = [(style.bold(), std::mem::take(&mut prefix)), (PLAIN, line)];
-            write_spans(&mut buffer, &spans, has_color)
-        });
-        // There is no other stream on which to report that stderr failed.
-        result.and_then(|()| io::stderr().write_all(&buffer)).ok();
     }
 
     fn clear_progress(&self) {
@@ -213,6 +210,18 @@ impl Output {
         }
         code.get_exit_status().into()
     }
+}
+
+fn print_diagnostic(color: ColorChoice, style: Style, label: &str, text: &str) {
+    let has_color = color.is_enabled_for(&io::stderr());
+    let mut buffer = Vec::new();
+    let mut prefix = &*format!("{label}: ");
+    let result = text.lines().try_for_each(|line| {
+        let spans = [(style.bold(), std::mem::take(&mut prefix)), (PLAIN, line)];
+        write_spans(&mut buffer, &spans, has_color)
+    });
+    // There is no other stream on which to report that stderr failed.
+    result.and_then(|()| io::stderr().write_all(&buffer)).ok();
 }
 
 fn write_spans(

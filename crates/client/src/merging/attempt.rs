@@ -21,7 +21,7 @@ use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{
     Downloader, Mirrors, MissingHistory, find_tips, list_pending_commits, require_common_chain,
 };
-use crate::upgrade::find_upgrades;
+use crate::upgrade::{find_upgrades, list_deliverable_commits};
 use crate::{ConflictPolicy, Result, VersionError};
 
 pub(super) const STAGE_COUNT: usize = 3;
@@ -208,8 +208,13 @@ impl Merging<'_> {
         let source: Branch = history.get_nodes().get_object(&source_state.head)?;
         require_common_chain(head, source.get_chain(), name)?;
         if source.get_version() > head.get_version() {
-            let (local, other_version) = (head.get_version(), source.get_version());
-            return Err(VersionError::Older { local, other: name.to_owned(), other_version }.into());
+            let (local, source_version) = (head.get_version(), source.get_version());
+            return Err(VersionError::OlderThanSource {
+                local,
+                source_name: name.to_owned(),
+                source_version,
+            }
+            .into());
         }
         let extend_log = |branch: &Branch, index| {
             let remote = self.update.repository.connect_to_origin(&old.state, source_state)?;
@@ -319,7 +324,7 @@ impl Merging<'_> {
         let content = self.resolutions[stage.index].to_commit_content(header);
         // A resolution below the clone's unpublished migrations must be pushable before them.
         let written = content.list_affected_changesets().map(|changeset| changeset.version);
-        let versions = commits.iter().map(|commit| commit.schema_version).chain(written);
+        let versions = commits.iter().map(Commit::get_required_version).chain(written);
         let schema_version = versions.fold(stage.start.get_version(), Ord::max);
         let mut content = CommitContent {
             parents: [stage.start_parents.clone(), find_tips(commits)].concat(),
@@ -351,7 +356,13 @@ impl Merging<'_> {
     fn merge_stage(&self, stage: &Stage) -> Result<OrStop<StageResult>> {
         let history = self.update.get_history();
         let timeline = LogTimeline::default();
-        let mut commits = history.list_missing_commits(stage.start, &timeline, stage.commits)?;
+        let mut commits = list_deliverable_commits(
+            self.update,
+            stage.start,
+            &timeline,
+            stage.commits,
+            stage.incoming.0 == Side::Theirs,
+        )?;
         let missing_count = commits.len();
         let merged_commit_count = commits.iter().filter(|it| it.is_visible()).count() as u64;
         let resolution = &self.resolutions[stage.index];
@@ -371,6 +382,7 @@ impl Merging<'_> {
                 upgrades: stage.upgrades,
                 time: self.update.repository.get_time(),
                 separation: Some(&separation),
+                checks_late_commits: true,
                 keeps_conflicted_rows: true,
                 lists_all_conflicts: self.lists_all_conflicts,
                 ..MergeRequest::default()

@@ -125,6 +125,7 @@ impl Record for StoppedMerge {
             rows,
             columns,
             message,
+            consequences: Vec::new(),
         };
         let source = match source {
             Version1Source::Remote(mirror, refusals) => {

@@ -149,8 +149,12 @@ impl Exchange<'_> {
                 }
                 first => Error::ClaimLost(first.map(|first| first.message).unwrap_or_default()),
             }),
-            Some(PushVerdict::RetiredVersion(version)) => {
-                Some(anabranch_history::HistoryError::RetiredVersion(version).into())
+            Some(PushVerdict::RetiredVersion(_) | PushVerdict::IrreproducibleMigration(_)) => {
+                Some(Error::refuse_with_hint(
+                    anabranch_base::ErrorCode::SchemaVersion,
+                    "the claim follows a commit of an old schema version that cannot be delivered",
+                    "run `anabranch sync`, then repeat the command",
+                ))
             }
             _ => Some(self.create_version_error(&reply.chain)),
         };

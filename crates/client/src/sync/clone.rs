@@ -71,9 +71,9 @@ impl Repository {
         Ok(repository)
     }
 
-    /// Makes the clone known to the remote, so that its version is not retired unnoticed. The next
+    /// Tells the remote which versions the clone needs, so that none is retired unnoticed. The next
     /// sync does the same, so a failure here loses nothing.
-    fn announce_clone(&self) {
+    pub(crate) fn announce_clone(&self) {
         let announce = || -> Result<()> {
             let workspace = self.load_workspace()?;
             self.connect(&workspace, None)?.request_status(&workspace.stores).map(drop)
@@ -93,14 +93,14 @@ pub(crate) fn fetch_version(
     let range = VersionRange::from_version(version);
     let (client, name) = (Arc::clone(&remote.client), remote.get_name().to_owned());
     let mirrors = Mirrors::open(stores, options, remote)?;
-    let Some(start) = mirrors.find_start(range)? else { return mirrors.download(Some(version)) };
+    let Some(start) = mirrors.find_start(range)? else { return mirrors.download(range) };
     if start.branch.get_version() < version {
         let chain = client.get_migrations(&name, version)?.chain;
         for info in
             chain.iter().take(version.0 as usize).skip(start.branch.get_version().0 as usize)
         {
             if !RunCache::contains(stores, &info.chain_hash)? {
-                return mirrors.download(Some(version));
+                return mirrors.download(range);
             }
         }
     }

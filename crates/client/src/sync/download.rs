@@ -12,7 +12,7 @@ use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree, VisitTrees, count_leaf_entries};
 use itertools::Itertools;
 
-use super::RemoteBranch;
+use super::{RemoteBranch, VersionRange};
 use crate::storage::Stores;
 use crate::{Error, Options, Result};
 
@@ -97,24 +97,20 @@ impl Downloader<'_> {
         Ok(())
     }
 
-    /// Returns the remote's state at `version`, or at its newest version if that is older, with all
-    /// chunks present. The store is known to hold everything below `complete_roots`.
+    /// Returns the remote's state with the live versions in `range`, or with its newest if that is
+    /// older. All chunks are present. The store is known to hold everything below `complete_roots`.
     pub fn download_branch(
         &self,
-        version: Option<SchemaVersion>,
+        range: VersionRange,
         complete_roots: &[ChunkHash],
     ) -> Result<Branch> {
         let (client, name) = (&self.remote.client, self.remote.get_name());
-        let version = match version {
-            Some(version) => {
-                let version_count = client.get_migrations(name, version)?.chain.len() as u32;
-                Some(version.min(SchemaVersion(version_count)))
-            }
-            None => None,
-        };
+        let version_count = client.get_migrations(name, range.newest)?.chain.len() as u32;
+        let version = range.newest.min(SchemaVersion(version_count));
         let mut restart_count = 0;
         let mut branch = loop {
-            let branch = client.get_branch(name, version)?.branch;
+            let branch =
+                client.get_branch_versions(name, Some(range.oldest), Some(version))?.branch;
             match self.download_trees(&branch, complete_roots) {
                 Err(error)
                     if error.get_code() == ErrorCode::Unavailable

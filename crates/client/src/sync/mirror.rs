@@ -21,7 +21,7 @@ use super::download::Downloader;
 use super::mirror_lock::MirrorLock;
 use crate::storage::Stores;
 use crate::upgrade::RunCache;
-use crate::{Error, Options, Result};
+use crate::{Error, Options, Result, Warning};
 
 const REFERENCE_PREFIX: &str = "mirror-";
 
@@ -216,7 +216,13 @@ impl Mirrors {
             let is_downloaded = start.is_none();
             let mirror = match start.take() {
                 Some(mirror) => mirror,
-                None => self.download(Some(range.oldest))?,
+                None => match self.download(VersionRange::from_version(range.oldest)) {
+                    // The oldest version is retired, and the remote serves the live ones instead.
+                    Err(error) if error.get_code() == ErrorCode::SchemaVersion => {
+                        self.download(range)?
+                    }
+                    mirror => mirror?,
+                },
             };
             match self.request_entries(self.create_pull_request(&mirror, range)) {
                 // The mirror has entries that the remote lost. The caller checks its own entry.
@@ -235,12 +241,12 @@ impl Mirrors {
         self.remote.exchange(&self.stores, Vec::new(), None, Some(pull))
     }
 
-    /// Copies the trees of `version`, or of the remote's newest version if that is older.
-    pub fn download(&self, version: Option<SchemaVersion>) -> Result<Mirror> {
+    /// Copies the trees of the live versions in `range`, or of the remote's newest if that is older.
+    pub fn download(&self, range: VersionRange) -> Result<Mirror> {
         let mut complete_roots = RunCache::list_roots(&self.stores)?;
         let mirrors = self.stores.shared.list_references(REFERENCE_PREFIX)?;
         complete_roots.extend(mirrors.into_iter().map(|(_, hash)| hash));
-        self.publish(&self.get_downloader().download_branch(version, &complete_roots)?)
+        self.publish(&self.get_downloader().download_branch(range, &complete_roots)?)
     }
 
     /// Applies the entries that `reply` offers after `start`, unless another process has done so.
@@ -256,7 +262,7 @@ impl Mirrors {
         };
         let is_current = |mirror: &Mirror| mirror.branch.get_tip().index >= last_index;
         if is_current(&start) {
-            return self.narrow(start, range);
+            return self.narrow(start, range, reply);
         }
         let first_index = start.branch.get_tip().index;
         let upgrade_count = range
@@ -273,7 +279,7 @@ impl Mirrors {
             self.find_start(range)?.filter(|latest| latest.branch.get_tip().index > first_index);
         let mut mirror = latest.unwrap_or(start);
         if is_tree_difference_cheaper && !is_current(&mirror) {
-            return self.download(Some(range.newest));
+            return self.download(range);
         }
         let mut entries =
             if is_current(&mirror) { Vec::new() } else { EntryBlock::decode_entries(&blocks)? };
@@ -294,25 +300,37 @@ impl Mirrors {
                 );
                 continue;
             }
-            mirror = self.apply(mirror, range, &std::mem::take(&mut entries))?;
-            let done = mirror.branch.get_tip().index - first_index;
+            mirror = self.apply(mirror, range, &std::mem::take(&mut entries), reply)?;
+            let done = mirror.branch.get_tip().index.min(last_index) - first_index;
             self.options.report_progress("applying log entries", done, last_index - first_index);
         }
-        self.narrow(mirror, range)
+        self.narrow(mirror, range, reply)
     }
 
-    /// Returns `mirror` without the versions below `range`.
-    fn narrow(&self, mirror: Mirror, range: VersionRange) -> Result<Mirror> {
+    /// Returns `mirror` without the versions below `range`, and without the runs of the migrations
+    /// that `reply` lists as irreproducible.
+    fn narrow(&self, mirror: Mirror, range: VersionRange, reply: &SyncReply) -> Result<Mirror> {
         let oldest = range.oldest.min(mirror.branch.get_version());
-        if mirror.branch.get_oldest_held_version() >= oldest {
+        let irreproducible = &reply.irreproducible_versions;
+        if mirror.branch.get_oldest_held_version() >= oldest
+            && irreproducible.iter().all(|&version| mirror.branch.get_run(version).is_none())
+        {
             return Ok(mirror);
         }
         let mut branch = mirror.branch;
         branch.release_versions_below(oldest);
+        irreproducible.iter().for_each(|&version| branch.replace_run(version, None));
         self.publish(&branch)
     }
 
-    fn apply(&self, mirror: Mirror, range: VersionRange, entries: &[Entry]) -> Result<Mirror> {
+    /// Returns `mirror` with `entries`, or a later state if a migration among them must be copied.
+    fn apply(
+        &self,
+        mirror: Mirror,
+        range: VersionRange,
+        entries: &[Entry],
+        reply: &SyncReply,
+    ) -> Result<Mirror> {
         let history = self.get_history();
         self.get_downloader().download_entry_trees(entries, &[mirror.hash])?;
         let mut branch = mirror.branch;
@@ -326,34 +344,40 @@ impl Mirrors {
             }
             // Clones that stay on the old version pull up to here.
             branch = self.publish(&branch)?.branch;
-            branch = self.apply_upgrade(&branch, &group[0])?;
+            branch = match self.apply_upgrade(&branch, &group[0], reply)? {
+                Ok(upgraded) => upgraded,
+                Err(warning) => {
+                    return self.download(range).inspect(|_| self.options.report_warning(warning));
+                }
+            };
             branch.release_versions_below(range.oldest.min(branch.get_version()));
         }
         self.publish(&history.refresh_runs(&branch)?)
     }
 
-    /// A cached result that does not match the remote's root is evicted and computed once more.
-    fn apply_upgrade(&self, branch: &Branch, entry: &Entry) -> Result<Branch> {
-        let history = self.get_history();
-        let plan = history.compile_plan(branch, &entry.upgrades[0])?;
-        let (cache, input) = (RunCache::new(&self.stores, &plan), history.get_head(branch)?);
-        let apply = || -> Result<Branch> {
-            let applied =
-                history.apply_upgrade(branch, entry, &cache.obtain(history, &input, &[])?.run);
-            if matches!(applied, Err(HistoryError::HashMismatch { .. })) {
-                cache.evict()?;
-            }
-            Ok(applied?)
-        };
-        let upgraded = match apply() {
-            Err(Error::History(HistoryError::HashMismatch { .. })) => apply()?,
-            result => result?,
-        };
-        // Clones are closer to this state than to the one that the result was first built from.
-        if let Some(run) = upgraded.get_run(upgraded.get_version()) {
-            cache.replace(run, &input)?;
+    /// Returns `branch` with the upgrade `entry`, or the reason to copy the remote's trees instead.
+    fn apply_upgrade(
+        &self,
+        branch: &Branch,
+        entry: &Entry,
+        reply: &SyncReply,
+    ) -> Result<Result<Branch, Warning>> {
+        let (file, version) = (&entry.upgrades[0], entry.upgrades[0].version);
+        if reply.irreproducible_versions.contains(&version) {
+            return Ok(Err(Warning::IrreproducibleMigration(version)));
         }
-        Ok(upgraded)
+        let plan = match self.get_history().compile_plan(branch, file) {
+            Err(HistoryError::Migrate(_)) => {
+                return Ok(Err(Warning::IrreproducibleMigration(version)));
+            }
+            plan => plan?,
+        };
+        match RunCache::new(&self.stores, &plan).apply_upgrade(branch, entry, &[]) {
+            Err(Error::History(HistoryError::DivergedMigration { version, cause })) => {
+                Ok(Err(Warning::DivergedMigration { version, cause }))
+            }
+            result => result.map(Ok),
+        }
     }
 
     /// Makes `branch` durable, and records it unless the store has a later mirror of its versions.

@@ -22,6 +22,7 @@ mod upstream;
 
 use std::sync::Arc;
 
+use anabranch_base::ErrorCode;
 use anabranch_history::{CommitId, Conflict, ConflictKind};
 use anabranch_protocol::{RemoteClient, SyncReply};
 use anabranch_table::SchemaVersion;
@@ -38,6 +39,7 @@ pub(crate) use remote::{RemoteBranch, require_common_chain};
 
 use self::push::PushResult;
 use crate::storage::Update;
+use crate::upgrade::list_work_versions;
 use crate::{ConflictPolicy, Error, Repository, Result, VersionError};
 
 /// How often a sync that resolves conflicts by itself pushes before it gives up on a contended row.
@@ -111,24 +113,15 @@ impl Repository {
     /// Pushes the unacknowledged commits, and then pulls everything that the remote acknowledged
     /// before this call. A refused push ends the call.
     pub fn sync(&self, remote: Option<&str>, policy: ConflictPolicy) -> Result<SyncReport> {
-        Exchange::run(Update::begin(self)?, remote, |exchange| exchange.sync(policy))
+        Exchange::run(Update::begin(self)?, remote, |exchange| {
+            skip_undeliverable_commits(|| exchange.sync(policy))
+        })
     }
 
     /// Pushes the unacknowledged commits. What the clone reads does not change.
     pub fn push(&self, options: PushOptions) -> Result<SyncReport> {
         Exchange::run(Update::begin(self)?, options.remote, |exchange| {
-            for push_count in 1..=MAX_PUSH_COUNT {
-                let PushResult::Conflicted(refusals) = exchange.push(options, false)? else {
-                    break;
-                };
-                // The pull fails unless it has removed every cause of the refusal.
-                exchange.pull(
-                    None,
-                    ConflictPolicy::Stop,
-                    select_open_refusals(refusals, push_count),
-                )?;
-            }
-            Ok(())
+            skip_undeliverable_commits(|| exchange.push_or_stop(options))
         })
     }
 
@@ -138,7 +131,7 @@ impl Repository {
     pub fn pull(&self, remote: Option<&str>, policy: ConflictPolicy) -> Result<SyncReport> {
         Exchange::run(Update::begin(self)?, remote, |exchange| {
             exchange.attach_upstream(upstream::Attachment::Pull)?;
-            exchange.pull(None, policy, Vec::new())
+            skip_undeliverable_commits(|| exchange.pull(None, policy, Vec::new()))
         })
     }
 }
@@ -172,25 +165,44 @@ impl Exchange<'_> {
         let Exchange { remote, mut report, .. } = exchange;
         remote.record_contact(&mut update);
         report.has_uncommitted_changes = update.get_working_set().is_dirty();
+        let has_delivered_old_work = remote.identity.is_some_and(|identity| {
+            !identity.work_versions.is_empty()
+                && list_work_versions(&update).is_ok_and(|it| it != identity.work_versions)
+        });
+        let repository = update.repository.clone();
         // This error comes first: a claim whose discard is not saved is still in doubt.
         update.finish()?;
+        if has_delivered_old_work {
+            repository.announce_clone();
+        }
         result.map(|()| meter.finish(report))
     }
 
     fn sync(&mut self, policy: ConflictPolicy) -> Result<()> {
-        for push_count in 1.. {
+        for push_count in 1..=MAX_PUSH_COUNT {
             let policy = if push_count < MAX_PUSH_COUNT { policy } else { ConflictPolicy::Stop };
-            let (pulled, refusals) = match self.push(PushOptions::default(), true)? {
-                PushResult::Accepted(pulled) => (pulled, Vec::new()),
-                PushResult::Conflicted(refusals) => (None, refusals),
-            };
-            let is_refused = !refusals.is_empty();
-            self.pull(pulled, policy, select_open_refusals(refusals, push_count))?;
-            if !is_refused {
-                break;
+            match self.push(PushOptions::default(), true)? {
+                PushResult::Accepted(pulled) => return self.pull(pulled, policy, Vec::new()),
+                PushResult::Conflicted(refusals) => {
+                    self.pull(None, policy, select_open_refusals(refusals))?
+                }
+                PushResult::Undeliverable => self.pull(None, policy, Vec::new())?,
             }
         }
-        Ok(())
+        Err(create_repeated_refusal_error())
+    }
+
+    /// Pushes, and pulls only after a refusal, to record its conflicts or to remove its cause.
+    fn push_or_stop(&mut self, options: PushOptions) -> Result<()> {
+        for _ in 0..MAX_PUSH_COUNT {
+            let refusals = match self.push(options, false)? {
+                PushResult::Accepted(_) => return Ok(()),
+                PushResult::Conflicted(refusals) => select_open_refusals(refusals),
+                PushResult::Undeliverable => Vec::new(),
+            };
+            self.pull(None, ConflictPolicy::Stop, refusals)?;
+        }
+        Err(create_repeated_refusal_error())
     }
 
     fn open_mirrors(&mut self) -> Result<Mirrors> {
@@ -198,8 +210,25 @@ impl Exchange<'_> {
     }
 }
 
-/// Leaves out the key collisions, which the pull resolves by itself, unless the pushes are used up.
-fn select_open_refusals(mut refusals: Vec<Conflict>, push_count: usize) -> Vec<Conflict> {
-    refusals.retain(|it| it.kind != ConflictKind::KeyCollision || push_count >= MAX_PUSH_COUNT);
+fn create_repeated_refusal_error() -> Error {
+    let message =
+        format!("the remote refused {MAX_PUSH_COUNT} pushes that had merged after a pull");
+    Error::refuse(ErrorCode::Unavailable, message)
+}
+
+/// Runs `operation`. If that has moved commits to a branch, it runs again for the other commits. The
+/// first error is still the result, because no later command repeats it.
+fn skip_undeliverable_commits(mut operation: impl FnMut() -> Result<()>) -> Result<()> {
+    operation().inspect_err(|error| {
+        if let Error::SchemaVersion(VersionError::Undeliverable { .. }) = error {
+            operation().ok();
+        }
+    })
+}
+
+/// Leaves out the key collisions, which the pull resolves by itself, and the consequences of late
+/// commits, which it finds again together with their causes.
+fn select_open_refusals(mut refusals: Vec<Conflict>) -> Vec<Conflict> {
+    refusals.retain(|it| it.kind != ConflictKind::KeyCollision && it.consequences.is_empty());
     refusals
 }

@@ -34,7 +34,7 @@ pub(crate) fn list_pending_commits(
             .extend(commits.map(|(commit, end_position)| PendingCommit { commit, end_position }));
         if entry.get_index() <= state.published.index {
             pending.push(PendingCommit {
-                commit: entry.to_commit(),
+                commit: entry.to_header(state.published_version),
                 end_position: entry.get_end_position(),
             });
         }

@@ -7,6 +7,7 @@ use super::remote::{require_common_chain, require_same_version};
 use super::{Exchange, PulledEntries, VersionRange};
 use crate::merging::{MergeSource, Merging};
 use crate::storage::{BranchState, Workspace};
+use crate::upgrade::keep_undeliverable_commits;
 use crate::{ConflictPolicy, Result};
 
 impl Workspace {
@@ -59,6 +60,8 @@ impl Exchange<'_> {
             mirrors.require_entry(&mirror, entry)?;
         }
 
+        keep_undeliverable_commits(self.update, &mirror.branch)?;
+        let state = &self.update.state.branch;
         let known_count = state.progress.pushed_commit_count;
         let is_same_version = mirror.branch.get_version() == self.update.get_version();
         let mut delivered_count = 0;

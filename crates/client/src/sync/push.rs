@@ -13,8 +13,7 @@ use super::claim::Claim;
 use super::remote::{require_common_chain, require_same_version};
 use super::upstream::Attachment;
 use super::{Exchange, PendingCommit, PulledEntries, VersionRange};
-use crate::storage::BranchState;
-use crate::{Error, Result, VersionError};
+use crate::{Error, Result};
 
 /// What a push does with migrations that the remote lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,6 +42,8 @@ pub struct PushOptions<'a> {
 pub(super) enum PushResult {
     Accepted(Option<Box<PulledEntries>>),
     Conflicted(Vec<Conflict>),
+    /// The remote can never accept one of the commits. A pull takes it out of the branch.
+    Undeliverable,
 }
 
 impl Exchange<'_> {
@@ -92,8 +93,8 @@ impl Exchange<'_> {
             SchemaVersion(reply.chain.len() as u32);
         match reply.verdict {
             Some(PushVerdict::Conflicted(conflicts)) => Ok(PushResult::Conflicted(conflicts)),
-            Some(PushVerdict::RetiredVersion(version)) => {
-                Err(self.move_retired_commits_to_branch(version)?)
+            Some(PushVerdict::RetiredVersion(_) | PushVerdict::IrreproducibleMigration(_)) => {
+                Ok(PushResult::Undeliverable)
             }
             Some(PushVerdict::Accepted(_)) | None if should_pull && reply.pulled.is_some() => {
                 // Without commits, an older clone still pulls up to the upgrade before it fails.
@@ -229,6 +230,11 @@ impl Exchange<'_> {
             let (current, next) = (SchemaVersion(index as u32), SchemaVersion(index as u32 + 1));
             self.push_older_commits(current, head.get_version_info(current).unwrap_or_default())?;
             let file = self.update.get_history().get_migration(&head, next)?;
+            if let Err(error) = self.update.get_history().compile_plan(&head, &file) {
+                let hint = "an earlier release applied this migration; run `anabranch migrate abort`, \
+                            correct the file, then migrate and push again";
+                return Err(Error::refuse_with_hint(error.get_code(), error.to_string(), hint));
+            }
             let options = self.update.repository.get_options();
             let mut report_progress = |progress: &UpgradeProgress| {
                 options.report_progress(
@@ -272,7 +278,9 @@ impl Exchange<'_> {
     /// version would. If they are refused, they go with the later commits instead.
     fn push_older_commits(&mut self, version: SchemaVersion, info: VersionInfo) -> Result<()> {
         let mut pending = self.update.list_unacknowledged_commits()?;
-        pending.truncate(pending.iter().take_while(|p| p.commit.schema_version <= version).count());
+        pending.truncate(
+            pending.iter().take_while(|p| p.commit.get_required_version() <= version).count(),
+        );
         // Carried changes leave only together with the commit that the user made of them.
         while pending
             .pop_if(|last| last.commit.kind == anabranch_history::CommitKind::Carried)
@@ -288,23 +296,5 @@ impl Exchange<'_> {
             (identity.version, identity.chain_hash) = own;
         }
         result.map(drop)
-    }
-
-    /// Moves the clone's work to a branch, makes the current branch equal to the remote's, and
-    /// returns the error that says so.
-    fn move_retired_commits_to_branch(&mut self, retired: SchemaVersion) -> Result<Error> {
-        let local = self.update.get_version();
-        let (mirror, _) = self.open_mirrors()?.fetch(VersionRange::from_version(local))?;
-        let repository = self.update.repository.clone();
-        let branch =
-            repository.keep_on_new_branch(self.update, &format!("retired-version-{retired}"))?;
-        let state = BranchState::from_published(
-            &mirror.branch,
-            mirror.hash,
-            Some(self.remote.upstream.clone()),
-        );
-        self.update.set_stored_branch(state, mirror.branch);
-        self.update.edit_working_set().clear();
-        Ok(VersionError::Retired { local, retired, branch }.into())
     }
 }

@@ -244,6 +244,7 @@ impl Repository {
             version: workspace.get_version(),
             chain_hash: workspace.get_head().get_chain_hash(),
             push_epoch: state.remotes.get(remote).map_or(0, |config| config.push_epoch),
+            work_versions: crate::upgrade::list_work_versions(workspace)?,
             ancestry: state.ancestry.clone(),
         });
         Ok(connection)

@@ -1,10 +1,16 @@
 //! Applies one migration to a clone: marks it, builds it without the lock, and switches.
 
 use anabranch_base::ErrorCode;
+use anabranch_history::HistoryError;
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
+use anabranch_protocol::Migrations;
+use anabranch_table::SchemaVersion;
 
+use super::adoption::{adopt_version, find_publication};
 use super::run_cache::CachedRun;
-use super::{MAX_DROPPED_ROW_COUNT, MigrateReport, RunCache, list_unapplied_files};
+use super::{
+    MAX_DROPPED_ROW_COUNT, MigrateReport, MigrationSource, RunCache, list_unapplied_files,
+};
 use crate::storage::{CloneState, MigrationMarker, Update, Workspace};
 use crate::sync::VersionRange;
 use crate::{Error, Repository, Result};
@@ -19,14 +25,52 @@ struct Migrator<'a> {
 }
 
 impl Repository {
-    /// Applies `file` unless the clone has it. `is_published` states that it came from the remote.
+    /// Applies `file` unless the clone has it. With `remote`, the remote has published it.
     pub(super) fn apply_migration(
+        &self,
+        file: &MigrationFile,
+        source: MigrationSource,
+        remote: Option<&Migrations>,
+        report: &mut MigrateReport,
+    ) -> Result<()> {
+        let _guards = self.get_stores().begin_write()?;
+        let start = self.load_workspace()?;
+        if list_unapplied_files(&start, std::slice::from_ref(file))?.is_empty() {
+            return Ok(());
+        }
+        let plan = start.get_history().compile_plan(start.get_head(), file);
+        let remote = match (remote.cloned(), plan) {
+            (None, Ok(plan)) => {
+                if let MigrationSource::Files(_) = source
+                    && !is_marked(&start.state, &plan)
+                    && let Err(error) = Plan::compile(plan.previous_schema(), file)
+                {
+                    find_publication(self, &start, file).ok_or(error)?;
+                }
+                return self.compute_migration(file, false, report);
+            }
+            (None, Err(error)) => find_publication(self, &start, file)
+                .filter(|remote| !remote.published.is_empty())
+                .ok_or(error)?,
+            (Some(remote), Ok(_)) if !remote.irreproducible_versions.contains(&file.version) => {
+                match self.compute_migration(file, true, report) {
+                    Err(Error::History(HistoryError::DivergedMigration { .. })) => remote,
+                    result => return result,
+                }
+            }
+            (Some(remote), _) => remote,
+        };
+        let version = adopt_version(self, &remote, file.version)?;
+        report.applied.extend((file.version.0..=version.0).map(SchemaVersion));
+        Ok(())
+    }
+
+    fn compute_migration(
         &self,
         file: &MigrationFile,
         is_published: bool,
         report: &mut MigrateReport,
     ) -> Result<()> {
-        let _guards = self.get_stores().begin_write()?;
         let mut update = Update::begin(self)?;
         if list_unapplied_files(&update, std::slice::from_ref(file))?.is_empty() {
             return Ok(());
@@ -43,8 +87,7 @@ impl Repository {
         let migrator = Migrator { repository: self, file, plan: &plan, start: update.clone() };
         drop(update);
 
-        let result = migrator
-            .migrate(is_published && migrator.start.state.branch.upstream.is_some(), report);
+        let result = migrator.migrate(is_published, report);
         // A migration that the rows make fail cannot be resumed, so it leaves no trace.
         if let Err(Error::Migrate(error)) = &result
             && !matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io)
@@ -111,14 +154,17 @@ impl Migrator<'_> {
     /// Migrates the remote's state before the upgrade in the store, and verifies the result against
     /// the remote's root hash.
     fn build_published(&self, cache: &RunCache) -> Result<()> {
-        let (start, history) = (&self.start, &self.start.stores.shared_history);
+        let start = &self.start;
         let mirrors = self.repository.open_origin_mirrors(
             &start.stores,
             &start.state,
             &start.state.branch,
         )?;
         let (previous, _) = mirrors.fetch(VersionRange::from_version(start.get_version()))?;
-        cache.obtain(history, &history.get_head(&previous.branch)?, &[previous.hash])?;
+        let index = previous.branch.get_tip().index + 1;
+        for entry in mirrors.get_downloader().fetch_entries(index, index)? {
+            cache.apply_upgrade(&previous.branch, &entry, &[previous.hash])?;
+        }
         mirrors.fetch(VersionRange::from_version(self.file.version))?;
         let pending = start.list_unacknowledged_commits()?;
         let range = start.get_pull_range(pending.iter().map(|pending| &pending.commit));

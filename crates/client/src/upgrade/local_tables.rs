@@ -6,9 +6,11 @@
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
+use anabranch_history::Branch;
 use anabranch_migrate::{MigrationRun, Plan};
-use anabranch_table::{ChainHash, Schema, Snapshot};
+use anabranch_table::{Schema, SchemaVersion, Snapshot};
 use anabranch_tree::NodeStore;
+use itertools::Itertools;
 
 use super::local_deltas::{apply_deltas, compute_row_deltas};
 use crate::storage::{LocalTables, Workspace};
@@ -21,10 +23,52 @@ pub(super) fn migrate_local_tables(
     run: &MigrationRun,
 ) -> Result<()> {
     let history = workspace.get_history().clone();
-    let migrate = |tables: &_| plan.migrate_local_tables(history.get_context(), run, tables);
-    let migrated = migrate(&workspace.get_local_tables())?;
-    let schemas = get_chain_hashes(plan);
+    let migrate = |tables: &_| Ok(plan.migrate_local_tables(history.get_context(), run, tables)?);
+    move_local_tables(workspace, plan.previous_schema(), plan.schema(), &migrate)
+}
+
+/// Like [`migrate_local_tables`], up to the version of `published`, whose synced rows are copied.
+/// The migrations are computed only if one of them writes a local table.
+pub(super) fn adopt_local_tables(workspace: &mut Workspace, published: &Branch) -> Result<()> {
+    let (history, mut input) = (workspace.get_history().clone(), workspace.get_snapshot()?);
+    let versions = (workspace.get_version().0 + 1..=published.get_version().0).map(SchemaVersion);
+    let plans: Vec<_> =
+        versions.clone().map(|it| history.find_plan(published, it)).try_collect()?;
+    for (index, version) in versions.enumerate() {
+        let (previous, schema) = (input.schema.clone(), history.get_schema(published, version)?);
+        if let Some(plan) = &plans[index]
+            && plans[index..].iter().flatten().any(|plan| plan.has_local_steps())
+        {
+            let run = plan.run(history.get_context(), &input)?;
+            migrate_local_tables(workspace, plan, &run)?;
+            input = run.get_output(plan);
+            continue;
+        }
+        let copy = |tables: &LocalTables| {
+            let mut copied = Snapshot::new(schema.clone());
+            for (&id, trees) in tables.iter().filter(|(id, _)| schema.get_table(**id).is_some()) {
+                copied.replace_rows(history.get_context(), id, trees.rows.clone())?;
+            }
+            Ok(copied.tables)
+        };
+        move_local_tables(workspace, &previous, &schema, &copy)?;
+        input = Snapshot::new(schema);
+    }
+    Ok(())
+}
+
+/// Adds the result of `migrate` on the local tables of `previous` to those of `schema`.
+fn move_local_tables(
+    workspace: &mut Workspace,
+    previous: &Schema,
+    schema: &Arc<Schema>,
+    migrate: &dyn Fn(&LocalTables) -> Result<LocalTables>,
+) -> Result<()> {
+    let (nodes, schemas) =
+        (workspace.stores.get_nodes().clone(), [previous.chain_hash, schema.chain_hash]);
     let working_set = workspace.edit_working_set();
+    let migrated =
+        migrate(&working_set.local_tables.get(&schemas[0]).cloned().unwrap_or_default())?;
     let existing = working_set.local_tables.get(&schemas[1]).cloned();
     let merged = match (working_set.local_bases.remove(&schemas), existing) {
         (None, None) => migrated.clone(),
@@ -32,22 +76,21 @@ pub(super) fn migrate_local_tables(
             // Without a base, the older tables have started empty since the newer ones were made.
             let base = base.map_or_else(|| migrate(&LocalTables::new()), Ok)?;
             let sides = [base, migrated.clone(), existing.unwrap_or_default()];
-            merge_tables(history.get_nodes(), plan.schema(), sides)?
+            merge_tables(&nodes, schema, sides)?
         }
     };
-    record_base(workspace, plan, migrated);
+    record_base(workspace, previous, schema, migrated);
     workspace.set_local_tables(schemas[1], merged);
     Ok(())
 }
 
-fn get_chain_hashes(plan: &Plan) -> [ChainHash; 2] {
-    [plan.previous_schema().chain_hash, plan.schema().chain_hash]
-}
-
 /// An empty `base` differs from a missing one, unless the schema has no local table.
-fn record_base(workspace: &mut Workspace, plan: &Plan, base: LocalTables) {
-    if plan.schema().tables.values().any(|table| table.is_local) {
-        workspace.edit_working_set().local_bases.insert(get_chain_hashes(plan), base);
+fn record_base(workspace: &mut Workspace, previous: &Schema, schema: &Schema, base: LocalTables) {
+    if schema.tables.values().any(|table| table.is_local) {
+        workspace
+            .edit_working_set()
+            .local_bases
+            .insert([previous.chain_hash, schema.chain_hash], base);
     }
 }
 
@@ -86,7 +129,7 @@ fn merge_tables(
 /// changed get back their older rows. The writes to all others are merged into the older version,
 /// unless one of them conflicts there. Returns whether any writes remain only at the newer version.
 pub(super) fn restore_local_tables(workspace: &mut Workspace, plan: &Plan) -> Result<bool> {
-    let schemas = get_chain_hashes(plan);
+    let schemas = [plan.previous_schema().chain_hash, plan.schema().chain_hash];
     let partition_tables = |tables: LocalTables| -> (LocalTables, LocalTables) {
         tables.into_iter().partition(|(id, _)| plan.changes_table(*id))
     };
@@ -102,7 +145,7 @@ pub(super) fn restore_local_tables(workspace: &mut Workspace, plan: &Plan) -> Re
         result => result?,
     };
     base.extend(unmigrated);
-    record_base(workspace, plan, base);
+    record_base(workspace, plan.previous_schema(), plan.schema(), base);
     workspace.set_local_tables(schemas[0], merged);
     Ok(!migrated.is_empty())
 }

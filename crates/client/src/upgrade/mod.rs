@@ -5,6 +5,7 @@
 //! one durable write. Until then only a marker records that a migration has started.
 
 mod abort;
+mod adoption;
 mod apply;
 mod check;
 mod local_deltas;
@@ -12,18 +13,23 @@ mod local_tables;
 mod replay;
 mod run_cache;
 mod switch;
+mod undeliverable;
+mod work_versions;
 
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
+use anabranch_protocol::Migrations;
 use anabranch_table::SchemaVersion;
 
 pub use self::abort::AbortReport;
 pub use self::check::{CheckedMigration, RowCountChange};
 pub(crate) use self::run_cache::{RunCache, find_upgrades};
+pub(crate) use self::undeliverable::{keep_undeliverable_commits, list_deliverable_commits};
+pub(crate) use self::work_versions::list_work_versions;
 use crate::storage::{Update, Workspace};
-use crate::sync::require_common_chain;
+use crate::sync::{VersionRange, require_common_chain};
 use crate::{Error, Progress, Repository, Result, VersionError};
 
 /// The lock of the clone's own store that its one migrator holds.
@@ -43,6 +49,8 @@ pub enum MigrationSource<'a> {
     Remote,
     /// These, in version order. Those that the clone has applied must be unchanged.
     Files(&'a [MigrationFile]),
+    /// Those of this branch, such as `origin/main`.
+    Branch(&'a str),
 }
 
 /// What [`Repository::migrate`] did.
@@ -75,6 +83,13 @@ pub struct MigrationStatus {
     pub progress: Option<Progress>,
 }
 
+/// The migrations that a clone lacks.
+struct PendingMigrations {
+    files: Vec<MigrationFile>,
+    /// The remote's description of them, if they come from there.
+    remote: Option<Migrations>,
+}
+
 impl Repository {
     /// Applies the migrations that the clone lacks, up to `target` or to the last one. Unpushed
     /// commits and uncommitted changes pass through them. Any number of processes may call this at
@@ -85,7 +100,8 @@ impl Repository {
         target: Option<SchemaVersion>,
     ) -> Result<MigrateReport> {
         let workspace = self.load_workspace()?;
-        let mut files = self.list_pending_migrations(&workspace, source, false)?;
+        let PendingMigrations { mut files, remote } =
+            self.list_pending_migrations(&workspace, source, false)?;
         let newest = files.last().map_or(workspace.get_version(), |file| file.version);
         let target = target.unwrap_or(newest);
         if target > newest {
@@ -102,7 +118,7 @@ impl Repository {
                 continue;
             };
             for file in &files {
-                self.apply_migration(file, matches!(source, MigrationSource::Remote), &mut report)?;
+                self.apply_migration(file, source, remote.as_ref(), &mut report)?;
             }
         }
         let workspace = self.load_workspace()?;
@@ -113,6 +129,7 @@ impl Repository {
         // Another process may have applied other migrations under the same numbers.
         list_unapplied_files(&workspace, &files)?;
         if !report.applied.is_empty() {
+            remote.inspect(|_| self.announce_clone());
             self.collect_garbage_if_due(&workspace.stores);
         }
         Ok(MigrateReport { schema_version: workspace.get_version(), ..report })
@@ -123,11 +140,16 @@ impl Repository {
     /// published version or else the staged one. Returns the version, if there is a next one.
     pub fn prepare_migration(&self, source: MigrationSource) -> Result<Option<SchemaVersion>> {
         let workspace = self.load_workspace()?;
-        let files = self.list_pending_migrations(&workspace, source, true)?;
+        let PendingMigrations { files, remote } =
+            self.list_pending_migrations(&workspace, source, true)?;
         let Some(file) = files.first() else { return Ok(None) };
         let _guards = workspace.stores.begin_write()?;
         let workspace = self.load_workspace()?;
-        if workspace.get_version() < file.version {
+        if remote.is_some_and(|remote| remote.irreproducible_versions.contains(&file.version)) {
+            let Workspace { stores, state, .. } = &*workspace;
+            let mirrors = self.open_origin_mirrors(stores, state, &state.branch)?;
+            mirrors.fetch(VersionRange::from_version(file.version))?;
+        } else if workspace.get_version() < file.version {
             let plan = workspace.get_history().compile_plan(workspace.get_head(), file)?;
             RunCache::new(&workspace.stores, &plan).obtain_for(&workspace)?;
         }
@@ -161,9 +183,21 @@ impl Repository {
         workspace: &Workspace,
         source: MigrationSource,
         includes_staged: bool,
-    ) -> Result<Vec<MigrationFile>> {
+    ) -> Result<PendingMigrations> {
         match source {
-            MigrationSource::Files(files) => list_unapplied_files(workspace, files),
+            MigrationSource::Files(files) => Ok(PendingMigrations {
+                files: list_unapplied_files(workspace, files)?,
+                remote: None,
+            }),
+            MigrationSource::Branch(name) => {
+                let (history, branch) =
+                    (workspace.get_history(), self.check_out(workspace, name)?.branch);
+                require_common_chain(workspace.get_head(), branch.get_chain(), name)?;
+                let versions = workspace.get_version().0 + 1..=branch.get_version().0;
+                let files =
+                    versions.map(|version| history.get_migration(&branch, SchemaVersion(version)));
+                Ok(PendingMigrations { files: files.collect::<Result<_, _>>()?, remote: None })
+            }
             MigrationSource::Remote if workspace.state.remotes.is_empty() => {
                 Err(Error::refuse_with_hint(
                     ErrorCode::Usage,
@@ -176,10 +210,11 @@ impl Repository {
                 let migrations =
                     remote.client.get_migrations(remote.get_name(), workspace.get_version())?;
                 require_common_chain(workspace.get_head(), &migrations.chain, "the remote")?;
-                let staged = migrations
-                    .staged
+                let staged = (migrations.staged.iter())
                     .filter(|file| includes_staged && file.version > workspace.get_version());
-                Ok(migrations.published.into_iter().chain(staged).collect())
+                let files = migrations.published.iter().chain(staged).cloned().collect();
+                let remote = workspace.state.branch.upstream.is_some().then_some(migrations);
+                Ok(PendingMigrations { files, remote })
             }
         }
     }

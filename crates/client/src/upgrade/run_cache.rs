@@ -11,7 +11,7 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use anabranch_base::{ErrorCode, decode_prefix, encode};
-use anabranch_history::{Branch, History, Upgrade};
+use anabranch_history::{Branch, Entry, History, HistoryError, Upgrade};
 use anabranch_migrate::{MigrateError, MigrationRun, Plan};
 use anabranch_store::{BulkPriority, ChunkHash, ChunkStore, OpenMode};
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
@@ -143,26 +143,49 @@ impl<'a> RunCache<'a> {
         get_name(prefix, self.plan.schema().version, &self.plan.schema().chain_hash)
     }
 
+    /// Returns the store's result, unless another release computed it.
     pub fn read(&self) -> Result<Option<CachedRun>> {
         let Some(hash) = self.stores.shared.read_reference(&self.get_name(RESULT_PREFIX))? else {
             return Ok(None);
         };
-        Ok(Some(CachedRun {
-            run: self.stores.shared_history.get_nodes().get_object(&hash)?,
-            pin: Some(hash),
-        }))
+        let run = self.stores.shared_history.get_nodes().get_object(&hash)?;
+        Ok(self.plan.is_current(&run).then_some(CachedRun { run, pin: Some(hash) }))
     }
 
-    pub fn evict(&self) -> Result<()> {
-        Ok(self.stores.shared.delete_reference(&self.get_name(RESULT_PREFIX))?)
-    }
-
-    /// Makes `run`, whose `input` is in the shared store, the store's result.
-    pub fn replace(&self, run: &MigrationRun, input: &Snapshot) -> Result<()> {
-        if is_large(input) {
-            self.publish(run)?;
-        }
-        Ok(())
+    /// Appends the remote's upgrade `entry` to the mirror `branch`. A stored result that does not
+    /// match the entry is evicted and computed once more, before the migration counts as diverged.
+    pub fn apply_upgrade(
+        &self,
+        branch: &Branch,
+        entry: &Entry,
+        complete_roots: &[ChunkHash],
+    ) -> Result<Branch> {
+        let (history, version) = (&self.stores.shared_history, self.plan.schema().version);
+        let input = history.get_head(branch)?;
+        let apply = || -> Result<Branch> {
+            let run = self.obtain(history, &input, complete_roots)?.run;
+            let upgraded = history.apply_upgrade(branch, entry, &run).map_err(Error::from);
+            if upgraded.as_ref().is_err_and(is_divergence) {
+                self.stores.shared.delete_reference(&self.get_name(RESULT_PREFIX))?;
+            }
+            // Clones are closer to this state than to the one that the result was first built from.
+            if let Some(current) = upgraded.as_ref().ok().and_then(|it| it.get_run(version))
+                && is_large(&input)
+                && current.get_input_root() != run.get_input_root()
+            {
+                self.publish(current)?;
+            }
+            upgraded
+        };
+        let was_stored = self.read()?.is_some();
+        let result = apply().or_else(|error| match was_stored && is_divergence(&error) {
+            true => apply(),
+            false => Err(error),
+        });
+        result.map_err(|error| match is_divergence(&error) {
+            true => HistoryError::DivergedMigration { version, cause: error.to_string() }.into(),
+            false => error,
+        })
     }
 
     fn publish(&self, run: &MigrationRun) -> Result<CachedRun> {
@@ -280,6 +303,12 @@ impl<'a> RunCache<'a> {
 
 fn get_name(prefix: &str, version: SchemaVersion, chain_hash: &ChainHash) -> String {
     format!("{prefix}{}-{version}", get_suffix(chain_hash))
+}
+
+/// Returns whether `error` is a wrong result, or a failure on rows that the remote has migrated.
+fn is_divergence(error: &Error) -> bool {
+    matches!(error, Error::History(HistoryError::HashMismatch { .. }))
+        || matches!(error.get_code(), ErrorCode::Constraint | ErrorCode::Sql)
 }
 
 fn is_large(input: &Snapshot) -> bool {

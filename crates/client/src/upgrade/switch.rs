@@ -2,12 +2,12 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, CommitKind, Upgrade};
-use anabranch_migrate::{MigrationFile, MigrationRun};
+use anabranch_migrate::{MigrationFile, MigrationRun, Plan};
 use anabranch_table::SchemaVersion;
 
 use super::RunCache;
 use super::local_tables::migrate_local_tables;
-use crate::storage::Workspace;
+use crate::storage::{Carried, Workspace};
 use crate::{Error, Repository, Result};
 
 impl Repository {
@@ -32,25 +32,11 @@ impl Repository {
             Ok((merged.map_err(|_| Error::refuse(ErrorCode::Internal, message))?, run))
         };
         let (head, mut run) = upgrade(workspace.get_head(), run)?;
-        if let Some(commit) = workspace.record_commit(self.describe_commit(
-            workspace.get_head(),
-            CommitKind::Carried,
-            "",
-        ))? {
-            let branch = history.append_commit(
-                workspace.get_clean_branch(),
-                commit.clone(),
-                &workspace.get_snapshot()?,
-            )?;
-            workspace.carry(commit, branch);
-        }
-        let working_set = workspace.edit_working_set();
-        let mut carried = working_set.carried.take();
-        working_set.clear();
+        let mut carried = carry_uncommitted_changes(self, workspace)?;
         if let Some(carried) = &mut carried {
             (carried.branch, run) = upgrade(&carried.branch, &run)?;
         }
-        working_set.carried = carried;
+        workspace.edit_working_set().carried = carried;
         migrate_local_tables(workspace, &plan, &run)?;
         workspace.set_head(head);
         workspace.state.stopped_merge = None;
@@ -81,9 +67,28 @@ impl Repository {
         workspace: &mut Workspace,
         file: &MigrationFile,
     ) -> Result<()> {
-        let plan = workspace.get_history().compile_plan(workspace.get_head(), file)?;
+        let schema =
+            workspace.get_history().get_schema(workspace.get_head(), workspace.get_version())?;
+        let plan = Plan::compile(&schema, file)?;
         let cached = RunCache::new(&workspace.stores, &plan).obtain_for(workspace)?;
         self.switch_version(workspace, file, &cached.run)?;
         workspace.add_pins(cached.pin)
     }
+}
+
+/// Takes all uncommitted changes of synced tables out of `workspace`, as writes of its version.
+pub(super) fn carry_uncommitted_changes(
+    repository: &Repository,
+    workspace: &mut Workspace,
+) -> Result<Option<Carried>> {
+    let content = repository.describe_commit(workspace.get_head(), CommitKind::Carried, "");
+    if let Some(commit) = workspace.record_commit(content)? {
+        let (clean, edited) = (workspace.get_clean_branch(), workspace.get_snapshot()?);
+        let branch = workspace.get_history().append_commit(clean, commit.clone(), &edited)?;
+        workspace.carry(commit, branch);
+    }
+    let working_set = workspace.edit_working_set();
+    let carried = working_set.carried.take();
+    working_set.clear();
+    Ok(carried)
 }

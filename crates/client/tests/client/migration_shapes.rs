@@ -1,5 +1,7 @@
 //! A late commit crosses each shape of data migration, through a remote that has already upgraded.
 
+use anabranch_client::{ConflictPolicy, Side};
+
 use crate::support::{Remote, assert_converged};
 
 const SCHEMA: &str = "
@@ -42,6 +44,12 @@ impl Crossing {
     /// the upgrade, and when it was uncommitted during the migration.
     #[track_caller]
     fn check(self) {
+        self.check_accepting(0);
+    }
+
+    /// Like [`Self::check`], where the writer accepts that the migration drops some of its rows.
+    #[track_caller]
+    fn check_accepting(self, dropped_row_count: usize) {
         let roots = [(false, true), (true, true), (true, false)].map(|(is_late, is_committed)| {
             let remote = Remote::start(&[SCHEMA, self.migration], ROWS);
             let remote = Remote { shares_store: !is_committed, ..remote };
@@ -61,9 +69,13 @@ impl Crossing {
             }
             admin.commit_sql(self.concurrent);
             admin.sync();
-            for clone in [&reader, &writer] {
+            for (clone, conflict_count) in [(&reader, 0), (&writer, dropped_row_count)] {
                 clone.migrate_from_remote();
-                clone.try_pull().unwrap();
+                let report = clone.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+                assert_eq!(
+                    report.resolved_conflict_count,
+                    if is_late { conflict_count } else { 0 }
+                );
             }
             assert_eq!(writer.query(self.query), self.expected, "before the late push");
             writer.commit("late").unwrap();
@@ -106,7 +118,7 @@ fn late_commit_crosses_new_tables_indexes_views_and_constraints() {
         query: "SELECT id, prefix FROM ready LEFT JOIN routes ON issue_id = id ORDER BY id",
         expected: "c|p, d|NULL",
     }
-    .check();
+    .check_accepting(1);
 }
 
 #[test]
@@ -156,7 +168,7 @@ fn late_commit_crosses_a_filter() {
         query: "SELECT id FROM events",
         expected: "1, 4, 6",
     }
-    .check();
+    .check_accepting(1);
 }
 
 #[test]
@@ -340,7 +352,7 @@ fn late_commit_crosses_the_removal_of_duplicates_by_smallest_key() {
         query: "SELECT id FROM events ORDER BY id",
         expected: "2, 3, 4, 6",
     }
-    .check();
+    .check_accepting(1);
 }
 
 #[test]

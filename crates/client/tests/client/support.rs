@@ -107,6 +107,7 @@ impl Remote {
             credentials: Some(self.cluster.get_credentials()),
             retry_timeout: Some(Duration::from_secs(60)),
             garbage_collector: GarbageCollector::Manual,
+            warnings: Some(std::sync::Arc::new(|warning| panic!("unexpected warning: {warning}"))),
             ..Options::default()
         }
     }

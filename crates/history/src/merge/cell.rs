@@ -146,6 +146,10 @@ impl<'a> CellHeads<'a> {
                 || amended.get_status() == WriteStatus::Disputed)
     }
 
+    pub fn find_greatest_value(&self) -> Option<Value> {
+        self.heads.iter().filter_map(|head| head.get_written_value(self.at)).max().cloned()
+    }
+
     /// Merges the heads with the base cell and the older-version writes that produced it.
     /// Returns `None` for a conflict.
     pub fn merge(&self, base: Option<&Value>, inherited: Inherited) -> Option<Value> {

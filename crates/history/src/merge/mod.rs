@@ -8,6 +8,7 @@
 mod amended;
 mod cell;
 mod claim;
+mod consequence;
 mod constraints;
 mod counter;
 mod head;
@@ -32,6 +33,7 @@ use anabranch_tree::{Tree, map_batch, persist_trees};
 use parking_lot::Mutex;
 
 pub(crate) use self::amended::{WriteStatus, list_amended_writes};
+use self::consequence::ConsequenceCheck;
 pub use self::counter::add_difference;
 use self::head::HeadMerger;
 pub use self::pool::run_both;
@@ -89,6 +91,9 @@ pub struct MergeRequest<'a> {
     /// If set, different rows with one content key are [`ConflictKind::KeyCollision`]s, which
     /// [`History::merge_and_separate`] resolves. Otherwise they merge as one row.
     pub separation: Option<&'a SeparationOptions>,
+    /// Whether a row that a late commit loses in a migration is a conflict; see
+    /// [`Conflict::consequences`]. Unset, the commits count as accepted already.
+    pub checks_late_commits: bool,
     /// Whether to build [`Conflicted::branch`].
     pub keeps_conflicted_rows: bool,
     /// Whether to report more than [`MAX_CONFLICT_COUNT`] conflicts, to resolve all in one round.
@@ -171,7 +176,7 @@ impl History {
         }
         let upgrades = request.upgrades.iter().map(|upgrade| upgrade.file.clone()).collect();
         let mut entry = Entry { commits, upgrades, ..Entry::new(branch, request.time) };
-        let mut output = self.refresh_runs(branch)?;
+        let mut output = self.refresh_selected_runs(branch, needs_runs(branch, &entry))?;
         for file in &entry.upgrades {
             self.extend_chain(&mut output, file)?;
         }
@@ -247,21 +252,6 @@ impl History {
         Ok(placed.into_iter().map(|accepted| accepted.commit).collect())
     }
 
-    /// Returns `branch` with every held run propagated to the head of its input version. Replay
-    /// leaves runs behind and a merge needs them current, so calling this early shortens the merge.
-    pub fn refresh_runs(&self, branch: &Branch) -> Result<Branch> {
-        let mut refreshed = branch.clone();
-        for (&version, state) in &branch.versions {
-            let Some(run) = &state.run else { continue };
-            let input = self.get_head_at(branch, SchemaVersion(version.0 - 1))?;
-            if run.get_input_root() != input.compute_root_hash() {
-                let plan = self.get_plan(branch, version)?;
-                refreshed.replace_run(version, plan.propagate(self.get_context(), run, &input)?);
-            }
-        }
-        Ok(refreshed)
-    }
-
     /// Propagates `run` to `input`. Rows that make the migration fail are conflicts.
     pub(crate) fn propagate(
         &self,
@@ -297,6 +287,16 @@ pub(crate) fn index_commits<'a>(
     Ok((reader, entry))
 }
 
+/// Returns whether a commit of `entry` is late, or its author had not pulled the last upgrade. For
+/// other commits the log tells which rows have moved.
+fn needs_runs(branch: &Branch, entry: &Entry) -> bool {
+    let version = branch.get_version();
+    entry.commits.iter().any(|AcceptedCommit { commit, ancestors, .. }| {
+        commit.get_oldest_written_version().is_some_and(|oldest| oldest < version)
+            || ancestors.get_prefix() < branch.get_first_position(version)
+    })
+}
+
 /// A value, or the conflicts that prevent it.
 type OrConflicts<T> = std::result::Result<T, Vec<Conflict>>;
 
@@ -324,6 +324,8 @@ impl Merger<'_> {
         // A claim is checked at the newest version even if it writes nothing.
         let versions = versions.chain(self.request.claim_guard.map(|_| self.output.get_version()));
         let Some(oldest) = versions.min() else { return Ok(Ok(Vec::new())) };
+        let is_late = oldest < self.reader.branch.get_version();
+        let unmerged = (is_late && self.request.checks_late_commits).then(|| self.output.clone());
         let mut effects = Vec::new();
         let mut rebased = RebasedRows::default();
         for version in (oldest.0..=self.output.get_version().0).map(SchemaVersion) {
@@ -333,7 +335,12 @@ impl Merger<'_> {
             let base = match upgrade {
                 Some(upgrade) => rebaser.create_version(&mut self.output, &upgrade.run)?.map(Some),
                 None if version > oldest => {
-                    rebaser.rebase(&mut self.output, &mut rebased)?.map(Some)
+                    match (rebaser.rebase(&mut self.output, &mut rebased)?, &unmerged) {
+                        (Ok(base), Some(before)) => {
+                            self.check_consequences(before, version)?.map(|()| Some(base))
+                        }
+                        (base, _) => base.map(Some),
+                    }
                 }
                 None => Ok(None),
             };
@@ -347,6 +354,17 @@ impl Merger<'_> {
             }
         }
         Ok(Ok(effects))
+    }
+
+    fn check_consequences(
+        &self,
+        before: &Branch,
+        version: SchemaVersion,
+    ) -> Result<OrConflicts<()>> {
+        let check =
+            ConsequenceCheck { history: self.history, before, after: &self.output, version };
+        let conflicts = check.find_conflicts(self.reader, self.entry, self.request)?;
+        Ok(if conflicts.is_empty() { Ok(()) } else { Err(conflicts) })
     }
 
     /// Since `prepared` ran, only the newest head has changed. Every other result still holds.
@@ -423,7 +441,14 @@ impl Merger<'_> {
             }
             let (kind, rows) = (ConflictKind::KeyCollision, colliding_rows.into_keys().collect());
             let message = "concurrent commits inserted different rows under one content key".into();
-            return Ok(Err(vec![Conflict { version, kind, rows, columns: Vec::new(), message }]));
+            return Ok(Err(vec![Conflict {
+                version,
+                kind,
+                rows,
+                columns: Vec::new(),
+                message,
+                consequences: Vec::new(),
+            }]));
         }
         let root_hash = head.compute_root_hash();
         self.output.get_state_mut(version)?.head = head.tables;

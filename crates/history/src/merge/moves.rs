@@ -115,8 +115,7 @@ impl RowMerger<'_> {
         source: &RowId,
         first_position: u64,
     ) -> Result<Option<Vec<RowId>>> {
-        if let Some(run) = self.branch.get_run(version) {
-            let plan = self.history.get_plan(self.branch, version)?;
+        if let Some((plan, run)) = self.history.find_current_run(self.branch, version)? {
             return Ok(Some(plan.find_targets(self.reader.nodes, run, source)?));
         }
         if first_position >= self.reader.branch.late_end_position {

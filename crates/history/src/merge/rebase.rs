@@ -11,7 +11,7 @@ use crate::branch::{VersionState, collect_rows_trees};
 use crate::effect::{BaseEffect, LineageEffect, TreeEffect};
 use crate::record::{is_bulk_difference, list_row_changes};
 use crate::timeline::TimelineReader;
-use crate::{Branch, History, HistoryError, Result, RowDelta};
+use crate::{Branch, History, Result, RowDelta};
 
 /// The rows that must be evaluated again because of what happened at older versions.
 ///
@@ -77,11 +77,7 @@ impl Rebaser<'_> {
             Err(conflicts) => return Ok(Err(conflicts)),
         };
         self.history.install_version(branch, &*self.history.get_plan(branch, self.version)?, run);
-        Ok(Ok(BaseEffect {
-            hash: branch.compute_base_hash(self.version)?,
-            relocations: Some(Vec::new()),
-            ..BaseEffect::default()
-        }))
+        Ok(Ok(BaseEffect::from_new_version(branch.compute_base_hash(self.version)?)))
     }
 
     /// Updates the base, the lineage and the run, and adds the affected rows to `rebased`.
@@ -92,19 +88,65 @@ impl Rebaser<'_> {
     ) -> Result<OrConflicts<BaseEffect>> {
         let version = self.version;
         let old_state = branch.get_state(version)?.clone();
-        let old_run = old_state.run.as_ref();
-        let old_run = old_run.ok_or(HistoryError::VersionNotHeld(self.get_previous_version()))?;
+        let Some(old_run) = &old_state.run else { return self.bypass(branch, rebased).map(Ok) };
         let run = match self.propagate(branch, old_run)? {
             Ok(run) => run,
             Err(conflicts) => return Ok(Err(conflicts)),
         };
         let plan = self.history.get_plan(branch, version)?;
-        let output = run.get_output(&plan);
+        branch.set_run(&plan, run.clone())?;
+        let (mut effect, changed_rows) = self.diff_base(branch, &old_state, rebased)?;
+        let (old_lineage, lineage) = (old_run.get_lineage(), run.get_lineage());
+        for step in old_lineage.keys().chain(lineage.keys()).collect::<BTreeSet<_>>() {
+            let before = old_lineage.get(step).cloned().unwrap_or_default();
+            let after = lineage.get(step).cloned().unwrap_or_default();
+            if before != after {
+                effect.lineage.insert(*step, self.compute_lineage_effect(before, after)?);
+            }
+        }
+        rebased.is_unbounded |=
+            effect.lineage.values().any(|effect| matches!(effect, TreeEffect::Replace { .. }));
+        if !rebased.is_unbounded {
+            effect.relocations =
+                Some(self.trace_rows(&plan, old_run, &run, &changed_rows, rebased)?);
+        }
+        changed_rows.into_iter().for_each(|row| rebased.add_row(version, row));
+        Ok(Ok(effect))
+    }
 
-        let (mut effect, mut changed_rows) = (BaseEffect::default(), Vec::new());
-        for table in output.schema.tables.values() {
+    /// Like [`Self::rebase`], for an irreproducible migration whose inputs have not changed.
+    fn bypass(&self, branch: &mut Branch, rebased: &mut RebasedRows) -> Result<BaseEffect> {
+        let (version, unmerged) = (self.version, self.reader.branch);
+        branch.bypass_migration(unmerged, version)?;
+        let (mut effect, changed_rows) =
+            self.diff_base(branch, unmerged.get_state(version)?, rebased)?;
+        let mut rows = rebased.take_rows(self.get_previous_version());
+        rows.extend(changed_rows);
+        let (state, mut relocations) = (branch.get_state(version)?, Vec::new());
+        for row in rows {
+            if !state.get_base_tree(row.table).contains_key(self.reader.nodes, &row.key)? {
+                relocations.push((row.clone(), Vec::new()));
+            }
+            rebased.add_row(version, row);
+        }
+        effect.relocations = (!rebased.is_unbounded).then_some(relocations);
+        Ok(effect)
+    }
+
+    /// Returns the effect on the base tables since `old_state`, and the rows that it lists.
+    fn diff_base(
+        &self,
+        branch: &Branch,
+        old_state: &VersionState,
+        rebased: &mut RebasedRows,
+    ) -> Result<(BaseEffect, Vec<RowId>)> {
+        let (state, hash) =
+            (branch.get_state(self.version)?, branch.compute_base_hash(self.version)?);
+        let (mut effect, mut changed_rows) =
+            (BaseEffect { hash, ..BaseEffect::default() }, Vec::new());
+        for table in self.history.get_schema(branch, self.version)?.tables.values() {
             let (before, after) =
-                (old_state.get_base_tree(table.id), output.get_rows_tree(table.id));
+                (old_state.get_base_tree(table.id), state.get_base_tree(table.id));
             if before == after {
                 continue;
             }
@@ -121,27 +163,7 @@ impl Rebaser<'_> {
             }
             effect.tables.insert(table.id, TreeEffect::Keys(deltas));
         }
-        let (old_lineage, lineage) = (old_run.get_lineage(), run.get_lineage());
-        for step in old_lineage.keys().chain(lineage.keys()).collect::<BTreeSet<_>>() {
-            let before = old_lineage.get(step).cloned().unwrap_or_default();
-            let after = lineage.get(step).cloned().unwrap_or_default();
-            if before != after {
-                effect.lineage.insert(*step, self.compute_lineage_effect(before, after)?);
-            }
-        }
-        rebased.is_unbounded |=
-            effect.lineage.values().any(|effect| matches!(effect, TreeEffect::Replace { .. }));
-        if !rebased.is_unbounded {
-            effect.relocations =
-                Some(self.trace_rows(&plan, old_run, &run, &changed_rows, rebased)?);
-        }
-        changed_rows.into_iter().for_each(|row| rebased.add_row(version, row));
-
-        branch.set_lineage(version, lineage.clone());
-        let state = branch.get_state_mut(version)?;
-        (state.base, state.run) = (collect_rows_trees(&output), Some(run));
-        effect.hash = branch.compute_base_hash(version)?;
-        Ok(Ok(effect))
+        Ok((effect, changed_rows))
     }
 
     fn compute_lineage_effect(&self, before: Tree, after: Tree) -> Result<LineageEffect> {

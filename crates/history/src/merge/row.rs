@@ -197,6 +197,15 @@ impl RowMerger<'_> {
                     heads.merge(base_cell, inherited)
                 }
             };
+            let is_discarded =
+                || self.history.is_column_discarded(self.branch, self.version, table.id, column.id);
+            let merged = match merged {
+                // No newer version has the value, so any rule serves that ignores the merge order.
+                None if column.merge_rule.is_none() && is_discarded()? => {
+                    CellHeads::find(&writes, at).find_greatest_value()
+                }
+                merged => merged,
+            };
             match merged {
                 Some(value) => row[index] = value,
                 None => {
@@ -252,7 +261,7 @@ impl RowMerger<'_> {
         reason: &str,
     ) -> Conflict {
         let message = format!("row {} of {} {reason}", table.format_key(&rows[0].key), table.name);
-        Conflict { version: self.version, kind, rows, columns, message }
+        Conflict { version: self.version, kind, rows, columns, message, consequences: Vec::new() }
     }
 
     /// Returns the writes to one row that are not retracted, bulk writes included, oldest first.

@@ -58,10 +58,11 @@ pub(super) fn validate_commit(
     commit: &Commit,
 ) -> Result<()> {
     let info = branch.get_version_info(commit.schema_version);
-    if info.map(|info| info.chain_hash) != Some(commit.chain_hash) {
+    if !commit.is_header() && info.map(|info| info.chain_hash) != Some(commit.chain_hash) {
         let version = commit.schema_version;
         return Err(HistoryError::ChainMismatch { commit: commit.id(), version });
     }
+    history.require_deliverable(branch, commit)?;
     let validator =
         Validator { history, branch, late_commits, stamp, oldest_unpulled_write: OnceLock::new() };
     validator.validate_changesets(commit).map_err(|rejection| match rejection {
@@ -160,7 +161,7 @@ impl Validator<'_> {
     fn require_traceable(&self, version: SchemaVersion) -> Validation {
         let previous = SchemaVersion(version.0 - 1);
         if self.stamp.ancestors.get_prefix() < self.branch.get_first_position(version) {
-            return self.require_held(previous);
+            return Ok(self.branch.require_held_unless_retired(previous)?);
         }
         if let Err(error) = self.branch.require_held_unless_retired(previous)
             && self.find_oldest_unpulled_write()?.is_some_and(|oldest| oldest < version)
@@ -294,8 +295,7 @@ impl Validator<'_> {
         if self.history.get_record(self.branch, version)?.traced_tables.contains(&table.id) {
             let first_version = self.branch.first_live_version.0.max(1) + 1;
             for version in (first_version..=version.0).map(SchemaVersion) {
-                let record = self.history.get_record(self.branch, version)?;
-                if record.traced_tables.iter().any(|&id| !record.lineage_map.is_identity(id)) {
+                if self.history.is_moving_rows(self.branch, version)? {
                     self.require_traceable(version)?;
                 }
             }

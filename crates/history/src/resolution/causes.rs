@@ -1,8 +1,6 @@
 //! Finds the changes that a migration turned into a conflict through a lookup or an aggregate.
 //!
-//! The lineage traces only copied rows. So the changes are passed through the migration in ever
-//! smaller groups, and a group that leaves the conflicting cells as they are is kept. Finding `k`
-//! causes among `n` changes takes `O(k log n)` propagations.
+//! The lineage traces only copied rows. So the changes are passed through the migration in groups.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +11,7 @@ use itertools::Itertools;
 
 use super::ConflictedMerge;
 use super::sides::Cells;
+use crate::group_testing::{Findings, TrialOutcome, test_groups};
 use crate::history::get_table;
 use crate::{Branch, History, HistoryError, Result, RowDelta};
 
@@ -31,34 +30,25 @@ impl CauseSearch<'_> {
     /// Without targets, returns those that make its migration fail.
     pub fn find_causes(&self, version: SchemaVersion, targets: &[Cells]) -> Result<Vec<Cells>> {
         let (history, previous) = (self.merge.history, SchemaVersion(version.0 - 1));
-        let Some(mut trial) = self.start_trial(self.before, version)? else {
+        let Some(trial) = self.start_trial(self.before, version)? else {
             return Ok(Vec::new());
         };
         let Some(changed) = self.find_rows(self.after, previous)? else { return Ok(Vec::new()) };
         let targets = targets.iter().map(|cells| (&cells.row, cells)).into_group_map();
         let targets = BTreeMap::from_iter(targets);
-        let (mut changes, mut causes) =
-            (list_changes(history, &trial.input, &changed)?, Vec::new());
-        loop {
-            let (mut groups, mut rejected) = (vec![&changes[..]], Vec::new());
-            while let Some(group) = groups.pop() {
-                match (trial.apply_changes(history, group)?, group) {
-                    (Some(next), _) if !trial.differs_in(history, &next, &targets)? => trial = next,
-                    (Some(_), [(cells, _)]) => causes.push(cells.clone()),
-                    (None, [change]) => rejected.push(change.clone()),
-                    _ => {
-                        let (first, second) = group.split_at(group.len() / 2);
-                        groups.extend([second, first]);
-                    }
+        let changes = list_changes(history, &trial.input, &changed)?;
+        let Findings { causes, rejected } = test_groups(trial, changes, |trial, group| {
+            Ok(match trial.apply_changes(history, group)? {
+                Some(next) if trial.differs_in(history, &next, &targets)? => {
+                    TrialOutcome::Effect(())
                 }
-            }
-            // A change can depend on a later one, as a child does on its parent.
-            if rejected.len() == changes.len() {
-                break;
-            }
-            changes = rejected;
-        }
-        Ok(if targets.is_empty() { changes.into_iter().map(|it| it.0).collect() } else { causes })
+                Some(next) => TrialOutcome::Kept(next),
+                None => TrialOutcome::Rejected,
+            })
+        })?;
+        let causes = causes.into_iter().map(|(change, ())| change).collect();
+        let changes = if targets.is_empty() { rejected } else { causes };
+        Ok(changes.into_iter().map(|(cells, _)| cells).collect())
     }
 
     /// Returns the rows of `branch` at `version`, migrating them if the branch is older.
@@ -77,6 +67,7 @@ impl CauseSearch<'_> {
         let (plan, run) = match upgrades.find(|upgrade| upgrade.file.version == version) {
             Some(upgrade) => (history.compile_plan(merged, &upgrade.file)?, &upgrade.run),
             None if version > merged.get_version() => return Ok(None),
+            None if merged.list_irreproducible_versions().contains(&version) => return Ok(None),
             None => {
                 let run = merged.get_run(version).ok_or(HistoryError::VersionNotHeld(previous))?;
                 (history.get_plan(merged, version)?, run)

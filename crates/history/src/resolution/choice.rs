@@ -57,6 +57,8 @@ struct Choice<'a> {
 enum Decision {
     Undo(Vec<SideWrite>),
     Supersede,
+    /// A late write stands, with what a migration then does to other rows.
+    AcceptConsequences,
     /// The lineage leads to no write of the losing side.
     SearchCauses,
     Unresolved,
@@ -75,6 +77,9 @@ impl Choice<'_> {
                     undone.extend(writes);
                 }
                 Decision::Supersede => superseded.push(conflict),
+                Decision::AcceptConsequences => {
+                    resolution.accepted_consequences.extend(conflict.consequences.iter().cloned())
+                }
                 Decision::SearchCauses => untraced.push(conflict),
                 Decision::Unresolved => continue,
             }
@@ -95,6 +100,9 @@ impl Choice<'_> {
     }
 
     fn decide_conflict(&self, conflict: &Conflict) -> Result<Decision> {
+        if !conflict.consequences.is_empty() && self.winner == self.merge.incoming_side {
+            return Ok(Decision::AcceptConsequences);
+        }
         let losing = self.list_conflicting_writes(self.winner.to_opposite(), conflict)?;
         if self.winner == Side::Ours {
             let winning = self.list_conflicting_writes(self.winner, conflict)?;
@@ -171,7 +179,9 @@ impl Choice<'_> {
             }
             Ok(Cells { row: row.clone(), columns: (!columns.is_empty()).then_some(columns) })
         };
-        let row_count = if conflict.kind == ConflictKind::Moved { 1 } else { usize::MAX };
+        let has_one_subject =
+            conflict.kind == ConflictKind::Moved || !conflict.consequences.is_empty();
+        let row_count = if has_one_subject { 1 } else { usize::MAX };
         conflict.rows.iter().take(row_count).map(select_cells).collect()
     }
 

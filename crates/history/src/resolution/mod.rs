@@ -140,6 +140,7 @@ pub struct Resolution {
     /// The writes that supersede those of both sides.
     pub writes: ResolvingWrites,
     amendments: BTreeMap<AmendedPart, (AmendmentKind, RowDelta)>,
+    accepted_consequences: BTreeSet<(SchemaVersion, RowId)>,
     /// The rows of the conflicts for which a side was chosen.
     decided_rows: BTreeSet<(SchemaVersion, RowId)>,
 }
@@ -153,7 +154,9 @@ impl From<ResolvingWrites> for Resolution {
 impl Resolution {
     /// Returns whether nothing has been resolved.
     pub fn is_empty(&self) -> bool {
-        self.writes.is_empty() && self.amendments.is_empty()
+        self.writes.is_empty()
+            && self.amendments.is_empty()
+            && self.accepted_consequences.is_empty()
     }
 
     /// Returns whether `row` of `version` has been written, or a side has been chosen for it.
@@ -210,6 +213,12 @@ impl Resolution {
             writes: Changeset::from_rows(version, &writes),
         });
         let changesets = self.writes.to_changesets();
-        CommitContent { changesets, amendments: amendments.collect(), ..header }
+        let accepted_consequences = self.accepted_consequences.iter().cloned().collect();
+        CommitContent {
+            changesets,
+            amendments: amendments.collect(),
+            accepted_consequences,
+            ..header
+        }
     }
 }

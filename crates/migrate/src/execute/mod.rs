@@ -132,7 +132,7 @@ impl<'a> StepExecutor<'a> {
         extra_input: &Tree,
         body: impl FnMut(&mut Job) -> StepResult<T>,
     ) -> StepResult<T> {
-        let mut hasher = Hasher::with_domain("anabranch migration step");
+        let mut hasher = Hasher::with_domain("anabranch migration step 2");
         hasher
             .update(&self.step.input_schema.chain_hash.0)
             .update(self.step.description.to_ascii_lowercase().as_bytes());

@@ -45,8 +45,8 @@ impl StepExecutor<'_> {
         Ok(survivors)
     }
 
-    /// Returns the rows that `producer` computes from `source`: those that it yields, or yields
-    /// differently, if the table of `source` has that one row instead of none.
+    /// Returns the rows that `producer` computes from `source`: those whose result differs if the
+    /// table of `source` has that one row instead of none.
     pub fn probe_producer(&self, producer: &Producer, source: &RowId) -> Result<BTreeSet<RowId>> {
         let after = self.input.get_row(self.nodes, source.table, &source.key)?;
         let insertion = RowChange { key: source.key.clone(), before: None, after };
@@ -77,11 +77,17 @@ impl StepExecutor<'_> {
                 Some(origins) => evaluator.evaluate_origins(origins, sink)?,
                 None => evaluator.evaluate_all(sink)?,
             }
-            evaluator.finish();
+            // A row can be invalid on this partial input, which is a result too.
+            let rejected = evaluator.finish().into_sorted().0.into_iter().flat_map(|it| it.rows);
+            let rejected = rejected.filter(|row| row.table == self.step.table.id);
+            entries.extend(rejected.map(|row| (row.key, Vec::new())));
             Ok(entries)
         };
         let (before, after) = (evaluate(&without_source)?, evaluate(&add_source(without_source)?)?);
         let table = self.step.table.id;
-        Ok(after.difference(&before).map(|(key, _)| RowId { table, key: key.clone() }).collect())
+        Ok(after
+            .symmetric_difference(&before)
+            .map(|(key, _)| RowId { table, key: key.clone() })
+            .collect())
     }
 }

@@ -58,7 +58,18 @@ impl RemoteClient {
     /// If the serving node fails, fetching fails as `unavailable`. The caller then repeats this
     /// call and resumes the copy, for which the chunks that it already has remain useful.
     pub fn get_branch(&self, branch: &str, version: Option<SchemaVersion>) -> Result<BranchLease> {
-        let request = Request::GetBranch { path: self.create_path(branch)?, version };
+        self.get_branch_versions(branch, None, version)
+    }
+
+    /// Like [`Self::get_branch`], together with the live versions from `oldest_version` on.
+    pub fn get_branch_versions(
+        &self,
+        branch: &str,
+        oldest_version: Option<SchemaVersion>,
+        version: Option<SchemaVersion>,
+    ) -> Result<BranchLease> {
+        let request =
+            Request::GetBranch { path: self.create_path(branch)?, version, oldest_version };
         let reply: BranchLease = self.call_any_node(&request)?;
         *self.download_lease.lock() = Some(reply.lease);
         Ok(reply)

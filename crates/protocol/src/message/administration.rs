@@ -1,6 +1,7 @@
 //! The messages of upgrades, status reports, tokens and backups. Times are seconds since the Unix
 //! epoch.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -132,6 +133,8 @@ pub struct BranchStatus {
     pub chain: Vec<VersionInfo>,
     /// Versions below this one are retired.
     pub first_live_version: SchemaVersion,
+    /// The versions whose migrations this release cannot reproduce. Their rows must be copied.
+    pub irreproducible_versions: Vec<SchemaVersion>,
     /// The pending or failed upgrade.
     pub upgrade: Option<UpgradeStatus>,
 }
@@ -164,6 +167,10 @@ pub struct CloneRecord {
     pub contact_time: u64,
     /// Its last refused push.
     pub last_refusal: Option<PushRefusal>,
+    /// The older versions at which it holds undelivered work. Release 0.1.0 did not report them.
+    pub work_versions: Option<BTreeSet<SchemaVersion>>,
+    /// The generation of its state, which orders its contacts.
+    pub generation: u64,
 }
 
 /// A refused push.

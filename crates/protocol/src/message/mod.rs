@@ -35,8 +35,13 @@ pub enum Request {
     Sync(BranchPath, Box<SyncRequest>),
     /// Replies with [`EntryBlock`]s for a non-empty prefix of the entries `first..=last`.
     GetEntries { path: BranchPath, first: u64, last: u64 },
-    /// Persists the branch at `version`, or at its newest. Replies with a [`BranchLease`].
-    GetBranch { path: BranchPath, version: Option<SchemaVersion> },
+    /// Persists the branch at `version`, or at its newest, together with the live versions from
+    /// `oldest_version` on. Replies with a [`BranchLease`].
+    GetBranch {
+        path: BranchPath,
+        version: Option<SchemaVersion>,
+        oldest_version: Option<SchemaVersion>,
+    },
     /// Renews `lease` and replies with [`PackedChunks`] for a non-empty prefix of `hashes`.
     GetChunks { hashes: Vec<ChunkHash>, lease: Option<LeaseId> },
     /// Replies with the `hashes` that the leader lacks.

@@ -1,5 +1,7 @@
 //! The messages that move commits, entries and trees between a clone and the remote.
 
+use std::collections::BTreeSet;
+
 use anabranch_base::define_hash_type;
 use anabranch_history::{
     Branch, ClaimGuard, Commit, CommitId, Conflict, EntryReference, VersionInfo,
@@ -55,6 +57,8 @@ pub struct CloneIdentity {
     pub chain_hash: ChainHash,
     /// Zero at first, and then the value of the last [`Settlement`] or [`PushVerdict::Fenced`].
     pub push_epoch: u64,
+    /// The versions below `version` at which the clone holds undelivered work.
+    pub work_versions: BTreeSet<SchemaVersion>,
     /// The IDs that the clone had before `id`.
     pub ancestry: CloneAncestry,
 }
@@ -137,6 +141,8 @@ pub struct SyncReply {
     pub chain: Vec<VersionInfo>,
     /// Versions below this one are retired.
     pub first_live_version: SchemaVersion,
+    /// The versions whose migrations this release cannot reproduce. Their rows must be copied.
+    pub irreproducible_versions: Vec<SchemaVersion>,
     /// The version and chain hash of the staged upgrade.
     pub staged: Option<(SchemaVersion, ChainHash)>,
     /// The answer to the pull, if the request had one.
@@ -161,6 +167,8 @@ pub enum PushVerdict {
     VersionMismatch,
     /// Nothing was merged, because a commit writes to this retired version.
     RetiredVersion(SchemaVersion),
+    /// Nothing was merged, because a commit writes to an input of this irreproducible migration.
+    IrreproducibleMigration(SchemaVersion),
     /// Nothing was merged, because the clone's commits were settled after its `push_epoch`.
     Fenced {
         /// The value that a deliberate push must carry.
@@ -184,7 +192,7 @@ pub struct Pulled {
 pub struct BranchLease {
     /// The database's ID.
     pub database_id: DatabaseId,
-    /// The branch, holding one version and no log: at the tip for the newest version, and directly
+    /// The branch, holding the requested versions and no log: at the tip for the newest version, and directly
     /// before the next upgrade entry for an older one.
     pub branch: Branch,
     /// The remote branch's newest version.
@@ -198,6 +206,10 @@ pub struct BranchLease {
 pub struct Migrations {
     /// Element `n` describes version `n + 1`.
     pub chain: Vec<VersionInfo>,
+    /// Versions below this one are retired.
+    pub first_live_version: SchemaVersion,
+    /// The versions whose migrations this release cannot reproduce. Their rows must be copied.
+    pub irreproducible_versions: Vec<SchemaVersion>,
     /// The published migrations above the requested version, in order.
     pub published: Vec<MigrationFile>,
     /// The migration that is staged for the next version.

@@ -95,7 +95,7 @@ pub(crate) struct Round<'a> {
 impl Round<'_> {
     /// Applies `command` as a follower will.
     pub fn execute(&mut self, command: Command) -> Result<()> {
-        let get_run = |id, _| self.context.builds.wait_for_run(id, None);
+        let get_run = |id, _: &_, _: &_| self.context.builds.wait_for_run(id, None);
         let mut state = self.state.clone();
         state.apply_command(&self.context.storage.history, &command, &get_run)?;
         self.state = state;

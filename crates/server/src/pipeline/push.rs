@@ -129,6 +129,9 @@ impl Context {
             Verdict::Failed(HistoryError::RetiredVersion(version)) => {
                 Ok(PushVerdict::RetiredVersion(version))
             }
+            Verdict::Failed(HistoryError::IrreproducibleMigration { version, .. }) => {
+                Ok(PushVerdict::IrreproducibleMigration(version))
+            }
             Verdict::Failed(error) => Err(error.into()),
         }
     }

@@ -8,23 +8,26 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_protocol::{BranchPath, CloneId, CloneIdentity, CloneRecord, PushRefusal};
+use anabranch_protocol::{
+    BranchPath, CloneId, CloneIdentity, CloneRecord, MAX_FORMER_ID_COUNT, PushRefusal,
+};
 use parking_lot::Mutex;
 
 use crate::context::{Context, get_wall_time};
 use crate::error::Result;
 use crate::peer::PeerRequest;
 use crate::pipeline::Round;
-use crate::state::{Command, State, merge_records};
+use crate::state::{Command, Contact, State};
 
 /// Further contacts are dropped until the leader has taken these.
 const MAX_PENDING_COUNT: usize = 65_536;
 const MAX_NAME_LENGTH: usize = 128;
+const MAX_WORK_VERSION_COUNT: usize = 256;
 
 #[derive(Default)]
 pub(crate) struct Contacts {
     /// By database name and clone ID.
-    pending: Mutex<HashMap<(String, CloneId), CloneRecord>>,
+    pending: Mutex<HashMap<(String, CloneId), Contact>>,
     /// Held from taking contacts until they are applied, so that a report misses none in transit.
     transfer_lock: tokio::sync::Mutex<()>,
 }
@@ -37,23 +40,28 @@ impl Contacts {
         refusal: Option<ErrorCode>,
     ) {
         let time = get_wall_time().as_secs();
-        let contact = CloneRecord {
+        let work_versions = clone.work_versions.iter().rev().take(MAX_WORK_VERSION_COUNT);
+        let record = CloneRecord {
             id: clone.id,
             name: clone.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_LENGTH).collect(),
             branch: path.branch.clone(),
             version: clone.version,
             contact_time: time,
             last_refusal: refusal.map(|code| PushRefusal { time, code }),
+            work_versions: Some(work_versions.copied().collect()),
+            generation: clone.ancestry.generation,
         };
+        let former_ids =
+            clone.ancestry.former_ids.iter().copied().take(MAX_FORMER_ID_COUNT).collect();
         let key = (path.database.clone(), clone.id);
         let mut pending = self.pending.lock();
         let known = pending.remove(&key);
         if pending.len() < MAX_PENDING_COUNT {
-            pending.insert(key, merge_records(known, contact));
+            pending.insert(key, Contact { record, former_ids }.merge(known));
         }
     }
 
-    pub fn take_all(&self) -> Vec<(String, CloneRecord)> {
+    pub fn take_all(&self) -> Vec<(String, Contact)> {
         let pending = std::mem::take(&mut *self.pending.lock());
         pending.into_iter().map(|((database, _), contact)| (database, contact)).collect()
     }

@@ -118,6 +118,11 @@ impl Context {
             }
             request => {
                 let state = self.read_current_state().await?;
+                let role = if upgrade::is_following_upgrade(&state, &request) {
+                    Role::Write
+                } else {
+                    role
+                };
                 let token_id = authorize(&state, &token, role)?;
                 if role == Role::Admin && self.cluster.get_leadership().is_ok() {
                     tracing::info!(token_id, request = request.get_name(), "admin request");
@@ -140,7 +145,9 @@ impl Context {
                 let request = EntryRequest::new(&state, &path, first, last)?;
                 reply_with_page(self, request).await
             }
-            R::GetBranch { path, version } => reply(self.lease_branch(state, path, version).await),
+            R::GetBranch { path, version, oldest_version } => {
+                reply(self.lease_branch(state, path, version, oldest_version).await)
+            }
             R::GetBackup { database } => {
                 self.reply_blocking(move |c| c.lease_backup(&state, &database)).await
             }

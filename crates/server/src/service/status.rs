@@ -30,6 +30,7 @@ impl Context {
                 root_hash: self.storage.history.get_head(&log.branch)?.compute_root_hash(),
                 chain: log.branch.get_chain().to_vec(),
                 first_live_version: log.branch.get_first_live_version(),
+                irreproducible_versions: log.branch.list_irreproducible_versions().collect(),
                 upgrade,
             });
         }

@@ -85,7 +85,9 @@ impl Context {
             PushVerdict::Conflicted(_) => {
                 (&self.metrics.conflicted_pushes, Some(ErrorCode::Conflict))
             }
-            PushVerdict::VersionMismatch | PushVerdict::RetiredVersion(_) => {
+            PushVerdict::VersionMismatch
+            | PushVerdict::RetiredVersion(_)
+            | PushVerdict::IrreproducibleMigration(_) => {
                 (&self.metrics.version_refused_pushes, Some(ErrorCode::SchemaVersion))
             }
             PushVerdict::Fenced { .. } => return None,
@@ -167,6 +169,7 @@ impl Context {
                 tip,
                 chain: log.branch.get_chain().to_vec(),
                 first_live_version: log.branch.get_first_live_version(),
+                irreproducible_versions: log.branch.list_irreproducible_versions().collect(),
                 staged: staged.map(|upgrade| (upgrade.migration.version, upgrade.chain_hash)),
                 pulled: scope.pull.map(|pull| context.pull_entries(log, &pull)).transpose()?,
                 receipt: context.cluster.get_node()?.create_receipt().unwrap_or_default(),

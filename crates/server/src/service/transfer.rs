@@ -28,13 +28,17 @@ impl Context {
         state: Arc<State>,
         path: BranchPath,
         version: Option<SchemaVersion>,
+        oldest_version: Option<SchemaVersion>,
     ) -> Result<BranchLease> {
         // Rewinding to an older version is slow, and all who wait for it can share one result.
         let _lock = match version {
             Some(_) => Some(self.rewind_lock.lock().await),
             None => None,
         };
-        self.run_blocking(move |context| context.persist_branch(&state, &path, version)).await
+        self.run_blocking(move |context| {
+            context.persist_branch(&state, &path, version, oldest_version)
+        })
+        .await
     }
 
     fn persist_branch(
@@ -42,6 +46,7 @@ impl Context {
         earlier: &State,
         path: &BranchPath,
         version: Option<SchemaVersion>,
+        oldest_version: Option<SchemaVersion>,
     ) -> Result<BranchLease> {
         let _guard = self.storage.get_disk().begin_write()?;
         let state = self.replica.get_successor(earlier)?;
@@ -57,12 +62,14 @@ impl Context {
         if version < log.branch.get_first_live_version() {
             return Err(HistoryError::RetiredVersion(version).into());
         }
+        let oldest =
+            oldest_version.unwrap_or(version).clamp(log.branch.get_first_live_version(), version);
         let entry_index = get_version_end(&log.branch, version);
-        let (lease, branch) = match self.storage.leases.renew_branch(log.id, entry_index) {
+        let (lease, branch) = match self.storage.leases.renew_branch(log.id, entry_index, oldest) {
             Some(leased) => leased,
             None => {
                 let mut branch = log.branch.clone();
-                branch.release_versions_below(version);
+                branch.release_versions_below(oldest);
                 if version < newest_version {
                     branch = self.storage.history.rewind(&branch, entry_index)?;
                 }

@@ -6,20 +6,19 @@ use std::time::Duration;
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
-use anabranch_protocol::{BranchPath, Migrations, UpgradeState};
+use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, Migrations, Request, UpgradeState};
 use anabranch_table::{ChainHash, SchemaVersion};
 
 use super::check_limit;
 use crate::context::{Context, get_wall_time};
 use crate::error::{Result, ServerError};
 use crate::pipeline::Round;
-use crate::state::{Command, EncodedEntries, PendingUpgrade, State, UpgradeId};
+use crate::state::{Command, Database, EncodedEntries, PendingUpgrade, State, UpgradeId};
+use crate::upgrade::require_no_pending_work;
 
 const MAX_MIGRATION_LENGTH: usize = 16 << 20;
 /// How long a poll waits before it reports progress.
 const POLL_TIMEOUT: Duration = Duration::from_millis(250);
-/// The most clones that the refusal to retire a version names.
-const MAX_NAMED_CLONE_COUNT: usize = 5;
 
 impl Context {
     pub(super) fn get_migrations(
@@ -33,6 +32,8 @@ impl Context {
         let published = versions.map(|version| self.storage.history.get_migration(branch, version));
         Ok(Migrations {
             chain: branch.get_chain().to_vec(),
+            first_live_version: branch.get_first_live_version(),
+            irreproducible_versions: branch.list_irreproducible_versions().collect(),
             published: published.collect::<Result<_, _>>()?,
             staged: state.find_active_upgrade(path).map(|upgrade| upgrade.migration.clone()),
         })
@@ -50,8 +51,10 @@ impl Context {
         check_limit("bytes of a migration", length, MAX_MIGRATION_LENGTH)?;
         self.cluster.get_leadership()?;
         let branch = state.get_log(&path)?.branch.clone();
+        let database = Arc::clone(state.get_database(&path.database)?);
         let compile = move |context: &Context| {
             if is_next_version(&branch, &migration, chain_hash)? {
+                require_reproducible(&database, migration.version, chain_hash)?;
                 context.storage.history.compile_plan(&branch, &migration)?;
             }
             Ok(migration)
@@ -136,30 +139,25 @@ impl Context {
         version: SchemaVersion,
         is_forced: bool,
     ) -> Result<()> {
-        let mut clones = self.list_clones(state, path.database.clone()).await?;
-        clones
-            .retain(|clone| !is_forced && clone.branch == path.branch && clone.version <= version);
+        let newest = state.get_log(&path)?.branch.get_version();
+        if version >= newest {
+            let message = format!("version {version} is not below the newest version, {newest}");
+            return Err(ServerError::refuse(ErrorCode::Usage, message));
+        }
+        if !is_forced {
+            let clones = self.list_clones(Arc::clone(&state), path.database.clone()).await?;
+            let path = path.clone();
+            let check = move |context: &Context| {
+                let state = context.replica.get_successor(&state)?;
+                let (database, log) = (state.get_database(&path.database)?, state.get_log(&path)?);
+                require_no_pending_work(&context.storage.history, database, log, version, &clones)
+            };
+            self.run_blocking(check).await?;
+        }
         let change = move |round: &mut Round| {
             let branch = &round.state.get_log(&path)?.branch;
-            let newest = branch.get_version();
             if version < branch.get_first_live_version() {
                 return Ok(());
-            }
-            if version >= newest {
-                let message =
-                    format!("version {version} is not below the newest version, {newest}");
-                return Err(ServerError::refuse(ErrorCode::Usage, message));
-            }
-            clones.retain(|clone| clone.version >= branch.get_first_live_version());
-            if !clones.is_empty() {
-                let names = clones.iter().take(MAX_NAMED_CLONE_COUNT).map(|clone| &clone.name);
-                let message = format!(
-                    "{} known clones are on schema version {version} or older, among them {:?}; \
-                     --force retires it anyway",
-                    clones.len(),
-                    names.collect::<Vec<_>>()
-                );
-                return Err(ServerError::refuse(ErrorCode::Usage, message));
             }
             let time = get_wall_time().as_micros() as i64;
             let (_, entry) = round.context.storage.history.retire_version(branch, version, time)?;
@@ -195,4 +193,39 @@ fn is_next_version(
         None => return Ok(true),
     };
     Err(ServerError::refuse(ErrorCode::SchemaVersion, message))
+}
+
+/// Returns whether `request` upgrades a branch by a migration that the default branch has published.
+/// An admin has approved that migration, so any writer may do this.
+pub(super) fn is_following_upgrade(state: &State, request: &Request) -> bool {
+    let Request::StartUpgrade { path, migration, chain_hash, .. } = request else { return false };
+    let default_path = BranchPath { branch: DEFAULT_BRANCH.to_owned(), ..path.clone() };
+    *path != default_path
+        && state
+            .get_log(&default_path)
+            .is_ok_and(|log| has_version(&log.branch, migration.version, *chain_hash))
+}
+
+fn has_version(branch: &Branch, version: SchemaVersion, chain_hash: ChainHash) -> bool {
+    branch.get_version_info(version).is_some_and(|info| info.chain_hash == chain_hash)
+}
+
+/// Fails if a branch of `database` has the migration with a result that cannot be computed again.
+fn require_reproducible(
+    database: &Database,
+    version: SchemaVersion,
+    chain_hash: ChainHash,
+) -> Result<()> {
+    for (name, log) in &database.branches {
+        if has_version(&log.branch, version, chain_hash)
+            && log.branch.list_irreproducible_versions().any(|other| other == version)
+        {
+            let message = format!(
+                "this release cannot reproduce migration {version} of the branch {name:?}; merge \
+                 into that branch, or into a new one that starts from it"
+            );
+            return Err(ServerError::refuse(ErrorCode::SchemaVersion, message));
+        }
+    }
+    Ok(())
 }

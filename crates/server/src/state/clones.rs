@@ -4,16 +4,50 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use anabranch_base::{decode, encode};
-use anabranch_protocol::{CloneId, CloneRecord};
+use anabranch_protocol::{CloneId, CloneRecord, FormerId, PushRefusal};
+use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Edit, NodeStore, Tree, VisitTrees};
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
 
 /// Further clones are served but not recorded.
 const MAX_CLONE_COUNT: u64 = 250_000;
+
+/// What one request told about its clone.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Contact {
+    pub record: CloneRecord,
+    pub former_ids: Vec<FormerId>,
+}
+
+impl Contact {
+    /// Adds what an `earlier` request of the same clone told.
+    pub fn merge(self, earlier: Option<Self>) -> Self {
+        Self { record: merge_records(earlier.map(|contact| contact.record), self.record), ..self }
+    }
+}
+
+/// The fields of a [`CloneRecord`] that release 0.1.0 stored.
+pub(crate) type LegacyCloneRecord =
+    (CloneId, String, String, SchemaVersion, u64, Option<PushRefusal>);
+
+impl From<LegacyCloneRecord> for Contact {
+    fn from((id, name, branch, version, contact_time, last_refusal): LegacyCloneRecord) -> Self {
+        let record = CloneRecord {
+            id,
+            name,
+            branch,
+            version,
+            contact_time,
+            last_refusal,
+            work_versions: None,
+            generation: 0,
+        };
+        Self { record, former_ids: Vec::new() }
+    }
+}
 
 /// Two trees keyed by clone ID.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -25,26 +59,34 @@ pub(crate) struct CloneRegistry {
 
 impl CloneRegistry {
     pub fn get_push_epoch(&self, nodes: &NodeStore, clone: &CloneId) -> Result<u64> {
-        Ok(find_value(nodes, &self.push_epochs, clone)?.unwrap_or(0))
+        let value = self.push_epochs.get(nodes, &clone.0)?;
+        Ok(value.map_or(Ok(0), |value| decode("push epoch", &value))?)
     }
 
     pub fn set_push_epoch(&mut self, nodes: &NodeStore, clone: &CloneId, epoch: u64) -> Result<()> {
-        self.push_epochs = self.push_epochs.apply(nodes, &[create_edit(clone, &epoch)])?;
+        self.push_epochs = self.push_epochs.apply(nodes, &[create_edit(clone, Some(&epoch))])?;
         Ok(())
     }
 
-    pub fn add_contacts(&mut self, nodes: &NodeStore, contacts: &[CloneRecord]) -> Result<()> {
-        let mut records = BTreeMap::new();
-        for contact in contacts {
-            let known = match records.remove(&contact.id) {
-                Some(known) => Some(known),
-                None => find_value(nodes, &self.records, &contact.id)?,
-            };
+    pub fn add_contacts(&mut self, nodes: &NodeStore, contacts: &[Contact]) -> Result<()> {
+        let mut records = BTreeMap::<CloneId, Option<CloneRecord>>::new();
+        let take_record = |records: &mut BTreeMap<_, _>, id: &CloneId| match records.remove(id) {
+            Some(record) => Ok(record),
+            None => self.records.get(nodes, &id.0)?.map(|value| decode_record(&value)).transpose(),
+        };
+        for Contact { record, .. } in contacts {
+            let known = take_record(&mut records, &record.id)?;
             if known.is_some() || self.records.len() < MAX_CLONE_COUNT {
-                records.insert(contact.id, merge_records(known, contact.clone()));
+                records.insert(record.id, Some(merge_records(known, record.clone())));
             }
         }
-        let edits: Vec<_> = records.iter().map(|(id, record)| create_edit(id, record)).collect();
+        // A later generation under a former ID shows that a copy of the clone still uses that ID.
+        for FormerId { id, last_generation } in contacts.iter().flat_map(|it| &it.former_ids) {
+            let record = take_record(&mut records, id)?;
+            records.insert(*id, record.filter(|record| record.generation > *last_generation));
+        }
+        let create_edit = |(id, record): (&CloneId, &Option<_>)| create_edit(id, record.as_ref());
+        let edits: Vec<_> = records.iter().map(create_edit).collect();
         self.records = self.records.apply(nodes, &edits)?;
         Ok(())
     }
@@ -55,7 +97,7 @@ impl CloneRegistry {
         let mut cursor = self.records.range(nodes, all, all, Direction::Forward);
         let mut records = Vec::<CloneRecord>::new();
         while let Some((_, value)) = cursor.next()? {
-            records.push(decode("clone record", value)?);
+            records.push(decode_record(value)?);
         }
         records.sort_by(|left, right| left.name.cmp(&right.name));
         Ok(records)
@@ -70,23 +112,21 @@ impl VisitTrees for CloneRegistry {
 }
 
 /// Returns the later of two records of one clone, with the later of their refusals.
-pub(crate) fn merge_records(known: Option<CloneRecord>, contact: CloneRecord) -> CloneRecord {
+fn merge_records(known: Option<CloneRecord>, contact: CloneRecord) -> CloneRecord {
     let Some(known) = known else { return contact };
     let refusals = known.last_refusal.into_iter().chain(contact.last_refusal);
     let last_refusal = refusals.max_by_key(|refusal| refusal.time);
-    let later =
-        std::cmp::max_by_key(known, contact, |record| (record.contact_time, record.version));
-    CloneRecord { last_refusal, ..later }
+    let get_order = |record: &CloneRecord| (record.generation, record.contact_time, record.version);
+    CloneRecord { last_refusal, ..std::cmp::max_by_key(known, contact, get_order) }
 }
 
-fn find_value<T: DeserializeOwned>(
-    nodes: &NodeStore,
-    tree: &Tree,
-    clone: &CloneId,
-) -> Result<Option<T>> {
-    Ok(tree.get(nodes, &clone.0)?.map(|value| decode("clone record", &value)).transpose()?)
+/// A stored record has no version byte. Those of release 0.1.0 end earlier.
+fn decode_record(value: &[u8]) -> Result<CloneRecord> {
+    const NAME: &str = "clone record";
+    let decode_legacy = |_| Ok(Contact::from(decode::<LegacyCloneRecord>(NAME, value)?).record);
+    decode(NAME, value).or_else(decode_legacy)
 }
 
-fn create_edit(clone: &CloneId, value: &impl Serialize) -> Edit {
-    Edit { key: Bytes::copy_from_slice(&clone.0), value: Some(encode(value).into()) }
+fn create_edit(clone: &CloneId, value: Option<&impl Serialize>) -> Edit {
+    Edit { key: Bytes::copy_from_slice(&clone.0), value: value.map(|value| encode(value).into()) }
 }

@@ -9,15 +9,13 @@ use std::sync::Arc;
 use anabranch_base::{DecodeError, Record};
 use anabranch_history::{Branch, Entry, History, StoredWriteIndex, run_both};
 use anabranch_migrate::MigrationRun;
-use anabranch_protocol::{
-    BranchPath, CloneId, CloneRecord, DEFAULT_BRANCH, DatabaseId, TokenHash, TokenRecord,
-};
+use anabranch_protocol::{BranchPath, CloneId, DEFAULT_BRANCH, DatabaseId, TokenHash, TokenRecord};
 use anabranch_store::ChunkHash;
-use anabranch_table::RootHash;
 use anabranch_tree::Tree;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
+use super::clones::{Contact, LegacyCloneRecord};
 use super::{BranchLog, CloneRegistry, Database, PendingUpgrade, State, UpgradeId};
 use crate::error::Result;
 
@@ -75,9 +73,10 @@ pub(crate) enum Command {
     DeleteBranch {
         path: BranchPath,
     },
-    AddContacts {
+    /// Only release 0.1.0 proposed this.
+    AddLegacyContacts {
         database: String,
-        contacts: Vec<CloneRecord>,
+        contacts: Vec<LegacyCloneRecord>,
     },
     SetPushEpoch {
         database: String,
@@ -87,6 +86,10 @@ pub(crate) enum Command {
     PutToken {
         hash: TokenHash,
         record: TokenRecord,
+    },
+    AddContacts {
+        database: String,
+        contacts: Vec<Contact>,
     },
 }
 
@@ -131,6 +134,7 @@ impl Command {
             | Self::DeleteBranch { path } => Some(&path.database),
             Self::RestoreDatabase { database, .. }
             | Self::SetFrozen { database, .. }
+            | Self::AddLegacyContacts { database, .. }
             | Self::AddContacts { database, .. }
             | Self::SetPushEpoch { database, .. } => Some(database),
             Self::SetUpgrade { .. }
@@ -174,16 +178,16 @@ impl Proposal {
     }
 }
 
+/// Returns a run, on any input, from which the entry of an upgrade can be applied to the branch.
+pub(super) type RunSource<'a> = &'a dyn Fn(UpgradeId, &Branch, &Entry) -> Result<MigrationRun>;
+
 impl State {
     /// Applies `command`. After an error the state must be discarded.
-    ///
-    /// `get_run` returns this node's run of a pending upgrade, on any input. It is given the
-    /// root of the head that the upgrade applies to.
     pub fn apply_command(
         &mut self,
         history: &History,
         command: &Command,
-        get_run: &dyn Fn(UpgradeId, RootHash) -> Result<MigrationRun>,
+        get_run: RunSource,
     ) -> Result<()> {
         let nodes = history.get_nodes();
         match command {
@@ -195,7 +199,7 @@ impl State {
             }
             Command::SwitchVersion { path, id, entry } => {
                 let branch = &self.get_log(path)?.branch;
-                let run = get_run(*id, history.get_head(branch)?.compute_root_hash())?;
+                let run = get_run(*id, branch, entry)?;
                 let upgraded = history.apply_upgrade(branch, entry, &run)?;
                 self.switch_version(path, upgraded, entry)?;
             }
@@ -226,6 +230,10 @@ impl State {
             Command::DeleteBranch { path } => {
                 self.get_database_mut(&path.database)?.branches.remove(&path.branch);
                 self.set_upgrade(path, None);
+            }
+            Command::AddLegacyContacts { database, contacts } => {
+                let contacts: Vec<_> = contacts.iter().cloned().map(Contact::from).collect();
+                self.get_database_mut(database)?.clones.add_contacts(nodes, &contacts)?;
             }
             Command::AddContacts { database, contacts } => {
                 self.get_database_mut(database)?.clones.add_contacts(nodes, contacts)?;

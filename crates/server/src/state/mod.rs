@@ -22,7 +22,7 @@ use anabranch_tree::{Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::checkpoint::Manifest;
-pub(crate) use self::clones::{CloneRegistry, merge_records};
+pub(crate) use self::clones::{CloneRegistry, Contact};
 pub(crate) use self::command::{Command, EncodedEntries, Proposal};
 pub(crate) use self::suspension::{DatabaseReference, replay_command};
 pub(crate) use self::tokens::Tokens;

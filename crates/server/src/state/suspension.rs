@@ -7,15 +7,14 @@
 use std::sync::Arc;
 
 use anabranch_base::Record;
-use anabranch_history::History;
-use anabranch_migrate::MigrationRun;
+use anabranch_history::{Branch, Entry, History};
 use anabranch_protocol::{DatabaseId, TokenHash};
 use anabranch_store::{Chunk, ChunkHash};
-use anabranch_table::RootHash;
 use anabranch_tree::NodeStore;
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Database, State, UpgradeId};
+use super::command::RunSource;
+use super::{Command, Database, State};
 use crate::error::{Result, ServerError};
 
 impl Record for Command {
@@ -71,13 +70,8 @@ impl DatabaseReference {
         }
         for hash in hashes.iter().rev() {
             let command = Command::from_record(store.get_chunk(hash)?.payload())?;
-            let previous = state.clone();
-            let run_migration = |_, _| {
-                let Command::SwitchVersion { path, entry, .. } = &command else {
-                    unreachable!("only a switch needs a run");
-                };
-                let branch = &previous.get_log(path)?.branch;
-                let plan = history.compile_plan(branch, &entry.upgrades[0])?;
+            let run_migration = |_, branch: &Branch, entry: &Entry| {
+                let plan = history.compile_applied_plan(branch, &entry.upgrades[0])?;
                 Ok(plan.run(history.get_context(), &history.get_head(branch)?)?)
             };
             state.apply_command(history, &command, &run_migration)?;
@@ -91,7 +85,7 @@ pub(crate) fn replay_command(
     state: &mut State,
     history: &History,
     command: &Command,
-    get_run: &dyn Fn(UpgradeId, RootHash) -> Result<MigrationRun>,
+    get_run: RunSource,
 ) -> Result<()> {
     let Some(name) = command.get_edited_database() else {
         return state.apply_command(history, command, get_run);

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anabranch_history::Branch;
 use anabranch_protocol::LeaseId;
 use anabranch_store::ChunkHash;
+use anabranch_table::SchemaVersion;
 use parking_lot::Mutex;
 
 use crate::state::LogId;
@@ -62,10 +63,17 @@ impl Leases {
     }
 
     /// Extends and returns the lease of the log `log_id` at `entry_index`, if there is one.
-    pub fn renew_branch(&self, log_id: LogId, entry_index: u64) -> Option<(LeaseId, Branch)> {
+    pub fn renew_branch(
+        &self,
+        log_id: LogId,
+        entry_index: u64,
+        oldest_version: SchemaVersion,
+    ) -> Option<(LeaseId, Branch)> {
         self.leases.lock().iter_mut().find_map(|(&id, lease)| match &lease.purpose {
             LeasePurpose::Branch(leased_id, branch)
-                if *leased_id == log_id && branch.get_tip().index == entry_index =>
+                if *leased_id == log_id
+                    && branch.get_tip().index == entry_index
+                    && branch.get_oldest_held_version() == oldest_version =>
             {
                 lease.expiry = Instant::now() + LEASE_DURATION;
                 Some((id, Branch::clone(branch)))

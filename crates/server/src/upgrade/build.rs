@@ -8,6 +8,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
+use anabranch_history::{Branch, Entry, History};
 use anabranch_migrate::MigrationRun;
 use anabranch_protocol::{UpgradeFailure, UpgradeProgress};
 use anabranch_store::{FileSystem, OsFileSystem};
@@ -43,6 +44,8 @@ pub(crate) struct BuildStatus {
     pub progress: UpgradeProgress,
     /// The run on a recent head. Once it is set, a run on some head is durable.
     pub run: Option<MigrationRun>,
+    /// The run that an earlier release saved. Only it may give the result of that release's switch.
+    pub outdated_run: Option<MigrationRun>,
     /// The root of the last head that was tried, and why the migration fails on it.
     pub failure: Option<(RootHash, UpgradeFailure)>,
 }
@@ -91,7 +94,13 @@ impl Builds {
     }
 
     pub fn list_runs(&self) -> Vec<MigrationRun> {
-        self.builds.lock().values().filter_map(|build| build.get_status().run).collect()
+        let statuses: Vec<_> =
+            self.builds.lock().values().map(|build| build.get_status()).collect();
+        statuses
+            .into_iter()
+            .flat_map(|status| [status.run, status.outdated_run])
+            .flatten()
+            .collect()
     }
 
     /// Returns this node's run of the upgrade `id`, or `unavailable` if it is not ready soon.
@@ -115,6 +124,35 @@ impl Builds {
             }
             _ => Err(ServerError::create_unavailable("the node is building a schema version")),
         }
+    }
+
+    /// Returns the run from which the committed switch `entry` of the upgrade `id` is applied to
+    /// `branch`.
+    pub fn wait_for_switch_run(
+        &self,
+        history: &History,
+        id: UpgradeId,
+        branch: &Branch,
+        entry: &Entry,
+    ) -> Result<MigrationRun> {
+        let run = self.wait_for_run(id, Some(history.get_head(branch)?.compute_root_hash()));
+        let Some(outdated) = self.find_build(id).and_then(|build| build.get_status().outdated_run)
+        else {
+            return run;
+        };
+        for run in [Ok(outdated), run] {
+            match run.and_then(|run| Ok(history.apply_upgrade(branch, entry, &run).map(|_| run)?)) {
+                Err(error) if !error.is_transient() => {}
+                result => return result,
+            }
+        }
+        // This code stops the replay and changes nothing, so the earlier release can still run.
+        let message = format!(
+            "the result of the upgrade at log entry {} was not stored, and this release computes \
+             another; run the node with the earlier release for two minutes, then start it again",
+            entry.get_index()
+        );
+        Err(ServerError::refuse(ErrorCode::UnsupportedFormat, message))
     }
 
     /// Starts and cancels builds so that there is one for each active upgrade of `state`.

@@ -108,7 +108,7 @@ impl Builder {
         let start_time = Instant::now();
         let branch = self.get_branch()?;
         let history = &self.context.storage.history;
-        let plan = history.compile_plan(&branch, &self.upgrade.migration)?;
+        let plan = history.compile_applied_plan(&branch, &self.upgrade.migration)?;
         let root = history.get_head(&branch)?.compute_root_hash();
         let BuildStatus { run, failure, .. } = self.build.get_status();
         let known_roots =
@@ -154,7 +154,11 @@ impl Builder {
     /// Returns a durable run on a recent head.
     fn create_run(&mut self, plan: &Plan) -> Result<MigrationRun> {
         let mut run = match self.load_milestone() {
-            Some(Milestone::Built(run)) => run,
+            Some(Milestone::Built(run)) => {
+                let outdated_run = (!plan.is_current(&run)).then(|| run.clone());
+                self.build.update_status(|status| status.outdated_run = outdated_run);
+                run
+            }
             Some(Milestone::Started(input)) => {
                 self.run_migration(plan, &input).or_else(|error| {
                     // The rows that fail may have been corrected since that input.

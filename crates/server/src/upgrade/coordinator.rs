@@ -58,7 +58,15 @@ async fn advance(
     let status = build.get_status();
     let target = || UpgradeTarget { path: path.clone(), id: upgrade.id };
     let branch = context.replica.get_state().get_log(path)?.branch.clone();
-    let plan = context.storage.history.compile_plan(&branch, &upgrade.migration)?;
+    let plan = context.storage.history.compile_plan(&branch, &upgrade.migration);
+    let plan = match plan.map_err(ServerError::from) {
+        // An earlier release staged a migration that this one refuses.
+        Err(error) if !error.is_local() => {
+            let failure = describe_failure(error);
+            return target().submit(context, |target, round| target.fail(round, failure)).await;
+        }
+        plan => plan?,
+    };
     if context.pipeline.find_staged(upgrade.id).is_none() {
         if let Some((_, failure)) = status.failure {
             return target().submit(context, |target, round| target.fail(round, failure)).await;

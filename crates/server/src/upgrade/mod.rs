@@ -7,12 +7,16 @@
 mod build;
 mod builder;
 mod coordinator;
+mod retirement;
+mod runs;
 
 use anabranch_migrate::MigrateError;
 use anabranch_protocol::UpgradeFailure;
 
 pub(crate) use self::build::Builds;
 pub(crate) use self::coordinator::coordinate_upgrades;
+pub(crate) use self::retirement::require_no_pending_work;
+pub(crate) use self::runs::maintain_runs;
 use crate::error::ServerError;
 
 fn describe_failure(error: ServerError) -> UpgradeFailure {

@@ -32,7 +32,7 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
     let reads = [
         R::Sync(path(), Box::new(clone.create_request(&[]))),
         R::GetEntries { path: path(), first: 1, last: 1 },
-        R::GetBranch { path: path(), version: Some(version) },
+        R::GetBranch { path: path(), version: Some(version), oldest_version: None },
         R::GetChunks { hashes: vec![ChunkHash([1; 32])], lease: None },
         R::GetMigrations { path: path(), after: SchemaVersion(0) },
         R::PollUpgrade { path: path(), chain_hash },

@@ -33,6 +33,9 @@ pub struct Arguments {
     /// Apply the NNNN_name.sql files in this directory [default: those of the remote]
     #[arg(long, value_name = "DIRECTORY")]
     from: Option<PathBuf>,
+    /// Apply the migrations of this branch, such as origin/main
+    #[arg(long, value_name = "BRANCH", conflicts_with = "from")]
+    from_branch: Option<String>,
     /// Stop at this version [default: the newest]
     #[arg(long, value_name = "N", value_parser = parse_version)]
     to: Option<SchemaVersion>,
@@ -99,7 +102,11 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     }
     let (repository, output) = (arguments.limits.open_repository(context)?, &mut context.output);
     let files = arguments.from.as_deref().map(read_files).transpose()?;
-    let source = files.as_deref().map_or(MigrationSource::Remote, MigrationSource::Files);
+    let source = match (&files, &arguments.from_branch) {
+        (Some(files), _) => MigrationSource::Files(files),
+        (None, Some(branch)) => MigrationSource::Branch(branch),
+        (None, None) => MigrationSource::Remote,
+    };
     if arguments.prepare {
         let version = repository.prepare_migration(source)?;
         output.print_json(json!({ "applied": [], "resumed": false, "prepared": version }))?;

@@ -68,7 +68,7 @@ enum Action {
         /// The branch whose version to retire
         #[arg(long, default_value = DEFAULT_BRANCH)]
         branch: String,
-        /// Retire it even if known clones are on it
+        /// Retire it even if clones or branches may hold work at it
         #[arg(long)]
         force: bool,
     },

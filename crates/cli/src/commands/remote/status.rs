@@ -82,7 +82,16 @@ fn print_branches(database: &DatabaseStatus, output: &mut Output) -> Result<()> 
             branch.upgrade.as_ref().map_or("none".into(), describe_upgrade),
         ]
     });
-    output.print_table(["branch", "version", "oldest live", "commits", "root", "upgrade"], rows)
+    output.print_table(["branch", "version", "oldest live", "commits", "root", "upgrade"], rows)?;
+    for BranchStatus { name, irreproducible_versions, .. } in &database.branches {
+        for version in irreproducible_versions {
+            let line = format!(
+                "Migration {version} of {name} is irreproducible, so clones copy its stored result"
+            );
+            output.print_spans(&[(YELLOW, &line)])?;
+        }
+    }
+    Ok(())
 }
 
 fn get_state_name(state: &UpgradeState) -> &'static str {
@@ -125,6 +134,7 @@ fn convert_branch(branch: &BranchStatus) -> Value {
         "schema_version": branch.chain.len(),
         "schema_hash": branch.chain.last().map(|info| info.chain_hash).unwrap_or_default().to_string(),
         "oldest_live_version": branch.first_live_version,
+        "irreproducible_versions": branch.irreproducible_versions,
         "root_hash": branch.root_hash.to_string(),
         "commit_count": branch.commit_count,
         "entry_count": branch.tip.index,
@@ -145,9 +155,17 @@ pub fn print_clones(client: &RemoteClient, output: &mut Output) -> Result<()> {
             format!("{} at {}", refusal.code, format_unix_seconds(refusal.time))
         });
         let contact = format_unix_seconds(clone.contact_time);
-        [clone.name, clone.branch, clone.version.to_string(), contact, refusal]
+        let work = match clone.work_versions {
+            None => "unknown".into(),
+            Some(versions) if versions.is_empty() => "none".into(),
+            Some(versions) => versions.iter().join(", "),
+        };
+        [clone.name, clone.branch, clone.version.to_string(), work, contact, refusal]
     });
-    output.print_table(["name", "branch", "version", "last contact", "last refusal"], rows)
+    output.print_table(
+        ["name", "branch", "version", "older work", "last contact", "last refusal"],
+        rows,
+    )
 }
 
 fn convert_clone(clone: &CloneRecord) -> Value {
@@ -156,6 +174,7 @@ fn convert_clone(clone: &CloneRecord) -> Value {
         "name": clone.name,
         "branch": clone.branch,
         "schema_version": clone.version,
+        "work_versions": clone.work_versions,
         "last_contact": format_unix_seconds(clone.contact_time),
         "last_refusal": clone.last_refusal.map(|refusal| json!({
             "time": format_unix_seconds(refusal.time),

@@ -33,7 +33,14 @@ pub(super) fn find_stale_scan(
     let report_unchecked = |reason: &str| {
         let (kind, message) =
             (ConflictKind::StaleRead, format!("the clone has not pulled {reason}"));
-        Ok(Some(Conflict { version, kind, rows: Vec::new(), columns: Vec::new(), message }))
+        Ok(Some(Conflict {
+            version,
+            kind,
+            rows: Vec::new(),
+            columns: Vec::new(),
+            message,
+            consequences: Vec::new(),
+        }))
     };
     let (prefix, mut position) = (claim.ancestors.get_prefix(), branch.end_position);
     if position.saturating_sub(prefix) > MAX_MISSED_COMMIT_COUNT {

@@ -100,7 +100,7 @@ pub(super) fn create_commits(
     let mut parents = options.branch_parents.clone();
     parents.extend(tips.iter().map(|(_, commit)| commit.to_parent()));
     // A commit below the clone's unpublished migrations must be pushable before them.
-    let versions = stamped.iter().map(|(_, commit)| commit.schema_version);
+    let versions = stamped.iter().map(|(_, commit)| commit.get_required_version());
     let schema_version = versions.fold(branch.get_version().max(version), Ord::max);
     let header = CommitContent {
         kind: options.kind,

@@ -5,6 +5,7 @@
 
 pub mod amendment;
 pub mod claim;
+pub mod consequence;
 pub mod migration;
 mod reinsert;
 mod row;
@@ -110,6 +111,9 @@ pub struct State {
     independent_rows: BTreeSet<RowName>,
 }
 
+/// The commits, the version and the end of the chain.
+type StateKey = (CommitSet, [u32; 2]);
+
 #[derive(Default)]
 pub struct Oracle {
     /// Element `n` creates version `n + 1`.
@@ -117,29 +121,66 @@ pub struct Oracle {
     /// Element `n` is the schema of version `n`.
     pub schemas: Vec<Schema>,
     pub commits: Vec<Commit>,
-    cache: RefCell<HashMap<(CommitSet, u32), Rc<State>>>,
+    cache: RefCell<HashMap<StateKey, Rc<State>>>,
 }
 
 impl Oracle {
     pub fn compute_state(&self, commits: &CommitSet, version: u32) -> Rc<State> {
+        self.compute_state_in_chain(commits, version, u32::MAX)
+    }
+
+    /// Returns the state in a branch whose chain ends at `newest`. Cells of a column that the chain
+    /// discards do not conflict, so a longer chain changes no state that is free of conflicts.
+    pub fn compute_state_in_chain(
+        &self,
+        commits: &CommitSet,
+        version: u32,
+        newest: u32,
+    ) -> Rc<State> {
         if version == 0 {
             return Rc::default();
         }
+        let mut later_steps = self.migrations.iter().skip(newest as usize).flatten();
+        let newest = if later_steps.any(|it| matches!(it.1, Step::DropColumn(_))) {
+            newest
+        } else {
+            u32::MAX
+        };
         let is_relevant = |number: &usize| self.commits[*number].affects_version(version);
-        let key = (commits.iter().copied().filter(is_relevant).collect(), version);
+        let key = (commits.iter().copied().filter(is_relevant).collect(), [version, newest]);
         if let Some(state) = self.cache.borrow().get(&key) {
             return Rc::clone(state);
         }
-        let previous = self.compute_state(commits, version - 1);
+        let previous = self.compute_state_in_chain(commits, version - 1, newest);
         if !previous.conflicts.is_empty() {
             return previous;
         }
-        let state = Rc::new(self.merge_version(commits, &previous));
+        let state = Rc::new(self.merge_version(commits, &previous, newest));
         self.cache.borrow_mut().insert(key, Rc::clone(&state));
         state
     }
 
-    fn merge_version(&self, commits: &CommitSet, previous: &State) -> State {
+    /// Returns whether a migration after `version` and up to `newest` drops the column unread.
+    fn is_column_discarded(
+        &self,
+        version: u32,
+        newest: u32,
+        column: (TableNumber, ColumnNumber),
+    ) -> bool {
+        let migrations = self.migrations.iter().zip(&self.schemas[1..]).take(newest as usize);
+        for (steps, schema) in migrations.skip(version as usize) {
+            if steps.iter().any(|(table, step)| step.list_read_columns(*table).contains(&column)) {
+                return false;
+            }
+            match schema.get(&column.0) {
+                Some(table) if table.columns.contains_key(&column.1) => {}
+                table => return table.is_some(),
+            }
+        }
+        false
+    }
+
+    fn merge_version(&self, commits: &CommitSet, previous: &State, newest: u32) -> State {
         let index = previous.version as usize;
         let base =
             match run_migration(&self.migrations[index], &self.schemas[index], &previous.rows) {
@@ -201,8 +242,16 @@ impl Oracle {
                 Some(true) => {
                     let table = &state.base.schema[&name.0];
                     let cell_heads = state.cell_heads.entry(name.clone()).or_default();
-                    let (mut cells, columns) =
-                        merge_cells(&amended, table, base.as_ref(), cell_heads, &writes);
+                    let is_discarded =
+                        |column| self.is_column_discarded(version, newest, (name.0, column));
+                    let (mut cells, columns) = merge_cells(
+                        &amended,
+                        table,
+                        base.as_ref(),
+                        cell_heads,
+                        &writes,
+                        &is_discarded,
+                    );
                     cells.extend(table.key.iter().copied().zip(name.1.iter().cloned()));
                     state.rows.insert(name.clone(), cells);
                     if !columns.is_empty() {
@@ -226,7 +275,7 @@ impl Oracle {
         // Without the commit's writes to `version`, whose evaluation needs this result.
         let is_older = |number: &usize| self.commits[*number].affects_version(version - 1);
         let seen: CommitSet = commit.list_seen().into_iter().filter(is_older).collect();
-        let key = (seen, version + OBSERVED_VERSION_OFFSET);
+        let key = (seen, [version + OBSERVED_VERSION_OFFSET, u32::MAX]);
         if let Some(state) = self.cache.borrow().get(&key) {
             return Rc::clone(state);
         }
@@ -236,7 +285,7 @@ impl Oracle {
             "commit {} was written over conflicts",
             commit.number
         );
-        let state = Rc::new(self.merge_version(&CommitSet::new(), &previous));
+        let state = Rc::new(self.merge_version(&CommitSet::new(), &previous, u32::MAX));
         self.cache.borrow_mut().insert(key, Rc::clone(&state));
         state
     }

@@ -98,6 +98,7 @@ pub fn merge_cells(
     base: Option<&Cells>,
     cell_heads: &mut CellHeads,
     writes: &[ObservedWrite],
+    is_discarded: &dyn Fn(ColumnNumber) -> bool,
 ) -> (Cells, BTreeSet<ColumnNumber>) {
     let (mut cells, mut conflicting_columns) = (Cells::new(), BTreeSet::new());
     for column in table.list_value_columns() {
@@ -121,7 +122,15 @@ pub fn merge_cells(
             None => own.filter(is_stale).chain(older).count() > 0,
             Some(_) => own.filter(is_stale).any(|write| write.is_disputed(commits, None)),
         };
+        let find_greatest = || {
+            find_heads(writes.iter())
+                .iter()
+                .filter_map(|it| it.write.cells.get(&column))
+                .max()
+                .cloned()
+        };
         let merged = match rule {
+            None if is_discarded(column) && find_greatest().is_some() => find_greatest(),
             _ if has_undo_conflict => None,
             Some(MergeRule::Sum) => merge_counter(column, base, &writes),
             rule => select_value(commits, heads, rule),

@@ -67,6 +67,28 @@ pub enum Step {
 }
 
 impl Expression {
+    pub fn find_other_table(self) -> Option<TableNumber> {
+        match self {
+            Self::Lookup { other, .. }
+            | Self::Count { other, .. }
+            | Self::Maximum { other, .. }
+            | Self::Total { other } => Some(other),
+            Self::Constant(_) | Self::Column(_) | Self::Sum(..) => None,
+        }
+    }
+
+    /// Returns the columns other than `id` that the expression reads for a row of `table`.
+    fn list_read_columns(self, table: TableNumber) -> Vec<(TableNumber, ColumnNumber)> {
+        match self {
+            Self::Constant(_) | Self::Total { .. } => Vec::new(),
+            Self::Column(column) => vec![(table, column)],
+            Self::Sum(left, right) => vec![(table, left), (table, right)],
+            Self::Lookup { reference, other, column } => vec![(table, reference), (other, column)],
+            Self::Count { other, reference } => vec![(other, reference)],
+            Self::Maximum { other, reference, column } => vec![(other, reference), (other, column)],
+        }
+    }
+
     fn format_sql(self, table: &Table, schema: &Schema) -> String {
         let qualify = |table: &Table, column| format!("{}.{}", table.name, table.get_name(column));
         let select = |result: String, other: &Table, other_column, column| {
@@ -101,6 +123,29 @@ fn format_condition(condition: Condition, table: &Table, schema: &Schema) -> Str
 }
 
 impl Step {
+    pub fn list_expressions(&self) -> Vec<Expression> {
+        let (results, condition) = match self {
+            Self::Update(_, expression, condition) => (vec![*expression], *condition),
+            Self::Delete(condition) => (Vec::new(), *condition),
+            Self::Insert { selections, condition, .. } => (selections.concat(), *condition),
+            _ => (Vec::new(), None),
+        };
+        results.into_iter().chain(condition.map(|(expression, _)| expression)).collect()
+    }
+
+    /// Returns the columns on which the step, for the table `number`, makes other cells depend.
+    pub fn list_read_columns(&self, number: TableNumber) -> Vec<(TableNumber, ColumnNumber)> {
+        let table = match self {
+            Self::InsertCounts { source, column } => return vec![(*source, *column)],
+            Self::SetPrimaryKey(columns) | Self::Rekey(columns, _) => {
+                return columns.iter().map(|&column| (number, column)).collect();
+            }
+            Self::Insert { source, .. } => *source,
+            _ => number,
+        };
+        self.list_expressions().into_iter().flat_map(|it| it.list_read_columns(table)).collect()
+    }
+
     /// Returns the statement for the table `number`. `schema` is the schema before it.
     pub fn format_sql(&self, number: TableNumber, schema: &Schema) -> String {
         let table = if let Self::CreateTable(table) = self { table } else { &schema[&number] };

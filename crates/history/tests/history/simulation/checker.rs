@@ -194,7 +194,7 @@ impl Checker {
             MergeOutcome::Merged(merged) => self.check_branch(&merged.branch, commits),
             MergeOutcome::Unchanged => {}
             MergeOutcome::Conflicted(result) => {
-                let expected = self.oracle.compute_state(commits, version.0);
+                let expected = self.oracle.compute_state_in_chain(commits, version.0, version.0);
                 let actual = self.convert_conflicts(&result.conflicts);
                 assert_eq!(
                     actual,

@@ -12,6 +12,7 @@ use rand::rngs::StdRng;
 
 use super::checker::Checker;
 use super::claim::Claim;
+use super::consequence::ExpectedConsequences;
 use crate::oracle::CommitSet;
 
 /// No clone uses this time, so an entry of a remote never equals an unpublished entry of a clone.
@@ -23,6 +24,19 @@ pub struct RemoteState {
     pub branch: Branch,
     pub commits: CommitSet,
     index: WriteIndex,
+}
+
+impl RemoteState {
+    /// Returns the commits that the remote adds when it merges `push` into this state.
+    fn list_separating_commits(&self, checker: &Checker, push: &Push) -> Vec<Commit> {
+        let request = MergeRequest {
+            commits: &push.commits,
+            separation: Some(&SeparationOptions::for_remote(&self.branch, false)),
+            checks_late_commits: true,
+            ..MergeRequest::default()
+        };
+        checker.history.merge_and_separate(&self.branch, &self.index, request).unwrap().1
+    }
 }
 
 pub struct Remote {
@@ -164,6 +178,14 @@ impl Remote {
             };
             let commits = entry.commits.iter().map(|accepted| &accepted.commit);
             checker.add_merged_commits(&mut self.get_state().commits.clone(), commits);
+            let commits: Vec<_> = entry.commits.iter().map(|it| it.commit.clone()).collect();
+            ExpectedConsequences::new(
+                checker,
+                &self.get_state().commits,
+                &commits,
+                self.get_version(),
+            )
+            .check_causes(checker, &[]);
             self.append_entry(checker, entry, branch);
         }
         self.staged = outcome.staged;
@@ -204,22 +226,38 @@ impl Remote {
                 assert!(push.prepared.is_some(), "the remote did not separate {conflicts:?}");
                 return false;
             }
+            Verdict::Conflicted(conflicts) if !conflicts[0].consequences.is_empty() => {
+                let expected: Vec<_> = (self.states[first_index..].iter())
+                    .map(|it| {
+                        let commits =
+                            [push.commits.clone(), it.list_separating_commits(checker, push)]
+                                .concat();
+                        checker.add_merged_commits(&mut it.commits.clone(), &commits);
+                        ExpectedConsequences::new(
+                            checker,
+                            &it.commits,
+                            &commits,
+                            self.get_version(),
+                        )
+                    })
+                    .collect();
+                let is_expected = expected.iter().any(|it| it.is_refusal(checker, conflicts));
+                assert!(
+                    is_expected,
+                    "push {pushed:?} has {conflicts:?}, expected one of {expected:?}"
+                );
+                return false;
+            }
             Verdict::Conflicted(conflicts) => checker.convert_conflicts(conflicts),
             Verdict::Failed(error) => panic!("a valid push failed: {error}"),
         };
         let is_stale = conflicts.1.iter().all(|conflict| conflict.kind == ConflictKind::StaleRead);
         let list_conflicts = |state: &RemoteState| {
             let last_version = version + u32::from(self.staged.is_some());
-            let request = MergeRequest {
-                commits: &push.commits,
-                separation: Some(&SeparationOptions::for_remote(&state.branch, false)),
-                ..MergeRequest::default()
-            };
-            let (_, added) =
-                checker.history.merge_and_separate(&state.branch, &state.index, request).unwrap();
+            let added = state.list_separating_commits(checker, push);
             let mut commits = &state.commits | &pushed;
             checker.add_merged_commits(&mut commits, &added);
-            let merged = checker.oracle.compute_state(&commits, last_version);
+            let merged = checker.oracle.compute_state_in_chain(&commits, last_version, version);
             if let Some(claim) = find_claim(checker, push).filter(|_| merged.version >= version) {
                 let older = added
                     .iter()

@@ -15,6 +15,7 @@ use rand::seq::IteratorRandom;
 
 use super::checker::{Checker, find_column};
 use super::claim::{Claim, Execution};
+use super::consequence::ExpectedConsequences;
 use super::remote::{Remote, replay_entries};
 use super::resolver::Resolver;
 use super::statement::{generate_query, generate_statement};
@@ -416,11 +417,23 @@ impl Replica {
             let request = MergeRequest {
                 commits: &merged.pending,
                 upgrades,
+                checks_late_commits: true,
                 keeps_conflicted_rows: true,
                 ..MergeRequest::default()
             };
             let outcome = history.merge(start, &timeline, request)?;
-            checker.check_outcome(&outcome, &merged.commits, self.head.get_version());
+            let existing = &merged.commits - &checker.list_numbers(&merged.pending);
+            let consequences =
+                ExpectedConsequences::new(checker, &existing, &merged.pending, start.get_version());
+            let has_consequences = match &outcome {
+                MergeOutcome::Conflicted(result) => {
+                    consequences.check_causes(checker, &result.conflicts)
+                }
+                _ => consequences.check_causes(checker, &[]),
+            };
+            if !has_consequences {
+                checker.check_outcome(&outcome, &merged.commits, self.head.get_version());
+            }
             match outcome {
                 MergeOutcome::Merged(result) => {
                     return Ok(Some(Self { head: result.branch, ..merged }));

@@ -1,0 +1,98 @@
+//! Upgrades a clone with the remote's stored result of a migration that it cannot reproduce.
+
+use anabranch_base::ErrorCode;
+use anabranch_migrate::{MigrationFile, compute_chain_hash};
+use anabranch_protocol::Migrations;
+use anabranch_table::SchemaVersion;
+
+use super::local_tables::adopt_local_tables;
+use super::switch::carry_uncommitted_changes;
+use crate::storage::{Update, Workspace};
+use crate::sync::{MissingHistory, require_common_chain};
+use crate::{Error, Repository, Result};
+
+/// Returns the remote's migrations, if it answers and has published or staged the local `file`.
+pub(super) fn find_publication(
+    repository: &Repository,
+    workspace: &Workspace,
+    file: &MigrationFile,
+) -> Option<Migrations> {
+    let (head, state) = (workspace.get_head(), &workspace.state);
+    // A plain mistake in a new file is reported without waiting for the network.
+    if state.branch.progress.upstream_version < file.version {
+        workspace.get_history().compile_applied_plan(head, file).ok()?;
+    }
+    let remote = repository.connect_to_origin(state, &state.branch).ok()?;
+    let migrations = remote.client.get_migrations(remote.get_name(), head.get_version()).ok()?;
+    require_common_chain(head, &migrations.chain, "the remote").ok()?;
+    let next = migrations.published.first().or(migrations.staged.as_ref())?;
+    let compute_hash = |file| compute_chain_hash(&head.get_chain_hash(), file).ok();
+    (compute_hash(file)? == compute_hash(next)?).then_some(migrations)
+}
+
+/// Moves the clone from the version before `version` to the first live version from there on, and
+/// returns that version. The caller is the clone's one migrator and holds write guards.
+///
+/// Unpushed work stays in the log, but shows only in the tables that the migration leaves alone. The
+/// next sync delivers that part and moves the rest to a branch.
+pub(super) fn adopt_version(
+    repository: &Repository,
+    migrations: &Migrations,
+    version: SchemaVersion,
+) -> Result<SchemaVersion> {
+    let start = repository.load_workspace()?;
+    let (name, upstream) = (&start.state.branch_name, &start.state.branch.upstream);
+    if let Some(upstream) = upstream.as_ref().filter(|upstream| upstream.branch != *name) {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::SchemaVersion,
+            format!("this release cannot reproduce migration {version} for the branch {name:?}"),
+            format!(
+                "run `anabranch switch {}`, `anabranch migrate` and `anabranch merge {name}`",
+                upstream.branch
+            ),
+        ));
+    }
+    let version = version.max(migrations.first_live_version);
+    let mirrors =
+        repository.open_origin_mirrors(&start.stores, &start.state, &start.state.branch)?;
+    let info = migrations.chain.get(version.0 as usize - 1).copied().unwrap_or_default();
+    let entry = mirrors.get_downloader().fetch_entry_reference(info.entry_index)?;
+    let published = mirrors.load_state(entry, version, MissingHistory::default())?;
+
+    let mut update = Update::begin(repository)?;
+    if update.get_head().get_chain_hash() != start.get_head().get_chain_hash()
+        || update.state.branch_name != *name
+    {
+        let message = format!("the clone switched branches during migration {version}");
+        return Err(Error::refuse(ErrorCode::Cancelled, message));
+    }
+    pull_unless_refused(&mut update)?;
+    let (history, time) = (update.get_history().clone(), repository.get_time());
+    adopt_local_tables(&mut update, &published.branch)?;
+    let mut carried = carry_uncommitted_changes(repository, &mut update)?;
+    if let Some(carried) = &mut carried {
+        carried.branch = history.adopt_version(&carried.branch, &published.branch, time)?;
+    }
+    update.edit_working_set().carried = carried;
+    let head = history.adopt_version(update.get_head(), &published.branch, time)?;
+    update.set_head(head);
+    update.add_pins([published.hash])?;
+    (update.state.stopped_merge, update.state.migration) = (None, None);
+    // Once the upgrade entry is pulled, no command needs to repeat the migration.
+    pull_unless_refused(&mut update)?;
+    update.save().map(|()| version)
+}
+
+/// Pulls the entries of the clone's version. If its own work prevents that, a later sync reports why.
+fn pull_unless_refused(update: &mut Update) -> Result<()> {
+    let unpulled = (**update).clone();
+    match update.pull_up_to_upgrade() {
+        Err(error)
+            if matches!(error.get_code(), ErrorCode::Conflict | ErrorCode::SchemaVersion) =>
+        {
+            **update = unpulled;
+            Ok(())
+        }
+        result => result,
+    }
+}

@@ -1,0 +1,41 @@
+//! The old schema versions that a clone still needs, which the remote does not retire unforced.
+
+use std::collections::BTreeSet;
+
+use anabranch_history::Branch;
+use anabranch_table::SchemaVersion;
+
+use crate::Result;
+use crate::storage::{BranchState, Workspace};
+
+/// Returns the versions, other than its current one, at which `workspace` may hold undelivered work.
+///
+/// Every request has them, so no log is read: a branch holds the rows of each version that its
+/// unpushed commits write to.
+pub(crate) fn list_work_versions(workspace: &Workspace) -> Result<BTreeSet<SchemaVersion>> {
+    let mut versions = BTreeSet::new();
+    let mut add_versions = |oldest: SchemaVersion, branch: &Branch| {
+        versions.extend((oldest.0.max(1)..=branch.get_version().0).map(SchemaVersion));
+    };
+    let has_unpushed = |branch: &Branch, state: &BranchState| {
+        state.progress.pushed_position < branch.get_end_position()
+    };
+    let (head, state) = (workspace.get_head(), &workspace.state.branch);
+    if has_unpushed(head, state) || workspace.get_working_set().is_dirty() {
+        add_versions(head.get_oldest_held_version(), head);
+    }
+    // Only the previous version tells where rows have moved that the clone migrated by itself.
+    for version in (state.published_version.0 + 1..=head.get_version().0).map(SchemaVersion) {
+        if workspace.get_history().is_moving_rows(head, version)? {
+            add_versions(SchemaVersion(version.0 - 1), head);
+        }
+    }
+    for state in workspace.read_saved_branches()?.0.values().filter(|it| !it.tips.is_empty()) {
+        let branch = workspace.stores.get_nodes().get_object(&state.head)?;
+        if has_unpushed(&branch, state) {
+            add_versions(branch.get_oldest_held_version(), &branch);
+        }
+    }
+    versions.remove(&head.get_version());
+    Ok(versions)
+}

@@ -1,0 +1,28 @@
+//! Events that do not make an operation fail, but that its user must learn of.
+
+use std::sync::Arc;
+
+use anabranch_table::SchemaVersion;
+
+/// Receives the warnings of a [`crate::Repository`].
+pub type WarningCallback = Arc<dyn Fn(&Warning) + Send + Sync>;
+
+/// Something unusual that an operation did.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Warning {
+    /// The rows of a version were copied from the remote, because the remote has found that this
+    /// release cannot reproduce its migration.
+    #[error("copied schema version {0} from the remote, because its migration is irreproducible")]
+    IrreproducibleMigration(SchemaVersion),
+    /// The rows of a version were copied from the remote, because this host computed others. Unless
+    /// an earlier release published the migration, the cause is a bug or faulty hardware.
+    #[error(
+        "copied schema version {version} from the remote, because its migration diverged: {cause}"
+    )]
+    DivergedMigration {
+        /// The version that the migration creates.
+        version: SchemaVersion,
+        /// How the local result differs.
+        cause: String,
+    },
+}

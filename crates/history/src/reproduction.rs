@@ -1,0 +1,218 @@
+//! Keeps the runs of a branch's migrations in step with its stored results, which are the truth.
+//!
+//! A migration is *irreproducible* if this release refuses it, or computes another base than the
+//! branch stores. The branch then holds both of its versions but no run. Such a migration is never
+//! computed again, so a late commit can pass it only in the tables that it leaves alone.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use anabranch_base::ErrorCode;
+use anabranch_migrate::{MigrationRun, Plan};
+use anabranch_table::{SchemaVersion, TableId};
+
+use crate::branch::{VersionState, collect_rows_trees};
+use crate::effect::{BaseEffect, VersionEffect};
+use crate::{Branch, Commit, Entry, History, HistoryError, Result};
+
+impl Branch {
+    /// Returns the held versions whose migrations have turned out to be irreproducible.
+    pub fn list_irreproducible_versions(&self) -> impl Iterator<Item = SchemaVersion> {
+        let states = self.versions.iter().skip(1);
+        states.filter(|(_, state)| state.run.is_none()).map(|(&version, _)| version)
+    }
+
+    /// Copies into the base of the irreproducible `version` those tables of the previous head that
+    /// have changed since `earlier`. None of them may be an input of the migration.
+    pub(crate) fn bypass_migration(
+        &mut self,
+        earlier: &Self,
+        version: SchemaVersion,
+    ) -> Result<()> {
+        let previous = SchemaVersion(version.0 - 1);
+        let (old_state, state) = (earlier.get_state(previous)?, self.get_state(previous)?.clone());
+        let base = &mut self.get_state_mut(version)?.base;
+        for &table in old_state.head.keys().chain(state.head.keys()).collect::<BTreeSet<_>>() {
+            let (old_rows, rows) = (old_state.get_head_tree(table), state.get_head_tree(table));
+            if old_rows != rows {
+                let replaced = base.insert(table, rows).unwrap_or_default();
+                assert!(replaced == old_rows, "table {table} is an input of migration {version}");
+            }
+        }
+        base.retain(|_, rows| !rows.is_empty());
+        Ok(())
+    }
+}
+
+impl History {
+    /// Returns `branch` with every held run propagated to the head of its input version, or
+    /// discarded if its migration is irreproducible. Replay leaves runs behind and a merge needs
+    /// them current, so calling this early shortens the merge.
+    ///
+    /// A run of an earlier release is computed again in full. That is the one check of its migration.
+    pub fn refresh_runs(&self, branch: &Branch) -> Result<Branch> {
+        self.refresh_selected_runs(branch, true)
+    }
+
+    /// Like [`Self::refresh_runs`]. Unless `includes_outdated`, runs of an earlier release stay.
+    pub(crate) fn refresh_selected_runs(
+        &self,
+        branch: &Branch,
+        includes_outdated: bool,
+    ) -> Result<Branch> {
+        let mut refreshed = branch.clone();
+        for (&version, state) in &branch.versions {
+            let Some(run) = &state.run else { continue };
+            let run = match self.find_plan(branch, version)?.filter(|plan| !plan.is_refused()) {
+                Some(plan) if !includes_outdated && !plan.is_current(run) => continue,
+                Some(plan) => self.reproduce_base(branch, &plan, run)?,
+                None => None,
+            };
+            refreshed.replace_run(version, run);
+        }
+        Ok(refreshed)
+    }
+
+    /// Returns whether `branch` holds a run whose migration this release has yet to check.
+    pub fn has_outdated_runs(&self, branch: &Branch) -> Result<bool> {
+        for (&version, state) in &branch.versions {
+            if state.run.is_some() && self.find_current_run(branch, version)?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the run of the migration to `version` with its plan, if this release computed it.
+    pub(crate) fn find_current_run<'a>(
+        &self,
+        branch: &'a Branch,
+        version: SchemaVersion,
+    ) -> Result<Option<(Arc<Plan>, &'a MigrationRun)>> {
+        let Some(run) = branch.get_run(version) else { return Ok(None) };
+        let plan = self.find_plan(branch, version)?.filter(|plan| plan.is_current(run));
+        Ok(plan.map(|plan| (plan, run)))
+    }
+
+    /// Like [`Self::get_plan`], with `None` for a migration that no longer compiles at all.
+    pub fn find_plan(&self, branch: &Branch, version: SchemaVersion) -> Result<Option<Arc<Plan>>> {
+        match self.get_plan(branch, version) {
+            Err(HistoryError::Migrate(_)) => Ok(None),
+            plan => plan.map(Some),
+        }
+    }
+
+    /// Returns a run that outputs the stored base and lineage, if `plan` has one.
+    fn reproduce_base(
+        &self,
+        branch: &Branch,
+        plan: &Plan,
+        run: &MigrationRun,
+    ) -> Result<Option<MigrationRun>> {
+        let (version, context) = (plan.schema().version, self.get_context());
+        let input = self.get_head_at(branch, plan.previous_schema().version)?;
+        if plan.is_current(run) && run.get_input_root() == input.compute_root_hash() {
+            return Ok(Some(run.clone()));
+        }
+        if self.get_record(branch, version)?.lineage_map != *plan.lineage_map() {
+            return Ok(None);
+        }
+        let base = &branch.get_state(version)?.base;
+        let lineage = branch.lineage.get(&version).cloned().unwrap_or_default();
+        let select_equal = |result: anabranch_migrate::Result<MigrationRun>| match result {
+            Err(error) if matches!(error.get_code(), ErrorCode::Constraint | ErrorCode::Sql) => {
+                Ok(None)
+            }
+            result => result.map(|run| {
+                let is_equal = collect_rows_trees(&run.get_output(plan)) == *base
+                    && *run.get_lineage() == lineage;
+                is_equal.then_some(run)
+            }),
+        };
+        Ok(match select_equal(plan.propagate(context, run, &input))? {
+            // The verdict is final, so it must not rest on a run that may be damaged.
+            None if plan.is_current(run) => select_equal(plan.run(context, &input))?,
+            run => run,
+        })
+    }
+
+    /// Appends to `branch` an entry that upgrades it without computing anything. `published` is a
+    /// state of the remote, on the same chain, at the upgrade entry of the next live version.
+    ///
+    /// The tables that the migration leaves alone keep the rows of `branch`, unless its version is
+    /// retired. All others take the rows of `published`.
+    pub fn adopt_version(&self, branch: &Branch, published: &Branch, time: i64) -> Result<Branch> {
+        let (previous, version) = (branch.get_version(), published.get_version());
+        let (mut entry, mut adopted) = (Entry::new(branch, time), branch.clone());
+        for version in (previous.0 + 1..=version.0).map(SchemaVersion) {
+            let record = self.get_record(published, version)?;
+            self.append_record(&mut adopted, &record)?;
+            adopted.versions.insert(version, VersionState::default());
+            entry.upgrades.push(record.file.clone());
+        }
+        let mut head = self.get_head(published)?;
+        if previous < published.first_live_version {
+            adopted.retire(SchemaVersion(published.first_live_version.0 - 1));
+        } else if let Some(plan) = self.find_plan(published, version)? {
+            for &table in plan.previous_schema().tables.keys() {
+                if !plan.get_data_flow().is_input(table) {
+                    let rows = branch.get_state(previous)?.get_head_tree(table);
+                    head.replace_rows(self.get_context(), table, rows)?;
+                }
+            }
+        }
+        let (root_hash, base) = (head.compute_root_hash(), collect_rows_trees(&head));
+        adopted.versions.insert(version, VersionState { head: head.tables, base, run: None });
+        adopted.set_lineage(version, published.lineage.get(&version).cloned().unwrap_or_default());
+        let base = Some(BaseEffect::from_new_version(adopted.compute_base_hash(version)?));
+        let (head, observers) = Default::default();
+        entry.effects.push(VersionEffect { version, root_hash, head, base, observers });
+        adopted.append_entries(self.get_nodes(), &[entry])?;
+        Ok(adopted)
+    }
+
+    /// Fails if `branch` can never accept `commit`: it writes to a retired version, or its writes
+    /// can reach an input of an irreproducible migration whose versions `branch` holds.
+    pub fn require_deliverable(&self, branch: &Branch, commit: &Commit) -> Result<()> {
+        let Some(oldest) = commit.get_oldest_written_version() else { return Ok(()) };
+        if oldest < branch.first_live_version {
+            return Err(HistoryError::RetiredVersion(oldest));
+        }
+        let Some(last) = branch.list_irreproducible_versions().last() else { return Ok(()) };
+        let mut tables = BTreeSet::new();
+        for previous in (oldest.0..last.0).map(SchemaVersion) {
+            let changesets = commit.list_affected_changesets().filter(|it| it.version == previous);
+            tables.extend(changesets.flat_map(|it| &it.tables).map(|(table, _)| *table));
+            let version = SchemaVersion(previous.0 + 1);
+            let plan = self.find_plan(branch, version)?;
+            if branch.list_irreproducible_versions().any(|other| other == version) {
+                self.require_no_input(branch, version, plan.as_deref(), &tables)?;
+            } else if let Some(plan) = plan {
+                plan.get_data_flow().add_dependent_tables(&mut tables);
+            }
+        }
+        Ok(())
+    }
+
+    fn require_no_input(
+        &self,
+        branch: &Branch,
+        version: SchemaVersion,
+        plan: Option<&Plan>,
+        tables: &BTreeSet<TableId>,
+    ) -> Result<()> {
+        let previous = SchemaVersion(version.0 - 1);
+        let (input, output) = (branch.get_state(previous)?, branch.get_state(version)?);
+        let schema = self.get_schema(branch, previous)?;
+        for table in tables.iter().filter_map(|&table| schema.get_table(table)) {
+            // The earlier release may have changed a table that this one would leave alone.
+            if plan.is_none_or(|plan| plan.get_data_flow().is_input(table.id))
+                || input.get_head_tree(table.id) != output.get_base_tree(table.id)
+            {
+                let table = table.name.clone();
+                return Err(HistoryError::IrreproducibleMigration { version, table });
+            }
+        }
+        Ok(())
+    }
+}

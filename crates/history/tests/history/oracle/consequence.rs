@@ -1,0 +1,271 @@
+//! Defines the rows that late commits lose in a migration, by following every row of every version.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::migration::{Migrated, run_migration};
+use super::schema::{Cells, RowName, Rows};
+use super::step::{Expression, Step};
+use super::{CommitSet, Oracle};
+
+/// A value that no generated row has.
+const MARKER: i64 = 1 << 40;
+
+pub type VersionedRow = (u32, RowName);
+
+/// The consequences of one migration.
+#[derive(Debug)]
+pub struct Consequences {
+    pub rows: BTreeSet<VersionedRow>,
+    /// The affected rows, if the deletes alone violate a constraint. The engine can then still trace
+    /// a row to a delete, unless a step of the migration verifies that constraint.
+    pub optional_rows: BTreeSet<VersionedRow>,
+}
+
+/// The heads below one version, and the bases up to it.
+#[derive(Default)]
+struct Versions {
+    heads: BTreeMap<u32, Rows>,
+    bases: BTreeMap<u32, Migrated>,
+}
+
+/// The rows that represent one row before and after the last migration.
+type Successors = [BTreeSet<RowName>; 2];
+
+impl Oracle {
+    /// Returns the consequences of the migration to `version` when `incoming` joins `existing`, or
+    /// `None` if a conflict or a failure precedes that version's base.
+    pub fn find_consequences(
+        &self,
+        existing: &CommitSet,
+        incoming: &CommitSet,
+        version: u32,
+        newest: u32,
+    ) -> Option<Consequences> {
+        let before = self.collect_versions(existing, version, newest)?;
+        let after = self.collect_versions(&(existing | incoming), version, newest)?;
+        let [old_writes, writes] =
+            [existing, &(existing | incoming)].map(|it| self.list_live_writes(it, version));
+        let changed_writes = old_writes.symmetric_difference(&writes);
+        let mut written: BTreeSet<_> = changed_writes.map(|(row, ..)| row.clone()).collect();
+        written.retain(|(at, row)| before.heads[at].get(row) != after.heads[at].get(row));
+        let is_dropped = |[inputs, outputs]: &Successors| !inputs.is_empty() && outputs.is_empty();
+        let is_discarded = |(at, row): &VersionedRow| {
+            before.heads[at].get(row).is_some_and(|old| {
+                let mut changed =
+                    after.heads[at][row].iter().filter(|(c, value)| old[c] != **value);
+                changed.all(|(&column, _)| self.is_column_discarded(*at, newest, (row.0, column)))
+            })
+        };
+        let mut consequences = written.clone();
+        consequences.retain(|row| {
+            self.trace_row(&after, row).is_some_and(|it| is_dropped(&it)) && !is_discarded(row)
+        });
+
+        let trace_both = |new: &Versions, row: &VersionedRow| {
+            let old = self.trace_row(&before, row).filter(|old| !old[1].is_empty());
+            old.zip(self.trace_row(new, row))
+        };
+        let is_affected = |new: &Versions, row: &VersionedRow| {
+            trace_both(new, row).is_some_and(|(old, new)| {
+                let keeps_key = |i: usize| old[i].iter().any(|a| new[i].iter().any(|b| a.1 == b.1));
+                is_dropped(&new) || (keeps_key(0) && !keeps_key(1))
+            })
+        };
+        let has_ordinal = |(old, new): &(Successors, Successors)| {
+            [(&before, old), (&after, new)].into_iter().any(|(versions, rows)| {
+                let sources = rows[1].iter().flat_map(|row| &versions.bases[&version].sources[row]);
+                sources.into_iter().any(|source| source.is_one_of_identical)
+            })
+        };
+        let is_harmless = |row @ (at, name): &VersionedRow| {
+            let cells = &after.heads[at][name];
+            let mut parents = after.heads[at].keys().filter(|parent| {
+                *parent != name
+                    && parent.1.len() == 1
+                    && cells.values().any(|it| *it == parent.1[0])
+            });
+            let has_moved = |parent: &RowName| {
+                trace_both(&after, &(*at, parent.clone()))
+                    .is_some_and(|both| both.0[1] != both.1[1] || has_ordinal(&both))
+            };
+            trace_both(&after, row).is_some_and(|both| {
+                !both.1[1].is_empty() && (has_ordinal(&both) || parents.any(has_moved))
+            })
+        };
+        let only_deletes = self.keep_only_deletes(&before, &after, &written);
+        let mut optional_rows = BTreeSet::new();
+        let affected = if only_deletes.is_some() { &mut consequences } else { &mut optional_rows };
+        for (&at, rows) in &before.heads {
+            for row in rows.keys().map(|name| (at, name.clone())) {
+                if is_affected(&after, &row)
+                    && has_lost_path(&before, &after, &row)
+                    && !is_written(&after, &written, &row)
+                    && !is_harmless(&row)
+                    && !only_deletes.as_ref().is_some_and(|it| is_affected(it, &row))
+                {
+                    affected.insert(row);
+                }
+            }
+        }
+        Some(Consequences { rows: consequences, optional_rows })
+    }
+
+    /// Returns the row, the commit and the cells of each unretracted write below `version`.
+    fn list_live_writes(
+        &self,
+        commits: &CommitSet,
+        version: u32,
+    ) -> BTreeSet<(VersionedRow, usize, Cells)> {
+        let mut live = BTreeSet::new();
+        for version in 1..version {
+            for (row, writes) in self.collect_writes(commits, version) {
+                live.extend(
+                    writes
+                        .into_iter()
+                        .map(|it| ((version, row.clone()), it.commit.number, it.write.cells)),
+                );
+            }
+        }
+        live
+    }
+
+    fn collect_versions(&self, commits: &CommitSet, last: u32, newest: u32) -> Option<Versions> {
+        let mut versions = Versions::default();
+        for version in 1..=last {
+            let state = Some(self.compute_state_in_chain(commits, version, newest))
+                .filter(|it| it.version == version)?;
+            versions.bases.insert(version, state.base.clone());
+            versions.heads.extend((version < last).then(|| (version, state.rows.clone())));
+        }
+        Some(versions)
+    }
+
+    /// Returns `after` with each existing row of `written` as it was `before`.
+    fn keep_only_deletes(
+        &self,
+        before: &Versions,
+        after: &Versions,
+        written: &BTreeSet<VersionedRow>,
+    ) -> Option<Versions> {
+        let mut result = Versions::default();
+        result.bases.insert(1, after.bases[&1].clone());
+        for (&version, head) in &after.heads {
+            let (mut head, base) = (head.clone(), &result.bases[&version].rows);
+            let (old_base, new_base) = (&before.bases[&version].rows, &after.bases[&version].rows);
+            let written = written.iter().filter(|it| it.0 == version && head.contains_key(&it.1));
+            let written: BTreeSet<_> = written.map(|(_, row)| row).collect();
+            for row in base.keys().chain(new_base.keys()).chain(written.iter().copied()) {
+                let source = match base.get(row) {
+                    _ if written.contains(row) => &before.heads[&version],
+                    cells if cells == new_base.get(row) => continue,
+                    cells if cells == old_base.get(row) => &before.heads[&version],
+                    _ => base,
+                };
+                head.remove(row);
+                head.extend(source.get(row).map(|cells| (row.clone(), cells.clone())));
+            }
+            let (steps, schema) =
+                (&self.migrations[version as usize], &self.schemas[version as usize]);
+            result.bases.insert(version + 1, run_migration(steps, schema, &head).ok()?);
+            result.heads.insert(version, head);
+        }
+        Some(result)
+    }
+
+    /// Returns `None` if a commit has deleted the row or one that represents it.
+    fn trace_row(&self, versions: &Versions, (first, row): &VersionedRow) -> Option<Successors> {
+        let mut successors = [BTreeSet::new(), [row.clone()].into()];
+        for (&version, head) in versions.heads.range(first..) {
+            successors = [std::mem::take(&mut successors[1]), BTreeSet::new()];
+            for row in successors[0].clone() {
+                head.get(&row)?;
+                match versions.bases[&(version + 1)].list_targets(&row) {
+                    copies if copies.is_empty() => {
+                        successors[1].extend(self.list_derived_rows(version, head, row))
+                    }
+                    copies => successors[1].extend(copies),
+                }
+            }
+        }
+        Some(successors)
+    }
+
+    /// Returns what the migration after `version` computes from `row`, unless it deletes the row.
+    fn list_derived_rows(&self, version: u32, head: &Rows, row: RowName) -> BTreeSet<RowName> {
+        let mut state = run_migration(&[], &self.schemas[version as usize], head).unwrap();
+        let (mut copies, mut derived) = (BTreeSet::from([row.clone()]), BTreeSet::from([row]));
+        for (table, step) in &self.migrations[version as usize] {
+            let apply_step = |step: &Step, rows: &Rows| {
+                let mut next = run_migration(&[], &state.schema, rows).unwrap();
+                drop(next.apply_step(*table, step));
+                next
+            };
+            let next = apply_step(step, &state.rows);
+            let follow = |rows: &BTreeSet<RowName>| -> BTreeSet<_> {
+                rows.iter().flat_map(|row| next.list_targets(row)).collect()
+            };
+            if matches!(step, Step::Delete(_)) && follow(&copies).len() < copies.len() {
+                return BTreeSet::new();
+            }
+            let mut next_derived = follow(&derived);
+            for source in derived.iter().filter(|source| step.is_deriving_from(source.0)) {
+                let mut rows = state.rows.clone();
+                rows.retain(|name, _| name.0 != source.0 || name == source);
+                let mut other_rows = rows.clone();
+                other_rows.remove(source);
+                // An update that selects a row counts even if it leaves the value as it is.
+                let marking_step = match *step {
+                    Step::Update(column, _, condition) => {
+                        Step::Update(column, Expression::Constant(MARKER), condition)
+                    }
+                    _ => step.clone(),
+                };
+                for step in [step, &marking_step] {
+                    let [with, without] = [&rows, &other_rows].map(|it| apply_step(step, it).rows);
+                    let is_derived =
+                        |row: &&RowName| row.0 == *table && with.get(row) != without.get(row);
+                    next_derived.extend(next.rows.keys().filter(is_derived).cloned());
+                }
+            }
+            (copies, derived) = (follow(&copies), next_derived);
+            state = next;
+        }
+        derived
+    }
+}
+
+impl Step {
+    /// Returns whether the step computes rows from single rows or groups of `table`.
+    fn is_deriving_from(&self, table: usize) -> bool {
+        let expressions = self.list_expressions();
+        match self {
+            Self::InsertCounts { source, .. } => *source == table,
+            Self::Update(..) | Self::Insert { .. } => {
+                expressions.iter().any(|it| it.find_other_table() == Some(table))
+                    && !expressions
+                        .iter()
+                        .any(|it| matches!(it, Expression::Total { other } if *other == table))
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Returns whether `row` or a row that it is a copy of is among `written`.
+fn is_written(after: &Versions, written: &BTreeSet<VersionedRow>, row: &VersionedRow) -> bool {
+    let mut sources = after.bases[&row.0].sources.get(&row.1).into_iter().flatten();
+    written.contains(row)
+        || sources.any(|it| is_written(after, written, &(row.0 - 1, it.row.clone())))
+}
+
+/// Returns whether `row` had a copy at each later version that `after` lacks. Otherwise a newer copy
+/// stands for it, or it was only looked up.
+fn has_lost_path(before: &Versions, after: &Versions, (version, row): &VersionedRow) -> bool {
+    let targets = before.bases[&(version + 1)].list_targets(row);
+    let Some(head) = after.heads.get(&(version + 1)) else { return !targets.is_empty() };
+    targets.into_iter().any(|target| {
+        !after.bases[&(version + 1)].rows.contains_key(&target)
+            && !head.contains_key(&target)
+            && has_lost_path(before, after, &(version + 1, target))
+    })
+}

@@ -1,0 +1,74 @@
+//! Compares the consequences that the engine finds for late commits with the oracle's.
+
+use std::collections::BTreeSet;
+
+use anabranch_history::{Commit, Conflict};
+use anabranch_table::{RowId, SchemaVersion};
+use itertools::Itertools;
+
+use super::checker::Checker;
+use crate::oracle::CommitSet;
+use crate::oracle::consequence::{Consequences, VersionedRow};
+
+/// The unaccepted consequences of one merge at each migration, up to the first that must stop it.
+#[derive(Debug)]
+pub struct ExpectedConsequences(Vec<Consequences>);
+
+impl ExpectedConsequences {
+    /// Describes merging `commits` into a branch at `version` that has `existing`.
+    pub fn new(
+        checker: &Checker,
+        existing: &CommitSet,
+        commits: &[Commit],
+        version: SchemaVersion,
+    ) -> Self {
+        let new_commits =
+            commits.iter().filter(|it| existing.is_disjoint(&checker.list_numbers([*it])));
+        let accepted = convert_rows(checker, new_commits.flat_map(|it| &it.accepted_consequences));
+        let incoming = &checker.list_numbers(commits) - existing;
+        let oldest = commits.iter().filter_map(Commit::get_oldest_written_version).min();
+        let found = (oldest.unwrap_or(version).0 + 1..=version.0)
+            .map_while(|it| checker.oracle.find_consequences(existing, &incoming, it, version.0));
+        let unaccepted = found.map(|Consequences { rows, optional_rows }| Consequences {
+            rows: &rows - &accepted,
+            optional_rows: &optional_rows - &accepted,
+        });
+        Self(unaccepted.take_while_inclusive(|it| it.rows.is_empty()).collect())
+    }
+
+    /// Returns whether a remote's `conflicts` have all consequences of the oldest version.
+    pub fn is_refusal(&self, checker: &Checker, conflicts: &[Conflict]) -> bool {
+        let actual = convert_rows(checker, conflicts.iter().flat_map(|it| &it.consequences));
+        self.list_covering(&actual).any(|expected| {
+            expected.rows.iter().all(|row| row.0 > conflicts[0].version.0 || actual.contains(row))
+        })
+    }
+
+    /// Asserts that `conflicts` has some of the consequences if there are any, and no others, and
+    /// returns whether it has any. A clone reports those that need several writes only later.
+    #[track_caller]
+    pub fn check_causes(&self, checker: &Checker, conflicts: &[Conflict]) -> bool {
+        let actual = convert_rows(checker, conflicts.iter().flat_map(|it| &it.consequences));
+        let is_expected = match actual.is_empty() {
+            true => self.0.iter().all(|expected| expected.rows.is_empty()),
+            false => self.list_covering(&actual).next().is_some(),
+        };
+        assert!(is_expected, "the consequences are {actual:?}, expected {self:?}");
+        for conflict in conflicts.iter().filter(|_| !actual.is_empty()) {
+            let is_own = conflict.consequences == [(conflict.version, conflict.rows[0].clone())];
+            checker.count_event(if is_own { "dropped late write" } else { "affected other row" });
+        }
+        !actual.is_empty()
+    }
+
+    fn list_covering(&self, rows: &BTreeSet<VersionedRow>) -> impl Iterator<Item = &Consequences> {
+        self.0.iter().filter(|expected| rows.is_subset(&(&expected.rows | &expected.optional_rows)))
+    }
+}
+
+fn convert_rows<'a>(
+    checker: &Checker,
+    rows: impl Iterator<Item = &'a (SchemaVersion, RowId)>,
+) -> BTreeSet<VersionedRow> {
+    rows.map(|(version, row)| (version.0, checker.get_row_name(*version, row))).collect()
+}

@@ -12,6 +12,7 @@ mod garbage;
 mod keys;
 mod migration_shapes;
 mod migrations;
+mod model;
 mod reinserts;
 mod resolutions;
 mod scenario;

@@ -1,0 +1,119 @@
+//! What the users did, and what they may therefore rely on. It knows nothing of how merges work.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::schema::{Contents, WriteId};
+
+/// Each increment adds its own power of 4, so a total shows how often each one counts.
+pub const MAX_INCREMENT_COUNT: u32 = 30;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Effect {
+    Insert,
+    Delete,
+    /// Sets this column to the write's ID.
+    Set(&'static str),
+    /// Adds 4 to this power to `views`.
+    Increment(u32),
+}
+
+#[derive(Debug)]
+pub struct Write {
+    pub row: String,
+    pub effect: Effect,
+    /// The writes that its clone had.
+    pub seen: BTreeSet<WriteId>,
+    pub version: u32,
+}
+
+impl Write {
+    pub fn get_column(&self) -> Option<&'static str> {
+        match self.effect {
+            Effect::Set(column) => Some(column),
+            Effect::Increment(_) => Some("views"),
+            Effect::Insert | Effect::Delete => None,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub writes: BTreeMap<WriteId, Write>,
+    /// The writes that lost a resolution, or that a migration was meant to remove.
+    pub overruled: BTreeSet<WriteId>,
+    /// The transactions that a user reverted or reset, or was told to repeat.
+    pub withdrawn: BTreeSet<WriteId>,
+    /// The claims that failed.
+    pub refused: BTreeSet<WriteId>,
+}
+
+/// Returns whether `row` is `parent` or one of its comments.
+pub fn is_within(row: &str, parent: &str) -> bool {
+    row.strip_prefix(parent).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+}
+
+impl Ledger {
+    /// Checks the `contents` of the remote, which has acknowledged the writes `acknowledged`.
+    pub fn check_contents(
+        &self,
+        contents: &Contents,
+        acknowledged: &BTreeSet<WriteId>,
+    ) -> Result<(), String> {
+        for (id, write) in &self.writes {
+            let fail =
+                |problem: &str| Err(format!("{problem}: write {id}, {write:?}, in {contents:?}"));
+            let is_present = contents.receipts.contains(id);
+            if !is_present && acknowledged.contains(id) && !self.withdrawn.contains(id) {
+                return fail("lost transaction");
+            }
+            if is_present && self.refused.contains(id) {
+                return fail("applied a failed claim");
+            }
+            let limit = i64::from(is_present || self.withdrawn.contains(id));
+            if count_increments(write, contents).is_some_and(|count| count > limit) {
+                return fail("repeated increment");
+            }
+            if is_present && !self.is_excused(*id) && !self.is_visible_or_replaced(*id, contents) {
+                return fail("lost write");
+            }
+        }
+        Ok(())
+    }
+
+    fn is_excused(&self, id: WriteId) -> bool {
+        self.overruled.contains(&id) || self.withdrawn.contains(&id)
+    }
+
+    fn is_visible_or_replaced(&self, id: WriteId, contents: &Contents) -> bool {
+        let write = &self.writes[&id];
+        let mut later = (self.writes.iter())
+            .filter(|(other_id, other)| {
+                contents.receipts.contains(other_id) && other.seen.contains(&id)
+            })
+            .map(|(_, other)| other);
+        let overwrites = |other: &Write| other.row == write.row && other.effect == write.effect;
+        let Some(cells) = contents.rows.get(&write.row) else {
+            return write.effect == Effect::Delete
+                || later.any(|other| {
+                    overwrites(other)
+                        || other.effect == Effect::Delete && is_within(&write.row, &other.row)
+                });
+        };
+        match write.effect {
+            Effect::Insert => true,
+            Effect::Delete => false,
+            Effect::Increment(_) => count_increments(write, contents) == Some(1),
+            Effect::Set(column) => cells.get(column).is_some_and(|&value| {
+                let wins_by_rule = column == "priority" && value > id;
+                // A value that this write had replaced must not return.
+                value == id
+                    || !write.seen.contains(&value) && (wins_by_rule || later.any(overwrites))
+            }),
+        }
+    }
+}
+
+fn count_increments(write: &Write, contents: &Contents) -> Option<i64> {
+    let Effect::Increment(exponent) = write.effect else { return None };
+    Some(contents.rows.get(&write.row)?["views"] >> (2 * exponent) & 3)
+}

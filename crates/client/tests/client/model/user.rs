@@ -1,0 +1,281 @@
+//! A user who resolves conflicts and follows hints, and records which writes that overrules.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_client::{
+    ConflictKind, ConflictPolicy, ConflictReport, Error, ErrorCode, MigrationSource, Repository,
+    Side,
+};
+use itertools::Itertools;
+
+use super::Counts;
+use super::action::Resolution;
+use super::ledger::{Effect, Ledger, Write, is_within};
+use super::schema::{Contents, WriteId};
+use crate::support::SWITCH;
+
+/// A command that still fails after this many hints and resolutions has stranded its clone.
+const MAX_ATTEMPT_COUNT: usize = 24;
+
+/// What has happened in one history.
+#[derive(Default)]
+pub struct Record {
+    pub ledger: Ledger,
+    pub names_by_key: BTreeMap<String, String>,
+    /// The writes that a resolution or a revert has decided about. An opposite decision conflicts.
+    pub decided: BTreeSet<WriteId>,
+    /// The number of the current action, without an inserted migration.
+    pub action_number: i64,
+    /// Each action that had conflicts, with the issues that they concerned.
+    pub conflicted_rows: BTreeSet<(i64, String)>,
+    pub counts: Counts,
+    pub transcript: Vec<String>,
+}
+
+impl Record {
+    pub fn add_event(&mut self, name: &str, details: impl std::fmt::Display) {
+        *self.counts.entry(name.to_owned()).or_default() += 1;
+        self.transcript.push(format!("    {name} {details}"));
+    }
+}
+
+pub struct User<'a> {
+    pub clone: &'a Repository,
+    pub record: &'a mut Record,
+    pub resolution: Resolution,
+}
+
+impl User<'_> {
+    pub fn read_contents(&mut self) -> Result<Contents, String> {
+        Contents::read(&mut self.clone.connect_sql().unwrap(), &mut self.record.names_by_key)
+    }
+
+    pub fn is_experimenting(&self) -> bool {
+        self.clone
+            .connect_sql()
+            .unwrap()
+            .query("SELECT experiment FROM issues LIMIT 0", &[])
+            .is_ok()
+    }
+
+    /// Runs `command`, which merges a side that has `their_writes`, until it succeeds.
+    pub fn run_to_completion<T>(
+        &mut self,
+        name: &str,
+        their_writes: &BTreeSet<WriteId>,
+        command: impl Fn(&Repository, ConflictPolicy) -> Result<T, Error>,
+    ) -> Result<(), String> {
+        let mut last_error = String::new();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let Err(error) = command(self.clone, ConflictPolicy::Stop) else {
+                self.record.add_event(name, "");
+                return self.read_contents().map(drop);
+            };
+            last_error = error.to_string();
+            self.record.transcript.push(format!("    {name} failed: {error}"));
+            let conflicts = self
+                .clone
+                .list_conflicts()
+                .map_err(|error| format!("no conflict list: {error}"))?;
+            // A policy also decides conflicts that nobody sees, and those of cells reveal no others.
+            let is_predictable = self.clone.get_status().unwrap().schema_version.0 == 1
+                && !self.clone.get_status().unwrap().is_dirty
+                && conflicts.iter().all(|conflict| conflict.kind == ConflictKind::Cell)
+                && !self.record.ledger.writes.values().any(|write| write.effect == Effect::Delete);
+            match (error.get_code(), self.resolution) {
+                (ErrorCode::Conflict, Resolution::Policy(side)) if is_predictable => {
+                    self.record_choice(&conflicts, side, their_writes)?;
+                    if command(self.clone, ConflictPolicy::Choose(side)).is_ok() {
+                        self.record.add_event("policy", "");
+                        return Ok(());
+                    }
+                }
+                _ => self.follow_hint(&error, their_writes)?,
+            }
+        }
+        Err(format!("stranded clone: {name} keeps failing with: {last_error}"))
+    }
+
+    /// Does what the hint of `error` says, and then what the hints of that command say.
+    pub fn follow_hint(
+        &mut self,
+        error: &Error,
+        their_writes: &BTreeSet<WriteId>,
+    ) -> Result<(), String> {
+        let (clone, mut hint, mut message) = (self.clone, error.get_hint(), error.to_string());
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let text = hint.unwrap_or_default();
+            let commands =
+                text.split('`').filter_map(|part| part.strip_prefix("anabranch ")).collect_vec();
+            let should_abort = commands.contains(&"migrate abort") && self.is_experimenting();
+            let command =
+                if should_abort { "migrate abort" } else { commands.first().unwrap_or(&"") };
+            let result = match command.split(' ').collect_vec()[..] {
+                ["conflicts"] => self.resolve_conflicts(their_writes)?,
+                ["migrate"] => clone.migrate(MigrationSource::Remote, None).map(drop),
+                ["migrate", "--from-branch", name] => clone
+                    .migrate(
+                        {
+                            let _ = name;
+                            MigrationSource::Remote
+                        },
+                        None,
+                    )
+                    .map(drop),
+                ["migrate", "abort"] => clone.abort_migration().map(drop),
+                ["push", "--upgrade"] => clone.push(SWITCH).map(drop),
+                ["pull"] => clone.pull(None, ConflictPolicy::Stop).map(drop),
+                ["sync", ..] => clone.sync(None, ConflictPolicy::Stop).map(drop),
+                ["commit", ..] => {
+                    clone.commit(&format!("commit {:03}", self.record.action_number)).map(drop)
+                }
+                // The commits were written at a version that was retired by force.
+                ["show", _] => Ok(()),
+                _ => {
+                    return Err(format!(
+                        "stranded clone: no command in the hint {text:?} of: {message}"
+                    ));
+                }
+            };
+            let Err(error) = result else {
+                self.record.transcript.push(format!("    hinted {command}"));
+                return self.read_contents().map(drop);
+            };
+            self.record.transcript.push(format!("    hinted {command} failed: {error}"));
+            (hint, message) = (error.get_hint(), error.to_string());
+        }
+        Err(format!("stranded clone: the hints form a cycle at: {message}"))
+    }
+
+    fn resolve_conflicts(
+        &mut self,
+        their_writes: &BTreeSet<WriteId>,
+    ) -> Result<Result<(), Error>, String> {
+        let (Resolution::Policy(side) | Resolution::Command(side) | Resolution::Sql(side)) =
+            self.resolution;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let conflicts = self
+                .clone
+                .list_conflicts()
+                .map_err(|error| format!("no conflict list: {error}"))?;
+            if conflicts.is_empty() {
+                return Ok(Ok(()));
+            }
+            self.record_choice(&conflicts, side, their_writes)?;
+            // Without a table, `resolve` would also decide the conflicts that it reveals.
+            let table = Some(conflicts[0].table.as_str());
+            let script: Option<String> =
+                conflicts.iter().map(|it| format_resolution(it, side)).collect();
+            let mut result = match script.filter(|_| matches!(self.resolution, Resolution::Sql(_)))
+            {
+                Some(script) => {
+                    self.record.add_event("resolve --sql", &script);
+                    self.clone.resolve_with_sql(&script)
+                }
+                None => self.clone.resolve(side, table, &[]),
+            };
+            // A side can be impossible, as when it violates a constraint. The hint names the other.
+            if let Err(error) = &result
+                && error.get_hint().is_some_and(|hint| hint.contains("--sql"))
+            {
+                self.record.add_event("impossible side", error);
+                self.record_choice(&conflicts, side.to_opposite(), their_writes)?;
+                result = self.clone.resolve(side.to_opposite(), table, &[]).or_else(|_| {
+                    self.clone.resolve_with_sql(
+                        "DELETE FROM comments WHERE issue_id NOT IN (SELECT id FROM issues)",
+                    )
+                });
+            }
+            if let Err(error) = result {
+                return Ok(Err(error));
+            }
+        }
+        Err("stranded clone: resolving reveals conflicts without end".into())
+    }
+
+    /// Records that the writes which `conflicts` name, and which `winner` lacks, are overruled.
+    fn record_choice(
+        &mut self,
+        conflicts: &[ConflictReport],
+        winner: Side,
+        their_writes: &BTreeSet<WriteId>,
+    ) -> Result<(), String> {
+        let our_writes = self.read_contents()?.receipts;
+        let winning_writes = if winner == Side::Ours { &our_writes } else { their_writes };
+        let record = &mut *self.record;
+        let previously_decided = record.decided.clone();
+        for conflict in conflicts {
+            let rows = list_named_rows(conflict, &record.names_by_key);
+            let details = format!(
+                "at version {} of {rows:?}, {winner:?}: {}",
+                conflict.schema_version, conflict.message
+            );
+            record.add_event(&format!("{:?} conflict", conflict.kind), details);
+            let issues = rows.iter().map(|row| row.split('/').next().unwrap().to_owned());
+            record.conflicted_rows.extend(issues.map(|issue| (record.action_number, issue)));
+            for id in our_writes.union(their_writes).chain(&previously_decided) {
+                let write = &record.ledger.writes[id];
+                let is_named = |row: &String| match (conflict.kind, write.get_column()) {
+                    (ConflictKind::Cell, Some(column)) => {
+                        *row == write.row && conflict.columns.iter().any(|it| it == column)
+                    }
+                    (ConflictKind::Cell, None) => false,
+                    // A comment cannot outlive its issue, so a conflict about either concerns both.
+                    _ => {
+                        is_within(&write.row, row)
+                            || write.effect == Effect::Delete && is_within(row, &write.row)
+                    }
+                };
+                // `ours` accepts that a migration drops our own row.
+                let has_lost =
+                    !winning_writes.contains(id) || conflict.kind == ConflictKind::Migration;
+                if rows.iter().any(is_named) {
+                    record.decided.insert(*id);
+                    record
+                        .ledger
+                        .overruled
+                        .extend((has_lost || previously_decided.contains(id)).then_some(id));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a write of the current action to the ledger, and returns the insert of its receipt.
+    pub fn record_write(&mut self, row: &str, effect: Effect, seen: BTreeSet<WriteId>) -> String {
+        let version =
+            self.clone.get_status().unwrap().schema_version.0 - u32::from(self.is_experimenting());
+        let id = self.record.action_number;
+        self.record.ledger.writes.insert(id, Write { row: row.to_owned(), effect, seen, version });
+        format!("INSERT INTO receipts VALUES ({id})")
+    }
+}
+
+fn list_named_rows(
+    conflict: &ConflictReport,
+    names_by_key: &BTreeMap<String, String>,
+) -> BTreeSet<String> {
+    let related_keys = conflict.related_rows.iter().map(|(_, key)| key);
+    let rows = related_keys.chain([&conflict.key]).chain(&conflict.ours).chain(&conflict.theirs);
+    let names = rows.flatten().filter_map(|(column, value)| match column.as_str() {
+        "name" => Some(value.to_string()),
+        "id" => names_by_key.get(&value.to_string()).cloned(),
+        _ => None,
+    });
+    names.collect()
+}
+
+/// Returns a statement that gives the conflicting cells the values of `side`.
+fn format_resolution(conflict: &ConflictReport, side: Side) -> Option<String> {
+    let row = if side == Side::Ours { &conflict.ours } else { &conflict.theirs };
+    let row = row.as_ref().filter(|_| conflict.kind == ConflictKind::Cell)?;
+    let format_cell = |(column, value): &(String, anabranch_client::Value)| {
+        format!("{column} = {}", value.to_sql_literal())
+    };
+    let cells = row
+        .iter()
+        .filter(|(column, _)| conflict.columns.contains(column))
+        .map(format_cell)
+        .join(", ");
+    Some(format!("UPDATE {} SET {cells} WHERE {};", conflict.table, format_cell(&conflict.key[0])))
+}

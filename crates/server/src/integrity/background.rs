@@ -20,6 +20,8 @@ const REQUESTED_RATE_FACTOR: u32 = 10;
 pub(super) fn scrub_store(context: &Context) -> Result<()> {
     let (storage, damage) = (&context.storage, &context.storage.repairer.damage);
     let (request_count, is_requested) = (damage.get_request_count(), damage.is_scrub_requested());
+    // Only a scrub that starts after the loss of a file shows that the loss is repaired.
+    let lacks_inventory = storage.get_disk().check_inventory()? == InventoryStatus::Absent;
     let initial_state = context.replica.get_state();
     if initial_state.generation == 0 {
         // The state is not loaded yet, so its roots are unknown.
@@ -53,7 +55,7 @@ pub(super) fn scrub_store(context: &Context) -> Result<()> {
     } else if is_requested {
         node.request_checkpoint();
     }
-    if disk.check_inventory()? == InventoryStatus::Absent && is_requested {
+    if lacks_inventory && is_requested {
         disk.create_inventory()?;
     }
     if !lost_chunks.is_empty() {

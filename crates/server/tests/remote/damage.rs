@@ -173,6 +173,9 @@ fn running_sole_voter_rewrites_files_that_were_deleted() {
     for entry in std::fs::read_dir(directory).unwrap() {
         std::fs::remove_file(entry.unwrap().path()).unwrap();
     }
+    // Only the node's open descriptors have the chunks, so it must not stop before the repair ends.
+    wait_until("the repair has begun", || read_metric(&cluster, 0, "repaired_chunks_total") > 0);
+    wait_for_scrub(&cluster, 0);
     write_until_checkpoints(&cluster, &mut other);
     cluster.stop_node(0);
     cluster.start_node(0);

@@ -62,6 +62,7 @@ macro_rules! define_hash_type {
         $(#[$attribute])*
         #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(serde::Serialize, serde::Deserialize)]
+        #[repr(transparent)]
         pub struct $name(pub [u8; $crate::HASH_LENGTH]);
 
         impl std::fmt::Display for $name {

@@ -113,9 +113,7 @@ impl Chunk {
     /// Returns the hashes of the chunks that this chunk refers to.
     pub fn references(&self) -> &[ChunkHash] {
         let bytes = &self.bytes[self.references_offset..self.payload_offset];
-        const { assert!(size_of::<ChunkHash>() == HASH_LENGTH && align_of::<ChunkHash>() == 1) };
-        // SAFETY: `ChunkHash` has one field, a byte array, and the assertion above excludes
-        // padding, so any `HASH_LENGTH` bytes at any address are a valid value.
+        // SAFETY: `ChunkHash` is a transparent wrapper of `[u8; HASH_LENGTH]`.
         unsafe { std::slice::from_raw_parts(bytes.as_ptr().cast(), bytes.len() / HASH_LENGTH) }
     }
 

@@ -28,7 +28,7 @@ pub use disk::{
 pub use error::{IoResultExt, StoreError};
 pub use file_system::{
     BulkPriority, File, FileIdentity, FileMetadata, FileSystem, LockMode, Mapping, OpenMode,
-    OsFileSystem, PAGE_SIZE, SimulatedFileSystem, get_aligned_pages,
+    OsFileSystem, PAGE_SIZE, Permissions, SimulatedFileSystem, get_aligned_pages,
 };
 pub use layered::LayeredStore;
 pub use lock::Lock;

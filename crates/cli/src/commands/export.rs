@@ -118,7 +118,7 @@ fn write_file(path: &Path, write: impl FnOnce(&mut dyn Write) -> Result<u64>) ->
         path.canonicalize().or_else(|_| std::path::absolute(path)).map_err(convert_error)?;
     let directory = target.parent().unwrap_or(&target);
     let permissions =
-        existing.map_or(Permissions::from_mode(0o666), |metadata| metadata.permissions());
+        existing.map_or(Permissions::from_mode(0o600), |metadata| metadata.permissions());
     let mut builder = tempfile::Builder::new();
     builder.prefix(".anabranch-export-").permissions(permissions);
     let mut file =

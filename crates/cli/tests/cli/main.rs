@@ -6,6 +6,7 @@ mod concurrency;
 mod maintenance;
 mod manual;
 mod output;
+mod permissions;
 mod pin_conversion;
 mod remote_failures;
 mod rollback;

@@ -60,7 +60,7 @@ impl Stores {
     }
 
     fn new(options: &Options, shared: Arc<DiskStore>, private: Option<Arc<DiskStore>>) -> Self {
-        let (file_system, chunks) = (Arc::clone(&options.file_system), Arc::clone(&shared));
+        let (file_system, chunks) = (Arc::clone(shared.get_file_system()), Arc::clone(&shared));
         let mut context = match options.memory_limit {
             Some(limit) => BulkContext::new(&NodeStore::with_cache_size(chunks, limit / 8))
                 .with_memory_limit(limit - limit / 8),

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::net::Ipv4Addr;
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
 use anabranch_protocol::NodeRole;
-use anabranch_store::IoResultExt;
+use anabranch_store::{FileSystem, IoResultExt, OsFileSystem};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::ports::Reservation;
@@ -39,7 +40,7 @@ pub struct UpOptions {
 /// Creates the cluster in `directory` if there is none, starts each node that is not running as
 /// `CURRENT_EXE server --config FILE`, and returns when the cluster serves.
 pub fn start_cluster(directory: &Path, options: &UpOptions) -> Result<ClusterReport> {
-    std::fs::create_dir_all(directory).with_path("create", directory)?;
+    OsFileSystem.create_directory_all(directory).with_path("create", directory)?;
     let lock = File::open(directory).and_then(|file| file.lock().map(|()| file));
     let _lock = lock.with_path("lock", directory)?;
     // The reservations last until the nodes listen.
@@ -115,7 +116,7 @@ fn get_log_path(node: &NodeReport) -> PathBuf {
 
 fn spawn_node(node: &NodeReport) -> Result<Child> {
     let log_path = get_log_path(node);
-    let log = File::options().create(true).append(true).open(&log_path);
+    let log = File::options().create(true).append(true).mode(0o600).open(&log_path);
     let executable = std::env::current_exe().with_path("find", Path::new("this executable"))?;
     let mut command = Command::new(&executable);
     command.args(["server", "--config"]).arg(&node.config_file).env_remove("ANABRANCH_TOKEN");

@@ -44,6 +44,7 @@ pub use verify::VerifyReport;
 use view::{View, sum_segment_lengths};
 
 use crate::error::{ignore_kind, ignore_not_found};
+use crate::file_system::SharingFileSystem;
 use crate::{Chunk, ChunkHash, ChunkStore, FileSystem, IoResultExt, Lock, Result, StoreError};
 
 const SEGMENTS_DIRECTORY: &str = "segments";
@@ -92,8 +93,10 @@ pub struct Usage {
 }
 
 impl DiskStore {
-    /// Opens the store in `directory`, after durably creating it if it does not exist.
+    /// Opens the store in `directory`, after durably creating it if it does not exist. A new store
+    /// is private, unless `directory` exists, is writable for its group and has the set-group-ID bit.
     pub fn create(file_system: Arc<dyn FileSystem>, directory: &Path) -> Result<Self> {
+        let file_system = share_directory(file_system, directory);
         let create_directories = || {
             file_system.create_directory_all(directory)?;
             for name in
@@ -108,11 +111,15 @@ impl DiskStore {
         };
         create_directories().with_path("create", directory)?;
         ControlFile::create(&*file_system, directory)?;
-        Self::open(file_system, directory)
+        Self::open_shared(file_system, directory)
     }
 
     /// Opens an existing store in constant time and without a lock.
     pub fn open(file_system: Arc<dyn FileSystem>, directory: &Path) -> Result<Self> {
+        Self::open_shared(share_directory(file_system, directory), directory)
+    }
+
+    fn open_shared(file_system: Arc<dyn FileSystem>, directory: &Path) -> Result<Self> {
         let control = ControlFile::open(file_system.clone(), directory)?;
         let view = Arc::new(View::new(file_system.clone(), directory.join(SEGMENTS_DIRECTORY)));
         let (directory, append) = (directory.to_owned(), AppendState::default());
@@ -124,6 +131,12 @@ impl DiskStore {
         &self.shared.directory
     }
 
+    /// Returns the file system through which files in the store's directory must be created, so
+    /// that all users of the store can use them.
+    pub fn get_file_system(&self) -> &Arc<dyn FileSystem> {
+        &self.shared.file_system
+    }
+
     /// Returns a new view without the segments that have been removed. A sync of either view also
     /// covers the puts of the other.
     pub fn get_current_view(&self) -> Self {
@@ -132,7 +145,7 @@ impl DiskStore {
 
     /// Returns a separate handle, which keeps no segment open until it is used.
     pub fn reopen(&self) -> Result<Self> {
-        Self::open(self.shared.file_system.clone(), self.directory())
+        Self::open_shared(self.shared.file_system.clone(), self.directory())
     }
 
     /// Adds new segments to this view. To keep a snapshot that a state file names readable, read
@@ -235,6 +248,11 @@ impl DiskStore {
             .map(drop)
             .with_path("remove", path)
     }
+}
+
+fn share_directory(inner: Arc<dyn FileSystem>, directory: &Path) -> Arc<dyn FileSystem> {
+    let (directory, template_name) = (directory.to_owned(), SEGMENTS_DIRECTORY);
+    Arc::new(SharingFileSystem { inner, directory, template_name })
 }
 
 impl ChunkStore for DiskStore {

@@ -99,13 +99,23 @@ pub struct Segment {
     probe_count: AtomicU32,
     /// The writes of buckets by this process since its last sync.
     unsynced_write_count: AtomicU32,
-    mapping: OnceLock<Option<Box<dyn Mapping>>>,
+    mapping: OnceLock<Option<Mapping>>,
+    is_reserved_for_stores: OnceLock<bool>,
 }
 
 impl Segment {
     fn new(name: SegmentName, path: PathBuf, file: Arc<dyn File>) -> Arc<Self> {
         let (has_failed, probe_count, unsynced_write_count, mapping) = Default::default();
-        Arc::new(Self { name, path, file, has_failed, probe_count, unsynced_write_count, mapping })
+        Arc::new(Self {
+            name,
+            path,
+            file,
+            has_failed,
+            probe_count,
+            unsynced_write_count,
+            mapping,
+            is_reserved_for_stores: OnceLock::new(),
+        })
     }
 
     /// Opens a segment, or returns `None` if it has been removed.
@@ -207,9 +217,9 @@ impl Segment {
     pub fn read_bucket(&self, bucket_index: usize) -> Result<Bucket> {
         let mut bucket = [0; BUCKET_LENGTH];
         if let Some(mapping) = self.get_mapping() {
-            let words = &mapping.as_words()[get_first_word(bucket_index)..];
-            for (bytes, word) in bucket.as_chunks_mut().0.iter_mut().zip(words) {
-                *bytes = word.load(Ordering::Relaxed).to_ne_bytes();
+            let word_indexes = get_first_word(bucket_index)..;
+            for (bytes, index) in bucket.as_chunks_mut().0.iter_mut().zip(word_indexes) {
+                *bytes = mapping.load_word(index).to_ne_bytes();
             }
         } else {
             let offset = get_bucket_offset(bucket_index);
@@ -221,7 +231,10 @@ impl Segment {
     /// Overwrites consecutive buckets. The caller holds the segment's lock.
     pub fn write_buckets(&self, first_index: usize, buckets: &[u8]) -> Result<()> {
         let write_count = self.unsynced_write_count.fetch_add(1, Ordering::Relaxed);
-        let mapping = (write_count >= WRITES_BEFORE_MAPPING).then(|| self.get_mapping()).flatten();
+        let reserve = || self.file.reserve_for_stores(self.get_data_start());
+        let should_map = write_count >= WRITES_BEFORE_MAPPING
+            && *self.is_reserved_for_stores.get_or_init(reserve);
+        let mapping = should_map.then(|| self.get_mapping()).flatten();
         let Some(words) = mapping.and_then(Mapping::as_writable_words) else {
             let offset = get_bucket_offset(first_index);
             return self.file.write_all_at(buckets, offset).with_path("write", &self.path);
@@ -242,8 +255,8 @@ impl Segment {
         let visit =
             |slot_index, slot| candidates.push(Candidate { bucket_index, slot_index, slot });
         if let Some(Some(mapping)) = self.mapping.get() {
-            let words = &mapping.as_words()[get_first_word(bucket_index)..];
-            key.probe(|index| Slot(u64::from_le(words[index].load(Ordering::Relaxed))), visit);
+            let first_word = get_first_word(bucket_index);
+            key.probe(|index| Slot(u64::from_le(mapping.load_word(first_word + index))), visit);
         } else {
             let bucket = self.read_bucket(bucket_index)?;
             key.probe(|index| Slot::read(&bucket, index), visit);
@@ -252,13 +265,13 @@ impl Segment {
     }
 
     /// Counts an access to the index, and returns the mapping once there have been enough.
-    fn get_mapping(&self) -> Option<&dyn Mapping> {
+    fn get_mapping(&self) -> Option<&Mapping> {
         if self.mapping.get().is_none()
             && self.probe_count.fetch_add(1, Ordering::Relaxed) < PROBES_BEFORE_MAPPING
         {
             return None;
         }
-        self.mapping.get_or_init(|| self.file.map_prefix(self.get_data_start() as usize)).as_deref()
+        self.mapping.get_or_init(|| self.file.map_prefix(self.get_data_start() as usize)).as_ref()
     }
 
     /// Returns the record that `slot` points to, or `None` if either is not intact.

@@ -4,20 +4,23 @@
 //! [`FileSystem::sync_directory`]. Until then a power loss may drop either, in any order. A write
 //! may tear only at the boundaries of 512-byte sectors.
 
+mod mapping;
 mod os;
 mod pacing;
+mod sharing;
 mod simulated;
 
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::{Duration, UNIX_EPOCH};
 
+pub use mapping::Mapping;
 pub use os::OsFileSystem;
 pub use pacing::BulkPriority;
 use serde::{Deserialize, Serialize};
+pub(crate) use sharing::SharingFileSystem;
 pub use simulated::SimulatedFileSystem;
 
 use crate::error::{IoResultExt, StoreError, ignore_kind, ignore_not_found};
@@ -84,16 +87,19 @@ pub struct FileMetadata {
     pub modification_time: i64,
     /// When the contents or an attribute last changed. No program can set it.
     pub change_time: i64,
+    /// The owner, group and mode.
+    pub permissions: Permissions,
 }
 
-/// A shared memory mapping, which reflects later writes by any process.
-pub trait Mapping: Send + Sync {
-    /// Returns the mapped bytes as words of native byte order, for relaxed loads only.
-    fn as_words(&self) -> &[AtomicU64];
-
-    /// Returns the same words for stores, or `None` if the file is not open for writing. A store is
-    /// a write to the file.
-    fn as_writable_words(&self) -> Option<&[AtomicU64]>;
+/// Who may use a file or directory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Permissions {
+    /// The owner.
+    pub user_id: u32,
+    /// The group.
+    pub group_id: u32,
+    /// The bits that `chmod` sets.
+    pub mode: u32,
 }
 
 /// An open file. It stays usable after its path is renamed or removed.
@@ -145,9 +151,14 @@ pub trait File: Send + Sync {
     }
 
     /// Maps the first `length` bytes, which must never be truncated. Returns `None` if the file is
-    /// shorter or cannot be mapped.
-    fn map_prefix(&self, _length: usize) -> Option<Box<dyn Mapping>> {
+    /// shorter, cannot be mapped, or needs disk space for loads that cannot be reserved.
+    fn map_prefix(&self, _length: usize) -> Option<Mapping> {
         None
+    }
+
+    /// Returns whether a full disk can no longer fault stores to the first `length` mapped bytes.
+    fn reserve_for_stores(&self, _length: u64) -> bool {
+        false
     }
 
     /// Fills `buffer`, and fails with `UnexpectedEof` if the file ends first.
@@ -159,7 +170,7 @@ pub trait File: Send + Sync {
     }
 }
 
-/// A hierarchy of files, as one process sees it.
+/// A hierarchy of files, as one process sees it. New files and directories are private to its user.
 pub trait FileSystem: Send + Sync {
     /// Opens a file.
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>>;
@@ -178,6 +189,17 @@ pub trait FileSystem: Send + Sync {
 
     /// Atomically moves a file or directory, replacing a file at `destination`.
     fn rename(&self, source: &Path, destination: &Path) -> io::Result<()>;
+
+    /// Gives `source` the mode of `permissions`, and their owner and group as far as the user may.
+    /// Then moves it to `destination`, and fails if that exists.
+    fn publish_with_permissions(
+        &self,
+        _source: &Path,
+        _destination: &Path,
+        _permissions: Permissions,
+    ) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// Gives the file at `source` a second name, and fails if `destination` exists.
     fn create_hard_link(&self, source: &Path, destination: &Path) -> io::Result<()>;
@@ -204,6 +226,11 @@ pub trait FileSystem: Send + Sync {
 
     /// Returns a number that identifies the installation of the host, if it has one.
     fn get_machine_id(&self) -> Option<u64>;
+
+    /// Returns the owner of new files, or `None` if files have no permissions.
+    fn get_user_id(&self) -> Option<u32> {
+        None
+    }
 
     /// Returns the attributes of a file or directory, or `None` if it is absent.
     fn find_metadata(&self, path: &Path) -> io::Result<Option<FileMetadata>> {
@@ -314,13 +341,17 @@ pub(crate) fn create_file_atomically(
     })
 }
 
+fn generate_temporary_path(file_system: &(impl FileSystem + ?Sized), path: &Path) -> PathBuf {
+    path.with_added_extension(format!("{:016x}.tmp", file_system.generate_nonce()))
+}
+
 fn write_through_temporary<F: FileSystem + ?Sized>(
     file_system: &F,
     path: &Path,
     extents: &[(u64, &[u8])],
     publish: impl FnOnce(&Path) -> io::Result<()>,
 ) -> io::Result<()> {
-    let temporary = path.with_added_extension(format!("{:016x}.tmp", file_system.generate_nonce()));
+    let temporary = generate_temporary_path(file_system, path);
     let file = file_system.open(&temporary, OpenMode::CreateNew)?;
     let result = extents
         .iter()

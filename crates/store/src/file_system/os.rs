@@ -5,16 +5,20 @@ use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{
+    DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown,
+};
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     BulkPriority, File, FileIdentity, FileMetadata, FileSystem, LockMode, Mapping, OpenMode,
+    Permissions,
 };
 
 /// The file system of the operating system.
@@ -25,13 +29,13 @@ impl FileSystem for OsFileSystem {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut options = fs::OpenOptions::new();
         options
+            .mode(0o600)
             .read(true)
             .write(mode != OpenMode::Read)
             .create(mode == OpenMode::OpenOrCreate)
             .create_new(mode == OpenMode::CreateNew);
         #[cfg(target_os = "linux")]
         if mode == OpenMode::Direct {
-            use std::os::unix::fs::OpenOptionsExt;
             // A file system without direct I/O refuses the flag.
             if let Ok(file) = options.clone().custom_flags(libc::O_DIRECT).open(path) {
                 return Ok(Arc::new(OsFile { file, is_direct: true }));
@@ -45,7 +49,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir(path)
+        fs::DirBuilder::new().mode(0o700).create(path)
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
@@ -63,6 +67,28 @@ impl FileSystem for OsFileSystem {
 
     fn rename(&self, source: &Path, destination: &Path) -> io::Result<()> {
         fs::rename(source, destination)
+    }
+
+    fn publish_with_permissions(
+        &self,
+        source: &Path,
+        destination: &Path,
+        permissions: Permissions,
+    ) -> io::Result<()> {
+        let Permissions { user_id, group_id, mode } = permissions;
+        let file = fs::File::options().read(true).custom_flags(libc::O_NOFOLLOW).open(source)?;
+        // Only root may change the owner, and only a member may choose the group.
+        let _ = fchown(&file, Some(user_id), Some(group_id))
+            .or_else(|_| fchown(&file, None, Some(group_id)));
+        file.set_permissions(fs::Permissions::from_mode(mode))?;
+        match renameat_with(CWD, source, CWD, destination, RenameFlags::NOREPLACE) {
+            // The file system lacks the flag. A plain rename replaces only an empty directory.
+            Err(Errno::INVAL) if source.is_dir() => fs::rename(source, destination),
+            Err(Errno::INVAL) => {
+                fs::hard_link(source, destination).and_then(|()| fs::remove_file(source))
+            }
+            result => Ok(result?),
+        }
     }
 
     fn create_hard_link(&self, source: &Path, destination: &Path) -> io::Result<()> {
@@ -96,6 +122,10 @@ impl FileSystem for OsFileSystem {
     fn get_machine_id(&self) -> Option<u64> {
         read_host_id("/etc/machine-id")
     }
+
+    fn get_user_id(&self) -> Option<u32> {
+        Some(rustix::process::geteuid().as_raw())
+    }
 }
 
 /// Returns a hash of the 128-bit hexadecimal ID in the file at `path`.
@@ -116,6 +146,11 @@ fn convert_metadata(metadata: fs::Metadata) -> FileMetadata {
         identity: FileIdentity { device: metadata.dev(), inode: metadata.ino(), birth_time },
         link_count: metadata.nlink(),
         is_directory: metadata.is_dir(),
+        permissions: Permissions {
+            user_id: metadata.uid(),
+            group_id: metadata.gid(),
+            mode: metadata.mode() & 0o7777,
+        },
         modification_time: join_time(metadata.mtime(), metadata.mtime_nsec()),
         change_time: join_time(metadata.ctime(), metadata.ctime_nsec()),
     }
@@ -190,13 +225,8 @@ impl File for OsFile {
         let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
     }
 
-    #[cfg(target_os = "linux")]
     fn prefetch(&self, range: Range<u64>) {
-        let (offset, length) = (range.start as _, (range.end - range.start) as _);
-        // SAFETY: the descriptor is open, and the call takes no pointers.
-        unsafe {
-            libc::posix_fadvise(self.file.as_raw_fd(), offset, length, libc::POSIX_FADV_WILLNEED)
-        };
+        super::pacing::start_read(&self.file, &range);
     }
 
     #[cfg(target_os = "linux")]
@@ -277,36 +307,16 @@ impl File for OsFile {
         (io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock).then_some(true)
     }
 
-    fn map_prefix(&self, length: usize) -> Option<Box<dyn Mapping>> {
-        if self.file.metadata().ok()?.len() < length as u64 {
-            return None;
-        }
-        let mut options = memmap2::MmapOptions::new();
-        let writable = options.len(length).map_raw(&self.file);
-        let is_writable = writable.is_ok();
-        let memory = writable.or_else(|_| options.map_raw_read_only(&self.file)).ok()?;
-        Some(Box::new(OsMapping { memory, is_writable }))
+    fn map_prefix(&self, length: usize) -> Option<Mapping> {
+        Mapping::create(&self.file, length)
+    }
+
+    fn reserve_for_stores(&self, length: u64) -> bool {
+        super::mapping::reserve_for_stores(&self.file, length)
     }
 }
 
 /// The fallback for a file system that cannot reserve space.
 fn extend_file(file: &fs::File, length: u64) -> io::Result<()> {
     if file.metadata()?.len() < length { file.set_len(length) } else { Ok(()) }
-}
-
-struct OsMapping {
-    memory: memmap2::MmapRaw,
-    is_writable: bool,
-}
-
-impl Mapping for OsMapping {
-    fn as_words(&self) -> &[AtomicU64] {
-        // SAFETY: the mapping is page-aligned and lives as long as `self`. Atomic words tolerate
-        // concurrent writes, and relaxed loads are permitted on read-only memory.
-        unsafe { std::slice::from_raw_parts(self.memory.as_ptr().cast(), self.memory.len() / 8) }
-    }
-
-    fn as_writable_words(&self) -> Option<&[AtomicU64]> {
-        self.is_writable.then(|| self.as_words())
-    }
 }

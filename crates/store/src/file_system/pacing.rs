@@ -13,6 +13,8 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
 
+pub(super) use self::platform::start_read;
+
 /// A read that misses the page cache loads the aligned windows of this size that it touches. This
 /// replaces the kernel's readahead, which would queue megabytes for each thread.
 const READ_WINDOW_SIZE: u64 = 256 << 10;
@@ -204,9 +206,10 @@ mod platform {
     }
 
     pub fn start_read(file: &File, range: &Range<u64>) {
-        let (offset, length) = (range.start as _, (range.end - range.start) as _);
-        // SAFETY: the descriptor is open, and the call takes no pointers.
-        unsafe { libc::posix_fadvise(file.as_raw_fd(), offset, length, libc::POSIX_FADV_WILLNEED) };
+        // The kernel takes a length of zero as the rest of the file.
+        if let length @ Some(_) = std::num::NonZero::new(range.end - range.start) {
+            let _ = rustix::fs::fadvise(file, range.start, length, rustix::fs::Advice::WillNeed);
+        }
     }
 }
 

@@ -207,3 +207,30 @@ fn large_put_of_duplicates_takes_no_space() {
     assert_eq!(measure_put(&chunks), 0);
     assert!(measure_put(&create_leaves([21; 20], 16_000)) < 17_000);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn mapping_of_a_sparse_file_needs_no_disk_space_once_it_is_usable() {
+    use std::os::unix::fs::MetadataExt;
+    use std::sync::atomic::Ordering;
+
+    const LENGTH: u64 = 1 << 20;
+    for directory in [tempfile::tempdir_in("/dev/shm").unwrap(), tempfile::tempdir().unwrap()] {
+        let path = directory.path().join("sparse");
+        let count_blocks = || path.metadata().unwrap().blocks();
+        let file = OsFileSystem.open(&path, OpenMode::CreateNew).unwrap();
+        file.set_length(LENGTH).unwrap();
+        let (mapping, block_count) = (file.map_prefix(LENGTH as usize).unwrap(), count_blocks());
+        assert!((0..LENGTH as usize / 8).all(|index| mapping.load_word(index) == 0));
+        assert_eq!(count_blocks(), block_count);
+
+        let read_only =
+            OsFileSystem.open(&path, OpenMode::Read).unwrap().map_prefix(LENGTH as usize);
+        assert!(read_only.is_none_or(|mapping| mapping.as_writable_words().is_none()));
+        let (is_reserved, block_count) = (file.reserve_for_stores(LENGTH), count_blocks());
+        for word in mapping.as_writable_words().unwrap().iter().filter(|_| is_reserved) {
+            word.store(1, Ordering::Relaxed);
+        }
+        assert_eq!(count_blocks(), block_count);
+    }
+}

@@ -80,7 +80,9 @@ impl DiskStore {
     fn take_retained_roots(&self) -> Result<Vec<ChunkHash>> {
         let mut roots = Vec::new();
         for (name, path) in self.list_subdirectory(RETAINED_DIRECTORY)? {
-            roots.extend(name.parse::<ChunkHash>());
+            // Any other name is that of a marker which is being created.
+            let Ok(root) = name.parse() else { continue };
+            roots.push(root);
             self.remove_file(&path)?;
         }
         Ok(roots)

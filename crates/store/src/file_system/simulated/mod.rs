@@ -19,7 +19,7 @@ use inode::{Inode, InodeRef};
 use parking_lot::{Mutex, MutexGuard};
 use rand::RngExt;
 
-use super::{File, FileIdentity, FileMetadata, FileSystem, OpenMode};
+use super::{File, FileIdentity, FileMetadata, FileSystem, OpenMode, Permissions};
 
 type Hook = Arc<dyn Fn() + Send + Sync>;
 
@@ -217,6 +217,7 @@ fn get_inode_metadata(inode: &InodeRef) -> FileMetadata {
         is_directory: inode.is_directory,
         modification_time: 0,
         change_time: 0,
+        permissions: Permissions::default(),
     }
 }
 

@@ -1,6 +1,8 @@
 //! Line editing for the shell: history, completion and input of several lines.
 
 use std::collections::BTreeSet;
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anabranch_base::ErrorCode;
@@ -33,7 +35,9 @@ impl LineEditor {
         // The shell also works without a writable history file.
         let history_path = get_history_path().filter(|path| {
             editor.load_history(path).ok();
-            path.parent().is_some_and(|directory| std::fs::create_dir_all(directory).is_ok())
+            let create =
+                |directory| DirBuilder::new().recursive(true).mode(0o700).create(directory);
+            path.parent().is_some_and(|directory| create(directory).is_ok())
         });
         Ok(Self { editor, history_path })
     }

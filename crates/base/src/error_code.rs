@@ -43,6 +43,8 @@ pub enum ErrorCode {
     Io,
     /// An internal invariant does not hold.
     Internal,
+    /// The write may have taken effect, so a retry may apply it twice.
+    InDoubt,
 }
 
 impl ErrorCode {
@@ -68,6 +70,7 @@ impl ErrorCode {
             Self::UnsupportedFormat => "unsupported_format",
             Self::Io => "io",
             Self::Internal => "internal",
+            Self::InDoubt => "in_doubt",
         }
     }
 
@@ -78,6 +81,7 @@ impl ErrorCode {
             Self::Conflict => 3,
             Self::SchemaVersion => 4,
             Self::Unavailable => 5,
+            Self::InDoubt => 6,
             _ => 1,
         }
     }

@@ -1,6 +1,7 @@
 //! What every command receives: the global options, the output, and the way to its clone or remote.
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -56,6 +57,11 @@ impl Context {
         let repository = Repository::open(self.get_directory(), options)?;
         FIRST_REPOSITORY.get_or_init(|| repository.clone());
         Ok(repository)
+    }
+
+    /// Delivers the output or reports the error, and returns the exit status.
+    pub fn finish(self, result: Result<()>) -> ExitCode {
+        self.output.finish(result, FIRST_REPOSITORY.get().is_some_and(Repository::has_written))
     }
 
     /// Returns a client of `remote`, which is a URL or the name of one of the clone's remotes. By

@@ -27,12 +27,12 @@ fn main() -> ExitCode {
             let mut context =
                 Context::new(clone_directory, retry_timeout, Output::new(json, color));
             let result = command.run(&mut context);
-            context.output.finish(result)
+            context.finish(result)
         }
         Err(error) if arguments::is_json_requested() => {
             let mut output = Output::new(true, ColorChoice::Never);
             let result = arguments::convert_parse_error(&error, &mut output);
-            output.finish(result)
+            output.finish(result, false)
         }
         Err(error) => error.exit(),
     }

@@ -59,6 +59,10 @@ pub enum Error {
         /// The description of the first one.
         first: String,
     },
+    /// A write failed at a point where it may have taken effect, in the clone or on the remote. If
+    /// the cause is an unavailable remote, the error has that class.
+    #[error("the write may have taken effect: {0}")]
+    InDoubt(#[source] Box<Error>),
     /// A claim was discarded.
     #[error("the claim was discarded: {0}")]
     ClaimLost(String),
@@ -220,6 +224,11 @@ impl Error {
         Self::Refused { code, message: message.into(), hint: Some(hint.into()) }
     }
 
+    /// Returns this error as the cause of an [`Error::InDoubt`], unless it is one.
+    pub(crate) fn into_in_doubt(self) -> Self {
+        if let Self::InDoubt(_) = self { self } else { Self::InDoubt(self.into()) }
+    }
+
     /// Returns the class of this error.
     pub fn get_code(&self) -> ErrorCode {
         match self {
@@ -238,6 +247,10 @@ impl Error {
             | Self::ClaimStale(_)
             | Self::Serialization(_) => ErrorCode::Conflict,
             Self::FailedTransaction | Self::ReadOnlyTransaction => ErrorCode::Sql,
+            Self::InDoubt(cause) => match cause.get_code() {
+                ErrorCode::Unavailable => ErrorCode::Unavailable,
+                _ => ErrorCode::InDoubt,
+            },
             Self::Refused { code, .. } => *code,
         }
     }
@@ -252,6 +265,13 @@ impl Error {
             }
             (Self::ClaimLost(_), _) => "run `anabranch pull` to see the current rows",
             (Self::ClaimStale(_), _) => "run `anabranch pull`, then repeat the claim",
+            (Self::InDoubt(_), ErrorCode::Unavailable) => {
+                "run `anabranch sync` to learn the outcome"
+            }
+            (Self::InDoubt(_), _) => {
+                "remove the cause and run `anabranch sync` if the clone has a remote; then check the \
+                 rows before you repeat the command"
+            }
             (Self::Serialization(_), _) => "repeat the transaction",
             (Self::Store(StoreError::StaleHandle(_)), _) => {
                 "reopen the clone: restart `anabranch serve` or the command that has it open, or \

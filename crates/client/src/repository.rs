@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anabranch_base::{ErrorCode, Record};
@@ -201,6 +201,11 @@ impl Repository {
     /// Returns the settings of this handle.
     pub fn get_options(&self) -> &Options {
         &self.0.options
+    }
+
+    /// Returns whether an operation of this handle, or of a clone of it, has changed the clone.
+    pub fn has_written(&self) -> bool {
+        self.0.cache.has_written.load(Ordering::Relaxed)
     }
 
     pub(crate) fn get_state_file(&self) -> &StateFile {

@@ -55,7 +55,9 @@ impl Outcome {
     }
 
     pub fn is_transient_error(&self) -> bool {
-        self.has_error(5, "unavailable") || self.has_error(1, "disk_full")
+        self.has_error(5, "unavailable")
+            || self.has_error(1, "disk_full")
+            || self.has_error(6, "in_doubt")
     }
 }
 

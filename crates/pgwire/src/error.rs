@@ -79,6 +79,7 @@ pub(crate) mod sqlstate {
     pub const SYNTAX_ERROR: &str = "42601";
     pub const SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION: &str = "42000";
     pub const TOO_MANY_CONNECTIONS: &str = "53300";
+    pub const TRANSACTION_RESOLUTION_UNKNOWN: &str = "08007";
     pub const UNAVAILABLE: &str = "VC003";
     pub const UNDEFINED_COLUMN: &str = "42703";
     pub const UNDEFINED_FUNCTION: &str = "42883";
@@ -199,6 +200,8 @@ fn get_sqlstate(error: &ClientError) -> &'static str {
         (_, ErrorCode::Limit) => PROGRAM_LIMIT_EXCEEDED,
         (_, ErrorCode::Cancelled) => QUERY_CANCELED,
         (_, ErrorCode::UnsupportedFormat) => FEATURE_NOT_SUPPORTED,
+        // Not 40003, because drivers retry the errors of class 40.
+        (_, ErrorCode::InDoubt) => TRANSACTION_RESOLUTION_UNKNOWN,
         (_, ErrorCode::Io) => IO_ERROR,
         (_, ErrorCode::Internal) => INTERNAL_ERROR,
     }

@@ -74,6 +74,10 @@ pub enum StoreError {
         /// The error of the operating system.
         source: io::Error,
     },
+    /// A write of a state file failed after the new state may have become visible. The error has the
+    /// class of its cause, because only the caller knows whether a repeat is harmless.
+    #[error(transparent)]
+    InDoubt(Box<StoreError>),
     /// A [`ChunkFetcher`](crate::ChunkFetcher) or a callback failed outside this crate.
     #[error("{message}")]
     External {
@@ -99,6 +103,7 @@ impl StoreError {
             Self::Busy(_) => ErrorCode::Unavailable,
             Self::Cancelled => ErrorCode::Cancelled,
             Self::Io { source, .. } => ErrorCode::from_io_error(source),
+            Self::InDoubt(cause) => cause.get_code(),
             Self::External { code, .. } => *code,
         }
     }

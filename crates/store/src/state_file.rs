@@ -131,7 +131,8 @@ impl StateFile {
     }
 
     /// Durably replaces the state and returns its generation. The chunks of `references` must
-    /// already be durable. After an error, either the old or the new state is current.
+    /// already be durable. After [`StoreError::InDoubt`], either the old or the new state is current,
+    /// and a power loss can change which. After any other error, the old one is.
     pub fn write(&self, references: &[ChunkHash], payload: &[u8]) -> Result<u64> {
         let (current, durable_generation) = self.read_with_marker()?;
         let generation = current.generation + 1;
@@ -139,7 +140,12 @@ impl StateFile {
         if durable_generation < current.generation {
             self.rewrite(&current)?;
         }
-        self.publish(generation, &record).map(|()| generation)
+        self.publish(generation, &record).map(|()| generation).map_err(|error| {
+            // A failed sync can drop pages that have reached the disk, so a read then proves nothing.
+            let is_unchanged = matches!(error, StoreError::Io { operation: "write", .. })
+                && self.read().is_ok_and(|state| state == current);
+            if is_unchanged { error } else { StoreError::InDoubt(error.into()) }
+        })
     }
 
     /// Returns whether the newest state is known to be durable. It is not while a write is in
@@ -164,6 +170,7 @@ impl StateFile {
 
     fn publish(&self, generation: u64, record: &[u8]) -> Result<()> {
         self.write_slot(generation, record).with_path("write", &self.path)?;
+        self.file.sync_data().with_path("sync", &self.path)?;
         // The state is durable, and a stale marker only costs the next writer a second sync.
         let _ = self.file.write_all_at(&encode_marker(generation), 0);
         Ok(())
@@ -189,10 +196,7 @@ impl StateFile {
                 self.file.allocate(offset..offset + record.len() as u64)?;
             }
         }
-        for offset in offsets {
-            self.file.write_all_at(record, offset)?;
-        }
-        self.file.sync_data()
+        offsets.into_iter().try_for_each(|offset| self.file.write_all_at(record, offset))
     }
 
     /// Returns the newest state and the generation in the marker.

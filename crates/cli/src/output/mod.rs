@@ -20,6 +20,7 @@ use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 use std::sync::Arc;
 
+use anabranch_base::ErrorCode;
 use anabranch_base::get_variable;
 use anabranch_client::{ProgressCallback, WarningCallback};
 use anstyle::{AnsiColor, Style};
@@ -192,11 +193,17 @@ impl Output {
     }
 
     /// Delivers the output or reports the error, and returns the exit status.
-    pub fn finish(mut self, result: Result<()>) -> ExitCode {
-        let Err(error) = result.and_then(|()| self.flush()) else { return ExitCode::SUCCESS };
+    pub fn finish(mut self, result: Result<()>, has_written: bool) -> ExitCode {
+        let Err(mut error) = result.and_then(|()| self.flush()) else { return ExitCode::SUCCESS };
         // The reader has stopped reading. Commands print only after their changes are durable.
         if self.stdout.is_closed() {
             return ExitCode::SUCCESS;
+        }
+        if has_written && self.stdout.has_failed() {
+            let message =
+                format!("the write was applied, but its result is lost: {}", error.message);
+            error = CommandError::new(ErrorCode::InDoubt, message)
+                .with_hint("check `anabranch status` and the rows before you repeat the command");
         }
         if self.is_json {
             self.stdout.discard();

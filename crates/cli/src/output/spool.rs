@@ -14,7 +14,7 @@ pub struct Spool {
     overflow: Option<File>,
     is_withholding: bool,
     is_partly_delivered: bool,
-    is_closed: bool,
+    last_error: Option<io::ErrorKind>,
 }
 
 impl Spool {
@@ -24,7 +24,12 @@ impl Spool {
 
     /// Returns whether a write has found that the reader closed the pipe.
     pub fn is_closed(&self) -> bool {
-        self.is_closed
+        self.last_error == Some(io::ErrorKind::BrokenPipe)
+    }
+
+    /// Returns whether a write to stdout has failed.
+    pub fn has_failed(&self) -> bool {
+        self.last_error.is_some()
     }
 
     /// Returns whether some of the output since the last [`Spool::release`] has reached stdout.
@@ -59,7 +64,7 @@ impl Spool {
             copied.and_then(|_| stdout.write_all(&self.buffer)).and_then(|()| stdout.flush());
         self.buffer.clear();
         result.map_err(|error| {
-            self.is_closed |= error.kind() == io::ErrorKind::BrokenPipe;
+            self.last_error = Some(error.kind());
             io::Error::new(error.kind(), format!("cannot write to stdout: {error}"))
         })
     }

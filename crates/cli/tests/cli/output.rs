@@ -76,3 +76,15 @@ fn output_to_a_full_device_is_an_error() {
         assert!(output.stderr.starts_with("error: cannot write to stdout"), "{output:?}");
     }
 }
+
+#[test]
+fn a_write_whose_result_cannot_be_printed_is_reported_as_applied() {
+    let sandbox = Sandbox::new();
+    let clone = sandbox.init_clone("db", "CREATE TABLE t (id INTEGER PRIMARY KEY)");
+    let write = sandbox.run_shell("anabranch -C db sql 'INSERT INTO t VALUES (1)' > /dev/full");
+    assert_eq!(write.status.code(), Some(6));
+    assert!(write.stderr.contains("the write was applied"), "{write:?}");
+    assert_eq!(clone.query_cell("SELECT id FROM t"), 1);
+    let read = sandbox.run_shell("anabranch -C db sql 'SELECT * FROM t' > /dev/full");
+    assert_eq!(read.status.code(), Some(1));
+}

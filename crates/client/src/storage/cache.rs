@@ -1,6 +1,7 @@
 //! What one handle remembers of its clone: the open stores and the last state that it read.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use anabranch_base::Record;
 use anabranch_store::{State, StateFile, StoreFingerprint};
@@ -27,6 +28,7 @@ impl Fingerprints {
 
 pub(crate) struct CloneCache {
     pub state_file: StateFile,
+    pub has_written: AtomicBool,
     contents: Mutex<Contents>,
 }
 
@@ -42,7 +44,7 @@ struct Contents {
 impl CloneCache {
     pub fn new(stores: Stores, state_file: StateFile) -> Self {
         let contents = Contents { stores, fingerprints: None, is_used: false, workspace: None };
-        Self { state_file, contents: Mutex::new(contents) }
+        Self { state_file, has_written: false.into(), contents: Mutex::new(contents) }
     }
 
     pub fn get_stores(&self) -> Stores {

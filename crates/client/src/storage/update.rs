@@ -2,10 +2,11 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_store::{ChunkStore, Lock, WriteGuard};
+use anabranch_store::{ChunkStore, Lock, StoreError, WriteGuard};
 use anabranch_table::SchemaVersion;
 
 use super::cache::Fingerprints;
@@ -54,7 +55,22 @@ pub(crate) fn edit_configuration(
     let old_state = repository.read_state()?;
     let mut state = old_state.clone();
     edit(&mut state)?;
-    Ok(write_state(&lock.stores, repository.get_state_file(), &old_state, &mut state)?)
+    save_state(repository, &lock.stores, &old_state, &mut state)
+}
+
+/// Like [`write_state`], for a change that a user has asked for.
+fn save_state(
+    repository: &Repository,
+    stores: &Stores,
+    old_state: &CloneState,
+    state: &mut CloneState,
+) -> Result<()> {
+    match write_state(stores, repository.get_state_file(), old_state, state) {
+        Err(StoreError::InDoubt(cause)) => return Err(Error::from(*cause).into_in_doubt()),
+        result => result?,
+    }
+    repository.get_cache().has_written.fetch_or(state != old_state, Ordering::Relaxed);
+    Ok(())
 }
 
 /// A workspace that no other process can change. Dropping it discards what was not saved.
@@ -64,6 +80,8 @@ pub(crate) struct Update {
     saved_state: CloneState,
     /// The oldest schema version that the clone used at the start.
     oldest_version: SchemaVersion,
+    /// Whether a save has allowed a push, whose outcome is lost if a later save fails.
+    may_have_pushed: bool,
     lock: Arc<CloneLock>,
 }
 
@@ -84,11 +102,25 @@ impl Update {
         workspace: Workspace,
     ) -> Self {
         let oldest_version = get_oldest_version(&workspace);
-        Self { repository: repository.clone(), oldest_version, workspace, saved_state, lock }
+        Self {
+            repository: repository.clone(),
+            oldest_version,
+            workspace,
+            saved_state,
+            may_have_pushed: false,
+            lock,
+        }
     }
 
     /// Makes the workspace the clone's durable state. Without a change, this writes nothing.
     pub fn save(&mut self) -> Result<()> {
+        let result = self.write_workspace();
+        result.map_err(|error| if self.may_have_pushed { error.into_in_doubt() } else { error })?;
+        self.may_have_pushed |= self.saved_state.has_push_in_doubt();
+        Ok(())
+    }
+
+    fn write_workspace(&mut self) -> Result<()> {
         self.workspace.store_objects()?;
         let Workspace { stores, state, .. } = &mut self.workspace;
         // The workspace may have been replaced by a copy from before the last save.
@@ -96,7 +128,7 @@ impl Update {
         if *state != self.saved_state {
             stores.get_own_store().sync()?;
         }
-        write_state(stores, self.repository.get_state_file(), &self.saved_state, state)?;
+        save_state(&self.repository, stores, &self.saved_state, state)?;
         self.saved_state = state.clone();
         Ok(())
     }

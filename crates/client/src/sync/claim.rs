@@ -113,7 +113,9 @@ impl Update {
             if result.as_ref().is_err_and(|error| !is_open(error)) {
                 exchange.update.state.claim_in_doubt = None;
             }
-            result
+            let may_have_won = exchange.update.state.claim_in_doubt.is_some()
+                || id.is_some_and(|id| exchange.report.acknowledged_commits.contains(&id));
+            result.map_err(|error| if may_have_won { error.into_in_doubt() } else { error })
         })?;
         Ok((id, report))
     }

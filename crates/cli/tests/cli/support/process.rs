@@ -56,7 +56,7 @@ impl Output {
     /// Checks the error object and the exit status that belongs to it, and returns the message.
     #[track_caller]
     pub fn expect_error(&self, expected_code: &str) -> String {
-        let codes = ["usage", "conflict", "schema_version", "unavailable"];
+        let codes = ["usage", "conflict", "schema_version", "unavailable", "in_doubt"];
         let expected_status =
             codes.iter().position(|code| *code == expected_code).map_or(1, |n| n + 2);
         let error = &self.parse_json()["error"];

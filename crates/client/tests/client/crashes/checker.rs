@@ -4,7 +4,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use anabranch_client::{ErrorCode, Result, RootHash};
+use anabranch_client::{Error, ErrorCode, Result, RootHash};
 use itertools::Itertools;
 
 use super::host::{Contents, Fault, Host, NEIGHBOR, VICTIM};
@@ -88,7 +88,8 @@ impl Scenario<'_> {
         let mut host = (self.prepare)(seed);
         let result = host.run_with_fault(fault, step, self.operation);
         if let (Err(error), Fault::FullDisk | Fault::FailedSync) = (&result, fault) {
-            assert_eq!(error.get_code(), ErrorCode::DiskFull, "{error}");
+            let cause = if let Error::InDoubt(cause) = error { cause } else { error };
+            assert_eq!(cause.get_code(), ErrorCode::DiskFull, "{error}");
         }
         // Nothing that the victim still needs may be unpinned while it is down.
         if host.remote.shares_store && seed.is_multiple_of(2) {

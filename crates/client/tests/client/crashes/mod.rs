@@ -2,6 +2,7 @@
 
 pub mod checker;
 mod host;
+mod identity;
 mod pauses;
 mod random_histories;
 
@@ -232,6 +233,42 @@ fn claim_is_reported_as_lost_only_once_its_discard_is_durable() {
                 let is_in_doubt = status.claim_in_doubt.is_some();
                 assert!(code != ErrorCode::Conflict || !is_in_doubt, "{fault:?} at step {step}");
             }
+        }
+    });
+}
+
+#[test]
+fn failed_write_has_no_effect_unless_its_error_is_in_doubt() {
+    run_with_both_stores(|remote| {
+        for (commit_message, is_claim) in
+            [(None, false), (Some("edit"), false), (Some("edit"), true)]
+        {
+            let options = ScriptOptions { commit_message, is_claim, ..ScriptOptions::default() };
+            let write =
+                |host: &Host| host.open_clone(VICTIM)?.run_script(INCREMENT, options).map(drop);
+            let create_host = || {
+                let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+                host.create_clone(VICTIM).map(|_| host).unwrap()
+            };
+            let mut codes = Vec::new();
+            for step in 0..create_host().count_steps(write) {
+                for fault in [Fault::FullDisk, Fault::FailedSync] {
+                    let mut host = create_host();
+                    let code =
+                        host.run_with_fault(fault, step, write).err().map(|error| error.get_code());
+                    let victim = host.open_clone(VICTIM).unwrap();
+                    victim.sync();
+                    match (code, &*victim.query("SELECT view_count FROM issues")) {
+                        (None | Some(ErrorCode::InDoubt), "1, 1")
+                        | (Some(ErrorCode::DiskFull | ErrorCode::InDoubt), "0, 0") => {
+                            codes.extend(code)
+                        }
+                        outcome => panic!("{fault:?} at step {step} gave {outcome:?}"),
+                    }
+                }
+            }
+            assert!(codes.contains(&ErrorCode::InDoubt), "{codes:?}");
+            assert!(is_claim || codes.contains(&ErrorCode::DiskFull), "{codes:?}");
         }
     });
 }

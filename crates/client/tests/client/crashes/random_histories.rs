@@ -259,7 +259,10 @@ impl<'a> History<'a> {
         };
         if let Err(error) = &result {
             log.push(format!("    {error}"));
-            let is_fault = matches!(error.get_code(), ErrorCode::Io | ErrorCode::DiskFull);
+            let is_fault = matches!(
+                error.get_code(),
+                ErrorCode::Io | ErrorCode::DiskFull | ErrorCode::InDoubt
+            );
             let is_lost_claim = matches!(
                 error,
                 anabranch_client::Error::ClaimLost(_) | anabranch_client::Error::ClaimStale(_)

@@ -13,7 +13,7 @@ may be paused in. These options were compared on paper; only the chosen ones wer
 | Where the log lives | An append-only file for each branch; a tree keyed by entry index | The tree. A file needs its own lock, fsync, recovery, truncation and copying. A tree gets all of them from the chunk store, and branches share their common prefix. It costs rewriting about three nodes for each append |
 | Unpushed work | Row changes in a journal, applied in memory at each open; trees in a private store | Trees. The journal saves one fsync for each commit, but every later command pays for every pending commit, and imports need trees anyway |
 | Whether unpushed trees go in the shared store | One store is simpler | A private store. Otherwise a copied clone loses its unpushed commits to garbage collection, and so does a clone whose shared store is deleted |
-| Pins | A file that each sync rewrites; a hard link to the state file | The link. It costs no second fsync, follows a move, and dies with the directory |
+| Pins | A file that each sync rewrites; a hard link to the state file | The link. It costs no second fsync, follows a move, and dies with the directory. It proved wrong; see [leases.md](leases.md) |
 | Marking commits as in doubt | Treat every unpushed commit as in doubt; mark before sending | Mark. The other saves an fsync for each sync, but no `reset` would work offline |
 | Old commits | Checkpoints of trees; undoing entries | Undoing. Entries hold previous values anyway, for `show` and `revert`. Reading a commit costs time in proportion to its distance from the head |
 

@@ -60,9 +60,7 @@ impl Repository {
 
     /// Opens the clone in `directory`, or in the nearest directory above it that is a clone.
     pub fn open(directory: &Path, options: Options) -> Result<Self> {
-        let repository = Self::open_stores(directory, options, false)?;
-        try_register_clone(&repository, MissingChunkPolicy::Postpone)?;
-        Ok(repository)
+        Self::open_stores(directory, options, false)
     }
 
     /// Like [`Repository::open`], but creates an empty store in place of a deleted one, so that

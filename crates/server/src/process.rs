@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -70,7 +71,7 @@ fn raise_open_file_limit() {
 }
 
 fn lock_pid_file(path: &Path) -> Result<File> {
-    let file = File::options().write(true).create(true).truncate(false).open(path);
+    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path);
     let mut file = file.with_path("open", path)?;
     let deadline = Instant::now() + PID_LOCK_TIMEOUT;
     while file.try_lock().is_err() {

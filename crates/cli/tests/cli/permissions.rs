@@ -66,8 +66,12 @@ impl SharedHost {
         }
         let admin = self.sandbox.get_clone("admin");
         admin.run_json(&["pull"]);
-        for (key, numbers) in [("parity, id", [1, 2]), ("id", [2, 1])] {
-            admin.run_json(&["sql", &format!("ALTER TABLE t SET PRIMARY KEY ({key})")]);
+        for (version, key, numbers) in [(2, "parity, id", [1, 2]), (3, "id", [2, 1])] {
+            self.sandbox.write_file(
+                &format!("migrations/000{version}_key.sql"),
+                format!("ALTER TABLE t SET PRIMARY KEY ({key})"),
+            );
+            admin.run_json(&["migrate", "--from", "migrations"]);
             admin.run_json(&["push", "--upgrade"]);
             for number in numbers {
                 ["migrate", "sync", "verify"].iter().for_each(|command| drop(run(number, command)));
@@ -93,7 +97,7 @@ fn every_file_is_private_whatever_the_umask() {
     sandbox.set_variable("SETUP", format_setup_sql());
     sandbox.set_variable("ADDRESS", &anabranch_server::testing::create_addresses(1)[0]);
     let script = format!(
-        "set -e; umask 000; exec 3>&1 >&2
+        "set -e; umask 000; {{
          mkdir volume backup
          anabranch cluster init --data {CLUSTER_DIRECTORY} --addresses $ADDRESS --tls
          anabranch cluster up --data {CLUSTER_DIRECTORY}
@@ -101,15 +105,15 @@ fn every_file_is_private_whatever_the_umask() {
          export ANABRANCH_CA_FILE=$PWD/{CLUSTER_DIRECTORY}/ca.pem url=anabranch://$ADDRESS/tracker
          anabranch init a
          anabranch -C a sql \"$SETUP\" --commit setup
+         anabranch -C a sql 'ALTER TABLE t SET PRIMARY KEY (parity, id)'
          anabranch -C a remote add origin $url
          anabranch -C a push
          anabranch clone $url nested/b --store volume
-         anabranch -C nested/b sql 'ALTER TABLE t SET PRIMARY KEY (parity, id)'
          anabranch -C nested/b export t rows.csv
          anabranch -C nested/b gc
          anabranch backup $url backup
          anabranch cluster down --data {CLUSTER_DIRECTORY}
-         find * -perm /077 >&3"
+         }} >&2; find * -perm /077"
     );
     assert_eq!(sandbox.run_shell(&script).expect_success().stdout, "backup\nvolume\n");
 }

@@ -33,6 +33,7 @@ fn import_tree(
     }
 }
 
+/// Opens and uses a clone, which converts it.
 fn open_clone(process: &SimulatedFileSystem, name: &str) -> Result<Repository> {
     let options = Options {
         file_system: process.to_shared(),
@@ -40,7 +41,8 @@ fn open_clone(process: &SimulatedFileSystem, name: &str) -> Result<Repository> {
         retry_timeout: Some(Duration::ZERO),
         ..Options::default()
     };
-    Repository::open(&Path::new(ROOT).join(name), options)
+    let clone = Repository::open(&Path::new(ROOT).join(name), options)?;
+    clone.get_status().map(|_| clone)
 }
 
 #[test]

@@ -7,7 +7,9 @@ use anabranch_base::{Record, decode};
 use anabranch_store::{ChunkStore, GcOptions};
 use anabranch_table::SchemaVersion;
 
-use crate::storage::{CloneState, Stores, get_leased_version};
+use crate::storage::{
+    CloneState, MissingChunkPolicy, Stores, get_leased_version, try_register_clone,
+};
 use crate::sync::list_mirrors;
 use crate::upgrade::RunCache;
 use crate::{GarbageCollector, Repository, Result};
@@ -51,6 +53,7 @@ impl Repository {
     }
 
     fn collect_stores(&self, options: GcOptions, is_automatic: bool) -> Result<GarbageReport> {
+        try_register_clone(self, MissingChunkPolicy::Postpone)?;
         // The handles are temporary, because a view would keep the removed segments open.
         let (stores, lease_timeout) = (self.get_stores(), self.get_options().lease_timeout);
         if !options.dry_run {

@@ -28,7 +28,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum MissingChunkPolicy {
     Download,
-    /// Leaves the clone unregistered. Its remotes can then still be changed.
+    /// Leaves the clone unregistered.
     Postpone,
 }
 

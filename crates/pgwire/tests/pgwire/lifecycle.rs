@@ -195,3 +195,29 @@ async fn lone_write_before_a_flush_never_conflicts_and_blocks_nobody_for_long() 
     exchange_messages(&mut sockets[0], &sync, b'Z');
     assert_steps(&client, &[("SELECT view_count FROM issues ORDER BY id", "151, 7")]).await;
 }
+
+#[tokio::test]
+async fn write_whose_sync_fails_has_no_effect_or_an_unknown_resolution() {
+    for (sync_index, expected_sqlstate, expected_count) in [(0, "53100", "0"), (1, "08007", "1")] {
+        let process = anabranch_store::SimulatedFileSystem::new(0);
+        let options = Options { file_system: process.to_shared(), ..Options::default() };
+        let repository = Repository::init("/clone".as_ref(), None, options).unwrap();
+        let options =
+            ServerOptions { password: PASSWORD, certificate: None, max_connection_count: 1 };
+        let server =
+            TestServer::serve_clone(repository, tempfile::tempdir().unwrap().into(), options);
+        let client = server.connect().await;
+        client.batch_execute("CREATE TABLE t (id INTEGER PRIMARY KEY)").await.unwrap();
+        let (hooked, failing_count) = (process.clone(), process.get_sync_count() + sync_index);
+        process.set_operation_hook(move || {
+            if hooked.get_sync_count() == failing_count {
+                hooked.fail_next_sync();
+            }
+        });
+        assert_eq!(
+            get_sqlstate(client.batch_execute("INSERT INTO t VALUES (1)").await),
+            expected_sqlstate
+        );
+        assert_eq!(query_text(&client, "SELECT count(*) FROM t").await, expected_count);
+    }
+}

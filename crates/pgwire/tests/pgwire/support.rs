@@ -73,7 +73,7 @@ impl TestServer {
         *self = Self::serve_clone(repository, Arc::clone(&self.directory), options);
     }
 
-    fn serve_clone(
+    pub fn serve_clone(
         repository: Repository,
         directory: Arc<TempDir>,
         options: ServerOptions,

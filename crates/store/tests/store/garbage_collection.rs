@@ -65,10 +65,8 @@ fn pin_survives_a_move_with_its_store_and_ends_with_its_file() {
 
 #[test]
 fn pin_on_another_file_system_ends_with_its_path() {
-    let (directory, Ok(other)) = (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm"))
-    else {
-        return println!("skipped: /dev/shm is not available");
-    };
+    let (directory, other) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
     let store = DiskStore::create(Arc::new(OsFileSystem), directory.path()).unwrap();
     let root = put_tree(&store, create_leaves(0..8, 100));
     let state_file =

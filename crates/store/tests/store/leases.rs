@@ -219,3 +219,28 @@ fn damaged_lease_keeps_its_chunks_until_the_timeout() {
         assert_eq!(collect(&process).bytes_after, 0, "offset {offset}");
     }
 }
+
+#[test]
+fn version_1_path_pin_keeps_everything_until_the_timeout_unless_it_leads_to_its_clone() {
+    // Release 0.1.0 wrote this pin.
+    const ID: &str = "7cbfcd25696ea3ea4045287a477e2e63c5dd6ff9a4189328489a02f1c52bbf98";
+    const PIN: &[u8] =
+        b"\x12\xa9\xf1\xfc\xa0\xe8\xdd\x74ABpp\x01\0\0\0\x1f\0\0\0/dev/shm/clone/.anabranch/state";
+    let own_id = ID.parse::<ChunkHash>().unwrap().0;
+    for visible_id in [None, Some([7; 32]), Some(own_id)] {
+        let process = SimulatedFileSystem::new(0);
+        let root = put_tree(&create_store(&process), create_leaves(0..8, 100));
+        process.write_file_atomically(format!("/store/pins/{ID}.path").as_ref(), PIN).unwrap();
+        if let Some(id) = visible_id {
+            let (path, roots) =
+                (Path::new("/dev/shm/clone/.anabranch/state"), (id == own_id).then_some(root));
+            process.create_directory_all(path.parent().unwrap()).unwrap();
+            let payload = [&[1], &id[..]].concat();
+            StateFile::create(process.to_shared(), path, roots.as_slice(), &payload).unwrap();
+        }
+        collect(&process);
+        assert_eq!(read_leaves(&open_store(&process), &root).unwrap().len(), 8);
+        process.advance_time(DEFAULT_LEASE_TIMEOUT);
+        assert_eq!(collect(&process).bytes_after > 0, visible_id == Some(own_id));
+    }
+}

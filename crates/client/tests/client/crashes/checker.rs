@@ -95,6 +95,12 @@ impl Scenario<'_> {
         if host.remote.shares_store && seed.is_multiple_of(2) {
             host.open_clone(NEIGHBOR)?.collect_garbage(false)?;
         }
+        // Only a clone whose creation was interrupted may need the remote to be readable.
+        if expected.before.is_some() || result.is_ok() {
+            let victim = host.open_clone(VICTIM)?;
+            victim.get_status()?;
+            assert_eq!(victim.get_bytes_received(), 0, "the clone had to repair itself");
+        }
         let contents = host.read_contents(VICTIM)?;
         let is_unchanged = result.is_err() && contents == expected.before;
         assert!(is_unchanged || contents == expected.after, "{result:?} left {contents:?}");

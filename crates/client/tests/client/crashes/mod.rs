@@ -2,7 +2,6 @@
 
 pub mod checker;
 mod host;
-mod identity;
 mod pauses;
 mod random_histories;
 
@@ -270,5 +269,26 @@ fn failed_write_has_no_effect_unless_its_error_is_in_doubt() {
             assert!(codes.contains(&ErrorCode::InDoubt), "{codes:?}");
             assert!(is_claim || codes.contains(&ErrorCode::DiskFull), "{codes:?}");
         }
+    });
+}
+
+#[test]
+fn lease_adds_no_sync_to_a_read_a_commit_or_a_pull() {
+    run_with_both_stores(|remote| {
+        let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        host.create_clone(VICTIM).unwrap().commit_sql(INCREMENT);
+        host.open_clone(VICTIM).unwrap().sync();
+        let neighbor = host.open_clone(NEIGHBOR).unwrap();
+        neighbor.commit_sql(INCREMENT);
+        neighbor.push(PushOptions::default()).unwrap();
+        let count_syncs = |operation: fn(TestClone)| {
+            let host = host.spawn_process();
+            host.process.advance_time(std::time::Duration::from_hours(1));
+            operation(host.open_clone(VICTIM).unwrap());
+            host.process.get_sync_count()
+        };
+        assert_eq!(count_syncs(|clone| _ = clone.query("SELECT * FROM issues")), 0);
+        assert_eq!(count_syncs(|clone| _ = clone.try_pull().unwrap()), 2);
+        assert_eq!(count_syncs(|clone| _ = clone.commit_sql(INCREMENT)), 2);
     });
 }

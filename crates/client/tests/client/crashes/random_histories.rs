@@ -337,7 +337,9 @@ impl<'a> History<'a> {
             host.process.remove_file(&references.join(name)).unwrap();
         }
         host.open_clone(directory).unwrap().collect_garbage(false).unwrap();
-        host.open_clone(directory).unwrap().verify().unwrap();
+        let clone = host.open_clone(directory).unwrap();
+        clone.verify().unwrap();
+        assert_eq!(clone.get_bytes_received(), 0, "the clone had to repair itself");
     }
 
     fn check_convergence(&self) {

@@ -152,6 +152,23 @@ fn a_node_replays_its_log_and_takes_the_pending_work_of_every_clone() {
 }
 
 #[test]
+fn a_claim_in_doubt_keeps_its_guard() {
+    for fixture in Fixture::unpack_all() {
+        let (url, _node) = fixture.start_node();
+        fixture.sandbox.run_json(&["clone", &url, "node"]);
+        // This equal value would merge with an ordinary commit.
+        let update = "UPDATE issues SET owner = 'claimant'";
+        fixture.verify_clone("node").run_json(&["sql", update, "--commit", "Take", "--push"]);
+        let claimant = fixture.verify_clone("claimant");
+        claimant.run_json(&["remote", "set-url", "origin", &url]);
+        claimant.expect_error(&["sync"], "conflict");
+        assert!(claimant.run_json(&["status"])["claim_in_doubt"].is_null());
+        claimant.run_json(&["sync"]);
+        assert_eq!(query_csv(&claimant, "SELECT message FROM anabranch_log WHERE claim"), "Take");
+    }
+}
+
+#[test]
 fn a_backup_restores_with_its_history() {
     for fixture in Fixture::unpack_all() {
         let sandbox = Sandbox::with_cluster(1);

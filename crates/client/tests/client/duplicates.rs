@@ -205,3 +205,20 @@ fn concurrent_insert_is_no_duplicate_of_an_edited_row() {
     editor.sync();
     assert_fails(other.try_sync(), ErrorCode::Conflict);
 }
+
+#[test]
+fn revert_of_either_insert_removes_one_row() {
+    let (remote, clones) = start_rekeyed::<3>();
+    let inserts = clones.each_ref().map(|clone| clone.commit_sql(INSERT));
+    // The last row moves twice: in its clone, and then on the remote.
+    clones[0].sync();
+    clones[2].try_pull().unwrap();
+    assert_converged(&remote, &clones.each_ref());
+    for insert in inserts {
+        let revert = clones[0].revert(&insert.to_string()).unwrap().unwrap();
+        assert_converged(&remote, &clones.each_ref());
+        assert_eq!(clones[1].query(COUNT_QUERY), "x|2|1");
+        clones[0].revert(&revert.to_string()).unwrap().unwrap();
+        assert_eq!(clones[0].query(COUNT_QUERY), "x|3|1");
+    }
+}

@@ -6,6 +6,7 @@ mod cost;
 mod fixture;
 mod hostile;
 mod large;
+mod legacy_writes;
 mod moves;
 mod oracle;
 mod simulation;

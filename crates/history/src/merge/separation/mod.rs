@@ -19,7 +19,7 @@ use super::row::RowMerger;
 use crate::stamp::find_heads;
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
-    Entry, History, MergeOutcome, MergeRequest, Parent, Result, RowWrite, TableWrites, Timeline,
+    Entry, History, MergeOutcome, MergeRequest, Parent, Result, RowWrite, Timeline,
 };
 
 /// The number of rows that one separating commit moves at most.
@@ -133,12 +133,7 @@ pub(super) fn create_commits(
     moves.into_iter().chunks(MAX_MOVE_COUNT).into_iter().map(create_commit).collect()
 }
 
-fn create_changeset(version: SchemaVersion, mut writes: Vec<(RowId, RowWrite)>) -> Changeset {
-    writes.sort_by(|left, right| left.0.cmp(&right.0));
-    debug_assert!(writes.is_sorted_by(|left, right| left.0 < right.0), "a row is moved twice");
-    let tables = writes.into_iter().chunk_by(|(row, _)| row.table);
-    let tables = tables
-        .into_iter()
-        .map(|(table, writes)| (table, TableWrites::Rows(writes.map(|it| it.1).collect())));
-    Changeset { version, tables: tables.collect() }
+fn create_changeset(version: SchemaVersion, writes: Vec<(RowId, RowWrite)>) -> Changeset {
+    debug_assert!(writes.iter().map(|(row, _)| row).all_unique(), "a row is moved twice");
+    Changeset::from_rows(version, &writes.into_iter().collect())
 }

@@ -1,0 +1,57 @@
+//! Writes of release 0.1.0 merge with each other as they did, so that its histories keep their rows.
+
+use anabranch_history::{Commit, CommitContent, ConflictKind, Push, TableWrites, WriteKind};
+
+use crate::fixture::Database;
+
+fn create_commit(database: &Database, sql: &str, kind: WriteKind, nonce: u64) -> Commit {
+    let mut content = CommitContent { nonce, ..CommitContent::clone(&database.commit(sql)) };
+    let TableWrites::Rows(writes) = &mut content.changesets[0].tables[0].1 else { unreachable!() };
+    writes[0].kind = kind;
+    Commit::new(content)
+}
+
+#[test]
+fn only_a_new_delete_conflicts_after_a_reinsert() {
+    for (kind, expected) in
+        [(WriteKind::LegacyEdit, vec![]), (WriteKind::Edit, vec![ConflictKind::Existence])]
+    {
+        let insert = "INSERT INTO t VALUES (1, 0)";
+        let start =
+            Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER NOT NULL MERGE SUM)")
+                .execute(insert);
+        let reinserted =
+            start.merge(create_commit(&start, "DELETE FROM t", kind, 1)).execute(insert);
+        let update = create_commit(&start, "UPDATE t SET n = 1", kind, 2);
+        assert_eq!(reinserted.list_conflict_kinds(&[update]), expected);
+    }
+}
+
+#[test]
+fn identical_inserts_are_one_row_only_if_both_are_legacy_writes() {
+    use WriteKind::{Edit, LegacyEdit};
+    for (kinds, expected) in
+        [([LegacyEdit, LegacyEdit], 1), ([LegacyEdit, Edit], 2), ([Edit, LegacyEdit], 2)]
+    {
+        let remote =
+            Database::new("CREATE TABLE t (id UUID, n INTEGER, CONTENT KEY id ON DUPLICATE KEEP)");
+        let pushes = [0, 1].map(|index| Push {
+            commits: vec![create_commit(
+                &remote,
+                "INSERT INTO t (n) VALUES (1)",
+                kinds[index],
+                index as u64,
+            )],
+            ..Push::default()
+        });
+        let outcome = remote.history.merge_pushes(
+            &remote.branch,
+            &remote.build_write_index(),
+            &pushes,
+            None,
+            0,
+        );
+        assert_eq!(outcome.branch.get_end_position(), 1 + expected);
+        assert_eq!(remote.history.get_head(&outcome.branch).unwrap().count_rows(), expected);
+    }
+}

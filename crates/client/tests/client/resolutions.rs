@@ -1,6 +1,6 @@
 //! Choosing a side changes the conflicting writes and no others, at every schema version.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, Side};
+use anabranch_client::{ConflictPolicy, ErrorCode, ScriptOptions, Side};
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
 use crate::support::{Remote, assert_converged, assert_fails};
@@ -236,5 +236,21 @@ fn uncommitted_and_carried_changes_are_resolved_one_row_at_a_time() {
         clone.commit("edits").unwrap();
         assert_converged(&remote, &[&clone, &other]);
         assert_eq!(other.query("SELECT title, status FROM issues"), "T|edited, O|edited");
+    }
+}
+
+#[test]
+fn only_a_claim_keeps_a_counter_exact_when_two_clones_delete_one_comment() {
+    const DELETE: &str = "DELETE FROM comments WHERE id = 'c'; UPDATE issues SET total = total - 1";
+    for (is_claim, expected) in [(false, "-1"), (true, "0")] {
+        let remote =
+            Remote::start(&[ISSUES], &format!("{ISSUE}; INSERT INTO comments VALUES ('c', '1')"));
+        let clones = ["a", "b"].map(|name| remote.create_clone(name));
+        let options =
+            || ScriptOptions { commit_message: Some(""), is_claim, expected_row_count: Some(1) };
+        let results = clones.each_ref().map(|clone| clone.run_script(DELETE, options()).is_ok());
+        assert_eq!(results, [true, !is_claim]);
+        assert_converged(&remote, &clones.each_ref());
+        assert_eq!(clones[0].query("SELECT total FROM issues"), expected);
     }
 }

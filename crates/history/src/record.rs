@@ -20,7 +20,7 @@ use crate::{
 pub const BULK_ROW_COUNT: usize = 10_000;
 
 /// A change of more bytes than this in one table is stored as a pair of trees.
-const BULK_BYTE_COUNT: usize = 4 << 20;
+pub(crate) const BULK_BYTE_COUNT: usize = 4 << 20;
 
 /// Returns whether the difference between two trees is too large to list.
 pub(crate) fn is_bulk_difference(history: &History, before: &Tree, after: &Tree) -> Result<bool> {

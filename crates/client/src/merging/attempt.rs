@@ -321,7 +321,8 @@ impl Merging<'_> {
     fn add_own_commit(&self, stage: &Stage, commits: &mut Vec<Commit>) -> Result<Commit> {
         let head = self.update.get_head();
         let header = self.signature.describe_commit(head, stage.kind, &stage.message);
-        let content = self.resolutions[stage.index].to_commit_content(header);
+        let mut content = self.resolutions[stage.index].to_commit_content(header);
+        self.update.get_history().compact_amendments(head, &mut content.amendments)?;
         // A resolution below the clone's unpublished migrations must be pushable before them.
         let written = content.list_affected_changesets().map(|changeset| changeset.version);
         let versions = commits.iter().map(Commit::get_required_version).chain(written);

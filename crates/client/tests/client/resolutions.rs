@@ -254,3 +254,23 @@ fn only_a_claim_keeps_a_counter_exact_when_two_clones_delete_one_comment() {
         assert_eq!(clones[0].query("SELECT total FROM issues"), expected);
     }
 }
+
+#[test]
+fn resolution_of_a_bulk_commit_is_delivered_even_if_its_rows_exceed_a_message() {
+    for (side, expected) in [(Side::Ours, "100|1048576"), (Side::Theirs, "100|1")] {
+        let remote = Remote::start(
+            &["CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB, title TEXT NOT NULL)"],
+            "INSERT INTO t WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 100) SELECT n, NULL, 'a' FROM s",
+        );
+        let (other, clone) = (remote.create_clone("other"), remote.create_clone("clone"));
+        other.commit_sql("UPDATE t SET body = x'01', title = 'b'");
+        other.sync();
+        clone.commit_sql("UPDATE t SET body = zeroblob(1048576)");
+        clone.repository.sync(None, ConflictPolicy::Choose(side)).unwrap();
+        assert_converged(&remote, &[&clone, &other]);
+        assert_eq!(
+            other.query("SELECT count(*), length(body) FROM t WHERE title = 'b' GROUP BY 2"),
+            expected
+        );
+    }
+}

@@ -325,6 +325,9 @@ impl Validator<'_> {
             });
             return scan.map(drop);
         }
+        // The tree of an amendment can have a few rows of a large table.
+        let known_valid =
+            if tree.len() < known_valid.len() / 2 { &Tree::default() } else { known_valid };
         let rows = known_valid.diff(nodes, tree).filter_map_ok(|it| Some((Key(it.key), it.after?)));
         visit_batches(list_batches(rows, |(_, row)| row.len()), |batch| {
             batch?.iter().try_for_each(|(key, row)| validate_encoded_row(table, key, row, true))

@@ -5,6 +5,7 @@
 //! undone in turn. A write that supersedes both sides is used where that is equivalent and cheaper,
 //! and where the losing write is at a retired version.
 
+use anabranch_base::encode;
 use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
 
 use super::causes::CauseSearch;
@@ -13,6 +14,7 @@ use super::{ConflictedMerge, Resolution, Side};
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{index_commits, visit_entries};
+use crate::record::BULK_BYTE_COUNT;
 use crate::{AmendmentKind, CommitKind, Conflict, ConflictKind, Result};
 
 /// Adds to `resolution` what makes `winner` win `conflicts`, as far as that is possible.
@@ -67,8 +69,9 @@ enum Decision {
 impl Choice<'_> {
     fn resolve(&self, resolution: &mut Resolution, conflicts: &[Conflict]) -> Result<()> {
         let (mut undone, mut superseded, mut untraced) = (Vec::new(), Vec::new(), Vec::new());
+        let mut byte_budget = BULK_BYTE_COUNT;
         for conflict in conflicts {
-            match self.decide_conflict(conflict)? {
+            match self.decide_conflict(conflict, &mut byte_budget)? {
                 Decision::Undo(writes) => {
                     // An update that an earlier round made must not outlive the row beneath it.
                     if !writes.iter().all(SideWrite::is_update) {
@@ -99,24 +102,27 @@ impl Choice<'_> {
         Ok(())
     }
 
-    fn decide_conflict(&self, conflict: &Conflict) -> Result<Decision> {
+    /// Superseding writes cannot be stored as trees, so `byte_budget` limits the avoidable ones.
+    fn decide_conflict(&self, conflict: &Conflict, byte_budget: &mut usize) -> Result<Decision> {
         if !conflict.consequences.is_empty() && self.winner == self.merge.incoming_side {
             return Ok(Decision::AcceptConsequences);
         }
         let losing = self.list_conflicting_writes(self.winner.to_opposite(), conflict)?;
         if self.winner == Side::Ours {
             let winning = self.list_conflicting_writes(self.winner, conflict)?;
+            let lengths = winning.iter().map(|write| encode(&(&write.row, &write.delta)).len());
+            *byte_budget = byte_budget.saturating_sub(lengths.sum());
+            let prefers_write = self.is_private && (*byte_budget > 0 || losing.is_empty());
             match conflict.kind {
-                // Retracting their insert would also discard its cells that do not conflict.
                 ConflictKind::Cell
-                    if (self.is_private || !losing.iter().all(SideWrite::is_update))
+                    if (prefers_write || self.has_other_cells(conflict, &losing, &winning)?)
                         && winning.iter().all(|write| write.is_own)
                         && !self.has_counter(conflict)? =>
                 {
                     return Ok(Decision::Supersede);
                 }
                 ConflictKind::Existence
-                    if self.is_private && self.is_removed(conflict, &winning)? =>
+                    if prefers_write && self.is_removed(conflict, &winning)? =>
                 {
                     return Ok(Decision::Supersede);
                 }
@@ -130,6 +136,21 @@ impl Choice<'_> {
             }
         }
         Ok(if losing.is_empty() { Decision::SearchCauses } else { Decision::Undo(losing) })
+    }
+
+    /// Returns whether undoing the `losing` writes would change cells that do not conflict. Without
+    /// rules, two inserts at one version have no such cell.
+    fn has_other_cells(
+        &self,
+        conflict: &Conflict,
+        losing: &[SideWrite],
+        winning: &[SideWrite],
+    ) -> Result<bool> {
+        let table = get_table(&self.merged_rows.schema, conflict.rows[0].table)?;
+        let is_insert = |write: &SideWrite| write.version == self.version && !write.is_update();
+        let are_plain_inserts = [losing, winning].iter().all(|writes| writes.iter().any(is_insert))
+            && table.columns.iter().all(|column| column.merge_rule.is_none());
+        Ok(!losing.iter().all(SideWrite::is_update) && !are_plain_inserts)
     }
 
     fn has_counter(&self, conflict: &Conflict) -> Result<bool> {
@@ -214,6 +235,9 @@ impl Choice<'_> {
         } else {
             for conflict in conflicts {
                 targets.extend(self.list_cells(conflict)?);
+                let new_rows =
+                    conflict.rows.iter().skip(1).filter(|_| conflict.kind == ConflictKind::Moved);
+                targets.extend(new_rows.map(|row| Cells { row: row.clone(), columns: None }));
             }
         }
         let oldest_version = branch.first_live_version.max(SchemaVersion(1));

@@ -7,6 +7,7 @@
 
 mod causes;
 mod choice;
+mod compaction;
 mod sides;
 mod writes;
 
@@ -99,11 +100,8 @@ impl History {
         header: &CommitContent,
         winner: Side,
     ) -> Result<MergeOutcome> {
-        let mut resolution = Resolution::default();
+        let (mut resolution, mut commit) = (Resolution::default(), None);
         loop {
-            let content =
-                (!resolution.is_empty()).then(|| resolution.to_commit_content(header.clone()));
-            let commit = content.map(Commit::new);
             let commits = &[request.commits, commit.as_slice()].concat();
             let request = MergeRequest {
                 commits,
@@ -127,6 +125,9 @@ impl History {
             if !resolution.choose_side(&merge, &conflicted.conflicts, winner)? {
                 return Ok(outcome);
             }
+            let mut content = resolution.to_commit_content(header.clone());
+            self.compact_amendments(merge.merged, &mut content.amendments)?;
+            commit = Some(Commit::new(content));
         }
     }
 }

@@ -407,7 +407,8 @@ impl Replica {
             };
             let mut resolving_commit = None;
             if !resolver.resolution.is_empty() {
-                let content = resolver.resolution.to_commit_content(content.clone());
+                let mut content = resolver.resolution.to_commit_content(content.clone());
+                history.compact_amendments(&checker.empty_branch, &mut content.amendments)?;
                 let writes = checker.convert_resolving_writes(&content);
                 let commit = create_commit(checker, content, &numbers, writes);
                 resolving_commit = Some(commit.id());

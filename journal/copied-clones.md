@@ -18,10 +18,13 @@ These were compared by reasoning, and only the last was built.
 | A random token that each sync replaces | Contacts are not replicated at once, so a node failure would look like a fork. A fetch would have to write the state |
 | **A new ID on any doubt, with a list of former IDs** | Up to 16 former IDs in each request |
 
-Some differences prove a copy: the inode, its birth time, the modification time of a file that Anabranch never writes, and
+Some differences prove a copy: the state file's birth time (or else its inode number), the modification time of a file that Anabranch never writes, and
 the machine ID after a boot. The clone then starts afresh. Others happen to originals too: the boot ID, the device number,
 and the change time, which `chown -R` sets on each start of a Kubernetes pod. The clone then takes a new ID and sends the former
 one with its last generation. The remote removes the former record unless it has seen a later generation under it.
+
+The inode number first counted as proof everywhere. A restarted container on an unprivileged overlay mount then got a second
+record, because only the birth time survives that mount.
 
 The push epoch stays under the first ID. A request from before a reboot can still wait in a paused node, and only a settlement
 under its ID excludes it.

@@ -51,6 +51,10 @@ edit of a discarded one. A handle now also compares the record's checksum and th
 compares the change times of two files that Anabranch never modifies, one in the clone and one in the store, and reopens its
 stores if either differs.
 
+A restore in place also leaves newer references beside older segments. The first version noticed that only through a clone's own
+lease, so every clone verified the whole store, and a new clone trusted a dangling mirror. The store now records the change time
+under which its references were last verified.
+
 A test expected a clone with an expired lease to fail offline. It did not: the repair rewound the store's mirror. The test now
 removes the mirror too.
 

@@ -53,7 +53,11 @@ fn remove_caches(stores: &Stores) -> Result<()> {
 
 /// Removes them if any lacks a chunk. This reads the whole store.
 pub(crate) fn remove_damaged_caches(stores: &Stores) -> Result<()> {
-    if stores.shared.verify(&[], None)?.is_intact() { Ok(()) } else { remove_caches(stores) }
+    let fingerprint = stores.shared.find_unverified_fingerprint()?;
+    if !stores.shared.verify(&[], None)?.is_intact() {
+        remove_caches(stores)?;
+    }
+    Ok(fingerprint.map_or(Ok(()), |it| stores.shared.write_verified_fingerprint(it))?)
 }
 
 /// Returns whether the shared store has every chunk that `state` needs there. They then stay for as

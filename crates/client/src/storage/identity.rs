@@ -79,8 +79,14 @@ impl Location {
                 // The containers of one machine have different machine IDs but one boot ID.
                 let is_other_machine = fingerprint.boot_id != current.boot_id
                     && machine_id.zip(current_machine_id).is_some_and(|(old, new)| old != new);
+                let (old, new) = (fingerprint.state_file, current.state_file);
+                // An unprivileged overlay mount gives the same file another inode number.
+                let is_other_file = match old.birth_time.zip(new.birth_time) {
+                    Some((old_time, new_time)) => old_time != new_time,
+                    None => old.inode != new.inode,
+                };
                 is_other_machine
-                    || !fingerprint.state_file.has_same_inode(&current.state_file)
+                    || is_other_file
                     || fingerprint.modification_time != current.modification_time
             }
         }

@@ -49,8 +49,8 @@ pub(crate) fn register_clone(
         LeaseStatus::Absent if stores.shared.has_version_1_pin(state_file)? => {}
         LeaseStatus::Absent | LeaseStatus::StoreOverwritten => {
             // If the clone is where it was, then it is the store that has changed.
-            if status == LeaseStatus::StoreOverwritten
-                || state.location.matches(&lock.fingerprints.clone)
+            if status == LeaseStatus::Absent && state.location.matches(&lock.fingerprints.clone)
+                || stores.shared.find_unverified_fingerprint()?.is_some()
             {
                 if policy == MissingChunkPolicy::Postpone {
                     return Ok(stored);

@@ -9,6 +9,7 @@ use anabranch_table::SchemaVersion;
 
 use super::remote::open_client;
 use super::{DEFAULT_REMOTE, Mirror, Mirrors, RemoteBranch, VersionRange};
+use crate::maintenance::remove_damaged_caches;
 use crate::storage::{BranchState, RemoteConfig, Stores, Upstream};
 use crate::upgrade::RunCache;
 use crate::{Error, Options, Repository, Result};
@@ -51,6 +52,9 @@ impl Repository {
 
         let stores = Self::create_stores(directory, request.store_directory, &options)?;
         let _guards = stores.begin_write()?;
+        if stores.shared.find_unverified_fingerprint()?.is_some() {
+            remove_damaged_caches(&stores)?;
+        }
         let mirror = fetch_version(&stores, &options, &mut remote, version)?;
         let mut branch =
             BranchState::from_published(&mirror.branch, mirror.hash, Some(remote.upstream.clone()));

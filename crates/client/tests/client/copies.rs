@@ -177,3 +177,16 @@ fn clone_in_another_container_keeps_its_data_until_its_lease_expires_and_then_re
     idle.sync();
     assert_eq!(remote.create_clone("new").query(ISSUE_IDS), "a, b, pending");
 }
+
+#[test]
+fn new_clone_ignores_a_mirror_whose_chunks_a_restore_has_removed() {
+    let remote = start_remote();
+    let (store, snapshot) = (remote.get_store_directory().unwrap(), remote.get_path("snapshot"));
+    remote.create_clone("first");
+    copy_directory(&store, &snapshot);
+    remote.upgrade_to(2).sync();
+    Restore::InPlace.run(&snapshot, &store);
+    let clone = remote.create_clone("new");
+    assert_eq!(clone.query(EVENT_COUNT), "3002");
+    clone.verify().unwrap();
+}

@@ -16,17 +16,14 @@ use std::time::Duration;
 use super::file_name::{decode_name, encode_name};
 use super::{DiskStore, PINS_DIRECTORY};
 use crate::envelope::{self, Magic};
-use crate::error::{ignore_kind, ignore_not_found};
-use crate::file_system::create_file_atomically;
-use crate::{
-    ChunkHash, FileIdentity, FileMetadata, IoResultExt, Lock, Result, StateFile, StoreError,
-};
+use crate::error::ignore_not_found;
+use crate::{ChunkHash, FileMetadata, IoResultExt, Lock, Result, StateFile, StoreError};
 
 const PATH_MAGIC: Magic = *b"ABpp";
 const PATH_VERSION: u32 = 2;
 const PATH_EXTENSION: &str = "path";
 /// A pin without a path, which stops the collectors that know no leases. It is never modified.
-const SENTINEL_FILE: &str = "sentinel.path";
+pub(super) const SENTINEL_FILE: &str = "sentinel.path";
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A registered pin.
@@ -36,24 +33,6 @@ pub struct Pin {
     pub id: String,
     /// Whether its state file may still exist. Garbage collection removes dead pins.
     pub is_alive: bool,
-}
-
-/// Changes when another program replaces or overwrites the files of a store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct StoreFingerprint {
-    identity: FileIdentity,
-    change_time: i64,
-}
-
-impl StoreFingerprint {
-    /// Returns whether the store is the same as when it had the fingerprint `old`.
-    pub(super) fn matches(&self, old: &Self) -> bool {
-        self.identity.has_same_inode(&old.identity) && self.change_time == old.change_time
-    }
-
-    pub(super) fn is_overwrite_of(&self, old: &Self) -> bool {
-        self.identity.has_same_inode(&old.identity) && self.change_time != old.change_time
-    }
 }
 
 /// One file in the pin directory. Format version 1 can have several for one ID.
@@ -141,26 +120,6 @@ impl DiskStore {
             is_state_file(path) || holds_absolute_path(path) && is_pinned_clone(path, state_file)
         };
         Ok(paths.filter(is_own_pin).collect())
-    }
-
-    /// Returns the fingerprint, which a store has from its first lease on.
-    pub fn read_fingerprint(&self) -> Result<Option<StoreFingerprint>> {
-        let metadata = self.get_optional_metadata(&self.get_sentinel_path())?;
-        Ok(metadata.map(|FileMetadata { identity, change_time, .. }| StoreFingerprint {
-            identity,
-            change_time,
-        }))
-    }
-
-    /// Durably creates the sentinel, unless it exists.
-    pub(super) fn create_sentinel(&self) -> Result<()> {
-        if self.read_fingerprint()?.is_none() {
-            let path = self.get_sentinel_path();
-            let record = envelope::encode_version(PATH_MAGIC, PATH_VERSION, &[]);
-            let result = create_file_atomically(&*self.shared.file_system, &path, &[(0, &record)]);
-            ignore_kind(std::io::ErrorKind::AlreadyExists, result).with_path("create", &path)?;
-        }
-        self.sync_subdirectory(PINS_DIRECTORY)
     }
 
     /// Returns the references of a pin, including those that a power loss can restore.
@@ -269,10 +228,6 @@ impl DiskStore {
         Ok(path.with_extension(PATH_EXTENSION))
     }
 
-    fn get_sentinel_path(&self) -> PathBuf {
-        self.directory().join(PINS_DIRECTORY).join(SENTINEL_FILE)
-    }
-
     fn lock_pin(&self, id: &str, timeout: Duration) -> Result<Option<Lock>> {
         self.lock_with_timeout(&format!("\0pin {id}"), timeout)
     }
@@ -280,6 +235,10 @@ impl DiskStore {
     pub(super) fn get_optional_metadata(&self, path: &Path) -> Result<Option<FileMetadata>> {
         self.shared.file_system.find_metadata(path).with_path("stat", path)
     }
+}
+
+pub(super) fn encode_sentinel() -> Vec<u8> {
+    envelope::encode_version(PATH_MAGIC, PATH_VERSION, &[])
 }
 
 /// Returns the path from `directory` to `target`, or `target` if there is no lexical one.

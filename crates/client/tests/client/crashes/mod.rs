@@ -2,6 +2,7 @@
 
 pub mod checker;
 mod host;
+mod identity;
 mod pauses;
 mod random_histories;
 

@@ -70,7 +70,7 @@ pub enum LeaseStatus {
     Inherited,
     /// Check the chunks first, because no lease has all the roots.
     Absent,
-    /// Check the store's references too, because its files may have been overwritten by older ones.
+    /// Check the chunks first, because the store's files may have been overwritten by older ones.
     StoreOverwritten,
 }
 
@@ -115,13 +115,13 @@ impl<'a> Lease<'a> {
     /// be durable. Other users of the store read `payload` through [`DiskStore::read_lease_payloads`].
     pub fn acquire(self, roots: &[ChunkHash], payload: &[u8]) -> Result<()> {
         let (file_system, path) = (&self.store.shared.file_system, self.get_path());
-        self.store.create_sentinel()?;
+        let store_fingerprint = self.store.create_fingerprint()?;
         create_leases_directory(self.store)?;
         // A dead link of an earlier holder must not count for this one.
         remove_auxiliary_files(self.store, &path)?;
         let mut record = LeaseRecord {
             boot_id: file_system.get_boot_id(),
-            store_fingerprint: self.store.read_fingerprint()?,
+            store_fingerprint,
             roots: roots.to_vec(),
             payload: payload.to_vec(),
             ..LeaseRecord::default()

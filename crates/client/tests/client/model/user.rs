@@ -113,15 +113,9 @@ impl User<'_> {
             let result = match command.split(' ').collect_vec()[..] {
                 ["conflicts"] => self.resolve_conflicts(their_writes)?,
                 ["migrate"] => clone.migrate(MigrationSource::Remote, None).map(drop),
-                ["migrate", "--from-branch", name] => clone
-                    .migrate(
-                        {
-                            let _ = name;
-                            MigrationSource::Remote
-                        },
-                        None,
-                    )
-                    .map(drop),
+                ["migrate", "--from-branch", name] => {
+                    clone.migrate(MigrationSource::Branch(name), None).map(drop)
+                }
                 ["migrate", "abort"] => clone.abort_migration().map(drop),
                 ["push", "--upgrade"] => clone.push(SWITCH).map(drop),
                 ["pull"] => clone.pull(None, ConflictPolicy::Stop).map(drop),

@@ -71,6 +71,18 @@ System calls on files of one command on a shared store, counted with `strace -f`
 
 A clone's first command in each boot also acquires its lease and writes its state, with syncs. That was not timed.
 
+The test of whether a cached state is current, which starts each transaction, is now one `statx` and two small reads. In three
+alternating loops on a heavily loaded machine it took 3.5, 3.3 and 3.2 µs. A model of the former test, one read of a page and its
+decoding, took 1.7, 1.7 and 1.5 µs. One `statx` alone would do if change times were exact, but before Linux 6.13 they advance only
+once a tick.
+
+## Evidence that each part is needed
+
+| Removed | Failing tests in `crates/store/tests/store/leases.rs` |
+|---|---|
+| Holds | 4 of 9 |
+| Extending the lease before the write of the state | The crash at any step of an update |
+
 ## Log and delta files
 
 A store that keeps an entry log and delta files beside its trees needs no other mechanism. The payload of a lease is opaque to

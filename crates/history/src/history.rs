@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use anabranch_base::Record;
+use anabranch_base::{HASH_LENGTH, Record};
 use anabranch_migrate::{LineageMap, MigrationFile, Plan};
 use anabranch_table::{
     ChainHash, ColumnId, Row, RowId, Schema, SchemaVersion, Snapshot, TableId, TableSchema,
@@ -33,11 +33,20 @@ impl Record for VersionRecord {
     const FORMAT_VERSION: u8 = 1;
 }
 
-/// Decoded records and compiled plans. A chain hash determines both, whichever branch it is on.
+/// Decoded records and compiled plans. A chain hash determines neither, because it ignores the case
+/// of names, and two databases or clones may differ in that.
 #[derive(Default)]
 struct VersionCache {
-    records: Mutex<HashMap<ChainHash, Arc<VersionRecord>>>,
-    plans: Mutex<HashMap<ChainHash, Arc<Plan>>>,
+    records: Mutex<HashMap<RecordKey, Arc<VersionRecord>>>,
+    plans: Mutex<HashMap<ChainHash, Vec<CachedPlan>>>,
+}
+
+/// The root hash of the tree that holds a record, and its version.
+type RecordKey = ([u8; HASH_LENGTH], SchemaVersion);
+
+struct CachedPlan {
+    file: MigrationFile,
+    plan: Arc<Plan>,
 }
 
 /// Reads and derives [`Branch`] values. Cloning is cheap and shares the caches.
@@ -202,11 +211,17 @@ impl History {
     pub fn compile_applied_plan(&self, branch: &Branch, file: &MigrationFile) -> Result<Arc<Plan>> {
         let previous = self.get_schema(branch, SchemaVersion(file.version.0.saturating_sub(1)))?;
         let chain_hash = anabranch_migrate::compute_chain_hash(&previous.chain_hash, file)?;
-        if let Some(plan) = self.cache.plans.lock().get(&chain_hash) {
-            return Ok(Arc::clone(plan));
+        let is_match = |cached: &&CachedPlan| {
+            cached.file == *file && *cached.plan.previous_schema() == previous
+        };
+        if let Some(cached) =
+            self.cache.plans.lock().get(&chain_hash).into_iter().flatten().find(is_match)
+        {
+            return Ok(Arc::clone(&cached.plan));
         }
         let plan = Arc::new(Plan::compile_applied(&previous, file)?);
-        self.cache.plans.lock().insert(chain_hash, Arc::clone(&plan));
+        let cached = CachedPlan { file: file.clone(), plan: Arc::clone(&plan) };
+        self.cache.plans.lock().entry(chain_hash).or_default().push(cached);
         Ok(plan)
     }
 
@@ -215,12 +230,12 @@ impl History {
         branch: &Branch,
         version: SchemaVersion,
     ) -> Result<Arc<VersionRecord>> {
-        let info = branch.get_version_info(version).ok_or(HistoryError::VersionNotHeld(version))?;
-        if let Some(record) = self.cache.records.lock().get(&info.chain_hash) {
+        let key = (branch.version_records.root_hash().unwrap_or_default().0, version);
+        if let Some(record) = self.cache.records.lock().get(&key) {
             return Ok(Arc::clone(record));
         }
         let record = Arc::new(VersionRecord::from_record(&self.read_record(branch, version)?)?);
-        self.cache.records.lock().insert(info.chain_hash, Arc::clone(&record));
+        self.cache.records.lock().insert(key, Arc::clone(&record));
         Ok(record)
     }
 

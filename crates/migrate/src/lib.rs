@@ -8,7 +8,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `file`, `ddl` | Files, the chain hash and DDL syntax |
-//! | `analysis` | Determinism of a query, and the rows that it depends on |
+//! | `analysis`, `rules` | Determinism of a resolved query, and the rows that it depends on |
 //! | `compile`, `step` | From statements to steps |
 //! | `execute` | One step, in bulk or by propagation |
 //! | `plan`, `run`, `lineage` | Whole migrations, their results and the origins of their rows |

@@ -71,10 +71,21 @@ impl Repository {
         let workspace = self.load_workspace()?;
         let files = list_unapplied_files(&workspace, files)?;
         let mut schema = Arc::clone(&workspace.get_snapshot()?.schema);
+        let is_on_remote = |plan: &Plan| {
+            let chain = self.fetch_remote_chain(&workspace).ok().flatten();
+            chain.is_some_and(|chain| chain.contains(&plan.schema().chain_hash))
+        };
         let mut plans = Vec::new();
         for file in &files {
-            plans.push(Plan::compile(&schema, file)?);
-            schema = plans.last().map_or(schema, |plan| Arc::clone(plan.schema()));
+            let plan = match Plan::compile(&schema, file) {
+                // The rules for new migrations do not apply to one that the remote has.
+                Err(error) => match Plan::compile_applied(&schema, file) {
+                    Ok(plan) if is_on_remote(&plan) => plan,
+                    _ => return Err(error.into()),
+                },
+                Ok(plan) => plan,
+            };
+            schema = Arc::clone(plans.push_mut(plan).schema());
         }
         let remote_chain = self.fetch_remote_chain(&workspace)?;
         let (history, store) = (workspace.get_history(), workspace.stores.get_own_store());

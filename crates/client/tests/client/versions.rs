@@ -1,12 +1,12 @@
 //! A clone against a remote branch on the same, a newer, an older or a different schema version.
 
 use anabranch_client::{
-    CloneRequest, ErrorCode, MigrationSource, PushOptions, SchemaVersion, UpgradeMode,
+    CloneRequest, ErrorCode, MigrationSource, PushOptions, Repository, SchemaVersion, UpgradeMode,
 };
 
 use crate::support::{
-    Remote, SWITCH, TRACKER_MIGRATIONS, assert_converged, assert_fails, create_migrations,
-    run_with_both_stores,
+    Remote, SWITCH, TRACKER_MIGRATIONS, TestClone, assert_converged, assert_fails,
+    create_migrations, run_with_both_stores,
 };
 
 #[test]
@@ -177,4 +177,36 @@ fn migrating_from_the_remote_pulls_up_to_the_upgrade_unless_that_conflicts() {
         assert_eq!(clone.query("SELECT title FROM issues"), expected);
         assert_eq!(clone.get_status().unwrap().conflict_count, 0);
     }
+}
+
+#[test]
+fn clones_of_a_database_spell_names_as_its_remote_does() {
+    let create_files = |name: &str| {
+        let addition = format!("ALTER TABLE t ADD {name} TEXT");
+        create_migrations(&["CREATE TABLE t (id INTEGER PRIMARY KEY)", &addition])
+    };
+    let migrate = |clone: &TestClone, name| {
+        clone.migrate(MigrationSource::Files(&create_files(name)), None).unwrap()
+    };
+    let read_name = |clone: &TestClone| {
+        clone.connect_sql().unwrap().query("SELECT * FROM t", &[]).unwrap().columns.remove(1).name
+    };
+    let remote = Remote::start(&[&create_files("")[0].text], "INSERT INTO t VALUES (1)");
+    let (author, other) = (remote.create_clone("author"), remote.create_clone("other"));
+    migrate(&author, "Title");
+    author.push(SWITCH).unwrap();
+    migrate(&other, "title");
+    other.sync();
+    assert_eq!(read_name(&other), "Title");
+
+    // A second database on the same node has the same chain hashes.
+    let (founder, url) = (remote.init("second"), remote.cluster.get_url("second").to_string());
+    founder.migrate_to(1);
+    founder.add_remote("origin", &url).unwrap();
+    founder.push(PushOptions::default()).unwrap();
+    migrate(&founder, "TITLE");
+    founder.push(SWITCH).unwrap();
+    let (path, options) = (remote.get_path("reader"), remote.get_options());
+    let reader = Repository::clone_from(&url, &path, CloneRequest::default(), options).unwrap();
+    assert_eq!(read_name(&remote.wrap(reader)), "TITLE");
 }

@@ -48,21 +48,28 @@ impl<'a> Prover<'a> {
             fixed_terms,
             columns: fixed_terms.iter().filter_map(Term::get_column).collect(),
             items: BTreeSet::new(),
+            functions: BTreeSet::new(),
             is_group: false,
         };
         loop {
-            let size = closure.columns.len() + closure.items.len();
+            let size = closure.count_facts();
             for equality in &self.core.equalities {
                 if closure.are_identical(&equality.inputs) {
                     closure.columns.insert(equality.column);
                 }
             }
             for &item in &self.core.items {
+                if let Some(arguments) = &self.items[item].arguments {
+                    if !closure.are_identical(arguments) {
+                        continue;
+                    }
+                    closure.functions.insert(item);
+                }
                 if closure.contains_key(item) {
                     closure.items.insert(item);
                 }
             }
-            if size == closure.columns.len() + closure.items.len() {
+            if size == closure.count_facts() {
                 return closure;
             }
         }
@@ -108,13 +115,19 @@ pub(super) struct Closure<'a> {
     columns: BTreeSet<ItemColumn>,
     /// The items of which the rows have the same row.
     items: BTreeSet<usize>,
+    /// The table-valued functions that have the same arguments in all rows.
+    functions: BTreeSet<usize>,
     /// Whether the rows are one group, so that each aggregate has one value.
     is_group: bool,
 }
 
 impl Closure<'_> {
+    fn count_facts(&self) -> usize {
+        self.columns.len() + self.items.len() + self.functions.len()
+    }
+
     fn contains_key(&self, item: usize) -> bool {
-        let Item { relation, arguments, is_nullable, match_inputs, .. } = &self.prover.items[item];
+        let Item { relation, is_nullable, match_inputs, .. } = &self.prover.items[item];
         let is_non_null = |&index: &usize| {
             let mut equalities = self.prover.core.equalities.iter();
             relation.columns[index].is_non_null
@@ -128,8 +141,7 @@ impl Closure<'_> {
                 // The key must tell a row from the NULLs of an outer join.
                 && (is_match_fixed || columns.iter().any(is_non_null))
         };
-        self.are_identical(arguments.as_deref().unwrap_or_default())
-            && relation.keys.iter().any(is_fixed)
+        relation.keys.iter().any(is_fixed)
     }
 
     /// Returns whether the fixed terms identify one row or, in an aggregate query, one group.
@@ -188,10 +200,8 @@ impl Closure<'_> {
         match &term.kind {
             TermKind::Column(column) => {
                 // Every plan visits the elements of one JSON document in the same order.
-                let arguments = self.prover.items[column.item].arguments.as_ref();
                 self.has_same_row(*column)
-                    || self.columns.contains(column)
-                        && arguments.is_some_and(|arguments| self.are_identical(arguments))
+                    || self.columns.contains(column) && self.functions.contains(&column.item)
             }
             TermKind::Aggregate(_) => self.is_group,
             TermKind::Window(_) if !self.is_group => false,

@@ -118,11 +118,24 @@ impl Analyzer<'_> {
                 restriction = Restriction::Item(self.find_item(item.id));
             }
             if let Source::Function { arguments, .. } = &item.source {
-                let index = self.find_item(item.id);
-                self.items[index].arguments = Some(self.analyze_expressions(arguments)?);
+                self.analyze_arguments(self.find_item(item.id), arguments)?;
             }
             self.analyze_condition(condition.as_ref(), restriction)?;
         }
+        Ok(())
+    }
+
+    /// Analyzes the `arguments` of the table-valued function `item`, whose columns derive from them.
+    fn analyze_arguments(&mut self, item: usize, arguments: &[Expression]) -> Result<()> {
+        let arguments = self.analyze_expressions(arguments)?;
+        let is_dependent = arguments.iter().flat_map(Term::list_subterms).any(|term| {
+            matches!(term.kind, TermKind::Column(column) | TermKind::Subquery(column)
+                if self.get_column(column).variation.depends_on_other_rows)
+        });
+        for column in &mut self.items[item].relation.columns {
+            column.variation.depends_on_other_rows = is_dependent;
+        }
+        self.items[item].arguments = Some(arguments);
         Ok(())
     }
 
@@ -141,7 +154,7 @@ impl Analyzer<'_> {
             let inputs = self.list_reads_since(first_read, |column| column.item != item);
             self.items[item].match_inputs = Some(inputs);
         }
-        let mut conjuncts = Vec::from_iter(&condition);
+        let (mut conjuncts, mut equalities) = (Vec::from_iter(&condition), Vec::new());
         while let Some(conjunct) = conjuncts.pop() {
             match (&conjunct.kind, &conjunct.operands[..]) {
                 (TermKind::Operation(Operator::And), [left, right]) => {
@@ -150,8 +163,7 @@ impl Analyzer<'_> {
                 (TermKind::Operation(Operator::Equal), [left, right])
                     if !is_collated_text(left) && !is_collated_text(right) =>
                 {
-                    self.add_equality(left, right, restriction);
-                    self.add_equality(right, left, restriction);
+                    equalities.extend([(left, right), (right, left)])
                 }
                 (TermKind::Operation(Operator::Is), [operand, other])
                     if restriction == Restriction::All && other.kind == TermKind::Null =>
@@ -160,6 +172,9 @@ impl Analyzer<'_> {
                 }
                 _ => {}
             }
+        }
+        for (term, other) in equalities {
+            self.add_equality(term, other, restriction);
         }
         self.get_core().conditions.extend(condition);
         Ok(())

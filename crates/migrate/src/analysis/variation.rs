@@ -7,7 +7,7 @@ use anabranch_frontend::{Operator, ValueType};
 use super::Usage;
 use super::closure::{Closure, Prover, is_collated_text, mixes_numbers};
 use super::functions::FunctionKind;
-use super::term::{RowFunction, Term, TermKind};
+use super::term::{Item, RowFunction, Term, TermKind};
 use crate::Result;
 
 pub(crate) const TIE_HINT: &str = "give all compared values one type, as in coalesce(x, 0.0), \
@@ -73,6 +73,12 @@ impl Prover<'_> {
             }
         }
 
+        // A join can turn a rank into a constant, such as the next number of a series.
+        let is_constant = |item: &Item| !item.relation.has_input_rows && item.arguments.is_none();
+        for (term, variation) in outputs.iter().zip(&mut variations) {
+            variation.depends_on_other_rows |= filter.depends_on_other_rows
+                && term.list_columns().any(|column| is_constant(&self.items[column.item]));
+        }
         let fixed_terms = match usage {
             Usage::Result | Usage::Item => return Ok(variations),
             Usage::Scalar | Usage::Existence => &[],

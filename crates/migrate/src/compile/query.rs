@@ -160,7 +160,8 @@ impl Compiler {
         let variations = analysis.columns.iter().map(|column| column.variation).collect();
         // A correlated form that no index serves would be quadratic, so it must be linked throughout.
         if let Some(select) = query.get_select().filter(|_| origin != Origin::Whole)
-            && let Some(correlated) = correlate_subqueries(select, &analysis.non_null_sets)
+            && let Some(correlated) =
+                correlate_subqueries(select, usage == Usage::OnePerSource, &analysis.non_null_sets)
             && let correlated = correlated.into()
             && let Ok(other) =
                 analyze_query(&correlated, usage, &self.stored, &Rules::for_applied_migration())

@@ -46,10 +46,11 @@ pub(super) fn select_from_source(mut selection: Query) -> Result<Select> {
 /// `non_null_sets` are the subqueries that never yield NULL. Returns `None` if nothing is rewritten.
 pub(super) fn correlate_subqueries(
     select: &Select,
+    includes_results: bool,
     non_null_sets: &BTreeSet<NodeId>,
 ) -> Option<Select> {
     let (mut select, mut is_rewritten) = (select.clone(), false);
-    for result in &mut select.results {
+    for result in select.results.iter_mut().filter(|_| includes_results) {
         is_rewritten |= rewrite_expression(&mut result.expression, false, non_null_sets);
     }
     if let Some(filter) = &mut select.filter {

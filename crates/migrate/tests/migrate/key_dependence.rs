@@ -18,6 +18,8 @@ fn key_that_depends_on_other_rows_is_refused_at_its_statement() {
         ("INSERT INTO events (id) VALUES ((SELECT max(id) + 1 FROM events))", "events.id"),
         ("INSERT INTO events (id) VALUES (1 + (SELECT id FROM events ORDER BY id DESC LIMIT 1))", "events.id"),
         ("UPDATE events SET id = -id WHERE # > 2", "events.id"),
+        ("INSERT INTO kinds SELECT key, value FROM json_each((SELECT json_group_array(id ORDER BY id) FROM issues))", "kinds.id"),
+        ("INSERT INTO kinds SELECT column1, kind FROM events JOIN (VALUES (1), (2)) ON column1 = #", "kinds.id"),
         ("ALTER TABLE events ALTER id TYPE TEXT USING 'e' || #", "events.id"),
         ("UPDATE events SET kind = #;\nALTER TABLE events SET PRIMARY KEY (kind)", "events.kind"),
         ("INSERT INTO notes SELECT # FROM events; INSERT INTO kinds (id) SELECT body FROM notes", "kinds.id"),

@@ -1,6 +1,7 @@
 //! Tests of migrations through the public API.
 
 mod catalog;
+mod compatibility;
 mod cost;
 mod determinism;
 mod files;

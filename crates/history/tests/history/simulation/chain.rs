@@ -28,12 +28,14 @@ pub fn generate_chain(random: &mut StdRng) -> (Oracle, Vec<String>) {
     }
 }
 
-/// Returns whether one of the migrations is refused because a key depends on other rows.
+/// Returns whether a key depends on other rows, so that no late commit passes through its migration.
 fn has_dependent_key(texts: &[String]) -> bool {
-    let result = (1..).zip(texts).try_fold(Default::default(), |schema, (version, text)| {
-        Plan::compile(&schema, &create_file(version, text)).map(|plan| plan.schema().clone())
-    });
-    result.is_err_and(|error| error.to_string().contains("depends on other rows"))
+    let mut schema = Default::default();
+    (1..).zip(texts).any(|(version, text)| {
+        let plan = Plan::compile_applied(&schema, &create_file(version, text)).unwrap();
+        schema = plan.schema().clone();
+        plan.is_refused()
+    })
 }
 
 fn generate_candidate(random: &mut StdRng) -> (Oracle, Vec<String>) {

@@ -208,7 +208,7 @@ impl Generator {
             return self.generate_comparison(depth);
         }
         let negation = self.pick(&["", "", "NOT "]);
-        match self.pick_index(8) {
+        match self.pick_index(9) {
             choice @ 0..=2 => {
                 let [left, right] = [depth, 0].map(|depth| self.generate_condition(depth));
                 match choice {
@@ -219,6 +219,13 @@ impl Generator {
             3 | 4 => {
                 let types = self.pick_types(1);
                 format!("{negation}EXISTS ({})", self.generate_query(&types, depth - 1).0)
+            }
+            5 => {
+                let operand = self.generate_operand(Integer);
+                format!(
+                    "{operand} {negation}IN ({})",
+                    self.generate_uncorrelated(Self::generate_ranked_ids)
+                )
             }
             _ => self.generate_membership(negation, depth - 1),
         }

@@ -64,6 +64,23 @@ impl Generator {
         }
     }
 
+    /// Returns a query for the `id` of the row at one position in each group of a table.
+    pub fn generate_ranked_ids(&mut self) -> String {
+        let mut tables = self.sources.clone();
+        tables.retain(|source| source.key_length > 0 && source.has_column("id"));
+        let (table, mut items) = (self.pick(&tables), Vec::new());
+        let [outer_item, inner_item] =
+            [(); 2].map(|()| table.name.clone() + &self.append_item(&mut items, table.clone(), ""));
+        let (outer, inner, group) =
+            (&items[0].name, &items[1].name, self.pick(&table.columns).name);
+        format!(
+            "SELECT id FROM {outer_item} WHERE id = (SELECT id FROM {inner_item} \
+             WHERE {inner}.{group} = {outer}.{group} ORDER BY id{}{})",
+            self.pick_direction(),
+            self.generate_limit(1)
+        )
+    }
+
     fn generate_key_lookup(&mut self, types: &[ColumnType], depth: usize) -> String {
         let mut tables = self.sources.clone();
         tables.retain(|source| source.key_length > 0);

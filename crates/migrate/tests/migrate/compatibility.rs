@@ -1,0 +1,46 @@
+//! Migrations give the results that release 0.1.0 stored, because late commits still pass through them.
+
+use anabranch_base::Hasher;
+
+use crate::fixture::{Database, Migration};
+
+/// Generated migrations that release 0.1.0 compiled correctly, with the digests that it computed.
+/// Each paragraph has a schema, its rows and a late change on one line each, and then lines of
+/// `digest => migration`.
+const VECTORS: &str = include_str!("release_0_1_vectors.txt");
+
+fn hash_text(text: &str) -> String {
+    let mut hasher = Hasher::with_domain("test");
+    hasher.update(text.as_bytes());
+    hasher.finalize()[..4].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Returns the root hash and a hash of the lineage.
+fn digest_run(Migration { plan, run, .. }: &Migration) -> String {
+    let trees = run.get_lineage().iter();
+    let lineage: String =
+        trees.map(|(index, tree)| format!("{index}:{}", tree.root_hash().unwrap())).collect();
+    format!("{:.8} {}", run.get_output(plan).compute_root_hash(), hash_text(&lineage))
+}
+
+#[test]
+fn rows_lineage_and_steps_equal_those_of_the_first_release() {
+    let mut migration_count = 0;
+    for paragraph in VECTORS.split("\n\n") {
+        let lines: Vec<_> = paragraph.lines().collect();
+        let database = Database::new(lines[0], lines[1]);
+        for (expected, sql) in lines[3..].iter().map(|line| line.split_once(" => ").unwrap()) {
+            let mut migration = database.migrate_applied(sql);
+            let digests =
+                [digest_run(&migration), digest_run(migration.apply_late_change(lines[2]))];
+            let plan = &migration.plan;
+            let lineage_map = hash_text(&serde_json::to_string(plan.lineage_map()).unwrap());
+            let steps: Vec<_> = plan.describe_steps().iter().map(ToString::to_string).collect();
+            let actual =
+                format!("{} {lineage_map} {}", digests.join(" "), hash_text(&steps.join("; ")));
+            assert_eq!((actual.as_str(), plan.is_refused()), (expected, false), "{sql}");
+            migration_count += 1;
+        }
+    }
+    assert_eq!(migration_count, 194);
+}

@@ -125,13 +125,14 @@ impl Merging<'_> {
         let mut other = merged.clone();
         let write_conflicts =
             stop.conflicts.iter().filter(|conflict| conflict.kind <= ConflictKind::Moved);
-        for row in write_conflicts.filter_map(|conflict| conflict.rows.first()) {
+        for (kind, row) in write_conflicts.filter_map(|it| Some((it.kind, it.rows.first()?))) {
             let before = other.get_row(history.get_nodes(), row.table, &row.key)?;
-            let change = RowChange {
-                key: row.key.clone(),
-                before,
-                after: merge.find_side_row(stop.incoming_side, version, row)?.flatten(),
-            };
+            let mut after = merge.find_side_row(stop.incoming_side, version, row)?.flatten();
+            if after.is_none() && kind == ConflictKind::Cell {
+                // That side has the row under another key, or lacks it. Its value is in the base.
+                after = history.get_base_row(&stop.conflicted, version, row)?.or(before.clone());
+            }
+            let change = RowChange { key: row.key.clone(), before, after };
             other.apply_changes(history.get_nodes(), &[(row.table, [change])])?;
         }
         Ok(other)

@@ -15,7 +15,9 @@ use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{index_commits, visit_entries};
 use crate::record::BULK_BYTE_COUNT;
-use crate::{AmendmentKind, CommitKind, Conflict, ConflictKind, Result};
+use crate::{
+    AmendmentKind, CellChange, CommitKind, Conflict, ConflictKind, Result, RowDelta, add_difference,
+};
 
 /// Adds to `resolution` what makes `winner` win `conflicts`, as far as that is possible.
 pub(super) fn choose_side(
@@ -107,32 +109,32 @@ impl Choice<'_> {
         if !conflict.consequences.is_empty() && self.winner == self.merge.incoming_side {
             return Ok(Decision::AcceptConsequences);
         }
-        let losing = self.list_conflicting_writes(self.winner.to_opposite(), conflict)?;
-        if self.winner == Side::Ours {
+        let mut losing = self.list_conflicting_writes(self.winner.to_opposite(), conflict)?;
+        if self.winner == Side::Ours && conflict.kind == ConflictKind::Cell {
             let winning = self.list_conflicting_writes(self.winner, conflict)?;
             let lengths = winning.iter().map(|write| encode(&(&write.row, &write.delta)).len());
             *byte_budget = byte_budget.saturating_sub(lengths.sum());
             let prefers_write = self.is_private && (*byte_budget > 0 || losing.is_empty());
-            match conflict.kind {
-                ConflictKind::Cell
-                    if (prefers_write || self.has_other_cells(conflict, &losing, &winning)?)
-                        && winning.iter().all(|write| write.is_own)
-                        && !self.has_counter(conflict)? =>
-                {
-                    return Ok(Decision::Supersede);
-                }
-                ConflictKind::Existence
-                    if prefers_write && self.is_removed(conflict, &winning)? =>
-                {
-                    return Ok(Decision::Supersede);
-                }
+            if (prefers_write || self.has_other_cells(conflict, &losing, &winning)?)
+                && winning.iter().all(|write| write.is_own)
+                && !self.has_counter(conflict)?
+            {
+                return Ok(Decision::Supersede);
+            }
+        }
+        if let Some(parent) = self.find_absent_parent(conflict)? {
+            let list_writes =
+                |side| self.sides.list_decisive_writes(side, self.version, &parent, false);
+            let (winning, losing_parent) =
+                (list_writes(self.winner)?, list_writes(self.winner.to_opposite())?);
+            if winning.iter().any(SideWrite::is_removal) {
+                // The parent stays absent, whatever the loser did to it.
+                losing.truncate(losing.len() - losing_parent.len());
+            } else if losing_parent.iter().any(SideWrite::is_removal) {
+                losing = losing_parent;
+            } else if self.winner == Side::Ours {
                 // Nobody deleted the parent, so its children must not be discarded.
-                ConflictKind::ForeignKey
-                    if !self.is_parent_written(conflict, &losing, &winning) =>
-                {
-                    return Ok(Decision::Unresolved);
-                }
-                _ => {}
+                return Ok(Decision::Unresolved);
             }
         }
         Ok(if losing.is_empty() { Decision::SearchCauses } else { Decision::Undo(losing) })
@@ -159,34 +161,25 @@ impl Choice<'_> {
         Ok(columns.any(|column| column.merge_rule == Some(MergeRule::Sum)))
     }
 
-    /// Returns whether the row of `conflict` is absent after the `winning` writes.
-    fn is_removed(&self, conflict: &Conflict, winning: &[SideWrite]) -> Result<bool> {
-        let ConflictedMerge { history, merged, .. } = *self.merge;
-        Ok(winning.iter().all(|write| write.is_own)
-            && match winning.iter().rfind(|write| write.version == self.version) {
-                Some(newest) => newest.is_removal(),
-                None => history.get_base_row(merged, self.version, &conflict.rows[0])?.is_none(),
-            })
-    }
-
-    /// Returns whether a side deleted the parent of a foreign key conflict, or changed the referenced
-    /// cells of a parent that still exists.
-    fn is_parent_written(
-        &self,
-        conflict: &Conflict,
-        left: &[SideWrite],
-        right: &[SideWrite],
-    ) -> bool {
-        left.iter().chain(right).any(|write| {
-            write.is_removal()
-                || (write.version == self.version && write.row.table != conflict.rows[0].table)
-        })
+    /// Returns the parent that a foreign key conflict names last, if the merged rows lack it.
+    fn find_absent_parent(&self, conflict: &Conflict) -> Result<Option<Cells>> {
+        let Some(row) = conflict.rows.last().filter(|_| conflict.kind == ConflictKind::ForeignKey)
+        else {
+            return Ok(None);
+        };
+        let merged =
+            self.merged_rows.get_row(self.merge.history.get_nodes(), row.table, &row.key)?;
+        Ok(merged.is_none().then(|| Cells { row: row.clone(), columns: None }))
     }
 
     /// Returns the cells whose values make up `conflict`.
     fn list_cells(&self, conflict: &Conflict) -> Result<Vec<Cells>> {
-        let (schema, nodes) = (&self.merged_rows.schema, self.merge.history.get_nodes());
+        let (schema, absent_parent) =
+            (&self.merged_rows.schema, self.find_absent_parent(conflict)?);
         let select_cells = |row: &RowId| {
+            if let Some(parent) = absent_parent.as_ref().filter(|parent| parent.row == *row) {
+                return Ok(parent.clone());
+            }
             let subject = get_table(schema, conflict.rows[0].table)?;
             let named = subject.columns.iter().filter(|it| conflict.columns.contains(&it.name));
             let mut columns: Vec<ColumnId> =
@@ -194,9 +187,6 @@ impl Choice<'_> {
             if conflict.kind == ConflictKind::ForeignKey {
                 let keys = subject.foreign_keys.iter().filter(|it| it.parent_table == row.table);
                 columns.extend(keys.flat_map(|key| &key.parent_columns));
-                if self.merged_rows.get_row(nodes, row.table, &row.key)?.is_none() {
-                    columns.clear();
-                }
             }
             Ok(Cells { row: row.clone(), columns: (!columns.is_empty()).then_some(columns) })
         };
@@ -209,8 +199,13 @@ impl Choice<'_> {
     fn list_conflicting_writes(&self, side: Side, conflict: &Conflict) -> Result<Vec<SideWrite>> {
         let mut writes = Vec::new();
         for cells in self.list_cells(conflict)? {
-            let all = self.sides.list_writes(side, self.version, &cells)?;
-            writes.extend(select_decisive_writes(all, conflict.kind == ConflictKind::Existence));
+            let is_existence = conflict.kind == ConflictKind::Existence;
+            writes.extend(self.sides.list_decisive_writes(
+                side,
+                self.version,
+                &cells,
+                is_existence,
+            )?);
         }
         // A migration names the columns of its failing statement, which may be computed from others.
         if conflict.kind == ConflictKind::Migration
@@ -265,8 +260,7 @@ impl Choice<'_> {
             targets = causes;
             version.0 -= 1;
             for cells in &targets {
-                let all = self.sides.list_writes(loser, version, cells)?;
-                writes.extend(select_decisive_writes(all, false));
+                writes.extend(self.sides.list_decisive_writes(loser, version, cells, false)?);
             }
             if targets.is_empty() {
                 break;
@@ -288,14 +282,12 @@ impl Choice<'_> {
         Ok(())
     }
 
-    /// Writes the winner's values of the conflicting cells again, or its delete of the row.
+    /// Writes the winner's values of the conflicting cells again.
     fn supersede_writes(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<()> {
         let ConflictedMerge { history, merged, incoming_side, .. } = *self.merge;
         let (version, row) = (self.version, &conflict.rows[0]);
         let merged_row = self.merged_rows.get_row(history.get_nodes(), row.table, &row.key)?;
-        let Some(mut chosen) = merged_row.filter(|_| conflict.kind == ConflictKind::Cell) else {
-            return resolution.writes.set_row(history, merged, version, row, None, None);
-        };
+        let Some(mut chosen) = merged_row else { return Ok(()) };
         let table = get_table(&self.merged_rows.schema, row.table)?;
         let (mut indexes, mut read_columns) = (Vec::new(), Vec::new());
         for column in self.list_cells(conflict)?.swap_remove(0).columns.unwrap_or_default() {
@@ -321,11 +313,44 @@ impl Choice<'_> {
         Ok(())
     }
 
+    /// Moves the winner's updates and deletes to the one row that their row has become. Returns
+    /// whether that was possible.
+    fn follow_move(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<bool> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let [row, target] = &conflict.rows[..] else { return Ok(false) };
+        let writes = self.list_conflicting_writes(self.winner, conflict)?;
+        let is_movable = |it: &SideWrite| {
+            it.is_own && it.version == self.version && !matches!(it.delta, RowDelta::Insert(_))
+        };
+        let current = self.merged_rows.get_row(history.get_nodes(), target.table, &target.key)?;
+        let Some(mut chosen) = current.filter(|_| {
+            row.table == target.table && !writes.is_empty() && writes.iter().all(is_movable)
+        }) else {
+            return Ok(false);
+        };
+        let (table, mut indexes) = (get_table(&self.merged_rows.schema, row.table)?, Vec::new());
+        for write in &writes {
+            let RowDelta::Update(cells) = &write.delta else { continue };
+            for CellChange { column, before, after } in cells {
+                let index = get_column_index(table, *column)?;
+                let is_counter = table.columns[index].merge_rule == Some(MergeRule::Sum);
+                let sum = add_difference(&chosen[index], before, after).filter(|_| is_counter);
+                chosen[index] = sum.unwrap_or_else(|| after.clone());
+                indexes.push(index);
+            }
+        }
+        let chosen = (!writes.iter().any(SideWrite::is_removal)).then_some(&chosen);
+        resolution.writes.set_row(history, merged, self.version, target, chosen, Some(&indexes))?;
+        writes.into_iter().for_each(|write| resolution.amend_write(write.undo, write));
+        Ok(true)
+    }
+
     /// Resolves a write conflict whose losing write cannot be undone.
     fn write_winning_rows(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<()> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
         match conflict.kind {
             ConflictKind::Cell => self.supersede_writes(resolution, conflict),
+            ConflictKind::Moved if self.follow_move(resolution, conflict)? => Ok(()),
             ConflictKind::Existence | ConflictKind::Moved => {
                 for row in &conflict.rows {
                     let Some(chosen) = self.merge.find_side_row(self.winner, self.version, row)?
@@ -346,17 +371,4 @@ impl Choice<'_> {
             _ => Ok(()),
         }
     }
-}
-
-/// Selects from the result of [`Sides::list_writes`] the writes that decide the cells: those of the
-/// newest version, without updates that a later insert or delete replaced. With `spans_versions`, an
-/// insert or a delete brings along those of older versions, as it would without a migration.
-fn select_decisive_writes(mut writes: Vec<SideWrite>, spans_versions: bool) -> Vec<SideWrite> {
-    let Some(version) = writes.first().map(|write| write.version) else { return writes };
-    let has_replacement = writes.iter().any(|write| write.version == version && !write.is_update());
-    writes.retain(|write| write.version == version || (spans_versions && has_replacement));
-    let replacements = writes.iter().filter(|write| !write.is_update());
-    let first_position = replacements.map(|write| write.stamp.position).min();
-    writes.retain(|write| Some(write.stamp.position) >= first_position);
-    writes
 }

@@ -114,6 +114,39 @@ impl<'a> Sides<'a> {
         Ok(found)
     }
 
+    /// Returns those of [`Self::list_writes`] that decide `cells`: the newest ones that were made
+    /// under one key, without the updates that precede an insert or a delete. With `spans_keys`, an
+    /// insert or a delete brings along those that were made under an earlier key.
+    pub fn list_decisive_writes(
+        &self,
+        side: Side,
+        version: SchemaVersion,
+        cells: &Cells,
+        spans_keys: bool,
+    ) -> Result<Vec<SideWrite>> {
+        let mut writes = self.list_writes(side, version, cells)?;
+        let Some(&SideWrite { version: mut key_version, ref row, .. }) = writes.first() else {
+            return Ok(writes);
+        };
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        while key_version.0 > 1
+            && history.get_record(merged, key_version)?.lineage_map.is_identity(row.table)
+        {
+            key_version.0 -= 1;
+        }
+        if !spans_keys
+            || writes.iter().all(|write| write.version < key_version || write.is_update())
+        {
+            writes.retain(|write| write.version >= key_version);
+        }
+        let replacements = writes.iter().filter(|write| !write.is_update());
+        let replacements: Vec<_> = replacements.map(|write| write.stamp.clone()).collect();
+        writes.retain(|write| {
+            replacements.is_empty() || replacements.iter().any(|it| write.stamp.includes(it))
+        });
+        Ok(writes)
+    }
+
     /// Adds the writes of `side` at `version` alone, and the origins that either side's writes name.
     fn add_writes(
         &self,

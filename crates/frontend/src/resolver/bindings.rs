@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use super::catalog::ROWID_COLUMN;
 use crate::{
     Column, ColumnReference, Expression, ExpressionKind, Item, JoinKind, NodeId, Operator, Output,
     Result, StatementError,
@@ -156,7 +157,12 @@ impl Bindings {
     pub fn find_column(&self, table: Option<&str>, name: &str) -> Result<Option<Output>> {
         let mut inputs: Vec<Output> = Vec::new();
         let mut is_ambiguous = false;
-        for binding in &self.operands {
+        let declares_name = |binding: &Binding| binding.find_column(name, false).is_some();
+        let hides_rowid = table.is_none()
+            && name.eq_ignore_ascii_case(ROWID_COLUMN)
+            && self.operands.iter().any(declares_name);
+        for binding in self.operands.iter().filter(|binding| !hides_rowid || declares_name(binding))
+        {
             let mut has_input = false;
             for column in binding.list_matches(table, name) {
                 match binding.join_kind {

@@ -4,6 +4,9 @@ use anabranch_table::{Schema, TableId};
 
 use crate::{Column, ValueType};
 
+/// The row number of a JSON table. Any declared column of this name hides it.
+pub(super) const ROWID_COLUMN: &str = "rowid";
+
 type TableFinder<'a> = &'a dyn Fn(&str) -> Option<Vec<Column>>;
 
 /// The tables and views that a statement can name.
@@ -45,11 +48,12 @@ fn list_json_columns() -> Vec<Column> {
         ("path", ValueType::TEXT),
         ("json", ValueType::UNKNOWN),
         ("root", ValueType::UNKNOWN),
+        (ROWID_COLUMN, ValueType::INTEGER),
     ];
     let create_column = |(name, value_type): (&str, _)| Column {
         name: name.into(),
         value_type,
-        is_hidden: matches!(name, "json" | "root"),
+        is_hidden: matches!(name, "json" | "root" | ROWID_COLUMN),
     };
     columns.map(create_column).into()
 }

@@ -49,6 +49,7 @@ fn column_has_the_type_of_the_item_that_it_resolves_to() {
             ),
             ("SELECT pinned AS code FROM issues WHERE code IS NOT 'false'", "true"),
             ("SELECT CASE pinned WHEN 'true' THEN 'on' ELSE 'off' END FROM issues", "on; off"),
+            ("SELECT rowid, j.rowid FROM (SELECT 'own' AS rowid), json_each('[7]') j", "own|0"),
             ("SELECT id FROM imports NATURAL JOIN issues", "1"),
             ("SELECT id FROM imports WHERE (at, pinned) IN (SELECT at, pinned FROM issues)", "1"),
             ("SELECT id FROM issues WHERE (id, at) = (SELECT id, at FROM imports ORDER BY 2)", "1"),

@@ -33,6 +33,30 @@ fn rejected_delete_does_not_defeat_the_write_of_a_third_clone() {
 }
 
 #[test]
+fn rejected_delete_is_undone_with_its_foreign_key_actions() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, parent_id INTEGER REFERENCES t ON DELETE CASCADE);
+        CREATE TABLE links (
+          id INTEGER PRIMARY KEY,
+          source_id INTEGER REFERENCES t ON DELETE CASCADE,
+          target_id INTEGER REFERENCES t ON DELETE SET NULL)";
+    let rows =
+        "INSERT INTO t (id, parent_id) VALUES (1, NULL), (2, 1), (3, 2), (4, NULL), (5, NULL);
+        INSERT INTO links VALUES (1, 3, 5), (2, 5, 1), (3, 1, 4), (4, 5, 4)";
+    let (update, delete) =
+        ("UPDATE t SET title = 'x' WHERE id = 1", "DELETE FROM t WHERE id IN (1, 4)");
+    for (theirs, ours, side) in [(update, delete, "theirs"), (delete, update, "ours")] {
+        let script = format!(
+            "a push {theirs}
+             b commit {ours}
+             b choose {side}
+             remote SELECT id FROM t => 1, 2, 3, 5
+             remote SELECT * FROM links => 1|3|5, 2|5|1, 4|5|NULL"
+        );
+        run_scenario_with_migrations(schema, rows, &script);
+    }
+}
+
+#[test]
 fn theirs_keeps_their_later_writes_and_our_earlier_ones() {
     let script = "
         b commit UPDATE issues SET body = 'earlier'

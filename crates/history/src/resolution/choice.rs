@@ -8,6 +8,7 @@
 use anabranch_base::encode;
 use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
 
+use super::cascades::list_cascaded_cells;
 use super::causes::CauseSearch;
 use super::sides::{Cells, SideWrite, Sides};
 use super::{ConflictedMerge, Resolution, Side};
@@ -95,6 +96,11 @@ impl Choice<'_> {
             if undone.is_empty() {
                 untraced.iter().try_for_each(|it| self.write_winning_rows(resolution, it))?;
             }
+        }
+        for (id, version, cells) in list_cascaded_cells(self.merge, &undone)? {
+            let writes = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
+            undone
+                .extend(writes.into_iter().filter(|it| (it.stamp.id, it.version) == (id, version)));
         }
         // A write records the base underneath it, which an amendment of an older version changes.
         if undone.iter().all(|write| write.version == self.version) {

@@ -5,6 +5,7 @@
 //! resolve it: add to the [`Resolution`], merge again with its commit, and repeat until no conflict
 //! remains.
 
+mod cascades;
 mod causes;
 mod choice;
 mod compaction;

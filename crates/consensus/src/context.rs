@@ -120,7 +120,11 @@ impl Context {
     pub fn report_missing_entry(&self, log: &Log, missing_entry: Option<LogId>) {
         if log.set_unverified(missing_entry) {
             if let Some(LogId { index, .. }) = missing_entry {
-                tracing::error!(address = self.config.address, index, "the log lacks an entry");
+                tracing::warn!(
+                    address = self.config.address,
+                    index,
+                    "the log lacks a committed entry"
+                );
             }
             self.verification_withdrawn.notify_one();
         }

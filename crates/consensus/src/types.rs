@@ -107,6 +107,12 @@ pub(crate) fn is_sole_voter(membership: &StoredMembership, node_id: NodeId) -> b
     membership.voter_ids().eq([node_id])
 }
 
+/// Returns whether `node_id` is the sole voter, or can become it without another node's knowledge:
+/// a change from two voters to one is committed by the remaining voter alone.
+pub(crate) fn can_commit_alone(membership: &StoredMembership, node_id: NodeId) -> bool {
+    membership.voter_ids().count() <= 2 && membership.voter_ids().any(|id| id == node_id)
+}
+
 /// Returns the payload of `entry` if it is a proposal with dependencies.
 pub(crate) fn get_dependent_payload(entry: &Entry) -> Option<&Bytes> {
     match &entry.payload {

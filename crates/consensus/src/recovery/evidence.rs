@@ -1,7 +1,8 @@
 //! Evidence from peers and clients that this node's log is old.
 //!
 //! Nothing is committed without a sole voter, so any committed entry that it lacks proves a
-//! rollback. For other nodes the same evidence only shows that they lag.
+//! rollback. So does an entry of its own, for a node that may have become the sole voter. For other
+//! nodes the same evidence only shows that they lag.
 
 use anabranch_base::{compute_hash, encode};
 
@@ -25,7 +26,10 @@ pub(crate) fn observe_peer(context: &Context, address: &str, summary: &LogSummar
         // The first entry of a generation is committed by its sole voter.
         let is_later = |start: &&LogId| get_generation(Some(**start)) == summary.get_generation();
         context.report_missing_entry(&log, summary.term_starts.iter().find(is_later).copied());
-    } else if proves_rollback(&log, summary.committed) {
+    } else if let Some(log_id) = summary.committed
+        && log.could_have_committed_alone(log_id)
+        && lacks_committed_entry(&log, log_id)
+    {
         context.report_missing_entry(&log, summary.committed);
     }
 }
@@ -42,14 +46,17 @@ pub(crate) fn check_receipt(context: &Context, receipt: &[u8]) -> Result<(), Con
     };
     let [term, node_id, index] = [*term, *node_id, *index].map(u64::from_le_bytes);
     let log_id = LogId::new(LeaderId { term, node_id }, index);
+    // A recovering node cannot know whether it had become the sole voter when it wrote the entry.
+    let may_be_only_holder = log.could_have_committed_alone(log_id)
+        || (node_id == log.get_node_id() && !log.is_verified());
     // Comparing hashes takes a time that reveals nothing about the expected value.
-    if !proves_rollback(&log, Some(log_id))
+    if !(may_be_only_holder && lacks_committed_entry(&log, log_id))
         || compute_hash(receipt) != compute_hash(&encode_receipt(&context.config, log_id))
     {
         return Ok(());
     }
     context.report_missing_entry(&log, Some(log_id));
-    let message = format!("the node's log is an old copy: it lacks acknowledged entry {index}");
+    let message = format!("the node's log lacks acknowledged entry {index}");
     Err(ConsensusError::Unavailable(message))
 }
 
@@ -63,11 +70,10 @@ fn encode_receipt(config: &Config, log_id: LogId) -> Vec<u8> {
     receipt
 }
 
-fn proves_rollback(log: &Log, committed: Option<LogId>) -> bool {
+fn lacks_committed_entry(log: &Log, log_id: LogId) -> bool {
     // A node with a floor has already found the later history, and is receiving it.
-    log.is_sole_voter()
-        && committed.is_some_and(|log_id| !log.contains_entry(log_id))
+    !log.contains_entry(log_id)
         && log.get_floor().is_none()
-        && get_generation(committed) >= log.get_generation()
-        && log.get_summary().lacks_entry(committed)
+        && get_generation(Some(log_id)) >= log.get_generation()
+        && log.get_summary().lacks_entry(Some(log_id))
 }

@@ -42,8 +42,9 @@ pub(crate) async fn verify_log(
     let timeouts = &context.config.timeouts;
     // A fence costs an election, so nodes that start together first get time to answer.
     let fence_time = Instant::now() + timeouts.get_silence_timeout();
-    // By then the members of a newer membership have replaced their connections to this node.
-    let contact_deadline = fence_time + timeouts.get_silence_timeout();
+    // In this time the members of a newer membership replace their connections to this node.
+    let contact_timeout = 2 * timeouts.get_silence_timeout();
+    let mut contact_deadline = Instant::now() + contact_timeout;
     #[cfg(test)]
     if crate::simulation::ReintroducedFault::TrustedMembership.is_active() && log.is_sole_voter() {
         log.set_verified(log.get_position()).await.map_err(ConsensusError::unavailable)?;
@@ -68,7 +69,11 @@ pub(crate) async fn verify_log(
                 continue;
             }
             Verdict::Rejoin(reason) => return Ok(Some(reason)),
-            Verdict::Wait(reason) => context.set_recovery_reason(reason),
+            Verdict::Wait(reason) => {
+                // Whatever keeps the known voters away may also keep the unknown ones away.
+                contact_deadline = Instant::now() + contact_timeout;
+                context.set_recovery_reason(reason);
+            }
             Verdict::Fence { .. } => {}
         }
         tokio::time::sleep(timeouts.heartbeat_interval).await;

@@ -5,14 +5,15 @@ use std::collections::BTreeSet;
 use super::FENCE_NODE_ID;
 use super::probe::{NodeReport, ProbeRound};
 use crate::storage::Position;
-use crate::types::{LeaderId, LogId, MemberRole, NodeId, is_sole_voter};
+use crate::term::get_generation;
+use crate::types::{LeaderId, LogId, MemberRole, NodeId, can_commit_alone, is_sole_voter};
 
 const OPERATOR_HINT: &str = "if no other node will return, `anabranch cluster recover` resumes";
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     /// The node may keep its ID. It has promised nothing beyond `bound`. That is not proven if some
-    /// quorum has no other node with a log, so that waiting can reveal no more.
+    /// possible quorum has no other node with a log, so that waiting can reveal no more.
     Resume { bound: Position, is_proven: bool },
     /// Enough nodes answered, provided that they first move to a later era.
     Fence { bound: Position, is_proven: bool },
@@ -90,11 +91,14 @@ fn check_answers(round: &ProbeRound, newest: &NodeReport) -> Result<bool, String
     if voter_sets.is_empty() || open_sets.clone().any(has_silent_voter) {
         return Err(format!("too few voters have answered; silent: {silent_addresses:?}"));
     }
+    let may_have_led_alone = can_commit_alone(&newest.membership, own.node_id);
     if let Some(missing) = own.missing_entry {
-        let is_held = round.list_reports().any(|report| report.summary.last >= Some(missing))
-            || !own.summary.lacks_entry(Some(missing));
+        let is_held = (round.list_reports().chain([own]))
+            .any(|report| !report.summary.lacks_entry(Some(missing)));
+        let is_abandoned = newest.summary.get_generation() > get_generation(Some(missing))
+            || (newest.is_leader && !may_have_led_alone && newest.summary.last > Some(missing));
         // No learner can be elected to send its entries to a sole voter.
-        if !is_held || is_sole_voter(&newest.membership, own.node_id) {
+        if !(is_held || is_abandoned) || is_sole_voter(&newest.membership, own.node_id) {
             let index = missing.index;
             return Err(format!(
                 "the log is an old copy, and no voter has committed entry {index}"
@@ -102,7 +106,7 @@ fn check_answers(round: &ProbeRound, newest: &NodeReport) -> Result<bool, String
         }
     }
     if open_sets.clone().next().is_none() {
-        return Ok(true);
+        return Ok(newest.is_leader || !may_have_led_alone);
     }
     // Every address has answered, so waiting for these voters cannot reveal more.
     let has_log = |id: &&NodeId| **id == own.node_id || intact_ids.contains(id);
@@ -183,6 +187,7 @@ mod tests {
             describe_verdict(&ProbeRound { own, ..create_round(&[], &[], &[2, 3]) }),
             "wait"
         );
+        assert_eq!(decide(&[&[1, 2]], &[2], &[]), "unproven at 2");
         let five: &[&[NodeId]] = &[&[1, 2, 3, 4, 5]];
         assert_eq!(decide(five, &[2, 3, 4, 5], &[]), "resume at 5");
         assert_eq!(decide(five, &[2, 3, 4], &[]), "fence at 4");

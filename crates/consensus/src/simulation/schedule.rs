@@ -157,6 +157,9 @@ pub async fn run_schedule() -> EventCounts {
             schedule.wait_for_recovery().await;
         }
     }
+    if !is_sole_voter && draw_bool(10) {
+        schedule.shrink_to_one_voter().await;
+    }
     // Each seed omits some kinds of step, so that the others meet more often.
     let weights = STEP_WEIGHTS.map(|(step, weight)| (step, weight * choose(&[1, 100, 100])));
     for _ in 0..draw_random(4..20) {
@@ -380,6 +383,15 @@ impl Schedule {
         self.has_disk_fault = false;
     }
 
+    async fn shrink_to_one_voter(&mut self) {
+        self.count_event("ShrinkToOneVoter");
+        for index in 1..self.cluster.options.voter_count {
+            self.change_member(index, choose(&[None, Some(MemberRole::Replica)]));
+            sleep_randomly().await;
+        }
+        self.min_voter_count = 1;
+    }
+
     /// Machines fail, the operator gives up on them, and then they return.
     async fn lose_quorum(&mut self) {
         self.count_event("LoseQuorum");
@@ -399,9 +411,13 @@ impl Schedule {
         self.recover_with_operator().await;
     }
 
-    /// A sole voter's old disk returns while no other member can reach it.
+    /// A past or present sole voter gets an old disk while no other member can reach it.
     async fn restore_isolated_sole_voter(&mut self) {
-        self.snapshots.retain(|snapshot| snapshot.is_sole_voter);
+        let is_sole_voter = |index| {
+            let process = self.cluster.get_process(index).unwrap();
+            process.node.context.get_log().is_some_and(|log| log.is_sole_voter())
+        };
+        self.snapshots.retain(|snapshot| snapshot.is_sole_voter || is_sole_voter(snapshot.index));
         let is_member = |snapshot: &Snapshot| {
             self.members.iter().any(|member| parse_address(&member.address) == snapshot.index)
         };

@@ -24,7 +24,7 @@ use crate::summary::{LogSummary, MAX_TERM_START_COUNT};
 use crate::term::get_generation;
 use crate::types::{
     Checkpoint, Command, Entry, LeaderId, LogId, Membership, NodeId, RaftTypes, StoredMembership,
-    Vote, get_dependent_payload, get_payload_length,
+    Vote, can_commit_alone, get_dependent_payload, get_payload_length,
 };
 use crate::{Config, Counters, LogError};
 
@@ -121,6 +121,16 @@ impl Log {
         self.lock_state().image.contains_entry(log_id)
     }
 
+    /// Returns whether this node could have committed `log_id` without any other node.
+    pub fn could_have_committed_alone(&self, log_id: LogId) -> bool {
+        let image = &self.lock_state().image;
+        let membership = image.memberships.values().next_back();
+        image.is_sole_voter()
+            || (log_id.leader_id.node_id == self.node_id
+                && membership.is_some_and(|membership| can_commit_alone(membership, self.node_id)))
+    }
+
+    #[cfg(test)]
     pub fn is_sole_voter(&self) -> bool {
         self.lock_state().image.is_sole_voter()
     }

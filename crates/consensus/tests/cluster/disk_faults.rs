@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use anabranch_consensus::{Role, prepare_bootstrap};
+use anabranch_consensus::{Role, Status, prepare_bootstrap};
 use anabranch_store::SimulatedFileSystem;
 
 use crate::application::BLOB_FLAG;
@@ -72,6 +72,11 @@ async fn node_with_a_lost_disk_rejoins_under_a_new_id() {
         values.push(BLOB_FLAG | fault);
         cluster.write_values(values.clone()).await;
         cluster.assert_values(0..3, values.clone()).await;
+        // A follower can apply an entry before its own acknowledgement has reached the leader.
+        let is_replicated = |status: &Status| {
+            status.members.iter().all(|member| member.matched_index == Some(status.last_log_index))
+        };
+        cluster.wait_for_status(leader, is_replicated).await;
         if fault == 4 {
             cluster.get_process(victim).node.report_damage("a test");
         } else {

@@ -194,7 +194,7 @@ impl VersionError {
             ),
             Self::Undeliverable { commits, branch, .. } => format!(
                 "print their rows with `anabranch show COMMIT` ({:.12}; `anabranch log {branch}` \
-                 lists all), write them again at this schema version, and run `anabranch sync`",
+                 lists all), write them again at this schema version, and repeat the command",
                 commits.iter().take(MAX_HINTED_COMMIT_COUNT).format(", ")
             ),
             Self::Unexpected { local, expected } if local < expected => {
@@ -271,6 +271,10 @@ impl Error {
             (Self::InDoubt(_), _) => {
                 "remove the cause and run `anabranch sync` if the clone has a remote; then check the \
                  rows before you repeat the command"
+            }
+            (Self::History(HistoryError::RetiredVersion(_)), _) => {
+                "run `anabranch sync` and repeat the command; if it needs the rows of that version, \
+                 as a revert does, write the change with SQL instead"
             }
             (Self::Serialization(_), _) => "repeat the transaction",
             (Self::Store(StoreError::StaleHandle(_)), _) => {

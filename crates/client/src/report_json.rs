@@ -19,6 +19,9 @@ impl SyncReport {
             "bytes_sent": self.bytes_sent,
             "bytes_received": self.bytes_received,
         });
+        if !self.dropped_rows.is_empty() {
+            report["dropped_rows"] = json!(self.dropped_rows);
+        }
         if let Some(branch) = &self.recovery_branch {
             report["recovery_branch"] = json!(branch);
         }

@@ -162,7 +162,17 @@ impl Product {
     }
 }
 
+/// Returns the line of `stderr` which says that a clone copied a version that it could not compute.
+/// No fault that a scenario injects justifies that.
+pub fn find_copy_warning(stderr: &[u8]) -> Option<String> {
+    let text = String::from_utf8_lossy(stderr);
+    text.lines().find(|line| line.contains("copied schema version")).map(str::to_owned)
+}
+
 fn classify_output(output: &Output, json: &Value) -> Outcome {
+    if let Some(warning) = find_copy_warning(&output.stderr) {
+        return Outcome::Malformed(warning);
+    }
     let error = &json["error"];
     match (output.status.code(), error["code"].as_str(), error["message"].as_str()) {
         (Some(0), None, _) if json.is_object() => Outcome::Success,
@@ -252,7 +262,8 @@ mod tests {
         let refusal = r#"echo '{"error": {"code": "schema_version", "message": "m"}}'; exit"#;
         assert!(run_script("echo {}", BULK_TIMEOUT, None).is_success());
         assert!(run_script(&format!("{refusal} 4"), BULK_TIMEOUT, None).is_version_refusal());
-        for script in [&format!("{refusal} 0"), "echo text", "exit 101", "kill -KILL $$"] {
+        let copy = "echo {}; echo 'warning: copied schema version 2 from the remote' >&2";
+        for script in [&format!("{refusal} 0"), copy, "echo text", "exit 101", "kill -KILL $$"] {
             assert!(matches!(run_script(script, BULK_TIMEOUT, None), Outcome::Malformed(_)));
         }
     }

@@ -37,6 +37,9 @@ pub fn print_report(report: &SyncReport, summary: &str, output: &mut Output) -> 
         let conflicts = format_count(report.resolved_conflict_count, "conflict");
         output.print_line(format_args!("Resolved {conflicts}"))?;
     }
+    for row in &report.dropped_rows {
+        output.print_line(format_args!("ON DUPLICATE COLLAPSE dropped a late row: {row}"))?;
+    }
     for version in &report.upgraded_versions {
         output.print_line(format_args!("The remote switched to schema version {version}"))?;
     }

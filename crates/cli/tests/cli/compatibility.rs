@@ -8,22 +8,29 @@ use serde_json::json;
 
 use crate::support::{BINARY, CloneDirectory, Process, Sandbox};
 
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+
 /// An unpacked archive.
-struct Fixture {
-    sandbox: Sandbox,
+pub struct Fixture {
+    pub sandbox: Sandbox,
     /// Lines of `NAME ROOT_HASH`, as the archive's release computed them.
     root_hashes: String,
 }
 
 impl Fixture {
     fn unpack_all() -> Vec<Self> {
-        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
+        let directory = Path::new(FIXTURE_DIRECTORY);
         let fixtures = (directory.read_dir().unwrap().map(|entry| entry.unwrap().path()))
             .filter(|path| path.extension().is_some_and(|extension| extension == "txt"))
             .map(|path| Self::unpack(&path))
             .collect_vec();
         assert!(!fixtures.is_empty());
         fixtures
+    }
+
+    /// Unpacks the archive beside the file of root hashes at `path` in the fixture directory.
+    pub fn unpack_scenario(path: &str) -> Self {
+        Self::unpack(&Path::new(FIXTURE_DIRECTORY).join(path))
     }
 
     fn unpack(root_hashes_path: &Path) -> Self {
@@ -41,7 +48,7 @@ impl Fixture {
 
     /// Returns the clone `name`, after checking its root hash, chunks, indexes and constraints.
     #[track_caller]
-    fn verify_clone(&self, name: &str) -> CloneDirectory<'_> {
+    pub fn verify_clone(&self, name: &str) -> CloneDirectory<'_> {
         let clone = self.sandbox.get_clone(name);
         assert_eq!(clone.run_json(&["verify"])["root_hash"], self.get_root_hash(name), "{name}");
         clone
@@ -49,7 +56,7 @@ impl Fixture {
 
     /// Starts the archived node and returns the URL of its database. The node's log names the
     /// address that it had, but a single voter never connects to it, so it can listen elsewhere.
-    fn start_node(&self) -> (String, (Process, TcpListener)) {
+    pub fn start_node(&self) -> (String, (Process, TcpListener)) {
         // The listener reserves a port, which the node uses on another loopback address.
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = format!("127.0.0.2:{}", listener.local_addr().unwrap().port());
@@ -66,7 +73,7 @@ impl Fixture {
 }
 
 #[track_caller]
-fn query_csv(clone: &CloneDirectory, sql: &str) -> String {
+pub fn query_csv(clone: &CloneDirectory, sql: &str) -> String {
     let csv = clone.run_command(&["sql", sql, "--format", "csv"]).expect_success().stdout;
     csv.lines().skip(1).join("\n")
 }

@@ -3,6 +3,7 @@
 mod cluster;
 mod compatibility;
 mod concurrency;
+mod irreproducible;
 mod maintenance;
 mod manual;
 mod output;

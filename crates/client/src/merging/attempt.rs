@@ -21,7 +21,9 @@ use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{
     Downloader, Mirrors, MissingHistory, find_tips, list_pending_commits, require_common_chain,
 };
-use crate::upgrade::{find_upgrades, list_deliverable_commits};
+use crate::upgrade::{
+    find_upgrades, keep_undeliverable_source, list_deliverable_commits, require_deliverable_source,
+};
 use crate::{ConflictPolicy, Result, VersionError};
 
 pub(super) const STAGE_COUNT: usize = 3;
@@ -115,7 +117,11 @@ impl Merging<'_> {
 
     /// Merges with the resolutions so far.
     pub(super) fn attempt_merge(&mut self) -> Result<Attempt> {
-        match self.merge_stages()? {
+        let mut result = self.merge_stages();
+        if let (Err(error), MergeSource::Branch { state, .. }) = (&mut result, &self.source) {
+            keep_undeliverable_source(self.update, state, error)?;
+        }
+        match result? {
             Ok((workspace, report)) => {
                 **self.update = workspace;
                 self.update.state.stopped_merge = None;
@@ -143,7 +149,13 @@ impl Merging<'_> {
             resolved_conflict_count: 0,
             commit: committed.own_commit.as_ref().map(Commit::id),
         };
-        Ok(self.merge_uncommitted(&mut new)?.map(|()| (new, report)))
+        let result = self.merge_uncommitted(&mut new)?;
+        let is_graft = |commit: &Commit| matches!(commit.kind, CommitKind::Graft { .. });
+        let carried = new.get_working_set().get_carried_commits();
+        if !carried.is_empty() && carried.iter().all(is_graft) {
+            new.edit_working_set().carried = None;
+        }
+        Ok(result.map(|()| (new, report)))
     }
 
     fn merge_into_mirror(
@@ -227,6 +239,7 @@ impl Merging<'_> {
         let index = log.find_merge_base(head)?;
         let pending = log.read_log(|log| list_pending_commits(nodes, log, source_state, index))?;
         let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+        require_deliverable_source(old, source_state, &commits)?;
         let source = log.branch;
         let stage = Stage {
             index: 0,

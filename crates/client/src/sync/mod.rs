@@ -54,6 +54,9 @@ pub struct SyncReport {
     pub pulled_commit_count: u64,
     /// The number of conflicts that the [`ConflictPolicy`] resolved.
     pub resolved_conflict_count: usize,
+    /// Descriptions of the first rows that `ON DUPLICATE COLLAPSE` dropped while the remote accepted
+    /// the clone's late commits.
+    pub dropped_rows: Vec<String>,
     /// The versions that the remote switched to.
     pub upgraded_versions: Vec<SchemaVersion>,
     /// The version that the remote built without switching to it.

@@ -60,7 +60,7 @@ impl Exchange<'_> {
             mirrors.require_entry(&mirror, entry)?;
         }
 
-        keep_undeliverable_commits(self.update, &mirror.branch)?;
+        keep_undeliverable_commits(self.update, &mirror.branch, &pending)?;
         let state = &self.update.state.branch;
         let known_count = state.progress.pushed_commit_count;
         let is_same_version = mirror.branch.get_version() == self.update.get_version();

@@ -216,6 +216,7 @@ impl Exchange<'_> {
         }
         let reply = result?;
         self.remote.database_id = Some(reply.database_id);
+        self.report.dropped_rows.extend_from_slice(&reply.dropped_rows);
         Ok(SyncReply { has_unanswered_attempt, ..reply })
     }
 

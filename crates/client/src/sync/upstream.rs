@@ -137,7 +137,9 @@ impl Exchange<'_> {
                     && state.progress.common_index == state.published.index
             });
             match source {
-                Some(source) => client.create_branch(name, &source.branch, state.published)?,
+                Some(source) => client
+                    .create_branch(name, &source.branch, state.published)
+                    .map_err(|error| explain_failed_fork(error.into(), name, &source.branch))?,
                 None => client.create_branch(name, DEFAULT_BRANCH, EntryReference::default())?,
             }
         }
@@ -181,4 +183,19 @@ impl Exchange<'_> {
             .map_err(|error: HistoryError| Error::from(error))?;
         Ok(common)
     }
+}
+
+/// Adds a hint to `error` if the branch `name` starts at a version that `source` has retired.
+fn explain_failed_fork(error: Error, name: &str, source: &str) -> Error {
+    if error.get_code() != ErrorCode::SchemaVersion {
+        return error;
+    }
+    Error::refuse_with_hint(
+        error.get_code(),
+        format!("the remote cannot create the branch {name:?}: {error}"),
+        format!(
+            "commit, then run `anabranch switch {source}`, `anabranch migrate`, `anabranch sync` \
+             and `anabranch merge {name}`"
+        ),
+    )
 }

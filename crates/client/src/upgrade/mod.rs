@@ -26,7 +26,10 @@ use anabranch_table::SchemaVersion;
 pub use self::abort::AbortReport;
 pub use self::check::{CheckedMigration, RowCountChange};
 pub(crate) use self::run_cache::{RunCache, find_upgrades};
-pub(crate) use self::undeliverable::{keep_undeliverable_commits, list_deliverable_commits};
+pub(crate) use self::undeliverable::{
+    keep_undeliverable_commits, keep_undeliverable_source, list_deliverable_commits,
+    require_deliverable_source,
+};
 pub(crate) use self::work_versions::list_work_versions;
 use crate::storage::{Update, Workspace};
 use crate::sync::{VersionRange, require_common_chain};

@@ -10,7 +10,7 @@ use anabranch_history::{
     Branch, Commit, CommitContent, CommitId, CommitKind, HistoryError, LogTimeline,
 };
 
-use crate::storage::{Update, Workspace};
+use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::list_pending_commits;
 use crate::{Error, Result, VersionError};
 
@@ -42,11 +42,15 @@ pub(crate) fn list_undeliverable_commits(
 
 /// If the clone has work that `mirror` can never accept and that no branch keeps yet, copies the
 /// current branch and fails with an error that names the copy. The next merge leaves that work out.
-pub(crate) fn keep_undeliverable_commits(update: &mut Update, mirror: &Branch) -> Result<()> {
+/// `unacknowledged` are the commits that the remote may lack.
+pub(crate) fn keep_undeliverable_commits(
+    update: &mut Update,
+    mirror: &Branch,
+    unacknowledged: &[Commit],
+) -> Result<()> {
     let (head, state) = (update.get_head(), &update.state.branch);
-    if head.get_oldest_held_version() >= mirror.get_first_live_version()
-        && mirror.list_irreproducible_versions().next().is_none()
-    {
+    let mut commits = unacknowledged.iter().chain(update.get_working_set().get_carried_commits());
+    if commits.all(|commit| update.get_history().require_deliverable(mirror, commit).is_ok()) {
         return Ok(());
     }
     let pending =
@@ -56,36 +60,66 @@ pub(crate) fn keep_undeliverable_commits(update: &mut Update, mirror: &Branch) -
     let kept_ids = list_kept_commit_ids(update)?;
     let mut undeliverable = list_undeliverable_commits(update, mirror, &commits)?;
     undeliverable.retain(|(commit, _)| !kept_ids.contains(&commit.id()));
-    let prefix = match undeliverable.first() {
-        Some((_, HistoryError::RetiredVersion(version))) => format!("{RETIRED_PREFIX}{version}"),
-        Some((_, HistoryError::IrreproducibleMigration { version, .. })) => {
-            format!("{IRREPRODUCIBLE_PREFIX}{version}")
+    let mut result = require_none_undeliverable(undeliverable, &commits);
+    if let Err(Error::SchemaVersion(VersionError::Undeliverable { branch, .. })) = &mut result {
+        *branch = update.repository.clone().keep_on_new_branch(update, branch)?;
+    }
+    result
+}
+
+/// Fails if the current branch can never accept some of `commits`, which belong to the branch
+/// `source`, and [`keep_undeliverable_source`] has not copied that branch yet.
+pub(crate) fn require_deliverable_source(
+    workspace: &Workspace,
+    source: &BranchState,
+    commits: &[Commit],
+) -> Result<()> {
+    let undeliverable = list_undeliverable_commits(workspace, workspace.get_head(), commits)?;
+    let is_copy = |(name, state): (&String, &BranchState)| {
+        is_keeping_branch(name) && state.list_parents() == source.list_parents()
+    };
+    if undeliverable.is_empty() || workspace.read_saved_branches()?.0.iter().any(is_copy) {
+        return Ok(());
+    }
+    require_none_undeliverable(undeliverable, commits)
+}
+
+/// Copies the branch `source` if `error` is that of [`require_deliverable_source`].
+pub(crate) fn keep_undeliverable_source(
+    workspace: &mut Workspace,
+    source: &BranchState,
+    error: &mut Error,
+) -> Result<()> {
+    if let Error::SchemaVersion(VersionError::Undeliverable { branch, .. }) = error {
+        *branch = workspace.add_branch(branch, source.clone())?;
+    }
+    Ok(())
+}
+
+/// Fails if there are `undeliverable` ones among `commits`. The error has the prefix of the name of
+/// the branch that the caller must create for them.
+fn require_none_undeliverable(
+    undeliverable: Vec<(Commit, HistoryError)>,
+    commits: &[Commit],
+) -> Result<()> {
+    let (branch, cause) = match undeliverable.first().map(|(_, cause)| cause) {
+        Some(cause @ HistoryError::RetiredVersion(version)) => {
+            (format!("{RETIRED_PREFIX}{version}"), cause.to_string())
+        }
+        Some(cause @ HistoryError::IrreproducibleMigration { version, .. }) => {
+            (format!("{IRREPRODUCIBLE_PREFIX}{version}"), cause.to_string())
         }
         _ => return Ok(()),
     };
-    let branch = update.repository.clone().keep_on_new_branch(update, &prefix)?;
-    let commits = list_saved_commits(update, |name| name == branch)?;
-    require_none_undeliverable(undeliverable, &commits, &branch)
-}
-
-/// Fails with the error that tells how to recover the `undeliverable` ones among the `commits` of
-/// `branch`, if there are any.
-pub(crate) fn require_none_undeliverable(
-    undeliverable: Vec<(Commit, HistoryError)>,
-    commits: &[Commit],
-    branch: &str,
-) -> Result<()> {
     let ids: HashSet<_> = undeliverable.iter().map(|(commit, _)| commit.id()).collect();
     // Carried changes are shown as a part of the commit that descends from them.
     let carried = undeliverable.iter().filter(|(commit, _)| !commit.is_visible());
     let carried: Vec<_> = carried.map(|(commit, _)| commit.to_parent()).collect();
-    let Some((_, cause)) = undeliverable.into_iter().next() else { return Ok(()) };
     let is_listed = |commit: &&Commit| {
         commit.is_visible()
             && (ids.contains(&commit.id()) || carried.iter().any(|it| commit.parents.contains(it)))
     };
     let commits = commits.iter().filter(is_listed).map(Commit::id).collect();
-    let (cause, branch) = (cause.to_string(), branch.to_owned());
     Err(VersionError::Undeliverable { commits, cause, branch }.into())
 }
 
@@ -123,19 +157,19 @@ pub(crate) fn list_deliverable_commits(
     Ok(history.list_missing_commits(target, timeline, &commits)?)
 }
 
-fn list_kept_commit_ids(workspace: &Workspace) -> Result<HashSet<CommitId>> {
-    let is_keeping =
-        |name: &str| name.starts_with(RETIRED_PREFIX) || name.starts_with(IRREPRODUCIBLE_PREFIX);
-    Ok(list_saved_commits(workspace, is_keeping)?.iter().map(Commit::id).collect())
+fn is_keeping_branch(name: &str) -> bool {
+    name.starts_with(RETIRED_PREFIX) || name.starts_with(IRREPRODUCIBLE_PREFIX)
 }
 
-/// Returns the unpublished commits of the other branches whose names `is_selected` accepts.
-fn list_saved_commits(
-    workspace: &Workspace,
-    is_selected: impl Fn(&str) -> bool,
-) -> Result<Vec<Commit>> {
+fn list_kept_commit_ids(workspace: &Workspace) -> Result<HashSet<CommitId>> {
+    Ok(list_saved_commits(workspace)?.iter().map(Commit::id).collect())
+}
+
+/// Returns the unpublished commits of the branches that keep undeliverable ones.
+fn list_saved_commits(workspace: &Workspace) -> Result<Vec<Commit>> {
     let (nodes, mut commits) = (workspace.stores.get_nodes(), Vec::new());
-    for (_, state) in workspace.read_saved_branches()?.0.iter().filter(|it| is_selected(it.0)) {
+    for (_, state) in workspace.read_saved_branches()?.0.iter().filter(|it| is_keeping_branch(it.0))
+    {
         let branch = nodes.get_object(&state.head)?;
         let pending = list_pending_commits(nodes, &branch, state, state.progress.common_index)?;
         commits.extend(pending.into_iter().map(|pending| pending.commit));

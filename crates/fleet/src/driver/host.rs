@@ -4,7 +4,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ use super::{HostConfig, Progress, Task, run_concurrently};
 use crate::dataset::schema::FINAL_VERSION;
 use crate::files::measure_disk_use;
 use crate::process::Process;
-use crate::product::{Product, get_first_cell};
+use crate::product::{Product, find_copy_warning, get_first_cell};
 use crate::record::{Recorder, SyncCause};
 use crate::time::{
     MILLISECOND, SECOND, check_interrupt, convert_to_seconds, get_time, retry_until,
@@ -162,6 +162,7 @@ impl Host {
         });
         let follower_cpu_seconds = followers.iter().filter_map(Process::read_cpu_seconds).sum();
         let result = result.and_then(|()| self.converge_clones(start_time));
+        let result = result.and_then(|()| self.check_follower_logs());
         check_interrupt()?;
         let follower_count = followers.len();
         drop(followers);
@@ -185,10 +186,22 @@ impl Host {
         self.store_agents.iter().copied().filter(|&agent| self.config.workload.is_measured(agent))
     }
 
+    fn get_follower_log_path(&self, agent: u32) -> PathBuf {
+        self.config.output_directory.join(format!("follower-{agent}.log"))
+    }
+
+    fn check_follower_logs(&self) -> Result<()> {
+        let agents = self.list_measured_store_agents();
+        for agent in agents.filter(|_| self.config.workload.has_followers) {
+            let warning = find_copy_warning(&fs::read(self.get_follower_log_path(agent))?);
+            ensure!(warning.is_none(), "the follower of agent {agent} printed {warning:?}");
+        }
+        Ok(())
+    }
+
     fn start_followers(&self) -> Result<Vec<Process>> {
         let start_follower = |agent| {
-            let log =
-                File::create(self.config.output_directory.join(format!("follower-{agent}.log")))?;
+            let log = File::create(self.get_follower_log_path(agent))?;
             let mut command =
                 self.open_clone(agent, 1).product.create_command(&["fetch", "--follow"]);
             Process::spawn(command.stdout(Stdio::null()).stderr(log))

@@ -135,6 +135,9 @@ pub struct SyncReply {
     pub database_id: DatabaseId,
     /// The verdict, if the request had commits.
     pub verdict: Option<PushVerdict>,
+    /// If late commits were accepted, descriptions of the first rows that `ON DUPLICATE COLLAPSE`
+    /// dropped during the push.
+    pub dropped_rows: Vec<String>,
     /// The branch's last entry.
     pub tip: EntryReference,
     /// Element `n` describes version `n + 1`.

@@ -25,12 +25,16 @@ const COPIED_ROWS_PER_COMMIT: u64 = 50;
 /// A pull of at most this many entries is read on the thread that serves its connection, because
 /// the end of the log is in memory.
 const MAX_INLINE_ENTRY_COUNT: u64 = 4;
+/// A reply lists at most this many rows that `ON DUPLICATE COLLAPSE` dropped.
+const MAX_DROPPED_ROW_COUNT: usize = 100;
 
 /// What a sync asks about, apart from its push.
 struct SyncScope {
     path: BranchPath,
     database_id: Option<DatabaseId>,
     pull: Option<PullRequest>,
+    /// The log before the push, if that has late commits.
+    earlier_log: Option<Arc<BranchLog>>,
 }
 
 impl Context {
@@ -43,7 +47,7 @@ impl Context {
     ) -> Result<Bytes> {
         let SyncRequest { database_id, clone, commits, claim_guard, pull, receipt } = request;
         self.cluster.get_node()?.check_receipt(&receipt)?;
-        let scope = SyncScope { path, database_id, pull };
+        let mut scope = SyncScope { path, database_id, pull, earlier_log: None };
         if commits.is_empty() {
             let state = self.read_pull_state(&scope).await?;
             authorize(&state, &token_hash, Role::Read)?;
@@ -61,10 +65,13 @@ impl Context {
             ServerError::refuse(ErrorCode::InvalidInput, "a push must identify its clone")
         })?;
         let push = Push { commits, claim_guard, token_id: Some(token_id), prepared: None };
+        let log = state.get_log(&scope.path)?;
+        let earlier_log = push.is_late(&log.branch).then(|| Arc::clone(log));
         let (path, sender) = (scope.path.clone(), clone.clone());
         let request =
             PushRequest { path, database_id, clone: sender, token_hash, push, reservation };
         let verdict = self.judge_push(&state, request).await?;
+        scope.earlier_log = earlier_log.filter(|_| matches!(verdict, PushVerdict::Accepted(_)));
         let refusal = self.record_verdict(&verdict, start_time);
         self.contacts.record(&scope.path, &clone, refusal);
 
@@ -163,9 +170,14 @@ impl Context {
         let create_reply = move |context: &Context| {
             let log = state.get_log(&scope.path)?;
             let staged = state.find_active_upgrade(&scope.path);
+            let dropped_rows = scope.earlier_log.map(|earlier| {
+                let history = &context.storage.history;
+                history.list_dropped_rows(&earlier.branch, &log.branch, MAX_DROPPED_ROW_COUNT)
+            });
             Ok(encode_reply(&SyncReply {
                 database_id: state.get_database(&scope.path.database)?.id,
                 verdict,
+                dropped_rows: dropped_rows.transpose()?.unwrap_or_default(),
                 tip,
                 chain: log.branch.get_chain().to_vec(),
                 first_live_version: log.branch.get_first_live_version(),

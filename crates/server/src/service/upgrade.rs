@@ -9,14 +9,12 @@ use anabranch_migrate::{MigrationFile, compute_chain_hash};
 use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, Migrations, Request, UpgradeState};
 use anabranch_table::{ChainHash, SchemaVersion};
 
-use super::check_limit;
 use crate::context::{Context, get_wall_time};
 use crate::error::{Result, ServerError};
 use crate::pipeline::Round;
 use crate::state::{Command, Database, EncodedEntries, PendingUpgrade, State, UpgradeId};
 use crate::upgrade::require_no_pending_work;
 
-const MAX_MIGRATION_LENGTH: usize = 16 << 20;
 /// How long a poll waits before it reports progress.
 const POLL_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -47,8 +45,7 @@ impl Context {
         chain_hash: ChainHash,
         should_switch: bool,
     ) -> Result<()> {
-        let length = migration.text.len() + migration.name.len();
-        check_limit("bytes of a migration", length, MAX_MIGRATION_LENGTH)?;
+        migration.check_size()?;
         self.cluster.get_leadership()?;
         let branch = state.get_log(&path)?.branch.clone();
         let database = Arc::clone(state.get_database(&path.database)?);

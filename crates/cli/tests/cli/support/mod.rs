@@ -39,6 +39,8 @@ pub fn format_wide_query(clause: &str) -> String {
 /// A temporary directory, which is the working directory and the home of its commands. Dropping it
 /// stops the cluster in [`CLUSTER_DIRECTORY`].
 pub struct Sandbox {
+    /// Whether a clone may copy a schema version that it cannot compute.
+    pub allows_copied_versions: bool,
     directory: TempDir,
     variables: Vec<(&'static str, OsString)>,
     database_url: Option<String>,
@@ -57,7 +59,7 @@ impl Sandbox {
             // A loaded machine must not make a healthy cluster look unavailable.
             ("ANABRANCH_RETRY_TIMEOUT", "2m".into()),
         ];
-        Self { directory, variables, database_url: None }
+        Self { directory, variables, database_url: None, allows_copied_versions: false }
     }
 
     /// Also starts a cluster of processes. Commands have its admin token, and `$URL` is the URL of
@@ -115,7 +117,10 @@ impl Sandbox {
     /// Runs a command with `--json` that must succeed.
     #[track_caller]
     pub fn run_json(&self, arguments: &[&str]) -> Value {
-        self.run_command(&[arguments, &["--json"]].concat()).expect_success().parse_json()
+        let output = self.run_command(&[arguments, &["--json"]].concat()).expect_success();
+        let has_copied = output.stderr.contains("copied schema version");
+        assert!(self.allows_copied_versions || !has_copied, "{output:#?}");
+        output.parse_json()
     }
 
     /// Runs a line of `sh`, in which `anabranch` is the binary under test.

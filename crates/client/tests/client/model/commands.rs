@@ -1,5 +1,6 @@
 //! The commands that a user runs in one clone.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_client::{
@@ -194,9 +195,17 @@ pub fn claim_issue(
 
 pub fn sync_branch(user: &mut User, state: &mut RemoteState) -> Result<(), String> {
     let branch = user.clone.get_status().unwrap().branch;
+    // After a forced retirement, a new branch may be deliverable only by its later merge into `main`.
+    let (was_forced, needs_merge) = (user.record.forcibly_retired_version > 0, Cell::new(false));
     user.run_to_completion("sync", &state.list_writes(&branch), |clone, policy| {
-        clone.sync(None, policy)
+        let Err(error) = clone.sync(None, policy) else { return Ok(()) };
+        let hint = error.get_hint().unwrap_or_default();
+        needs_merge.set(was_forced && hint.contains(&format!("`anabranch merge {branch}`")));
+        if needs_merge.get() { Ok(()) } else { Err(error) }
     })?;
+    if needs_merge.get() {
+        return Ok(());
+    }
     let connection = &mut user.clone.connect_sql_at("HEAD").unwrap();
     let committed = Contents::read(connection, &mut user.record.names_by_key)?.receipts;
     match branch.as_str() {

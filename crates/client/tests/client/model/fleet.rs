@@ -220,6 +220,9 @@ impl Fleet {
             Err(error) => return self.record.add_event("refused retirement", error),
         }
         self.old_versions.remove(0);
+        if is_forced {
+            self.record.forcibly_retired_version = version.0;
+        }
         let ledger = &mut self.record.ledger;
         let undelivered = ledger.writes.iter().filter(|(id, write)| {
             is_forced && write.version <= version.0 && !self.state.acknowledged.contains(id)

@@ -28,6 +28,8 @@ pub struct Record {
     pub action_number: i64,
     /// Each action that had conflicts, with the issues that they concerned.
     pub conflicted_rows: BTreeSet<(i64, String)>,
+    /// The newest version that was retired by force, or 0.
+    pub forcibly_retired_version: u32,
     pub counts: Counts,
     pub transcript: Vec<String>,
 }
@@ -240,6 +242,9 @@ impl User<'_> {
         let version =
             self.clone.get_status().unwrap().schema_version.0 - u32::from(self.is_experimenting());
         let id = self.record.action_number;
+        if version <= self.record.forcibly_retired_version {
+            self.record.ledger.withdrawn.insert(id);
+        }
         self.record.ledger.writes.insert(id, Write { row: row.to_owned(), effect, seen, version });
         format!("INSERT INTO receipts VALUES ({id})")
     }

@@ -1,0 +1,164 @@
+//! Databases with migrations that release 0.1.0 compiled wrongly or that are refused today.
+//! `scripts/fixtures/migrations.sh` describes them.
+
+use serde_json::json;
+
+use crate::compatibility::{Fixture, query_csv};
+use crate::support::{CloneDirectory, wait_until};
+
+/// Each published database, with the issues that 0.1.0 computed.
+const PUBLISHED_ISSUES: [(&str, &str); 4] = [
+    ("join", "1,bob,ada@x\n2,ada,bob@x\n"),
+    ("tie", "1,bob,[0.0]\n2,ada,[null]\n"),
+    ("limit", ""),
+    ("number", "1,bob,\n2,ada,\n"),
+];
+
+const ALL_NOTES: &str = "after,-\nauthor,-\nbefore,-\ndirty,-\nstaged,-";
+
+/// Runs `test` with the unpacked archive and the URL of its running node.
+fn run_with_node(test: impl FnOnce(&Fixture, &str)) {
+    let mut fixture = Fixture::unpack_scenario("migrations/0.1.0.txt");
+    fixture.sandbox.allows_copied_versions = true;
+    let (url, _node) = fixture.start_node();
+    test(&fixture, url.trim_end_matches("/tracker"));
+}
+
+/// Returns the clone `DATABASE-role`, which must still have the root that 0.1.0 computed.
+fn connect_clone<'a>(
+    fixture: &'a Fixture,
+    url: &str,
+    database: &str,
+    role: &str,
+) -> CloneDirectory<'a> {
+    let clone = fixture.verify_clone(&format!("{database}-{role}"));
+    clone.run_json(&["remote", "set-url", "origin", &format!("{url}/{database}")]);
+    clone
+}
+
+#[test]
+fn published_results_stay_and_old_clones_deliver_what_bypasses_the_migration() {
+    run_with_node(|fixture, url| {
+        for (database, issues) in PUBLISHED_ISSUES {
+            let [author, old] =
+                ["author", "old"].map(|role| connect_clone(fixture, url, database, role));
+            fixture.sandbox.run_json(&["clone", &format!("{url}/{database}"), database]);
+            let fresh = fixture.verify_clone(database);
+            wait_until("the node has checked the migration", || {
+                let status = fresh.run_json(&["remote", "status"]);
+                let mut databases = status["databases"].as_array().unwrap().iter();
+                let status = databases.find(|status| status["name"] == database).unwrap();
+                status["branches"][0]["irreproducible_versions"] == json!([2])
+            });
+            author.run_json(&["sync"]);
+
+            let warning = old.run_command(&["migrate"]).expect_success().stderr;
+            assert!(warning.starts_with("warning: copied schema version 2 "), "{warning}");
+            let holder = if database == "join" { "OLD" } else { "old" };
+            assert_eq!(query_csv(&old, "SELECT holder FROM leases"), holder);
+            assert_eq!(query_csv(&old, "SELECT * FROM issues"), issues.trim_end(), "{database}");
+
+            let output = old.run_command(&["sync", "--json"]);
+            let message = output.expect_error("schema_version");
+            assert!(message.starts_with("1 commit(s)") && message.contains("before-migration-2"));
+            let hint = output.parse_json()["error"]["hint"].as_str().unwrap().to_owned();
+            let shown = old.run_command(&["show", &hint.split_once('(').unwrap().1[..12]]).stdout;
+            assert!(shown.contains("Input") && shown.contains("'ada'"), "{shown}");
+            fresh.run_json(&["pull"]);
+            assert_eq!(query_csv(&fresh, "SELECT id FROM notes"), "after\nauthor\nbefore\nstaged");
+
+            old.run_json(&[
+                "sql",
+                "INSERT INTO issues VALUES (3, 'ada', NULL)",
+                "--commit",
+                "Again",
+            ]);
+            for clone in [&old, &author, &fresh] {
+                clone.run_json(&["sync"]);
+                clone.run_json(&["gc"]);
+                assert_eq!(query_csv(clone, "SELECT * FROM notes"), ALL_NOTES);
+                let expected = format!("{issues}3,ada,\n4,eve,eve@x");
+                assert_eq!(query_csv(clone, "SELECT * FROM issues"), expected, "{database}");
+                assert_eq!(clone.run_json(&["verify"])["root_hash"], old.get_root_hash());
+            }
+        }
+    });
+}
+
+#[test]
+fn old_clones_upgrade_from_their_own_files() {
+    run_with_node(|fixture, url| {
+        for (database, issues) in PUBLISHED_ISSUES {
+            let old = connect_clone(fixture, url, database, "old");
+            old.run_json(&["migrate", "--from", &format!("{database}.migrations")]);
+            old.expect_error(&["sync"], "schema_version");
+            old.run_json(&["sync"]);
+            assert_eq!(query_csv(&old, "SELECT * FROM notes"), ALL_NOTES);
+            assert_eq!(query_csv(&old, "SELECT * FROM issues"), issues.trim_end(), "{database}");
+        }
+    });
+}
+
+#[test]
+fn old_clones_cross_a_later_migration_and_a_retirement() {
+    run_with_node(|fixture, url| {
+        for ((database, issues), retired) in PUBLISHED_ISSUES.into_iter().zip(["0", "1", "2", "2"])
+        {
+            let [author, old] =
+                ["author", "old"].map(|role| connect_clone(fixture, url, database, role));
+            let directory = format!("{database}.migrations");
+            fixture
+                .sandbox
+                .write_file(&format!("{directory}/0003_fill.sql"), "UPDATE notes SET body = id");
+            author.run_json(&["migrate", "--from", &directory]);
+            author.run_json(&["push", "--upgrade"]);
+            author.run_json(&["sync"]);
+            // Release 0.1.0 stopped before it had stored the clones of the other databases.
+            if matches!(database, "join" | "tie") {
+                author.expect_error(&["remote", "retire-version", "1"], "usage");
+            }
+            author.run_json(&["remote", "retire-version", retired, "--force"]);
+
+            assert_eq!(old.run_json(&["migrate"])["applied"], json!([2, 3]));
+            old.run_json(&["sql", "INSERT INTO notes VALUES ('new', 'new')", "--commit", "New"]);
+            old.expect_error(&["sync"], "schema_version");
+            let notes = if retired == "0" {
+                "after author before dirty new staged"
+            } else {
+                "author new staged"
+            };
+            for clone in [&old, &author] {
+                clone.run_json(&["sync"]);
+                assert_eq!(query_csv(clone, "SELECT body FROM notes").replace('\n', " "), notes);
+                assert_eq!(
+                    query_csv(clone, "SELECT * FROM issues"),
+                    format!("{issues}4,eve,eve@x")
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn unpublished_migration_is_computed_again_or_refused() {
+    run_with_node(|fixture, url| {
+        let author = connect_clone(fixture, url, "unpublished-join", "author");
+        author.run_json(&["push", "--upgrade"]);
+        author.run_json(&["sync"]);
+        assert_eq!(query_csv(&author, "SELECT * FROM issues"), "1,bob,bob@x\n2,ada,ada@x");
+        assert_eq!(query_csv(&author, "SELECT id FROM notes"), "author");
+
+        for database in ["unpublished-number", "staged-number"] {
+            let author = connect_clone(fixture, url, database, "author");
+            author.run_json(&["pull"]);
+            author.expect_error(&["push", "--upgrade"], "nondeterministic");
+            author.run_json(&["migrate", "abort"]);
+            author.run_json(&["sync"]);
+            assert_eq!(query_csv(&author, "SELECT * FROM notes"), "author");
+        }
+        let author = fixture.sandbox.get_clone("staged-number-author");
+        wait_until("the staged upgrade has failed", || {
+            author.run_command(&["remote", "status"]).stdout.contains("version 2 (change) failed")
+        });
+    });
+}

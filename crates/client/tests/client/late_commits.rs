@@ -1,0 +1,115 @@
+//! Commits that reach the remote after a migration which drops or moves rows because of them.
+
+use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode, Side};
+
+use crate::support::*;
+
+const SCHEMA: &str = "
+    CREATE TABLE users (id TEXT PRIMARY KEY, email TEXT NOT NULL, state TEXT);
+    CREATE TABLE posts (id TEXT PRIMARY KEY, user_id TEXT REFERENCES users (id) ON DELETE CASCADE);
+    CREATE TABLE notes (id TEXT PRIMARY KEY);";
+const ROWS: &str = "INSERT INTO users VALUES ('u5', 'x', 'open'), ('u6', 'y', 'open');
+    INSERT INTO posts VALUES ('p1', 'u5')";
+
+const DELETE_CLOSED: &str = "DELETE FROM users WHERE state = 'closed'";
+const CLOSE_USER: &str = "UPDATE users SET state = 'closed' WHERE id = 'u5'";
+const INSERT_DUPLICATE: &str = "INSERT INTO users VALUES ('u1', 'x', 'open')";
+const COUNT_STATES: &str = "CREATE TABLE states (state TEXT PRIMARY KEY, user_count INTEGER);
+    INSERT INTO states SELECT state, count(*) FROM users GROUP BY state";
+
+const SELECT_IDS: &str = "SELECT id FROM users UNION SELECT id FROM posts ORDER BY 1";
+const SELECT_EMAILS: &str = "SELECT email FROM users ORDER BY 1";
+const SELECT_AUTHORS: &str = "SELECT email FROM posts JOIN users ON users.id = user_id";
+
+/// Returns a remote that has run `migration`, and two clones that have not.
+fn start_upgraded_remote(migration: &str) -> (Remote, [TestClone; 2]) {
+    let remote = Remote::start(&[SCHEMA, migration], ROWS);
+    let clones = ["late", "other"].map(|name| remote.create_clone(name));
+    remote.upgrade_to(2);
+    (remote, clones)
+}
+
+fn commit_late(clone: &TestClone, sql: &str) {
+    clone.commit_sql(sql);
+    clone.migrate_from_remote();
+}
+
+#[test]
+fn late_commit_that_loses_rows_in_a_migration_conflicts() {
+    let deduplicate =
+        "DELETE FROM users WHERE id NOT IN (SELECT min(id) FROM users GROUP BY email)";
+    for (migration, sql, accepted_ids) in [
+        (deduplicate, INSERT_DUPLICATE, "u1, u6"),
+        (DELETE_CLOSED, CLOSE_USER, "u6"),
+        (DELETE_CLOSED, "INSERT INTO users VALUES ('u7', 'z', 'closed')", "p1, u5, u6"),
+    ] {
+        for (side, expected) in [(Side::Ours, accepted_ids), (Side::Theirs, "p1, u5, u6")] {
+            let (remote, [late, _]) = start_upgraded_remote(migration);
+            commit_late(&late, &format!("{sql}; INSERT INTO notes VALUES ('unrelated')"));
+            assert_fails(late.try_sync(), ErrorCode::Conflict);
+            assert_eq!(late.list_conflicts().unwrap()[0].kind, ConflictKind::Migration);
+            assert_eq!(remote.create_clone("reader").query(SELECT_IDS), "p1, u5, u6");
+
+            late.resolve(side, None, &[]).unwrap();
+            assert_converged(&remote, &[&late]);
+            assert_eq!(late.query(SELECT_IDS), expected, "{side:?}: {sql}");
+            assert_eq!(late.query("SELECT id FROM notes"), "unrelated");
+        }
+    }
+}
+
+#[test]
+fn late_commit_with_only_intended_effects_is_delivered() {
+    let change_email = "UPDATE users SET email = 'z' WHERE id = 'u5'";
+    let copy_emails = "CREATE TABLE emails (email TEXT PRIMARY KEY);
+        INSERT INTO emails SELECT DISTINCT email FROM users; DROP TABLE posts; DROP TABLE users";
+    let number_duplicates = "ALTER TABLE users REKEY id FROM (email, state) ON DUPLICATE KEEP";
+    for (migration, sql, query, expected) in [
+        ("ALTER TABLE users REKEY id FROM (email)", change_email, SELECT_AUTHORS, "z"),
+        (DELETE_CLOSED, "DELETE FROM users WHERE id = 'u5'", SELECT_IDS, "u6"),
+        (COUNT_STATES, "UPDATE users SET state = 'closed'", "SELECT state FROM states", "closed"),
+        (copy_emails, INSERT_DUPLICATE, "SELECT email FROM emails", "x, y"),
+        (number_duplicates, INSERT_DUPLICATE, SELECT_EMAILS, "x, x, y"),
+        ("ALTER TABLE users DROP COLUMN state", CLOSE_USER, SELECT_EMAILS, "x, y"),
+    ] {
+        let (remote, [late, _]) = start_upgraded_remote(migration);
+        commit_late(&late, sql);
+        assert_converged(&remote, &[&late]);
+        assert_eq!(late.query(query), expected, "{migration}");
+    }
+}
+
+#[test]
+fn concurrent_writes_to_a_dropped_column_do_not_conflict() {
+    let (remote, [late, other]) = start_upgraded_remote("ALTER TABLE users DROP COLUMN state");
+    commit_late(&late, CLOSE_USER);
+    commit_late(&other, "UPDATE users SET state = 'banned', email = 'z' WHERE id = 'u5'");
+    assert_converged(&remote, &[&late, &other]);
+    assert_eq!(late.query(SELECT_EMAILS), "y, z");
+}
+
+#[test]
+fn collapsed_late_duplicate_is_reported_once() {
+    let (remote, [late, other]) =
+        start_upgraded_remote("ALTER TABLE users REKEY id FROM (email) ON DUPLICATE COLLAPSE");
+    commit_late(&late, "INSERT INTO users VALUES ('u7', 'x', 'open')");
+    commit_late(&other, "INSERT INTO users VALUES ('u8', 'z', 'open')");
+    let dropped_rows = late.sync().dropped_rows;
+    assert!(matches!(&dropped_rows[..], [row] if row.contains("'u7'")), "{dropped_rows:?}");
+    assert!(other.sync().dropped_rows.is_empty());
+    assert_converged(&remote, &[&late, &other]);
+    assert_eq!(late.query(SELECT_EMAILS), "x, y, z");
+}
+
+#[test]
+fn commit_acknowledged_before_the_migration_merges_into_a_migrated_branch() {
+    let remote = Remote::start(&[SCHEMA, DELETE_CLOSED], ROWS);
+    let [topic, writer] = ["topic", "writer"].map(|name| remote.create_clone(name));
+    topic.create_branch("topic", None, true).unwrap();
+    writer.commit_sql(CLOSE_USER);
+    writer.sync();
+    remote.upgrade_to(2);
+    commit_late(&topic, "INSERT INTO users VALUES ('u7', 'z', 'open')");
+    topic.merge("origin/main", ConflictPolicy::Stop).unwrap();
+    assert_eq!(topic.query(SELECT_IDS), "u6, u7");
+}

@@ -1,0 +1,191 @@
+//! Retiring a schema version while clones and branches still have work.
+
+use anabranch_client::{
+    ConflictPolicy, Credentials, ErrorCode, MigrationSource, Options, SchemaVersion,
+};
+use anabranch_protocol::{DEFAULT_BRANCH, Role};
+
+use crate::support::*;
+
+const MIGRATIONS: [&str; 4] = [
+    "CREATE TABLE notes (id TEXT PRIMARY KEY);
+     CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT, state TEXT)",
+    "ALTER TABLE users REKEY id FROM (name)",
+    "ALTER TABLE notes ADD COLUMN title TEXT",
+    "ALTER TABLE notes ADD COLUMN body TEXT",
+];
+const SELECT_NOTES: &str = "SELECT id FROM notes";
+
+fn start_remote() -> (Remote, TestClone) {
+    let remote = Remote::start(&MIGRATIONS, "INSERT INTO users VALUES ('1', 'ada', 'open')");
+    let founder = remote.open_clone("founder", remote.get_options());
+    (remote, founder)
+}
+
+fn publish_version(admin: &TestClone, version: u32) {
+    admin.migrate_to(version);
+    admin.push(SWITCH).unwrap();
+    admin.sync();
+}
+
+fn commit_note(clone: &TestClone, id: &str) {
+    clone.commit_sql(&format!("INSERT INTO notes (id) VALUES ('{id}')"));
+}
+
+/// Returns whether the remote retired version 1.
+fn try_retire(remote: &Remote, is_forced: bool) -> bool {
+    let client = remote.cluster.create_client("tracker");
+    client.retire_version(DEFAULT_BRANCH, SchemaVersion(1), is_forced).is_ok()
+}
+
+#[test]
+fn old_work_of_an_upgraded_clone_blocks_retirement_until_it_is_delivered() {
+    for should_commit in [true, false] {
+        let (remote, admin) = start_remote();
+        let late = remote.create_clone("late");
+        late.run_sql("INSERT INTO notes VALUES ('old')");
+        if should_commit {
+            late.commit("Old").unwrap();
+        }
+        publish_version(&admin, 2);
+        late.migrate_from_remote();
+        late.try_pull().unwrap();
+        assert!(!try_retire(&remote, false));
+
+        commit_note(&late, "new");
+        late.sync();
+        assert!(try_retire(&remote, false));
+        assert_converged(&remote, &[&late, &admin]);
+        assert_eq!(admin.query(SELECT_NOTES), "new, old");
+    }
+}
+
+#[test]
+fn pushed_branch_blocks_retirement() {
+    let (remote, admin) = start_remote();
+    admin.create_branch("topic", None, true).unwrap();
+    commit_note(&admin, "old");
+    admin.sync();
+    admin.switch_branch(DEFAULT_BRANCH).unwrap();
+    publish_version(&admin, 2);
+    assert!(!try_retire(&remote, false));
+    admin.merge("origin/topic", ConflictPolicy::Stop).unwrap();
+    assert_converged(&remote, &[&admin]);
+    assert_eq!(admin.query(SELECT_NOTES), "old");
+}
+
+#[test]
+fn author_of_a_rekey_delivers_after_a_forced_retirement() {
+    let (remote, admin) = start_remote();
+    admin.migrate_to(2);
+    admin.push(SWITCH).unwrap();
+    assert!(try_retire(&remote, true));
+    admin.commit_sql("UPDATE users SET state = 'closed'");
+    assert_converged(&remote, &[&admin]);
+    assert_eq!(admin.query("SELECT state FROM users"), "closed");
+}
+
+#[test]
+fn branch_of_a_retired_version_delivers_its_live_commits_through_a_merge() {
+    for is_pushed in [true, false] {
+        let (remote, admin) = start_remote();
+        let late = remote.create_clone("late");
+        late.create_branch("topic", None, true).unwrap();
+        commit_note(&late, "old");
+        if is_pushed {
+            late.sync();
+        }
+        publish_version(&admin, 2);
+        assert!(try_retire(&remote, true));
+        late.migrate(MigrationSource::Branch("origin/main"), None).unwrap();
+        commit_note(&late, "new");
+        if !is_pushed {
+            let hint = late.try_sync().unwrap_err().get_hint().unwrap();
+            assert!(hint.contains("`anabranch merge topic`"), "{hint}");
+        }
+
+        late.switch_branch(DEFAULT_BRANCH).unwrap();
+        late.migrate_from_remote();
+        late.sync();
+        let message = late.merge("topic", ConflictPolicy::Stop).unwrap_err().to_string();
+        assert!(message.starts_with("1 commit(s)") && message.contains("retired-version-1"));
+        late.merge("topic", ConflictPolicy::Stop).unwrap();
+        late.delete_branch("topic", true).unwrap();
+        assert_converged(&remote, &[&late, &admin]);
+        assert_eq!(admin.query(SELECT_NOTES), "new");
+        assert_eq!(late.query_at("retired-version-1", SELECT_NOTES), "new, old");
+    }
+}
+
+#[test]
+fn live_commit_is_delivered_behind_one_of_a_retired_version() {
+    let (remote, admin) = start_remote();
+    let [committed, dirty, mixed] =
+        ["committed", "dirty", "mixed"].map(|name| remote.create_clone(name));
+    mixed.run_sql("INSERT INTO notes VALUES ('retired')");
+    commit_note(&committed, "old");
+    dirty.run_sql("INSERT INTO notes VALUES ('uncommitted')");
+    publish_version(&admin, 2);
+    committed.migrate_from_remote();
+    commit_note(&committed, "new");
+    assert!(try_retire(&remote, true));
+    dirty.migrate_from_remote();
+    for (clone, expected) in [(&committed, "new, old"), (&dirty, "uncommitted")] {
+        assert_fails(clone.try_sync(), ErrorCode::SchemaVersion);
+        assert!(!clone.sync().has_uncommitted_changes);
+        assert_eq!(clone.query(SELECT_NOTES), "new");
+        assert_eq!(clone.query_at("retired-version-1", SELECT_NOTES), expected);
+    }
+    mixed.migrate_from_remote();
+    mixed.run_sql("INSERT INTO notes VALUES ('live')");
+    assert_fails(mixed.try_sync(), ErrorCode::SchemaVersion);
+    assert!(mixed.sync().has_uncommitted_changes);
+    mixed.commit("Live").unwrap();
+    assert_converged(&remote, &[&committed, &dirty, &mixed, &admin]);
+    assert_eq!(admin.query(SELECT_NOTES), "live, new");
+}
+
+#[test]
+fn clone_with_a_live_late_commit_migrates_after_an_older_version_is_retired() {
+    let (remote, admin) = start_remote();
+    let oldest = remote.create_clone("oldest");
+    oldest.commit_sql("INSERT INTO users VALUES ('2', 'bob', 'open')");
+    publish_version(&admin, 2);
+    let late = remote.create_clone("late");
+    commit_note(&late, "live");
+    publish_version(&admin, 3);
+    oldest.migrate_from_remote();
+    oldest.sync();
+    late.migrate_from_remote();
+    late.try_pull().unwrap();
+    late.collect_garbage(false).unwrap();
+    publish_version(&admin, 4);
+    assert!(try_retire(&remote, true));
+    late.migrate_from_remote();
+    assert_converged(&remote, &[&late, &admin]);
+    assert_eq!(admin.query(SELECT_NOTES), "live");
+}
+
+#[test]
+fn writer_upgrades_a_pushed_branch_only_with_migrations_of_the_default_branch() {
+    let (remote, admin) = start_remote();
+    let token = remote.cluster.create_client("tracker").create_token(Role::Write, "writer", None);
+    let credentials = Credentials { token: token.unwrap().0, ..remote.cluster.get_credentials() };
+    remote.create_clone("writer");
+    let options = Options { credentials: Some(credentials), ..remote.get_options() };
+    let writer = remote.open_clone("writer", options);
+    writer.create_branch("topic", None, true).unwrap();
+    commit_note(&writer, "topic");
+    writer.sync();
+    commit_note(&admin, "main");
+    publish_version(&admin, 2);
+
+    let hint = writer.merge("origin/main", ConflictPolicy::Stop).unwrap_err().get_hint().unwrap();
+    assert!(hint.starts_with("run `anabranch migrate --from-branch origin/main`"), "{hint}");
+    writer.migrate(MigrationSource::Branch("origin/main"), None).unwrap();
+    writer.merge("origin/main", ConflictPolicy::Stop).unwrap();
+    writer.push(SWITCH).unwrap();
+    assert_eq!(admin.query_at("origin/topic", SELECT_NOTES), "main, topic");
+    writer.migrate_to(3);
+    assert_fails(writer.push(SWITCH), ErrorCode::Unauthorized);
+}

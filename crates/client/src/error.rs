@@ -285,7 +285,11 @@ impl Error {
             (Self::Transfer(TransferError::Sql(SqlError::UnknownTable(_))), _) => {
                 "run `anabranch schema` to see the tables; a migration with CREATE TABLE adds one"
             }
-            (Self::Migrate(error), _) if error.get_hint().is_some() => error.get_hint()?,
+            (Self::Migrate(error) | Self::History(HistoryError::Migrate(error)), _)
+                if error.get_hint().is_some() =>
+            {
+                error.get_hint()?
+            }
             (Self::Transfer(error), _) if error.get_hint().is_some() => error.get_hint()?,
             (_, ErrorCode::Corrupt | ErrorCode::Missing) => "run `anabranch verify --repair`",
             (_, ErrorCode::DiskFull) => {

@@ -30,6 +30,7 @@ fn randomness_clocks_and_local_rows_are_refused_before_anything_changes() {
     for text in [
         "UPDATE events SET id = hex(randomblob(16));",
         "UPDATE issues SET updated_at = unixepoch();",
+        "INSERT INTO issues (id) SELECT row_number() OVER (ORDER BY id) FROM events;",
         "ALTER TABLE issues ADD COLUMN seen_at TIMESTAMP DEFAULT CURRENT_TIMESTAMP;",
         "CREATE TABLE audit (id TEXT PRIMARY KEY, at TIMESTAMP DEFAULT CURRENT_TIMESTAMP);
          INSERT INTO audit (id) SELECT id FROM issues;",
@@ -37,10 +38,9 @@ fn randomness_clocks_and_local_rows_are_refused_before_anything_changes() {
     ] {
         let files = create_migrations(&[TRACKER_MIGRATIONS[0], text]);
         assert_fails(clone.check_migrations(&files, false), ErrorCode::Nondeterministic);
-        assert_fails(
-            clone.migrate(MigrationSource::Files(&files), None),
-            ErrorCode::Nondeterministic,
-        );
+        let error = clone.migrate(MigrationSource::Files(&files), None).unwrap_err();
+        assert_eq!(error.get_code(), ErrorCode::Nondeterministic);
+        assert!(error.get_hint().is_some(), "{error}");
         assert_eq!(clone.get_status().unwrap(), status);
     }
 }

@@ -102,7 +102,11 @@ impl ColumnType {
             (Self::Real, ValueRef::Real(real)) => f64::from_bits(get_canonical_bits(real)).into(),
             _ if value.get_type() == Some(self) => value.to_value(),
             (Self::Json, ValueRef::Real(real)) if real.is_infinite() => return None,
-            (Self::Json, ValueRef::Integer(_) | ValueRef::Real(_) | ValueRef::Boolean(_)) => {
+            // Adding zero turns negative zero into zero, which it equals in SQL.
+            (Self::Json, ValueRef::Real(real)) => {
+                Value::Json(ValueRef::Real(real + 0.0).to_string())
+            }
+            (Self::Json, ValueRef::Integer(_) | ValueRef::Boolean(_)) => {
                 Value::Json(value.to_string())
             }
             (_, ValueRef::Boolean(boolean)) => self.convert(ValueRef::Integer(boolean.into()))?,

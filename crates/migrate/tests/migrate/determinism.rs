@@ -295,3 +295,11 @@ fn two_spellings_of_a_number_in_the_data_refuse_only_a_new_migration() {
     );
     assert_eq!(migration.query("SELECT * FROM notes"), "x; y");
 }
+
+#[test]
+fn tie_between_the_two_zeros_is_stored_as_one_value() {
+    let zero = "(SELECT min((id - 2) * 0.0) FROM events)";
+    let migration =
+        create_database().migrate(&format!("UPDATE issues SET kind = {zero}, tags = {zero}"));
+    assert_eq!(migration.query("SELECT DISTINCT kind, tags FROM issues"), "0.0|0.0");
+}

@@ -21,7 +21,8 @@ impl Generator {
         let (columns, source_count) = (self.create_result_columns(types), self.sources.len());
         let mut text = String::new();
         if depth > 0 && self.draw_percent(8) {
-            text = self.generate_with_clause(format!("common_{source_count}"), depth - 1);
+            // SQLite takes a nested common table with the same name for a recursion.
+            text = self.generate_with_clause(format!("common_{source_count}_{depth}"), depth - 1);
         }
         let has_limit = self.draw_percent(18);
         let grouping = self.pick_grouping(types.len());

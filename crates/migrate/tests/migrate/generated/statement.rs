@@ -114,6 +114,13 @@ impl Generator {
         let (names, types) = (join_names(&columns), list_types(&columns));
         match self.pick_index(if column_count > 1 { 4 } else { 1 }) {
             2 => format!("({names}) = ({})", self.generate_expressions(&types, depth)),
+            3 if self.spelling == Spelling::Sqlite => {
+                // SQLite would assign the constants of a DISTINCT row that OFFSET skips.
+                format!(
+                    "({names}) = (SELECT * FROM ({}))",
+                    self.generate_single_row_query(&types, 0)
+                )
+            }
             3 => format!("({names}) = ({})", self.generate_single_row_query(&types, 0)),
             _ => join_list(columns.iter().map(|column| {
                 // A write converts these types as SQLite's affinity does.

@@ -25,7 +25,7 @@ pub struct Changeset {
 
 impl Changeset {
     /// Returns the listed writes, and no bulk write.
-    pub(crate) fn list_row_writes(&self) -> impl Iterator<Item = (RowId, &RowWrite)> {
+    pub fn list_row_writes(&self) -> impl Iterator<Item = (RowId, &RowWrite)> {
         self.tables.iter().flat_map(|&(table, ref writes)| {
             let writes = if let TableWrites::Rows(writes) = writes { &writes[..] } else { &[] };
             writes.iter().map(move |write| (RowId { table, key: write.key.clone() }, write))

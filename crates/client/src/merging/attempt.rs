@@ -17,6 +17,7 @@ use super::partial_resolutions::insert_partial_resolutions;
 use super::source_log::SourceLog;
 use super::stop::Stop;
 use super::{MergeReport, MergeSource, Merging, Side};
+use crate::revisions::are_plain_edits;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{
     Downloader, Mirrors, MissingHistory, find_tips, list_pending_commits, require_common_chain,
@@ -117,17 +118,23 @@ impl Merging<'_> {
 
     /// Merges with the resolutions so far.
     pub(super) fn attempt_merge(&mut self) -> Result<Attempt> {
-        let mut result = self.merge_stages();
-        if let (Err(error), MergeSource::Branch { state, .. }) = (&mut result, &self.source) {
-            keep_undeliverable_source(self.update, state, error)?;
-        }
-        match result? {
-            Ok((workspace, report)) => {
-                **self.update = workspace;
-                self.update.state.stopped_merge = None;
-                Ok(Attempt::Merged(report))
+        loop {
+            let mut result = self.merge_stages();
+            if let (Err(error), MergeSource::Branch { state, .. }) = (&mut result, &self.source) {
+                keep_undeliverable_source(self.update, state, error)?;
             }
-            Err(stop) => Ok(Attempt::Stopped(stop)),
+            let stop = match result? {
+                Ok((workspace, report)) => {
+                    **self.update = workspace;
+                    self.update.state.stopped_merge = None;
+                    return Ok(Attempt::Merged(report));
+                }
+                Err(stop) => stop,
+            };
+            let merge = stop.to_merge(self.update.get_history());
+            if !self.resolutions[stop.stage].resolve_obsolete_conflicts(&merge, &stop.conflicts)? {
+                return Ok(Attempt::Stopped(stop));
+            }
         }
     }
 
@@ -320,7 +327,20 @@ impl Merging<'_> {
         let commits = [commit.clone()];
         let stage = create_stage(2, &clean, new.list_parents(), &commits, old.get_clean_branch());
         match self.merge_stage(&stage)? {
-            Ok(result) => new.set_synced_rows(&old.get_history().get_head(&result.branch)?).map(Ok),
+            Ok(StageResult { branch, commits, .. }) => {
+                new.set_synced_rows(&old.get_history().get_head(&branch)?)?;
+                if new.get_working_set().is_dirty()
+                    && !are_plain_edits(old.get_history(), &clean, &commits)?
+                {
+                    if commits.iter().any(|commit| !commit.list_trees().is_empty()) {
+                        new.add_pins(old.state.branch.pins.iter().copied())?;
+                    }
+                    let carried = [new.get_working_set().get_carried_commits(), &commits].concat();
+                    new.edit_working_set().clear();
+                    new.set_carried_commits(carried, branch);
+                }
+                Ok(Ok(()))
+            }
             Err(mut stop) => {
                 let rows = old.get_snapshot()?;
                 stop.incoming_branch =

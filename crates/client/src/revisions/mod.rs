@@ -21,7 +21,7 @@ pub use diff::RowDifference;
 pub use log::CommitInfo;
 pub use reset::ResetMode;
 pub(crate) use rewrite::{
-    CommitRewriter, list_shared_commits, record_reads, set_uncommitted_changes,
+    CommitRewriter, are_plain_edits, list_shared_commits, record_reads, set_uncommitted_changes,
 };
 pub use row_history::RowRevision;
 

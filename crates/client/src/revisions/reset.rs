@@ -4,11 +4,12 @@ use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, CommitContent, CommitKind, Parent};
+use itertools::Itertools;
 
 use super::{CommitRewriter, list_shared_commits, set_uncommitted_changes};
 use crate::merging::widen_branch;
-use crate::storage::{Update, Workspace};
-use crate::sync::{MissingHistory, PendingCommit};
+use crate::storage::{BranchState, Update, Workspace};
+use crate::sync::{MissingHistory, PendingCommit, find_tips, list_pending_commits};
 use crate::{Error, Repository, Result, VersionError};
 
 /// What a reset does with the rows.
@@ -56,6 +57,7 @@ impl Repository {
                     "run `anabranch revert` to undo a pushed commit, or `anabranch reset --hard`",
                 )
             })?;
+            restore_published_entries(&mut update, &old, &removed)?;
             keep_changes(&mut update, &old, &removed)?;
         }
         update.add_pins([])?;
@@ -83,18 +85,50 @@ fn list_removed_commits(old: &Workspace, new: &Workspace) -> Result<Option<Vec<C
     Ok(has_same_pushed_commits.then_some(removed))
 }
 
+/// Gives `update` the entries that `old` has pulled since. They hold upgrades, or commits that `update`
+/// has anyway, and the `removed` commits can descend from them.
+fn restore_published_entries(
+    update: &mut Update,
+    old: &Workspace,
+    removed: &[Commit],
+) -> Result<()> {
+    let (nodes, state) = (old.stores.get_nodes(), &old.state.branch);
+    if update.state.branch.published.index >= state.published.index {
+        return Ok(());
+    }
+    let removed_ids: HashSet<_> = removed.iter().map(Commit::id).collect();
+    let mut pending = list_pending_commits(nodes, old.get_head(), state, state.published.index)?;
+    pending.extend(update.list_unacknowledged_commits()?);
+    let commits = pending.into_iter().map(|pending| pending.commit).unique_by(Commit::id);
+    let commits: Vec<_> = commits.filter(|commit| !removed_ids.contains(&commit.id())).collect();
+    let (mut start, mut pins) =
+        (old.get_history().rewind(old.get_head(), state.published.index)?, Vec::new());
+    let mut missing = MissingHistory::default();
+    let (head, run_pins) = loop {
+        match update.repository.merge_selection(
+            old,
+            &start,
+            old.get_head(),
+            &commits,
+            old.get_version(),
+        ) {
+            Ok(merged) => break merged,
+            Err(error) => missing.add(error)?,
+        }
+        let mirrors = update.repository.open_origin_mirrors(&old.stores, &old.state, state)?;
+        let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
+        (start, pins) = (mirror.branch, vec![mirror.hash]);
+    };
+    update.state.branch = BranchState { tips: find_tips(&commits), ..state.clone() };
+    update.set_head(head);
+    update.add_pins(pins.into_iter().chain(run_pins))
+}
+
 /// Makes the `removed` commits and the uncommitted changes of `old` those of the clean `update`.
 fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Result<()> {
     let originals = [removed, old.get_working_set().get_carried_commits()].concat();
-    let (shared_ids, parents) = (list_shared_commits(old, &originals)?, update.list_parents());
+    let shared_ids = list_shared_commits(old, &originals)?;
     let (mut rewriter, mut commits) = (CommitRewriter::default(), Vec::new());
-    // The entries that the branch has lost contain no commit that it does not have.
-    let lost_indexes = update.state.branch.published.index + 1..=old.state.branch.published.index;
-    for parent in originals.iter().flat_map(|commit| &commit.parents) {
-        if matches!(parent, Parent::Entry(entry) if lost_indexes.contains(&entry.index)) {
-            rewriter.remove_commit(parent.get_id(), parents.clone());
-        }
-    }
     for commit in originals {
         let content = rewriter.relink_commit(&commit);
         if !commit.is_visible() && commit.kind != CommitKind::Carried {

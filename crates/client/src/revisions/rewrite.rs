@@ -6,7 +6,8 @@
 use std::collections::{HashMap, HashSet};
 
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, Parent, TableWrites,
+    Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, History, Parent,
+    RowDelta, TableWrites,
 };
 use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_tree::Direction;
@@ -82,6 +83,41 @@ pub(crate) fn list_shared_commits(
     Ok(shared)
 }
 
+/// Returns whether `commits`, merged into `head`, mean no more than the rows that they change.
+pub(crate) fn are_plain_edits(
+    history: &History,
+    head: &Branch,
+    commits: &[Commit],
+) -> Result<bool> {
+    Ok(count_carried_commits(history, head, commits)? == 0)
+}
+
+/// Returns the length of the shortest prefix of `commits` after which all are plain edits.
+fn count_carried_commits(history: &History, head: &Branch, commits: &[Commit]) -> Result<usize> {
+    let rows = history.get_head(head)?;
+    let (mut count, mut plain_ids, mut written_rows) = (0, HashSet::new(), HashSet::new());
+    for (index, commit) in commits.iter().enumerate() {
+        let mut is_plain = commit.kind == CommitKind::Carried
+            && commit.amendments.iter().all(|amendment| plain_ids.contains(&amendment.target))
+            && commit.accepted_consequences.is_empty()
+            && commit.get_oldest_written_version().is_none_or(|it| it == head.get_version());
+        // A delete that another commit also made changes no row, but must outlast that commit.
+        for (row, write) in commit.changesets.iter().flat_map(Changeset::list_row_writes) {
+            if written_rows.insert(row.clone())
+                && is_plain
+                && matches!(write.delta, RowDelta::Delete(_))
+            {
+                is_plain = rows.get_row(history.get_nodes(), row.table, &row.key)?.is_some();
+            }
+        }
+        plain_ids.insert(commit.id());
+        if !is_plain {
+            (count, plain_ids) = (index + 1, HashSet::new());
+        }
+    }
+    Ok(count)
+}
+
 /// Makes `commits` the uncommitted changes of the clean `workspace`, unless they conflict.
 ///
 /// The last ones become edited rows if they are plain writes of the newest version. The others are
@@ -97,13 +133,7 @@ pub(crate) fn set_uncommitted_changes(
         Ok(merged) => merged,
         Err(conflict) => return Ok(Err(conflict)),
     };
-    let is_plain = |commit: &Commit| {
-        commit.kind == CommitKind::Carried
-            && commit.amendments.is_empty()
-            && commit.accepted_consequences.is_empty()
-            && commit.get_oldest_written_version().is_none_or(|it| it == head.get_version())
-    };
-    let count = commits.iter().rposition(|commit| !is_plain(commit)).map_or(0, |index| index + 1);
+    let count = count_carried_commits(&history, &head, commits)?;
     let (count, branch) = match merge_commits(&commits[..count])? {
         Ok(branch) => (count, branch),
         // A plain commit resolves the conflicts of the others.

@@ -57,6 +57,46 @@ fn rejected_delete_is_undone_with_its_foreign_key_actions() {
 }
 
 #[test]
+fn two_deletes_merge_whatever_either_side_did_before() {
+    let script = "
+        a commit UPDATE issues SET title = 'a'; INSERT INTO comments VALUES ('c', '1')
+        b commit UPDATE issues SET title = 'b'
+        c commit DELETE FROM issues
+        a push DELETE FROM comments; DELETE FROM issues
+        b push DELETE FROM issues
+        c sync
+        remote SELECT count(*) FROM issues => 0";
+    run_scenario_with_migrations(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn delete_merges_with_another_that_won_against_the_update_it_saw() {
+    let script = "
+        a push UPDATE issues SET title = 'a'
+        c sync
+        b commit DELETE FROM issues
+        c commit DELETE FROM issues
+        b choose ours
+        c sync
+        remote SELECT count(*) FROM issues => 0";
+    run_scenario_with_migrations(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn uncommitted_update_that_wins_against_a_delete_merges_with_a_third_clone() {
+    let script = "
+        a push DELETE FROM issues
+        b edit UPDATE issues SET title = 'b'
+        c commit UPDATE issues SET state = 'closed'
+        b pull ours
+        b commit
+        b sync
+        c sync
+        remote SELECT title, state FROM issues => b|closed";
+    run_scenario_with_migrations(ISSUES, ISSUE, script);
+}
+
+#[test]
 fn theirs_keeps_their_later_writes_and_our_earlier_ones() {
     let script = "
         b commit UPDATE issues SET body = 'earlier'

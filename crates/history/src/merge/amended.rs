@@ -70,11 +70,9 @@ impl AmendedWrite {
 
     /// Returns whether this write's status and `head` disagree on whether the row exists.
     pub fn has_existence_conflict(&self, head: &DecodedWrite) -> bool {
-        self.is_stale_for(head)
-            && match self.column {
-                Some(_) => head.is_delete(),
-                None => !head.is_delete() || self.get_status() == WriteStatus::Disputed,
-            }
+        self.column.is_none()
+            && self.is_stale_for(head)
+            && (!head.is_delete() || self.get_status() == WriteStatus::Disputed)
     }
 }
 

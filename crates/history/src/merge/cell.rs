@@ -138,6 +138,15 @@ impl<'a> CellHeads<'a> {
         self.heads.iter().any(|head| head.stamp.includes(stamp))
     }
 
+    /// Returns whether one of the heads had the `base` cell underneath it.
+    pub fn has_observed(&self, base: &Value) -> bool {
+        self.heads.iter().any(|head| head.get_observed_value(self.at) == Some(base))
+    }
+
+    pub fn has_stale_view(&self, amended: &[AmendedWrite]) -> bool {
+        amended.iter().any(|write| write.is_stale_in_view(|stamp| self.has_seen(stamp)))
+    }
+
     /// Returns whether the heads build on another status of the `amended` write to this cell, and
     /// conflict with its current one. Under a rule, they stand against an undone update.
     pub fn has_conflict_with(&self, amended: &AmendedWrite) -> bool {
@@ -156,8 +165,7 @@ impl<'a> CellHeads<'a> {
         if self.heads.is_empty() {
             return base.cloned();
         }
-        let is_stale = |amended: &AmendedWrite| amended.is_stale_in_view(|it| self.has_seen(it));
-        let is_base_amended = inherited.amended.iter().any(is_stale);
+        let is_base_amended = self.has_stale_view(&inherited.amended);
         if is_base_amended && self.at.column.merge_rule.is_none() {
             return None;
         }
@@ -165,7 +173,7 @@ impl<'a> CellHeads<'a> {
         if let Some(base) = base
             && unseen.is_empty()
             && !is_base_amended
-            && !self.heads.iter().any(|head| head.get_observed_value(self.at) == Some(base))
+            && !self.has_observed(base)
         {
             candidates.push(Candidate {
                 stamp: None,

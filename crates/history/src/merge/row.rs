@@ -148,7 +148,13 @@ impl RowMerger<'_> {
         let is_base_seen = heads.iter().any(|head| get_digest(head) == base_digest);
         let exists = !heads[0].is_delete();
         if heads.iter().any(|head| head.is_delete() == exists)
-            || (!is_base_seen && base_row.is_some() != exists)
+            || (!is_base_seen
+                && match &base_row {
+                    None => exists,
+                    Some(base_row) => {
+                        !exists && !self.is_only_amended(table, &row_id, base_row, &writes)?
+                    }
+                })
             || amended.iter().any(|it| heads.iter().any(|head| it.has_existence_conflict(head)))
             || (exists
                 && base_row.is_some()

@@ -233,7 +233,13 @@ impl Oracle {
                     .insert(Conflict { targets, ..Conflict::new(ConflictKind::Moved, [name]) });
                 continue;
             }
-            let exists = merge_existence(base.as_ref(), &heads, &amended);
+            let exists = merge_existence(
+                base.as_ref(),
+                &heads,
+                &amended,
+                &state.base.schema[&name.0],
+                state.inherited.get(&name),
+            );
             match exists.filter(|&exists| {
                 !exists || !self.has_update_of_deleted_row(commits, &state, &name, &writes)
             }) {

@@ -6,7 +6,7 @@ use anabranch_table::{MergeRule, Value};
 
 use super::amendment::AmendedWrite;
 use super::schema::{Cells, ColumnNumber, Table, to_integer};
-use super::{Commit, RowWrite, WriteKind};
+use super::{Commit, CommitSet, RowWrite, WriteKind};
 
 /// A write, with the migrated row that its commit had underneath it.
 #[derive(Clone)]
@@ -63,13 +63,14 @@ pub fn merge_existence(
     base: Option<&Cells>,
     heads: &[&ObservedWrite],
     amended: &AmendedRow,
+    table: &Table,
+    inherited: Option<&CellHeads>,
 ) -> Option<bool> {
     for (head, write) in heads.iter().flat_map(|head| amended.writes.iter().map(move |w| (head, w)))
     {
-        let (is_update, is_deleted) =
-            (write.column.is_some(), head.write.kind == WriteKind::Delete);
-        if write.is_stale(amended.commits, &head.commit.list_seen())
-            && (is_update == is_deleted || (!is_update && write.is_disputed(amended.commits, None)))
+        if write.column.is_none()
+            && write.is_stale(amended.commits, &head.commit.list_seen())
+            && (head.write.kind != WriteKind::Delete || write.is_disputed(amended.commits, None))
         {
             return None;
         }
@@ -85,7 +86,26 @@ pub fn merge_existence(
     }
     let mut existence: BTreeSet<_> =
         heads.iter().map(|head| head.write.kind != WriteKind::Delete).collect();
-    if heads.iter().all(|head| head.observed_base.as_ref() != base) {
+    // A delete stands against the undoing of the writes that it saw.
+    let seen: CommitSet = heads.iter().flat_map(|head| head.commit.list_seen()).collect();
+    let mut changed_columns = table.list_value_columns();
+    changed_columns.retain(|&c| {
+        heads.iter().all(|head| head.get_observed_value(c) != base.map(|cells| &cells[&c]))
+    });
+    let is_only_amended = |column| {
+        let mut writers = inherited
+            .and_then(|heads| heads.get(column))
+            .into_iter()
+            .flatten()
+            .filter_map(|old| old.commit);
+        let mut older = amended.inherited.get(column).into_iter().flatten();
+        writers.all(|number| seen.contains(&number))
+            && older.any(|write| write.is_stale(amended.commits, &seen))
+    };
+    let is_base_undone = base.is_some()
+        && !changed_columns.is_empty()
+        && changed_columns.iter().all(is_only_amended);
+    if !is_base_undone && heads.iter().all(|head| head.observed_base.as_ref() != base) {
         existence.insert(base.is_some());
     }
     existence.first().copied().filter(|_| existence.len() == 1)

@@ -43,6 +43,11 @@ impl Resolver {
     ) -> Result<bool, HistoryError> {
         super::trace!("  {:?} wins {:?}", self.winner, checker.convert_conflicts(conflicts));
         let previous = self.resolution.to_commit_content(CommitContent::default());
+        if self.winner != Some(Side::Theirs)
+            && self.resolution.resolve_obsolete_conflicts(merge, conflicts)?
+        {
+            return Ok(!self.has_outdated_write(&previous));
+        }
         if let Some(winner) = self.winner {
             let is_resolved = self.resolution.choose_side(merge, conflicts, winner)?;
             if (winner, merge.incoming_side) == (Side::Theirs, Side::Ours) {

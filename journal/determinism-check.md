@@ -39,6 +39,8 @@ propagation follows.
 
 ## What rests on the fixed plan alone
 
+This section describes 0.1.0, and its premise was wrong; see [migration-compiler.md](migration-compiler.md).
+
 The proof treats values that compare equal as interchangeable. These cases are not refused, and are
 repeatable only because of key order and the pinned SQLite version: `1` against `1.0` in `min`, `DISTINCT`
 or an order; a text key compared with a number; duplicate keys in a JSON object; an integer sum that

@@ -29,6 +29,7 @@ pub struct BranchOptions {
     merge_count: u32,
     /// Clones in the fleet
     #[arg(long = "clones", value_name = "N", default_value_t = 3400)]
+    #[arg(value_parser = clap::value_parser!(u32).range(2..))]
     clone_count: u32,
     /// Rows in the database before the run
     #[arg(long = "rows", value_name = "N", default_value_t = 600_000)]
@@ -105,6 +106,7 @@ pub fn measure_branches(options: &BranchOptions, product: &Product) -> Result<()
             "the remote merged other rows"
         );
     }
+    println!("{expected_count} commits; main has {} log entries", traffic.get_entry_count());
     merge.print_summary("Merge main into the branch");
     push.print_summary("Push the branch");
     pull.print_summary("Pull the branch");

@@ -20,7 +20,8 @@ use super::{MergeReport, MergeSource, Merging, Side};
 use crate::revisions::are_plain_edits;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{
-    Downloader, Mirrors, MissingHistory, find_tips, list_pending_commits, require_common_chain,
+    Downloader, Mirrors, MissingHistory, count_batch_commits, find_tips, list_pending_commits,
+    require_common_chain,
 };
 use crate::upgrade::{
     find_upgrades, keep_undeliverable_source, list_deliverable_commits, require_deliverable_source,
@@ -351,7 +352,13 @@ impl Merging<'_> {
     }
 
     /// Adds to `commits` their descendant that holds the resolution of `stage`, and returns it.
-    fn add_own_commit(&self, stage: &Stage, commits: &mut Vec<Commit>) -> Result<Commit> {
+    /// `commits` end with `separating`.
+    fn add_own_commit(
+        &self,
+        stage: &Stage,
+        commits: &mut Vec<Commit>,
+        separating: &[Commit],
+    ) -> Result<Commit> {
         let head = self.update.get_head();
         let header = self.signature.describe_commit(head, stage.kind, &stage.message);
         let mut content = self.resolutions[stage.index].to_commit_content(header);
@@ -368,7 +375,14 @@ impl Merging<'_> {
         };
         if stage.kind == CommitKind::Regular {
             let history = self.update.get_history();
-            insert_partial_resolutions(history, head, commits, &mut content, &stage.start_parents)?;
+            insert_partial_resolutions(
+                history,
+                head,
+                commits,
+                separating,
+                &mut content,
+                &stage.start_parents,
+            )?;
         }
         Ok(commits.push_mut(Commit::new(content)).clone())
     }
@@ -397,11 +411,10 @@ impl Merging<'_> {
             stage.commits,
             stage.incoming.0 == Side::Theirs,
         )?;
-        let missing_count = commits.len();
         let merged_commit_count = commits.iter().filter(|it| it.is_visible()).count() as u64;
         let resolution = &self.resolutions[stage.index];
         let has_input = !commits.is_empty() || !stage.upgrades.is_empty();
-        let needs_commit = has_input && (stage.needs_commit || !resolution.is_empty());
+        let mut needs_commit = has_input && (stage.needs_commit || !resolution.is_empty());
         let separation = SeparationOptions {
             branch_parents: stage.start_parents.clone(),
             kind: stage.kind,
@@ -426,15 +439,19 @@ impl Merging<'_> {
         // Separating commits precede the stage's own commit, which can amend them. That takes
         // another merge, so it is done only if there can be any.
         let mut separates_first = self.affects_content_keys(resolution)?;
+        let mut separating = Vec::new();
         let (outcome, own_commit) = loop {
             if separates_first {
-                commits.extend(merge_commits(&commits)?.1);
+                separating = merge_commits(&commits)?.1;
             }
-            let mut extended = commits.clone();
-            let own_commit =
-                needs_commit.then(|| self.add_own_commit(stage, &mut extended)).transpose()?;
+            let mut extended = [&commits[..], &separating].concat();
+            let add_own_commit = || self.add_own_commit(stage, &mut extended, &separating);
+            let own_commit = needs_commit.then(add_own_commit).transpose()?;
             let (outcome, added) = merge_commits(&extended)?;
-            if added.is_empty() || own_commit.is_none() || separates_first {
+            // Only the parts of an own commit can separate the rows of an earlier batch.
+            needs_commit |= !added.is_empty() && count_batch_commits(&commits) < commits.len();
+            if added.is_empty() || !needs_commit || separates_first {
+                separating.extend_from_slice(&added);
                 commits = [extended, added].concat();
                 break (outcome, own_commit);
             }
@@ -460,11 +477,7 @@ impl Merging<'_> {
             conflicts,
             start: stage.start.clone(),
             timeline,
-            separating_commits: commits[missing_count..]
-                .iter()
-                .map(Commit::id)
-                .filter(|&id| Some(id) != resolving_commit)
-                .collect(),
+            separating_commits: separating.iter().map(Commit::id).collect(),
             commits,
             upgrades: stage.upgrades.to_vec(),
             resolving_commit,

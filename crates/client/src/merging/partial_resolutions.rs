@@ -7,7 +7,8 @@
 use std::collections::HashSet;
 
 use anabranch_history::{
-    Branch, Changeset, Commit, CommitContent, CommitKind, History, Parent, RowDelta, TableWrites,
+    Amendment, Branch, Changeset, Commit, CommitContent, CommitKind, History, Parent, RowDelta,
+    TableWrites,
 };
 use anabranch_table::{MergeRule, Schema};
 
@@ -15,19 +16,23 @@ use crate::Result;
 use crate::sync::{count_batch_commits, find_tips};
 
 /// Inserts the parts of `resolution` into `commits`, and makes them its parents. `start_parents`
-/// cover the branch that `commits` are merged into, and `head` has all of their schemas.
+/// cover the branch that `commits` are merged into, and `head` has all of their schemas. The
+/// parts also repeat the amendments of the `separating` commits, with which `commits` end.
 pub(super) fn insert_partial_resolutions(
     history: &History,
     head: &Branch,
     commits: &mut Vec<Commit>,
+    separating: &[Commit],
     resolution: &mut CommitContent,
     start_parents: &[Parent],
 ) -> Result<()> {
-    if resolution.list_affected_changesets().next().is_none()
+    if separating.is_empty()
+        && resolution.list_affected_changesets().next().is_none()
         && resolution.accepted_consequences.is_empty()
     {
         return Ok(());
     }
+    let mut separations: Vec<_> = separating.iter().flat_map(|it| it.amendments.clone()).collect();
     let incoming = std::mem::take(commits);
     let mut later_ids: HashSet<_> = incoming.iter().map(Commit::id).collect();
     let (mut rest, mut uncovered_index) = (&incoming[..], 0);
@@ -39,7 +44,9 @@ pub(super) fn insert_partial_resolutions(
         }
         batch.iter().for_each(|commit| _ = later_ids.remove(&commit.id()));
         // An amendment holds for good. A write supersedes only its ancestors, so it is repeated.
-        let amendments = resolution.amendments.extract_if(.., |it| !later_ids.contains(&it.target));
+        let is_due = |amendment: &mut Amendment| !later_ids.contains(&amendment.target);
+        let amendments =
+            resolution.amendments.extract_if(.., is_due).chain(separations.extract_if(.., is_due));
         let mut part = CommitContent {
             kind: CommitKind::Carried,
             amendments: amendments.collect(),

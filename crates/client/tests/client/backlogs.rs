@@ -32,7 +32,7 @@ const BLOB_SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB)";
 /// Makes `count` commits of 3 MiB each.
 fn commit_blobs(clone: &TestClone, count: u32) {
     for id in 1..=count {
-        clone.commit_sql(&format!("INSERT INTO t VALUES ({id}, randomblob(3 << 20))"));
+        clone.commit_sql(&format!("INSERT INTO t VALUES ({id}, zeroblob(3 << 20))"));
     }
 }
 
@@ -131,4 +131,30 @@ fn small_commits_to_large_rows_are_pushed_in_as_many_requests_as_the_remote_need
     assert_converged(&remote, &[&clone, &other]);
     assert_eq!(other.query("SELECT sum(n) FROM t"), "40");
     assert!((3..10).contains(&(count_entries() - initial_count)));
+}
+
+#[test]
+fn identical_insert_at_the_start_of_a_long_backlog_stays_a_row_of_its_own() {
+    let schema = format!(
+        "{BLOB_SCHEMA}; CREATE TABLE e (id UUID PRIMARY KEY, n INTEGER,
+                                        CONTENT KEY id FROM (n) ON DUPLICATE KEEP)"
+    );
+    let remote = start_small_remote(&schema, "INSERT INTO t VALUES (0, NULL)");
+    let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+    // The remote separates the rows of a small batch itself, and leaves a large one to the clone.
+    for (first, last, pulls_first) in [(1, 1, false), (2, 2, true), (3, 2000, false)] {
+        let insert = format!(
+            "INSERT INTO e (n) WITH RECURSIVE series (i) AS
+               (SELECT {first} UNION ALL SELECT i + 1 FROM series WHERE i < {last}) SELECT i FROM series"
+        );
+        other.commit_sql(&insert);
+        other.sync();
+        clone.commit_sql(&format!("{insert}; DELETE FROM t"));
+        commit_blobs(&clone, 6);
+        if pulls_first {
+            clone.try_pull().unwrap();
+        }
+        assert_converged(&remote, &[&clone, &other]);
+        assert_eq!(other.query("SELECT count(*) FROM e"), (2 * last).to_string());
+    }
 }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::error::{Result, ServerError};
+use crate::pipeline::is_checkpoint_behind;
 use crate::service::{encode_failure, encode_reply};
 use crate::state::UpgradeId;
 
@@ -42,6 +43,8 @@ pub(crate) enum PeerRequest {
     GetLocalChunks(Vec<ChunkHash>),
     /// Replies with whether the node's checkpoint covers Raft entry `index`, or else starts one.
     RequestCheckpoint { index: u64 },
+    /// Replies with whether large pushes should wait for the node's checkpoint.
+    IsCheckpointBehind,
 }
 
 impl Record for PeerRequest {
@@ -169,6 +172,7 @@ impl Context {
                 }
                 Ok(encode_reply(&is_covered))
             }
+            PeerRequest::IsCheckpointBehind => Ok(encode_reply(&is_checkpoint_behind(self))),
             PeerRequest::GetNodeStatus => Ok(encode_reply(&self.get_node_status())),
         };
         handle().unwrap_or_else(|error: ServerError| {

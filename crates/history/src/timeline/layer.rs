@@ -155,6 +155,12 @@ impl Layer {
         self.blocks.last().map_or(0, |(_, end_position)| *end_position)
     }
 
+    /// Returns the memory of the layer, in bytes.
+    pub fn get_size(&self) -> usize {
+        self.blocks.iter().map(|(bytes, _)| bytes.len()).sum::<usize>()
+            + size_of_val(&self.slots[..])
+    }
+
     pub fn get_record_count(&self) -> usize {
         self.slots.len()
     }

@@ -62,9 +62,9 @@ impl WriteIndex {
         self.layers.push(Arc::new(layer));
     }
 
-    /// Returns the number of records that [`WriteIndex::flush`] would add to the tree.
-    pub fn get_unflushed_record_count(&self) -> usize {
-        self.layers.iter().map(|layer| layer.get_record_count()).sum()
+    /// Returns the memory of the records that [`WriteIndex::flush`] would add to the tree, in bytes.
+    pub fn get_unflushed_size(&self) -> usize {
+        self.layers.iter().map(|layer| layer.get_size()).sum()
     }
 
     /// Returns the whole index as a tree, which the caller persists.

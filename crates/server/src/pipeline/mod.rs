@@ -10,6 +10,7 @@
 
 mod preparation;
 mod push;
+mod throttle;
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -27,6 +28,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use self::push::PushJob;
 pub(crate) use self::push::PushRequest;
+pub(crate) use self::throttle::is_checkpoint_behind;
 use crate::context::Context;
 use crate::error::{Result, ServerError};
 use crate::state::{Command, Proposal, State, UpgradeId};

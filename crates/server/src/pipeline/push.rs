@@ -11,6 +11,7 @@ use anabranch_protocol::{
 use anabranch_tree::Direction;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::throttle::throttle_push;
 use super::{Job, MAX_PENDING_LATE_COMMIT_COUNT, Reply, Round, catch_panic, wait_for_result};
 use crate::context::{Context, get_wall_time};
 use crate::error::{Result, ServerError};
@@ -51,6 +52,7 @@ impl Context {
         request: PushRequest,
     ) -> Result<PushVerdict> {
         self.cluster.get_leadership()?;
+        throttle_push(self, request.reservation.decoded_size).await?;
         let permit = self.pipeline.admit_push()?;
         let BranchLog { branch, preparation_lock, switch_lock, .. } =
             &**state.get_log(&request.path)?;

@@ -25,6 +25,8 @@ const SMALL_BUDGET: usize = 128 << 20;
 /// The peak memory of a push, as a multiple of its decoded size: the merged rows, their tree nodes,
 /// the index records, the log entry and its copies for replication.
 const PUSH_MEMORY_FACTOR: usize = 10;
+/// The peak memory of compiling a migration, as a multiple of its length.
+const MIGRATION_MEMORY_FACTOR: usize = 64;
 /// An upload is in memory as its chunks, as the store's records, and as one write.
 const UPLOAD_MEMORY_FACTOR: usize = 3;
 /// The number of long chunks or entries that are read at one time.
@@ -72,6 +74,9 @@ impl Admission {
         let (request, decoded_size) = decoded.map_err(refuse_undecodable)?;
         let size = match get_upload_size(&request) {
             Some(upload_size) => decoded_size + upload_size * UPLOAD_MEMORY_FACTOR,
+            None if matches!(request, Request::StartUpgrade { .. }) => {
+                decoded_size * MIGRATION_MEMORY_FACTOR
+            }
             None => decoded_size * PUSH_MEMORY_FACTOR,
         };
         let kib = convert_to_kib(size.min(self.large_budget));

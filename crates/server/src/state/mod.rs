@@ -189,9 +189,8 @@ impl State {
 
     /// Returns an estimate of the memory that a checkpoint would release.
     pub fn get_unpersisted_bytes(&self) -> u64 {
-        const BYTES_PER_INDEX_RECORD: u64 = 256;
-        let record_counts = self.list_logs().map(|log| log.index.get_unflushed_record_count());
-        let mut byte_count = record_counts.sum::<usize>() as u64 * BYTES_PER_INDEX_RECORD;
+        let mut byte_count =
+            self.list_logs().map(|log| log.index.get_unflushed_size() as u64).sum();
         // Versions and runs share whole trees, which count once.
         let mut seen = std::collections::HashSet::new();
         self.visit_trees(&mut |tree| {

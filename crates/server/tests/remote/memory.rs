@@ -1,14 +1,18 @@
 //! Requests that are short on the wire and large in memory.
 
+use std::io::Read;
+use std::net::TcpListener;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{Changeset, Commit, CommitContent, TableWrites};
-use anabranch_protocol::PushVerdict;
+use anabranch_protocol::{ClientOptions, PushVerdict, RemoteClient, RemoteUrl, SyncRequest};
 use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
 use anabranch_table::{SchemaVersion, TableId};
 
 use crate::clone::TestClone;
-use crate::{clone_tracker, create_tracker};
+use crate::damage::read_metric;
+use crate::{DATABASE, clone_tracker, create_tracker};
 
 fn start_cluster() -> TestCluster {
     let limits = Limits { request_memory_mib: 128, cache_mib: 64, ..Limits::default() };
@@ -51,9 +55,7 @@ fn commits_whose_ancestors_take_quadratic_space_are_refused() {
 fn long_entry_is_left_out_of_a_page_and_served_alone() {
     let cluster = start_cluster();
     let (mut writer, reader) = (create_tracker(&cluster), clone_tracker(&cluster));
-    let mut content = CommitContent::clone(&writer.commit("INSERT INTO issues (id) VALUES (2)"));
-    content.message = "x".repeat(8 << 20);
-    let commits = [Commit::new(content)];
+    let commits = [create_long_commit(&writer, 2, 8 << 20)];
     writer.write("INSERT INTO issues (id) VALUES (1)");
     let Some(PushVerdict::Accepted(long, ..)) = writer.sync(&commits).unwrap() else {
         panic!("the long commit was refused");
@@ -61,4 +63,46 @@ fn long_entry_is_left_out_of_a_page_and_served_alone() {
     let get_page = |first| reader.client.get_entries("main", first..=long.index).unwrap();
     assert_eq!(get_page(long.index - 1).len(), 1);
     assert_eq!(get_page(long.index)[0].compute_reference(), long);
+}
+
+/// Returns a commit whose message has `length` bytes.
+fn create_long_commit(clone: &TestClone, id: usize, length: usize) -> Commit {
+    let commit = clone.commit(&format!("INSERT INTO issues (id) VALUES ({id})"));
+    Commit::new(CommitContent { message: "x".repeat(length), ..CommitContent::clone(&commit) })
+}
+
+#[test]
+fn large_pushes_do_not_outrun_the_checkpoints() {
+    let limits = Limits { checkpoint_mib: 1, cache_mib: 64, ..Limits::default() };
+    let cluster = TestCluster::start_with(1, false, limits);
+    let clone = create_tracker(&cluster);
+    for id in 0..8 {
+        let request = clone.create_request(&[create_long_commit(&clone, id, 2 << 20)]);
+        clone.send(SyncRequest { pull: None, ..request }).unwrap();
+        assert!(read_metric(&cluster, 0, "unpersisted_bytes") < 4 << 20);
+    }
+    assert_eq!(clone_tracker(&cluster).query_integer("SELECT count(*) FROM issues"), 8);
+}
+
+#[test]
+fn long_push_without_an_answer_is_not_sent_to_the_next_node() {
+    let cluster = TestCluster::start(1);
+    let mut clone = create_tracker(&cluster);
+    for (id, length, expected_error) in
+        [(1, 17 << 20, Some(ErrorCode::Unavailable)), (2, 100, None)]
+    {
+        let failing_node = TcpListener::bind("127.0.0.1:0").unwrap();
+        let failing_address = failing_node.local_addr().unwrap().to_string();
+        let addresses =
+            vec![failing_address.clone(), cluster.get_report().nodes[0].address.clone()];
+        let url = RemoteUrl::from_addresses(addresses).unwrap().with_database(DATABASE).unwrap();
+        let options = ClientOptions { leader_hint: Some(failing_address), ..Default::default() };
+        clone.client = RemoteClient::new(url, &cluster.get_credentials(), options).unwrap().into();
+        let failure =
+            std::thread::spawn(move || failing_node.accept()?.0.read_exact(&mut [0; 200]));
+        let result = clone.sync(&[create_long_commit(&clone, id, length)]);
+        assert_eq!(result.err().map(|error| error.get_code()), expected_error);
+        failure.join().unwrap().unwrap();
+    }
+    assert_eq!(clone.query_integer("SELECT sum(id) FROM issues"), 2);
 }

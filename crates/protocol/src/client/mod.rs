@@ -27,7 +27,7 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 const RETRY_DELAY: Duration = Duration::from_millis(15);
 /// A pool forwards no keepalives until it has sent the whole request, which must therefore be short.
 const MAX_BORROWED_REQUEST_LENGTH: usize = 64 << 10;
-/// A longer push may be the reason why its node failed, so one call does not send it to another node.
+/// A longer push may be the reason why its connection broke, so the call does not send it to another node.
 const MAX_REPEATED_PUSH_LENGTH: usize = 16 << 20;
 /// A client that makes more calls than this amortizes connections of its own.
 const MAX_LOAN_COUNT: u64 = 16;
@@ -144,7 +144,8 @@ impl RemoteClient {
     fn call<T: DeserializeOwned>(&self, request: &Request, target: Target) -> Result<Answer<T>> {
         let is_sync = matches!(request, Request::Sync(..));
         let request = request.to_record();
-        let is_repeatable = !is_sync || request.len() <= MAX_REPEATED_PUSH_LENGTH;
+        let is_long_push = is_sync && request.len() > MAX_REPEATED_PUSH_LENGTH;
+        let mut may_have_killed_node = false;
         let mut has_unanswered_attempt = false;
         let mut deadline = None;
         let mut attempt_count = 0;
@@ -167,6 +168,8 @@ impl RemoteClient {
                 Err(error) if error.get_code() == ErrorCode::Unavailable => {
                     let is_silent = matches!(error, TransportError::Silent(_));
                     self.router.lock().record_failure(&address, is_silent);
+                    let is_broken = matches!(error, TransportError::Closed | TransportError::Io(_));
+                    may_have_killed_node = is_long_push && is_broken && has_unanswered_attempt;
                     error.to_string()
                 }
                 Err(error) => {
@@ -177,9 +180,7 @@ impl RemoteClient {
             cause.take_if(|_| !is_redirect);
             let (address, reason) = cause.get_or_insert((address, reason));
             let now = Instant::now();
-            if now >= *deadline.get_or_insert(now + self.retry_timeout)
-                || (has_unanswered_attempt && !is_repeatable)
-            {
+            if now >= *deadline.get_or_insert(now + self.retry_timeout) || may_have_killed_node {
                 let message = format!("{} is unavailable; node {address}: {reason}", self.url);
                 break RemoteError::new(ErrorCode::Unavailable, message);
             }

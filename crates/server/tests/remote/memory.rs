@@ -19,14 +19,15 @@ fn start_cluster() -> TestCluster {
     TestCluster::start_with(1, false, limits)
 }
 
-/// Asserts that one attempt is refused with `expected_message`, and that the remote still works.
+/// Asserts that `commits` are refused with `expected_message`, and that the remote still works.
 #[track_caller]
 fn assert_too_large(clone: &mut TestClone, commits: &[Commit], expected_message: &str) {
     let error = clone.sync(commits).unwrap_err();
-    assert_eq!((error.get_code(), error.may_have_been_delivered()), (ErrorCode::Limit, false));
+    assert_eq!(error.get_code(), ErrorCode::Limit);
     assert!(error.to_string().contains(expected_message), "{error}");
     clone.write("INSERT INTO issues (id) VALUES (1)");
     assert_eq!(clone.query_integer("SELECT count(*) FROM issues"), 1);
+    assert_eq!(clone.branch.get_end_position(), 1, "the log has a refused commit");
 }
 
 #[test]
@@ -85,7 +86,7 @@ fn large_pushes_do_not_outrun_the_checkpoints() {
 }
 
 #[test]
-fn long_push_without_an_answer_is_not_sent_to_the_next_node() {
+fn long_push_whose_connection_broke_is_not_sent_to_the_next_node() {
     let cluster = TestCluster::start(1);
     let mut clone = create_tracker(&cluster);
     for (id, length, expected_error) in

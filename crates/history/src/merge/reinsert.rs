@@ -8,10 +8,10 @@ use anabranch_table::{RowId, SchemaVersion, TableSchema};
 
 use super::cell::DecodedWrite;
 use super::row::RowMerger;
-use crate::Result;
 use crate::history::get_table;
 use crate::stamp::Stamp;
 use crate::timeline::SkippedCopies;
+use crate::{Result, WriteKind};
 
 fn is_counted_delete(write: &DecodedWrite) -> bool {
     write.is_delete() && !write.write.kind.is_legacy()
@@ -36,16 +36,22 @@ pub(super) fn has_update_of_deleted_row<'a>(
     Ok(false)
 }
 
-/// Returns whether one of `writes` deletes `row`, and none of the `heads` among them saw an update
-/// that the row inherits from an older version.
-pub(super) fn has_delete_of_updated_base(
+/// Returns whether one of `writes` inserts `row` again after its base row was deleted, and none of the
+/// `heads` among them saw an update that the base row inherits from an older version.
+pub(super) fn has_reinsert_over_updated_base(
     rows: &RowMerger,
     table: &TableSchema,
     row: &RowId,
     writes: &[DecodedWrite],
     heads: &[&DecodedWrite],
 ) -> Result<bool> {
-    if !writes.iter().any(is_counted_delete) {
+    // The delete itself may precede `writes`, which start where an incoming commit left off.
+    let is_reinsert = |it: &DecodedWrite| {
+        it.get_inserted_row().is_some()
+            && it.write.kind == WriteKind::Edit
+            && it.write.observed_base.is_some()
+    };
+    if !writes.iter().any(is_reinsert) {
         return Ok(false);
     }
     let prefix = heads.iter().map(|head| head.stamp.ancestors.get_prefix()).max().unwrap_or(0);

@@ -17,7 +17,7 @@ use super::amended::{
 use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::counter::{add_increments, merge_counter};
 use super::reinsert::{
-    has_delete_of_updated_base, has_update_of_deleted_row, may_delete_older_row,
+    has_reinsert_over_updated_base, has_update_of_deleted_row, may_delete_older_row,
 };
 use super::rewound::RewoundRows;
 use super::separation::Collisions;
@@ -167,7 +167,7 @@ impl RowMerger<'_> {
         }
         if has_update_of_deleted_row(self, table, &row_id, heads.iter().copied())?
             || base_row.is_some()
-                && has_delete_of_updated_base(self, table, &row_id, &writes, &heads)?
+                && has_reinsert_over_updated_base(self, table, &row_id, &writes, &heads)?
         {
             return report_conflict(ConflictKind::Existence, vec![row_id], REINSERT_REASON);
         }

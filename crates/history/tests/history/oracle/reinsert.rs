@@ -22,7 +22,9 @@ impl Oracle {
             |number| heads.iter().all(|head| !head.commit.list_seen().contains(&number));
         updates
             .any(|update| self.has_unseen_delete(commits, update.commit, state.version, name, true))
-            || writes.iter().any(|it| it.write.kind == WriteKind::Delete)
+            || writes
+                .iter()
+                .any(|it| it.write.kind == WriteKind::Insert && it.observed_base.is_some())
                 && older_updates.any(is_unseen)
     }
 

@@ -29,6 +29,8 @@ lookup: it inspects the writes that the row's evaluation has already read.
 - A cell inherited the writes of all identical rows before the rekey. A late insert of a further identical row then conflicted
   with an edit of the first one. Identical rows now pass on no writes.
 - `revert` of a moved insert did nothing, because that write was already retracted. It now retracts the copy.
+  If the revert is concurrent with the move, the merge retracts the copy.
+- `reset` to a revision between the inserts and their separating commit fused the rows. It now separates them again.
 - `--ours` found no opposing write when the copy violated a UNIQUE constraint, because the separating commit descends from
   both sides. It is now left out when the sides are told apart.
 

@@ -48,6 +48,8 @@ struct Stage<'a> {
     upgrades: &'a [Upgrade],
     /// The side that `commits` belong to, and its branch.
     incoming: (Side, &'a Branch),
+    /// Whether the rows of that side keep their content keys in a collision.
+    keeps_incoming_keys: bool,
     /// Conflicts that only the remote can find.
     refusals: &'a [Conflict],
     /// The kind and the message of the commit that holds the stage's resolution.
@@ -186,6 +188,7 @@ impl Merging<'_> {
             commits: &commits,
             upgrades: &upgrades,
             incoming: (Side::Ours, head),
+            keeps_incoming_keys: false,
             refusals,
             kind: CommitKind::Regular,
             message: "Resolve conflicts with the remote".to_owned(),
@@ -256,6 +259,8 @@ impl Merging<'_> {
             commits: &commits,
             upgrades: &[],
             incoming: (Side::Theirs, &source),
+            // Most clones have the rows of the default branch, local or remote.
+            keeps_incoming_keys: name.rsplit('/').next() == Some(DEFAULT_BRANCH),
             refusals: &[],
             kind: CommitKind::Regular,
             message: format!("Merge {name}"),
@@ -297,6 +302,7 @@ impl Merging<'_> {
             commits,
             upgrades: &[],
             incoming: (Side::Ours, ours),
+            keeps_incoming_keys: false,
             refusals: &[],
             kind: CommitKind::Carried,
             message: String::new(),
@@ -418,9 +424,7 @@ impl Merging<'_> {
         let separation = SeparationOptions {
             branch_parents: stage.start_parents.clone(),
             kind: stage.kind,
-            // Most clones have the rows of the default branch, so those keep their keys.
-            keeps_incoming_keys: stage.incoming.0 == Side::Theirs
-                && self.update.state.branch_name != DEFAULT_BRANCH,
+            keeps_incoming_keys: stage.keeps_incoming_keys,
             max_collision_count: usize::MAX,
         };
         let merge_commits = |commits: &[Commit]| {

@@ -3,13 +3,17 @@
 use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Commit, CommitContent, CommitKind, Parent};
+use anabranch_history::{
+    Commit, CommitContent, CommitKind, LogTimeline, MergeOutcome, MergeRequest, Parent,
+    SeparationOptions,
+};
 use itertools::Itertools;
 
 use super::{CommitRewriter, list_shared_commits, set_uncommitted_changes};
 use crate::merging::widen_branch;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{MissingHistory, PendingCommit, find_tips, list_pending_commits};
+use crate::upgrade::find_upgrades;
 use crate::{Error, Repository, Result, VersionError};
 
 /// What a reset does with the rows.
@@ -47,6 +51,14 @@ impl Repository {
         update.state.branch = checkout.state;
         update.set_head(checkout.branch);
         update.edit_working_set().clear();
+        // The revision can lie between two identical inserts and the commit that separates them.
+        if old.list_unacknowledged_commits()?.iter().any(|it| it.commit.moves_rows())
+            && let Err(error) = separate_rows(&mut update)
+        {
+            let mut missing = MissingHistory::default();
+            missing.add(error)?;
+            widen_branch(&mut update, missing)?;
+        }
         if mode == ResetMode::KeepChanges {
             let removed = list_removed_commits(&old, &update)?.ok_or_else(|| {
                 Error::refuse_with_hint(
@@ -63,6 +75,35 @@ impl Repository {
         update.add_pins([])?;
         update.finish()
     }
+}
+
+/// Merges the pending commits again, and adds the separating commits that they need.
+fn separate_rows(update: &mut Update) -> Result<()> {
+    let (history, head, state) = (update.get_history(), update.get_head(), &update.state.branch);
+    let start = history.rewind(head, state.published.index)?;
+    let pending = list_pending_commits(history.get_nodes(), head, state, state.published.index)?;
+    let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+    let (upgrades, pins) = find_upgrades(&update.stores, &start, head, head.get_version())?;
+    let separation = SeparationOptions {
+        max_collision_count: usize::MAX,
+        ..SeparationOptions::for_remote(&start, false)
+    };
+    let request = MergeRequest {
+        commits: &commits,
+        upgrades: &upgrades,
+        time: update.repository.get_time(),
+        separation: Some(&separation),
+        ..MergeRequest::default()
+    };
+    if let (MergeOutcome::Merged(merged), added) =
+        history.merge_and_separate(&start, &LogTimeline::default(), request)?
+        && !added.is_empty()
+    {
+        update.state.branch.tips = find_tips(&[commits, added].concat());
+        update.state.branch.pins.extend(pins);
+        update.set_head(merged.branch);
+    }
+    Ok(())
 }
 
 /// Returns the commits of `old` that `new` lacks, or `None` if they differ in what a remote has.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode, PushOptions, Side};
+use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode, PushOptions, ResetMode, Side};
 use itertools::Itertools;
 use rand::prelude::*;
 
@@ -220,5 +220,34 @@ fn revert_of_either_insert_removes_one_row() {
         assert_eq!(clones[1].query(COUNT_QUERY), "x|2|1");
         clones[0].revert(&revert.to_string()).unwrap().unwrap();
         assert_eq!(clones[0].query(COUNT_QUERY), "x|3|1");
+    }
+}
+
+#[test]
+fn revert_that_is_concurrent_with_the_move_removes_the_row() {
+    let (remote, [first, second]) = start_rekeyed();
+    _ = [&first, &second].map(|clone| clone.commit_sql(INSERT));
+    first.sync();
+    second.push(PushOptions::default()).unwrap();
+    second.revert("HEAD").unwrap().unwrap();
+    assert_converged(&remote, &[&first, &second]);
+    assert_eq!(first.query(COUNT_QUERY), "x|1|1");
+}
+
+#[test]
+fn reset_does_not_fuse_separated_rows() {
+    let (remote, [cloned]) = start_rekeyed();
+    let local = remote.init("local");
+    local.migrate_to(1);
+    for clone in [cloned, local] {
+        clone.create_branch("topic", None, true).unwrap();
+        clone.commit_sql(INSERT);
+        clone.switch_branch("main").unwrap();
+        clone.commit_sql(INSERT);
+        clone.merge("topic", ConflictPolicy::Stop).unwrap();
+        for mode in [ResetMode::Hard, ResetMode::Hard, ResetMode::KeepChanges] {
+            clone.reset("HEAD~1", mode).unwrap();
+            assert_eq!(clone.query_at("HEAD", COUNT_QUERY), "x|2|1");
+        }
     }
 }

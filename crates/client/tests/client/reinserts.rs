@@ -62,3 +62,22 @@ fn update_of_the_reinserted_row_merges() {
     assert_converged(&remote, &[&first, &second]);
     assert_eq!(first.query("SELECT * FROM stock"), "1|open|3");
 }
+
+#[test]
+fn delete_does_not_remove_a_concurrently_reinserted_row_at_any_versions() {
+    map_in_parallel(&Vec::from_iter(iproduct!(0..=1, 0..=2)), |&(delete_index, reinsert_index)| {
+        let remote = Remote::start(&MIGRATIONS, INSERT);
+        let [deleter, inserter] = ["deleter", "inserter"].map(|name| remote.create_clone(name));
+        remote.upgrade_to(2);
+        commit_all(&deleter, &["DELETE FROM stock"], delete_index);
+        commit_all(&inserter, &["DELETE FROM stock", INSERT], reinsert_index);
+        inserter.sync();
+        // Two deletes at version 1 merge, and the row of version 2 is independent of both.
+        if (delete_index, reinsert_index) != (1, 1) {
+            assert_fails(deleter.try_sync(), ErrorCode::Conflict);
+            deleter.resolve(Side::Theirs, None, &[]).unwrap();
+        }
+        assert_converged(&remote, &[&deleter, &inserter]);
+        assert_eq!(deleter.query("SELECT * FROM stock"), "1|open|5");
+    });
+}

@@ -56,6 +56,12 @@ impl AmendedWrite {
         seen != current && (seen, current) != (WriteStatus::Disputed, WriteStatus::Live)
     }
 
+    /// Returns the commits whose retractions of this write no later amendment supersedes.
+    pub fn list_retractions(&self) -> Vec<&Stamp> {
+        let heads = find_heads(self.amendments.iter(), |(stamp, _)| stamp).into_iter();
+        heads.filter(|(_, kind)| *kind == AmendmentKind::Retract).map(|(stamp, _)| stamp).collect()
+    }
+
     pub fn is_stale_for(&self, write: &DecodedWrite) -> bool {
         self.is_stale_in_view(|stamp| write.stamp.includes(stamp))
     }

@@ -1,4 +1,4 @@
-//! Detects an update that is concurrent with a delete after which the key was inserted again.
+//! Detects a write that is concurrent with a delete after which the key was inserted again.
 //!
 //! The insert supersedes the delete, so the newest writes alone agree that the row exists. But the
 //! update was meant for the deleted row and must not change the new one. The deletes of release
@@ -6,7 +6,7 @@
 
 use anabranch_table::{RowId, SchemaVersion, TableSchema};
 
-use super::cell::DecodedWrite;
+use super::cell::{Candidate, DecodedWrite};
 use super::row::RowMerger;
 use crate::history::get_table;
 use crate::stamp::Stamp;
@@ -54,11 +54,40 @@ pub(super) fn has_reinsert_over_updated_base(
     if !writes.iter().any(is_reinsert) {
         return Ok(false);
     }
-    let prefix = heads.iter().map(|head| head.stamp.ancestors.get_prefix()).max().unwrap_or(0);
+    has_unseen_inherited_write(rows, table, row, heads, |candidate| candidate.is_update)
+}
+
+/// Returns whether none of the `deletes` of `row` saw an insert that its base row inherits from an
+/// older version. The inserted row can equal the one that they saw.
+pub(super) fn has_delete_of_reinserted_base(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
+    deletes: &[&DecodedWrite],
+) -> Result<bool> {
+    if get_seen_prefix(deletes) >= rows.older_write_end_position
+        || !deletes.iter().any(|delete| is_counted_delete(delete))
+    {
+        return Ok(false);
+    }
+    has_unseen_inherited_write(rows, table, row, deletes, |candidate| !candidate.is_update)
+}
+
+fn get_seen_prefix(heads: &[&DecodedWrite]) -> u64 {
+    heads.iter().map(|head| head.stamp.ancestors.get_prefix()).max().unwrap_or(0)
+}
+
+fn has_unseen_inherited_write(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
+    heads: &[&DecodedWrite],
+    is_counted: fn(&Candidate) -> bool,
+) -> Result<bool> {
     let is_unseen = |stamp: &Stamp| !heads.iter().any(|head| head.stamp.includes(stamp));
     for column in &table.columns {
-        let inherited = rows.list_inherited(row, column.id, prefix)?.candidates;
-        if inherited.iter().any(|it| it.is_update && it.stamp.as_ref().is_some_and(is_unseen)) {
+        let inherited = rows.list_inherited(row, column.id, get_seen_prefix(heads))?.candidates;
+        if inherited.iter().filter(|it| is_counted(it)).flat_map(|it| &it.stamp).any(is_unseen) {
             return Ok(true);
         }
     }

@@ -17,7 +17,8 @@ use super::amended::{
 use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::counter::{add_increments, merge_counter};
 use super::reinsert::{
-    has_reinsert_over_updated_base, has_update_of_deleted_row, may_delete_older_row,
+    has_delete_of_reinserted_base, has_reinsert_over_updated_base, has_update_of_deleted_row,
+    may_delete_older_row,
 };
 use super::rewound::RewoundRows;
 use super::separation::Collisions;
@@ -127,12 +128,12 @@ impl RowMerger<'_> {
         let mut writes = self.get_writes().select_all(self.version, table, key, filter)?;
         writes.extend(incoming);
         remove_retracted(&mut writes, &amended, |_| true);
+        if let Some(collisions) = self.collisions {
+            collisions.check_row(self, table, &row_id, base_row.as_ref(), &writes, &amended)?;
+        }
         let evaluated = &writes[writes.partition_point(|it| it.stamp.position < start_position)..];
         if evaluated.is_empty() {
             return Ok(RowOutcome { row: start_row, conflict: None });
-        }
-        if let Some(collisions) = self.collisions {
-            collisions.check_row(self, table, &row_id, base_row.as_ref(), &writes)?;
         }
         let report_conflict = |kind, rows, reason: &str| {
             let conflict = self.create_conflict(table, kind, rows, Vec::new(), reason);
@@ -156,6 +157,9 @@ impl RowMerger<'_> {
                     }
                 })
             || amended.iter().any(|it| heads.iter().any(|head| it.has_existence_conflict(head)))
+            || (!exists
+                && base_row.is_some()
+                && has_delete_of_reinserted_base(self, table, &row_id, &heads)?)
             || (exists
                 && base_row.is_some()
                 && self.is_restored_under_insert(table, &row_id, &heads)?)

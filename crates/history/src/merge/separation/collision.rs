@@ -6,9 +6,12 @@ use anabranch_table::{DuplicateRule, Row, RowId, TableSchema};
 use itertools::{Itertools, iproduct};
 use parking_lot::Mutex;
 
+use super::compute_copy_identity;
+use crate::merge::amended::AmendedWrite;
 use crate::merge::cell::{ColumnReference, DecodedWrite};
 use crate::merge::row::RowMerger;
 use crate::stamp::{Stamp, find_heads};
+use crate::timeline::WriteFilter;
 use crate::{Result, WriteKind};
 
 /// Two rows that have one key.
@@ -40,7 +43,7 @@ impl Collisions {
         std::mem::take(&mut self.first_positions.lock())
     }
 
-    /// Adds `row` if its live `writes` collide. It reads storage only for a moved row.
+    /// Adds `row` if its live `writes` collide. It reads storage only for a moved or retracted row.
     pub fn check_row(
         &self,
         rows: &RowMerger,
@@ -48,6 +51,7 @@ impl Collisions {
         row: &RowId,
         base_row: Option<&Row>,
         writes: &[DecodedWrite],
+        amended: &[AmendedWrite],
     ) -> Result<()> {
         let Some(content_key) = &table.content_key else { return Ok(()) };
         let has_different_content = || {
@@ -63,10 +67,15 @@ impl Collisions {
         {
             is_colliding |= !list_concurrent_copies(rows, write)?.is_empty();
         }
+        is_colliding |= !list_reverted_copies(rows, table, row, amended)?.is_empty();
         if is_colliding {
+            let end_position = rows.reader.branch.end_position;
             let mut first_positions = self.first_positions.lock();
             if first_positions.len() <= self.max_count {
-                first_positions.insert(row.clone(), writes[0].stamp.position);
+                first_positions.insert(
+                    row.clone(),
+                    writes.first().map_or(end_position, |it| it.stamp.position),
+                );
             }
         }
         Ok(())
@@ -117,4 +126,48 @@ pub(super) fn list_concurrent_copies(
         rows.reader.list_copies(rows.version, &identity, write.stamp.ancestors.get_prefix())?;
     copies.retain(|(stamp, _)| !write.stamp.includes(stamp) && !stamp.includes(&write.stamp));
     Ok(copies)
+}
+
+/// Returns the copies of those `amended` inserts of `row` that one commit moved while a concurrent
+/// one retracted them for good, as a revert does.
+pub(super) fn list_reverted_copies(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
+    amended: &[AmendedWrite],
+) -> Result<Vec<(Stamp, RowId)>> {
+    let mut reverted = Vec::new();
+    for amended in amended.iter().filter(|it| it.is_amended_since(rows.reader.branch.end_position))
+    {
+        let (retractions, position) = (amended.list_retractions(), amended.target.position);
+        if retractions.len() < 2 || amended.column.is_some() {
+            continue;
+        }
+        let filter = WriteFilter {
+            is_included: &|it, _| it == position,
+            ..WriteFilter::from_position(position)
+        };
+        let identity = match rows
+            .get_writes()
+            .select_all(rows.version, table, &row.key, filter)?
+            .pop()
+            .map(|it| it.write.kind)
+        {
+            Some(WriteKind::Copy(identity)) => identity,
+            _ => compute_copy_identity(row, amended.target.id),
+        };
+        let copies = rows.reader.list_copies(rows.version, &identity, position + 1)?;
+        let (moves, reverts): (Vec<_>, Vec<_>) =
+            retractions.into_iter().partition(|it| copies.iter().any(|(stamp, _)| stamp == *it));
+        reverted.extend(
+            copies
+                .iter()
+                .filter(|(stamp, _)| {
+                    moves.iter().any(|it| stamp.includes(it))
+                        && reverts.iter().any(|it| !it.includes(stamp))
+                })
+                .cloned(),
+        );
+    }
+    Ok(reverted)
 }

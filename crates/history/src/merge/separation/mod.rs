@@ -19,7 +19,8 @@ use super::row::RowMerger;
 use crate::stamp::find_heads;
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
-    Entry, History, MergeOutcome, MergeRequest, Parent, Result, RowWrite, Timeline,
+    Entry, History, MergeOutcome, MergeRequest, Parent, Result, RowWrite, TableWrites, Timeline,
+    WriteKind,
 };
 
 /// The number of rows that one separating commit moves at most.
@@ -62,6 +63,15 @@ type RowAmendment = ((CommitId, AmendmentKind), (RowId, RowWrite));
 pub(super) struct RowMove {
     amendments: Vec<RowAmendment>,
     writes: Vec<(RowId, RowWrite)>,
+}
+
+impl Commit {
+    /// Returns whether the commit moves a row to another content key.
+    pub fn moves_rows(&self) -> bool {
+        let mut tables = self.changesets.iter().flat_map(|changeset| &changeset.tables);
+        let is_copy = |write: &RowWrite| matches!(write.kind, WriteKind::Copy(_));
+        tables.any(|(_, writes)| matches!(writes, TableWrites::Rows(it) if it.iter().any(is_copy)))
+    }
 }
 
 impl History {

@@ -10,14 +10,15 @@ use anabranch_table::{
 };
 use itertools::Itertools;
 
-use super::collision::{Collision, find_collision, list_concurrent_copies};
+use super::collision::{Collision, find_collision, list_concurrent_copies, list_reverted_copies};
 use super::{RowMove, SeparationOptions};
 use crate::base_view::BaseView;
 use crate::history::get_table;
+use crate::merge::amended::list_amended_writes;
 use crate::merge::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use crate::merge::counter::merge_counter;
 use crate::merge::row::RowMerger;
-use crate::stamp::find_heads;
+use crate::stamp::{Stamp, find_heads};
 use crate::{AmendmentKind, CommitId, ObservedBase, Result, RowDelta, RowWrite, WriteKind};
 
 /// Returns the moves that end the `collisions`. `fused` has the merged rows without them.
@@ -44,6 +45,10 @@ pub(crate) fn plan_moves(
             copies: BTreeMap::new(),
             amended: BTreeSet::new(),
         };
+        let table_rows = table_rows.collect_vec();
+        for (row, _) in &table_rows {
+            planner.remove_reverted_copies(row, &mut moves)?;
+        }
         for (row, &first_position) in table_rows {
             planner.plan_row(row, first_position, &mut moves)?;
         }
@@ -74,6 +79,19 @@ struct TablePlanner<'a> {
 }
 
 impl TablePlanner<'_> {
+    fn remove_reverted_copies(&mut self, row: &RowId, moves: &mut Vec<RowMove>) -> Result<()> {
+        let RowMerger { reader, version, .. } = *self.rows;
+        let amended =
+            list_amended_writes(reader, version, self.table, &row.key, reader.branch.end_position)?;
+        for (stamp, copy) in list_reverted_copies(self.rows, self.table, row, &amended)? {
+            if let Some((false, insert)) = self.find_live_insert(&stamp, &copy.key)? {
+                let amendments = vec![self.amend_write(&insert, AmendmentKind::Retract)];
+                moves.push(RowMove { amendments, ..RowMove::default() });
+            }
+        }
+        Ok(())
+    }
+
     fn plan_row(
         &mut self,
         row: &RowId,
@@ -228,9 +246,7 @@ impl TablePlanner<'_> {
         for (stamp, other_row) in list_concurrent_copies(self.rows, copy)? {
             let mut pair = Vec::new();
             for (stamp, key) in [(&stamp, &other_row.key), (&copy.stamp, &copy.write.key)] {
-                let mut writes = self.list_writes(key, stamp.position)?.into_iter();
-                let insert = writes.next().filter(|it| it.stamp == *stamp);
-                pair.extend(insert.map(|it| (writes.any(|later| later.stamp.includes(stamp)), it)));
+                pair.extend(self.find_live_insert(stamp, key)?);
             }
             pair.sort_by_key(|(is_written, insert)| (!is_written, insert.stamp.position));
             if let [(_, kept), (false, removed)] = &pair[..]
@@ -243,6 +259,14 @@ impl TablePlanner<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Returns the insert of `key` by the commit `stamp` unless it is retracted, preceded by whether
+    /// a later commit has written that row.
+    fn find_live_insert(&self, stamp: &Stamp, key: &Key) -> Result<Option<(bool, DecodedWrite)>> {
+        let mut writes = self.list_writes(key, stamp.position)?.into_iter();
+        let insert = writes.next().filter(|it| it.stamp == *stamp);
+        Ok(insert.map(|it| (writes.any(|later| later.stamp.includes(stamp)), it)))
     }
 
     fn amend_write(&mut self, write: &DecodedWrite, kind: AmendmentKind) -> super::RowAmendment {

@@ -240,8 +240,9 @@ impl Oracle {
                 &state.base.schema[&name.0],
                 state.inherited.get(&name),
             );
-            match exists.filter(|&exists| {
-                !exists || !self.has_update_of_deleted_row(commits, &state, &name, &writes)
+            match exists.filter(|&exists| match exists {
+                true => !self.has_update_of_deleted_row(commits, &state, &name, &writes),
+                false => !reinsert::has_delete_of_reinserted_base(&state, &name, &heads),
             }) {
                 None => _ = state.conflicts.insert(Conflict::new(ConflictKind::Existence, [name])),
                 Some(false) => {}

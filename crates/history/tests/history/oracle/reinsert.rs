@@ -54,3 +54,14 @@ impl Oracle {
         })
     }
 }
+
+/// Returns whether none of the `deletes` of a row saw an older version's insert of it.
+pub(super) fn has_delete_of_reinserted_base(
+    state: &State,
+    name: &RowName,
+    deletes: &[&ObservedWrite],
+) -> bool {
+    let is_unseen = |number| deletes.iter().all(|it| !it.commit.list_seen().contains(&number));
+    let inherited = state.inherited.get(name).into_iter().flat_map(|it| it.values()).flatten();
+    inherited.filter(|it| !it.is_update).filter_map(|it| it.commit).any(is_unseen)
+}

@@ -143,7 +143,11 @@ impl Step {
             Self::Insert { source, .. } => *source,
             _ => number,
         };
-        self.list_expressions().into_iter().flat_map(|it| it.list_read_columns(table)).collect()
+        // A conditional update copies the column's value in the rows that it does not select.
+        let copied =
+            if let Self::Update(column, _, Some(_)) = self { Some((table, *column)) } else { None };
+        let expressions = self.list_expressions().into_iter();
+        expressions.flat_map(|it| it.list_read_columns(table)).chain(copied).collect()
     }
 
     /// Returns the statement for the table `number`. `schema` is the schema before it.

@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::action::Edit;
 use super::ledger::{Effect, MAX_INCREMENT_COUNT};
-use super::schema::{Contents, WriteId, has_notes_table};
+use super::schema::{Contents, WriteId, format_key, has_notes_table};
 use super::user::User;
 
 pub const MAIN: &str = "main";
@@ -79,15 +79,6 @@ pub fn write_row(
     let mut row = selected.unwrap_or_default();
     let connection = &mut user.clone.connect_sql().unwrap();
     let has_notes = has_notes_table(connection);
-    let mut format_key = |table: &str, name: &str| {
-        let column = connection
-            .query(&format!("SELECT id FROM {table} LIMIT 0"), &[])
-            .unwrap()
-            .columns
-            .remove(0);
-        let is_derived = column.column_type == Some(anabranch_client::ColumnType::Uuid);
-        if is_derived { "NULL".to_owned() } else { format!("'{name}'") }
-    };
     let increments =
         user.record.ledger.writes.values().filter(|it| matches!(it.effect, Effect::Increment(_)));
     let exponent = increments.count() as u32;
@@ -108,12 +99,17 @@ pub fn write_row(
             (Effect::Increment(exponent), sql)
         }
         Edit::InsertIssue => {
-            row = format!("i{id}");
+            // An initial issue that the clone lacks is inserted again under its old key.
+            let absent =
+                ["a", "b", "c"].into_iter().find(|name| !contents.rows.contains_key(*name));
+            row = absent
+                .filter(|_| user.record.allows_reinserts)
+                .map_or(format!("i{id}"), str::to_owned);
             (
                 Effect::Insert,
                 format!(
                     "INSERT INTO issues (id, name) VALUES ({}, '{row}');",
-                    format_key("issues", &row)
+                    format_key(connection, "issues", &row)
                 ),
             )
         }
@@ -121,7 +117,7 @@ pub fn write_row(
         Edit::InsertComment { is_spam } => {
             let issue = row.clone();
             row = format!("{issue}/{id}");
-            let key = format_key("comments", &row);
+            let key = format_key(connection, "comments", &row);
             (
                 Effect::Insert,
                 format!(
@@ -153,9 +149,10 @@ pub fn write_row(
         commit_message: should_commit.then_some(&message),
         ..ScriptOptions::default()
     };
+    let committed = user.read_committed_receipts()?;
     run_script(user.clone, &sql, options)
         .map_err(|error| format!("unexpected error: {sql}: {error}"))?;
-    user.read_contents().map(drop)
+    user.excuse_reinserts(&committed)
 }
 
 /// Claims an issue with what the clone has, and once more after a sync if that fails.
@@ -254,7 +251,8 @@ pub fn reset_branch(user: &mut User, selector: usize, is_hard: bool) -> Result<(
         return Err(format!("reset changed rows: {before:?} became {after:?}"));
     }
     user.record.ledger.withdrawn.extend(before.receipts.difference(&after.receipts));
-    Ok(())
+    let committed = user.read_committed_receipts()?;
+    user.excuse_reinserts(&committed)
 }
 
 pub fn start_experiment(user: &mut User) -> Result<(), String> {

@@ -55,7 +55,12 @@ impl Fleet {
             observer: remote.create_clone("observer"),
             remote,
             state: RemoteState::default(),
-            record: Record::default(),
+            record: Record {
+                allows_reinserts: !plan
+                    .migrations
+                    .contains(&Migration::RekeyIssues { uses_title: true }),
+                ..Record::default()
+            },
             remaining_migrations: plan.migrations.clone(),
             staged_migrations: Vec::new(),
             old_versions: Vec::new(),

@@ -76,12 +76,30 @@ impl Ledger {
             if is_present && !self.is_excused(*id) && !self.is_visible_or_replaced(*id, contents) {
                 return fail("lost write");
             }
+            if is_present && self.has_changed_reinserted_row(*id, contents) {
+                return fail("update of a deleted row");
+            }
         }
         Ok(())
     }
 
     fn is_excused(&self, id: WriteId) -> bool {
         self.overruled.contains(&id) || self.withdrawn.contains(&id)
+    }
+
+    /// Returns whether the update `id` is visible although a concurrent delete of its row stands.
+    fn has_changed_reinserted_row(&self, id: WriteId, contents: &Contents) -> bool {
+        let write = &self.writes[&id];
+        let cell = write.get_column().and_then(|column| contents.rows.get(&write.row)?.get(column));
+        let is_concurrent_delete = |other_id: &WriteId| {
+            let other = &self.writes[other_id];
+            (other.effect, &other.row) == (Effect::Delete, &write.row)
+                && !(self.is_excused(*other_id)
+                    || other.seen.contains(&id)
+                    || write.seen.contains(other_id))
+        };
+        count_increments(write, contents).map_or(cell == Some(&id), |count| count > 0)
+            && contents.receipts.iter().any(is_concurrent_delete)
     }
 
     fn is_visible_or_replaced(&self, id: WriteId, contents: &Contents) -> bool {
@@ -92,12 +110,20 @@ impl Ledger {
             })
             .map(|(_, other)| other);
         let overwrites = |other: &Write| other.row == write.row && other.effect == write.effect;
+        let removes_row = |other: &Write| {
+            is_within(&write.row, &other.row)
+                && match other.effect {
+                    Effect::Delete => !contents.rows.contains_key(&write.row),
+                    // Its author found the row deleted.
+                    Effect::Insert => true,
+                    Effect::Set(_) | Effect::Increment(_) => false,
+                }
+        };
+        if later.clone().any(removes_row) {
+            return true;
+        }
         let Some(cells) = contents.rows.get(&write.row) else {
-            return write.effect == Effect::Delete
-                || later.any(|other| {
-                    overwrites(other)
-                        || other.effect == Effect::Delete && is_within(&write.row, &other.row)
-                });
+            return write.effect == Effect::Delete || later.any(overwrites);
         };
         match write.effect {
             Effect::Insert => true,

@@ -2,11 +2,12 @@
 //!
 //! Every row has a unique `name`, by which it is followed through rekeys and splits. A comment's name
 //! starts with that of its issue. Each transaction also inserts its number into `receipts`, so the
-//! rows of a clone show which transactions it has.
+//! rows of a clone show which transactions it has. Some also insert one of many identical rows into an
+//! event table, which must then have exactly one row for each of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_client::{Connection, Value};
+use anabranch_client::{ColumnType, Connection, Value};
 
 pub const INITIAL_SCHEMA: &str = "
     CREATE TABLE issues (
@@ -15,7 +16,11 @@ pub const INITIAL_SCHEMA: &str = "
     CREATE TABLE comments (
       id TEXT PRIMARY KEY, name TEXT NOT NULL, body INTEGER, is_spam BOOLEAN NOT NULL DEFAULT FALSE,
       issue_id TEXT NOT NULL REFERENCES issues (id) ON DELETE CASCADE);
+    CREATE TABLE rekeyed_events (id TEXT PRIMARY KEY, kind TEXT);
+    CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP);
     CREATE TABLE receipts (id INTEGER PRIMARY KEY);";
+
+const EVENT_TABLES: [&str; 2] = ["events", "rekeyed_events"];
 
 pub const INITIAL_ROWS: &str = "
     INSERT INTO issues (id, name) VALUES ('a', 'a'), ('b', 'b'), ('c', 'c');
@@ -41,7 +46,10 @@ impl Migration {
             Self::RekeyIssues { uses_title: true } => {
                 "ALTER TABLE issues REKEY id FROM (name, title);"
             }
-            Self::RekeyComments => "ALTER TABLE comments REKEY id FROM (name, body);",
+            Self::RekeyComments => {
+                "ALTER TABLE comments REKEY id FROM (name, body);
+                 ALTER TABLE rekeyed_events REKEY id ON DUPLICATE KEEP;"
+            }
             Self::SplitNotes => {
                 "CREATE TABLE notes (name TEXT PRIMARY KEY, note INTEGER);
                  INSERT INTO notes SELECT name, note FROM issues;
@@ -65,6 +73,18 @@ pub struct Contents {
     pub rows: BTreeMap<String, BTreeMap<String, i64>>,
 }
 
+/// Returns the table into which the transaction `id` inserts an event, if it does.
+pub fn get_event_table(id: WriteId) -> Option<&'static str> {
+    EVENT_TABLES.get(id as usize % 4).copied()
+}
+
+/// Returns the value that an insert gives the column `id` of `table`: NULL if that is derived.
+pub fn format_key(connection: &mut Connection, table: &str, name: &str) -> String {
+    let result = connection.query(&format!("SELECT id FROM {table} LIMIT 0"), &[]).unwrap();
+    let is_derived = result.columns[0].column_type == Some(ColumnType::Uuid);
+    if is_derived { "NULL".to_owned() } else { format!("'{name}'") }
+}
+
 pub fn has_notes_table(connection: &mut Connection) -> bool {
     connection.query("SELECT 1 FROM notes LIMIT 0", &[]).is_ok()
 }
@@ -84,6 +104,17 @@ impl Contents {
         let mut contents = Self::default();
         for row in query("SELECT id FROM receipts")?.rows {
             contents.receipts.insert(row[0].to_string().parse().unwrap());
+        }
+        for table in EVENT_TABLES {
+            let expected =
+                contents.receipts.iter().filter(|&&id| get_event_table(id) == Some(table));
+            let (expected, actual) =
+                (Vec::from_iter(expected), query(&format!("SELECT 1 FROM {table}"))?.rows.len());
+            if actual != expected.len() {
+                return Err(format!(
+                    "wrong event count: {table} has {actual} rows for {expected:?}"
+                ));
+            }
         }
         for sql in [
             &format!("SELECT id, name, title, owner, note, views, priority FROM {issues}"),

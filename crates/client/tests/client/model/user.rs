@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::Counts;
 use super::action::Resolution;
 use super::ledger::{Effect, Ledger, Write, is_within};
-use super::schema::{Contents, WriteId};
+use super::schema::{Contents, WriteId, format_key, get_event_table};
 use crate::support::SWITCH;
 
 /// A command that still fails after this many hints and resolutions has stranded its clone.
@@ -30,6 +30,8 @@ pub struct Record {
     pub conflicted_rows: BTreeSet<(i64, String)>,
     /// The newest version that was retired by force, or 0.
     pub forcibly_retired_version: u32,
+    /// Whether an issue's name decides its key, so that a deleted name may be used again.
+    pub allows_reinserts: bool,
     pub counts: Counts,
     pub transcript: Vec<String>,
 }
@@ -50,6 +52,27 @@ pub struct User<'a> {
 impl User<'_> {
     pub fn read_contents(&mut self) -> Result<Contents, String> {
         Contents::read(&mut self.clone.connect_sql().unwrap(), &mut self.record.names_by_key)
+    }
+
+    pub fn read_committed_receipts(&mut self) -> Result<BTreeSet<WriteId>, String> {
+        let connection = &mut self.clone.connect_sql_at("HEAD").unwrap();
+        Ok(Contents::read(connection, &mut self.record.names_by_key)?.receipts)
+    }
+
+    /// Excuses each delete and later insert of one row that are both missing from `committed`. They
+    /// share a commit, which records only the net change.
+    pub fn excuse_reinserts(&mut self, committed: &BTreeSet<WriteId>) -> Result<(), String> {
+        let (uncommitted, ledger) =
+            (&self.read_contents()?.receipts - committed, &mut self.record.ledger);
+        for pair in uncommitted.iter().copied().array_combinations::<2>() {
+            let [delete, insert] = pair.map(|id| &ledger.writes[&id]);
+            if (delete.effect, insert.effect) == (Effect::Delete, Effect::Insert)
+                && delete.row == insert.row
+            {
+                ledger.overruled.extend(pair);
+            }
+        }
+        Ok(())
     }
 
     pub fn is_experimenting(&self) -> bool {
@@ -246,7 +269,11 @@ impl User<'_> {
             self.record.ledger.withdrawn.insert(id);
         }
         self.record.ledger.writes.insert(id, Write { row: row.to_owned(), effect, seen, version });
-        format!("INSERT INTO receipts VALUES ({id})")
+        let event = get_event_table(id).map(|table| {
+            let key = format_key(&mut self.clone.connect_sql().unwrap(), table, &id.to_string());
+            format!("; INSERT INTO {table} VALUES ({key}, 'identical')")
+        });
+        format!("INSERT INTO receipts VALUES ({id}){}", event.unwrap_or_default())
     }
 }
 

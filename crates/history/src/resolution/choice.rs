@@ -133,7 +133,14 @@ impl Choice<'_> {
                 |side| self.sides.list_decisive_writes(side, self.version, &parent, false);
             let (winning, losing_parent) =
                 (list_writes(self.winner)?, list_writes(self.winner.to_opposite())?);
-            if winning.iter().any(SideWrite::is_removal) {
+            // The winner can have removed one insert of the parent and kept another.
+            if winning.iter().any(SideWrite::is_removal)
+                && self
+                    .merge
+                    .find_side_row(self.winner, self.version, &parent.row)?
+                    .flatten()
+                    .is_none()
+            {
                 // The parent stays absent, whatever the loser did to it.
                 losing.truncate(losing.len() - losing_parent.len());
             } else if losing_parent.iter().any(SideWrite::is_removal) {

@@ -1,0 +1,43 @@
+# Consequences of late commits
+
+## The problem
+
+In 0.1.0 a late commit gave the rows that it would have given before the migration. For a cleanup that is a trap. After
+`DELETE FROM users WHERE id NOT IN (SELECT min(id) ... GROUP BY email)`, one late insert with a smaller key deleted a
+live user and all of that user's posts, and the sync reported success.
+
+## A check, not a merge rule
+
+| Option | Outcome |
+|---|---|
+| Let late rows bypass the cleanup | Not built. The contents would depend on the order of arrival, and a UNIQUE index after the cleanup would fail |
+| Make every late change that removes a migrated row a conflict | Not built. A rekey, a cascade and a shrinking group all remove rows, so ordinary work would stop |
+| Decide only whether the commit is accepted, by following rows through the migration | Chosen. The contents stay a function of the set of commits |
+
+`ours` stores the accepted rows in the resolving commit, so a consequence that appears later is a new conflict. A
+commit that another branch has acknowledged through the migration is not judged again. Entry headers prove that by
+carrying their log's version. It is outside their ID, because the IDs of 0.1.0 had to stay.
+
+## Finding the cause
+
+`theirs` must retract the write that causes a loss, and no other. The dependencies of the query blame too much: in
+the example every user depends on every other. The clone instead migrates the rows without parts of the late writes and
+bisects, which takes O(k log n) propagations for k causes among n writes. A step that does not propagate incrementally
+is recomputed each time. The remote only refuses the push, so it never pays for the search. The time of the search was
+not measured.
+
+## What the oracle found
+
+The engine's check was written first, and the oracle's version afterwards from the rule's text. Comparing them found:
+
+- A row that left a group of `ON DUPLICATE COLLAPSE` could change the fate of other rows unnoticed, in two ways.
+- The search compared only the rows that a write adds to the affected ones. It needs the symmetric difference, and
+  it must count a subset of the writes that makes the migration fail.
+- A retracted write still counted as written, so `theirs` met the same conflict for ever.
+
+## Borderline cases
+
+A late write to a dropped table, or to a row that the migration filters both before and after the write, is a
+conflict. It changes no migrated row, but its author would otherwise never learn that the work is gone. A write to a
+dropped column is not one. Concurrent writes to such a column take the greatest value, because the old version still
+needs a result that is independent of their order.

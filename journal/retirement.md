@@ -1,0 +1,32 @@
+# Retiring a version
+
+## The problem
+
+0.1.0 refused a retirement only while a clone was *on* the old version. An upgraded clone with an old commit, an
+uncommitted row, a pushed branch, a copied disk image, and the author of a rekey who had not pulled the upgrade all
+passed that test and were then stuck. One old commit also held back every later one.
+
+## Knowing who has work
+
+Every request of a clone lists the older versions at which it may have work. Reading the log for that would slow each
+sync, so the list comes from the versions whose rows the clone's branches hold. It can therefore name too many, which
+only delays a retirement. The request that delivers the work still lists it, so the clone calls once more afterwards.
+Records of 0.1.0 have no list and count as work. The remote checks its own branches exactly.
+
+## Delivering the rest
+
+| Option | Outcome |
+|---|---|
+| Rewrite the later commits without the old one | Not built. Their IDs would change, so a copy on another branch or a push in doubt would count twice |
+| Replace the old commit with a graft, which stands for its ID and has no writes | Chosen. Recovery from a backup uses grafts too |
+
+A graft is used only after a local branch keeps the real commit, and the command that creates that branch fails. The
+first version skipped this step for `merge`, since the source branch has the commit. That merge reported success, and
+deleting the source would have lost the rows.
+
+## Wrong guesses
+
+- *A write to a rekeyed row must be refused once its origin is retired.* That stranded the author of the rekey. The
+  write is now accepted, and an unforced retirement waits for such a clone instead.
+- *The reproductions cover the hints.* The model test found a new branch that starts at a retired version, whose push
+  failed without any hint.

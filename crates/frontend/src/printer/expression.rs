@@ -136,7 +136,9 @@ fn is_searchable(operands: &[Expression]) -> bool {
         }
         Arm::Values(rows) => rows.iter().flatten().any(|value| value.has_collation(&[])),
     });
-    !needs_affinity && !needs_collation
+    // A search drops the elements that no tree serves from the query, which changes an EXCEPT.
+    let needs_all_elements = is_row && query.arms.len() > 1;
+    !needs_affinity && !needs_collation && !needs_all_elements
 }
 
 fn write_enclosed(printer: &mut Printer<'_>, prefix: &str, list: &[Expression], suffix: &[&str]) {

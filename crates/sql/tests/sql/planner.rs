@@ -120,6 +120,7 @@ fn in_subquery_keeps_its_collation_and_affinity_on_an_indexed_column() {
         ("(owner, body) IN (SELECT id, body FROM t)", "5"),
         ("(owner, body) IN (VALUES (CAST(5 AS REAL), 'A'))", "5"),
         ("owner IN (SELECT id FROM t)", "5"),
+        ("(id, id) IN (SELECT 2, 2 EXCEPT VALUES (0, 4), (2, 3))", "2"),
     ] {
         let sql = format!("SELECT id FROM t WHERE {condition} ORDER BY id");
         assert_eq!(database.query(&sql), expected, "{condition}");

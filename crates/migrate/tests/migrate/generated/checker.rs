@@ -127,6 +127,11 @@ impl Checker {
             OrderDependence::Survivor => false,
         };
         let in_sql = run_statement(database, text);
+        if let (Outcome::Error(message), Err(_)) = (&in_sql, &plan)
+            && message.ends_with("is not supported")
+        {
+            return Ok(Agreement::Refused(format!("also by sql: {message}")));
+        }
         if is_determined {
             self.check_sql(case, &in_sql)?;
         }

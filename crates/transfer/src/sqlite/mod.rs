@@ -4,6 +4,7 @@
 //! while another process writes to it. No cell of an ordinary table is dropped. Every definition
 //! that is dropped or changed has a notice.
 
+mod columns;
 mod schema;
 mod types;
 mod views;

@@ -3,6 +3,7 @@
 //! Each optional definition is tried on the migration compiler by itself. One that it refuses is
 //! left out, with the compiler's reason as the notice, so the result always compiles.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_migrate::{MigrateError, MigrationFile, Plan};
@@ -10,8 +11,8 @@ use anabranch_sql::{TokenReader, get_source_text, quote_identifier, tokenize};
 use anabranch_table::{ColumnType, Schema, SchemaVersion};
 use rusqlite::{Connection, Params, Row};
 
-use super::types::TypeSurvey;
-use super::{format_name_list, format_scan};
+use super::columns::{SourceColumn, match_foreign_key_types, read_columns};
+use super::format_name_list;
 use crate::Result;
 
 pub(super) struct Translation {
@@ -21,23 +22,11 @@ pub(super) struct Translation {
     pub view_names: Vec<String>,
 }
 
-struct SourceColumn {
-    name: String,
-    declared_type: String,
-    is_not_null: bool,
-    default: Option<String>,
-    /// The position in the primary key from 1, or 0.
-    key_position: u32,
-    is_generated: bool,
-}
-
 struct Translator<'a> {
     connection: &'a Connection,
     /// The schema after `statements`.
     schema: Arc<Schema>,
     statements: Vec<String>,
-    /// The name and the source of each view.
-    views: Vec<(String, String)>,
     notices: Vec<String>,
 }
 
@@ -51,18 +40,29 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
         connection,
         schema: Arc::default(),
         statements: Vec::new(),
-        views: Vec::new(),
         notices: Vec::new(),
     };
     let objects: Vec<(String, String, String)> =
         translator.query(OBJECTS, [], |row| row.try_into())?;
     let views = objects.iter().filter(|(kind, ..)| kind == "view");
-    translator.views = views.map(|(_, name, sql)| (name.clone(), sql.clone())).collect();
+    let views: Vec<_> =
+        views.map(|(_, name, sql)| (format!("view {name}"), sql.as_str())).collect();
+    let mut tables = BTreeMap::new();
+    for (_, name, sql) in objects.iter().filter(|(kind, ..)| kind == "table") {
+        let checks = list_checks(sql)?;
+        let dependents: Vec<_> = checks
+            .iter()
+            .map(|check| (check.clone(), check.as_str()))
+            .chain(views.clone())
+            .collect();
+        tables.insert(name.to_ascii_lowercase(), read_columns(connection, name, &dependents)?);
+    }
+    match_foreign_key_types(connection, &mut tables)?;
     let (mut table_names, mut view_names) = (Vec::new(), Vec::new());
     for (kind, name, sql) in objects {
         match kind.as_str() {
             "table" => {
-                translator.translate_table(&name, &sql)?;
+                translator.translate_table(&name, &sql, &tables[&name.to_ascii_lowercase()])?;
                 table_names.push(name);
             }
             // The storage of a virtual table, which has its own notice.
@@ -120,11 +120,6 @@ fn list_checks(source: &str) -> Result<Vec<String>> {
     Ok(checks)
 }
 
-fn has_identifier(source: &str, name: &str) -> bool {
-    let mut tokens = tokenize(source).unwrap_or_default().into_iter();
-    tokens.any(|token| token.get_identifier().is_some_and(|it| it.eq_ignore_ascii_case(name)))
-}
-
 impl Translator<'_> {
     fn query<T>(
         &self,
@@ -176,29 +171,15 @@ impl Translator<'_> {
         true
     }
 
-    fn translate_table(&mut self, name: &str, source: &str) -> Result<()> {
-        const COLUMNS: &str =
-            "SELECT name, type, \"notnull\", dflt_value, pk, hidden > 1 FROM pragma_table_xinfo(?)";
-        let columns = self.query(COLUMNS, [name], |row| {
-            let (name, declared_type, is_not_null, default, key_position, is_generated) =
-                row.try_into()?;
-            Ok(SourceColumn {
-                name,
-                declared_type,
-                is_not_null,
-                default,
-                key_position,
-                is_generated,
-            })
-        })?;
-        let surveys = self.survey_columns(name, &columns)?;
-        let checks = list_checks(source)?;
-        let mut definitions: Vec<_> = columns
-            .iter()
-            .zip(&surveys)
-            .map(|(column, survey)| self.translate_column(name, column, survey, &checks))
-            .collect();
-        definitions.extend(self.translate_primary_key(name, &columns, &surveys));
+    fn translate_table(
+        &mut self,
+        name: &str,
+        source: &str,
+        columns: &[SourceColumn],
+    ) -> Result<()> {
+        let mut definitions: Vec<_> =
+            columns.iter().map(|column| self.translate_column(name, column)).collect();
+        definitions.extend(self.translate_primary_key(name, columns));
         self.compile(&format_table(name, &definitions))?;
 
         let defaults = columns
@@ -214,7 +195,7 @@ impl Translator<'_> {
             }
         }
         self.record_unsupported_clauses(name, source)?;
-        let checks = self.remove_collated_checks(name, &columns, checks);
+        let checks = self.remove_collated_checks(name, columns, list_checks(source)?);
         for constraint in self.list_unique_constraints(name)?.into_iter().chain(checks) {
             let subject = format!("{constraint} of table {name}");
             definitions.push(constraint);
@@ -228,41 +209,14 @@ impl Translator<'_> {
         Ok(())
     }
 
-    fn survey_columns(&self, table: &str, columns: &[SourceColumn]) -> Result<Vec<TypeSurvey>> {
-        let mut surveys: Vec<_> =
-            columns.iter().map(|column| TypeSurvey::new(&column.declared_type)).collect();
-        self.query(
-            &format_scan(table, columns.iter().map(|column| column.name.as_str())),
-            [],
-            |row| {
-                for (position, survey) in surveys.iter_mut().enumerate() {
-                    survey.add_value(row.get_ref(position)?);
-                }
-                Ok(())
-            },
-        )?;
-        Ok(surveys)
-    }
-
-    fn translate_column(
-        &mut self,
-        table: &str,
-        column: &SourceColumn,
-        survey: &TypeSurvey,
-        checks: &[String],
-    ) -> String {
-        let name = &column.name;
-        // A namesake in another table can only make this column keep its values as they are.
-        let view = self.views.iter().find(|(_, source)| has_identifier(source, name));
-        let check = checks.iter().find(|check| has_identifier(check, name));
-        let dependent = check.cloned().or(view.map(|(view, _)| format!("view {view}")));
-        let (column_type, reason) = survey.choose_type(dependent.as_deref());
-        if survey.is_changed_by(column_type) {
+    fn translate_column(&mut self, table: &str, column: &SourceColumn) -> String {
+        let SourceColumn { name, survey, column_type, type_reason, .. } = column;
+        if survey.is_changed_by(*column_type) {
             let notice =
                 format!("column {table}.{name} spells some values differently as {column_type}");
             self.notices.push(notice);
         }
-        if let Some(reason) = reason {
+        if let Some(reason) = type_reason {
             self.notices.push(format!("column {table}.{name} is {column_type}, because {reason}"));
         }
         if column.is_generated {
@@ -277,24 +231,18 @@ impl Translator<'_> {
         )
     }
 
-    fn translate_primary_key(
-        &mut self,
-        table: &str,
-        columns: &[SourceColumn],
-        surveys: &[TypeSurvey],
-    ) -> Option<String> {
-        let mut key: Vec<_> =
-            columns.iter().zip(surveys).filter(|(column, _)| column.key_position > 0).collect();
-        key.sort_by_key(|(column, _)| column.key_position);
-        let names = format_name_list(key.iter().map(|(column, _)| column.name.as_str()));
-        if key.iter().any(|(_, survey)| survey.has_null) {
+    fn translate_primary_key(&mut self, table: &str, columns: &[SourceColumn]) -> Option<String> {
+        let mut key: Vec<_> = columns.iter().filter(|column| column.key_position > 0).collect();
+        key.sort_by_key(|column| column.key_position);
+        let names = format_name_list(key.iter().map(|column| column.name.as_str()));
+        if key.iter().any(|column| column.survey.has_null) {
             self.notices.push(format!(
                 "the primary key of table {table} is a UNIQUE constraint, because it holds NULL"
             ));
             return Some(format!("UNIQUE ({names})"));
         }
-        if let [(column, survey)] = key[..]
-            && survey.choose_type(None).0 == ColumnType::Integer
+        if let [column] = key[..]
+            && column.column_type == ColumnType::Integer
         {
             self.notices.push(format!(
                 "column {table}.{} is not assigned automatically: supply it in inserts, or REKEY the table",

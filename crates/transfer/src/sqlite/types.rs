@@ -49,7 +49,8 @@ pub(super) struct TypeSurvey {
     mismatch: Option<TableError>,
     /// Whether the declared type spells some value differently, as it does `2025-06-01` or 7.
     changes_values: bool,
-    /// Whether the column is NUMERIC or DECIMAL without a scale, and so may be meant for integers.
+    /// Whether the column is NUMERIC or DECIMAL without a scale or a fractional default, and so
+    /// may be meant for integers.
     is_unscaled_number: bool,
     /// The types that hold every value so far without reinterpreting text, in order of preference.
     fallback_types: Vec<ColumnType>,
@@ -58,12 +59,15 @@ pub(super) struct TypeSurvey {
 }
 
 impl TypeSurvey {
-    pub fn new(declared_name: &str) -> Self {
+    pub fn new(declared_name: &str, default: Option<&str>) -> Self {
         use ColumnType::{Blob, Integer, Real, Text};
         let name = declared_name.to_ascii_uppercase().replace(' ', "");
         Self {
             is_unscaled_number: (name.starts_with("NUMERIC") || name.starts_with("DECIMAL"))
-                && name.split_once(',').is_none_or(|(_, scale)| scale == "0)"),
+                && name.split_once(',').is_none_or(|(_, scale)| scale == "0)")
+                && default
+                    .and_then(|text| text.parse::<f64>().ok())
+                    .is_none_or(|number| number.fract() == 0.0),
             changes_values: false,
             declared_type: ColumnType::from_sql_name(declared_name),
             mismatch: None,
@@ -115,6 +119,14 @@ impl TypeSurvey {
             (Some(declared_type), ..) => return (declared_type, None),
         };
         (fallback, Some(reason))
+    }
+
+    /// Returns whether the column can have `column_type` in order to match a foreign key.
+    pub fn allows_type(&self, column_type: ColumnType) -> bool {
+        use ColumnType::{Blob, Integer, Real, Text};
+        !matches!(self.declared_type, Some(Integer | Text | Blob))
+            && self.fallback_types.contains(&column_type)
+            && (!self.has_value || column_type == Real || column_type == self.fallback_types[0])
     }
 
     /// Returns whether values read differently in `column_type`, apart from the spelling of times.

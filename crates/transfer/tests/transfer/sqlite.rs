@@ -168,3 +168,23 @@ fn other_file_is_invalid_input() {
     assert_eq!(error.get_code(), ErrorCode::InvalidInput);
     assert!(error.to_string().contains("not a database"), "{error}");
 }
+
+#[test]
+fn columns_of_a_foreign_key_get_one_type() {
+    let (mut database, _) = import_script(
+        "CREATE TABLE days (day DATE PRIMARY KEY);
+         CREATE TABLE sizes (size NUMERIC PRIMARY KEY);
+         CREATE TABLE items (id NUMERIC PRIMARY KEY);
+         CREATE TABLE sales (
+           day DATE REFERENCES Days CHECK (day = date(day)), size NUMERIC REFERENCES sizes (SIZE),
+           item_id NUMERIC REFERENCES items, discount NUMERIC DEFAULT 0.5);
+         INSERT INTO days VALUES ('2026-03-01');
+         INSERT INTO sizes VALUES (1), (1.5);
+         INSERT INTO items VALUES (7);
+         INSERT INTO sales VALUES ('2026-03-01', 1, NULL, 1);",
+    );
+    let schema = &database.transaction.snapshot.schema;
+    assert_eq!(schema.find_table("sales").unwrap().foreign_keys.len(), 3);
+    let insert = "INSERT INTO sales VALUES ('2026-03-01', 1.5, 7, DEFAULT) RETURNING *";
+    assert_eq!(database.query_literals(insert), "'2026-03-01',1.5,7,0.5");
+}

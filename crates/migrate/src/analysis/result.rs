@@ -3,7 +3,7 @@
 use anabranch_table::ColumnId;
 
 use super::closure::Prover;
-use super::term::{ItemColumn, Relation, RelationColumn, Term, UniqueKey};
+use super::term::{ItemColumn, Relation, RelationColumn, Term, TermKind, UniqueKey};
 use super::{Shape, Variation};
 
 impl Prover<'_> {
@@ -15,7 +15,15 @@ impl Prover<'_> {
             && !core.is_distinct
             && !core.has_right_join;
         let inputs = core.items.iter().filter(|&&item| items[item].relation.has_input_rows);
-        let joins_input_rows = inputs.clone().any(|&item| !items[item].is_recursion);
+        // A recursion can also reach its next row through a subquery.
+        let joins_input_rows = inputs.clone().any(|&item| !items[item].is_recursion)
+            || core.outputs.iter().zip(&variations).any(|(term, variation)| {
+                variation.depends_on_other_rows
+                    && term
+                        .list_subterms()
+                        .iter()
+                        .any(|it| matches!(it.kind, TermKind::Subquery(_)))
+            });
         let describe_column = |(term, mut variation): (&Term, Variation)| {
             let column = term.get_column().filter(|column| core.items.contains(&column.item));
             // A depth or a path accumulates over all the rows that a recursion has visited.

@@ -80,7 +80,7 @@ impl Compiler {
         self.schema.validate()?;
         let table = self.get_table(id)?;
         let index = table.columns.len() - 1;
-        let absent_value = self.evaluate_default(&table, index)?;
+        let absent_value = self.evaluate_absent_value(&table, index)?;
         let is_null = absent_value.is_null();
         self.schema.get_table_mut(id)?.columns[index].absent_value = absent_value;
         if is_null && !table.columns[index].is_nullable {

@@ -167,12 +167,14 @@ impl Compiler {
             self.schema.views.retain(|other| !other.name.eq_ignore_ascii_case(&view.name));
         }
         if !if_not_exists || self.schema.find_view(&view.name).is_none() {
+            self.created_views.insert(view.name.clone());
             self.schema.views.push(view);
         }
     }
 
     /// Fails if the migration leaves a view that cannot be queried. Between statements a view may
     /// be invalid, so that a table under it can be rebuilt.
+    /// One that could not be queried before, as may be true of a view from 0.1.0, blocks nothing.
     pub(super) fn validate_views(&mut self, previous: &Schema) -> Result<()> {
         let is_unchanged = |(id, table)| self.schema.tables.get(id) == Some(table);
         let is_extension = previous.tables.iter().all(is_unchanged)
@@ -180,12 +182,17 @@ impl Compiler {
         let first_index = if is_extension { previous.views.len() } else { 0 };
         let views = self.schema.views[first_index..].to_vec();
         let results = describe_views(&self.freeze_schema(), &views);
-        for (View { name, .. }, result) in views.iter().zip(results) {
-            result.map_err(|error| {
-                MigrateError::invalid(format!(
-                    "view {name} is invalid after the migration: {error}"
-                ))
-            })?;
+        let was_invalid = |view: &View| {
+            !self.created_views.contains(&view.name)
+                && describe_views(&previous.clone().into(), std::slice::from_ref(view))[0].is_err()
+        };
+        for (view, result) in views.iter().zip(results) {
+            if let Err(error) = result
+                && !was_invalid(view)
+            {
+                let message = format!("view {} is invalid after the migration: {error}", view.name);
+                return Err(MigrateError::invalid(message));
+            }
         }
         Ok(())
     }

@@ -62,6 +62,8 @@ struct Compiler {
     hidden_indexes: Vec<(TableId, Index)>,
     /// Tables that this migration created and has not inserted into. They need no steps.
     empty_tables: BTreeSet<TableId>,
+    /// The names of the views that this migration created or replaced.
+    created_views: BTreeSet<String>,
     stored: StoredValues,
     /// Tables whose UNIQUE constraints and foreign keys the current statement may have broken.
     unverified_tables: BTreeSet<TableId>,
@@ -140,6 +142,7 @@ impl Compiler {
                 .collect(),
             hidden_indexes: Vec::new(),
             empty_tables: BTreeSet::new(),
+            created_views: BTreeSet::new(),
             stored: StoredValues::default(),
             unverified_tables: BTreeSet::new(),
             active_cascades: Vec::new(),

@@ -85,6 +85,27 @@ impl Compiler {
         })
     }
 
+    /// Returns the value that existing rows have in an added column. No root hash covers it, so
+    /// every release must compute the same one, and a REAL keeps the text that 0.1.0 gave it.
+    pub(super) fn evaluate_absent_value(
+        &self,
+        table: &TableSchema,
+        column_index: usize,
+    ) -> Result<Value> {
+        let value = self.evaluate_default(table, column_index)?;
+        let Value::Text(text) = &value else { return Ok(value) };
+        match evaluate_expression(resolve_default(table, column_index)?)? {
+            real @ Value::Real(_) if real.to_string() != *text && self.rules.is_new => {
+                Err(MigrateError::invalid(format!(
+                    "the default of the TEXT column {}.{} is a number with several spellings; write '{text}'",
+                    table.name, table.columns[column_index].name
+                )))
+            }
+            real @ Value::Real(_) => Ok(Value::Text(real.to_string())),
+            _ => Ok(value),
+        }
+    }
+
     /// Fails unless the default is a value of the column's type. It may read the clock or a random
     /// source as long as no migration uses it.
     pub(super) fn validate_default(&self, table: &TableSchema, column_index: usize) -> Result<()> {

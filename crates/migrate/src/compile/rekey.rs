@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_frontend::quote_identifier;
+use anabranch_frontend::{quote_identifier, resolve_check};
 use anabranch_table::{ColumnId, ColumnType, DuplicateRule, Schema, TableId, TableSchema, Value};
 
 use super::definitions::resolve_content_key;
@@ -205,10 +205,22 @@ impl Compiler {
         Ok(RowEdit { table: table.id, select: None, assignments, new_type })
     }
 
-    /// Applies the conversion `edit`. The defaults of its columns must fit their new type.
+    /// Applies the conversion `edit`. Defaults and CHECK constraints must fit the new type.
     fn convert_columns(&mut self, edit: &RowEdit, on_collision: CollisionRule) -> Result<()> {
+        let previous = self.get_table(edit.table)?;
         self.update_rows(edit, on_collision)?;
         let table = self.get_table(edit.table)?;
+        for check in table.checks.iter().filter(|_| self.rules.is_new) {
+            if let Err(error) = resolve_check(&table, &check.expression)
+                && resolve_check(&previous, &check.expression).is_ok()
+            {
+                let message = format!(
+                    "drop constraint {} first, because it does not fit the new type: {error}",
+                    check.name
+                );
+                return Err(MigrateError::invalid(message));
+            }
+        }
         let mut indexes = edit.assignments.iter().filter_map(|(id, _)| table.get_column_index(*id));
         indexes.try_for_each(|index| self.validate_default(&table, index))
     }

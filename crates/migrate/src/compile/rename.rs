@@ -19,17 +19,34 @@ pub(super) fn rename_object(
 ) -> Result<Schema> {
     let mut schema = previous.clone();
     let table = schema.get_table_mut(object.table)?;
-    let prefix = format!("SELECT 1 FROM {} WHERE ", quote_identifier(&table.name));
+    let prefix = format_check_prefix(&table.name);
+    let mut check_uses = Vec::new();
     let prefix_length = tokenize(&prefix)?.len();
     for check in &mut table.checks {
         let uses = find_uses(previous, &format!("{prefix}{}", check.expression), object)?;
         let indexes =
             uses.token_indexes.iter().filter_map(|index| index.checked_sub(prefix_length));
         check.expression = replace_names(&check.expression, indexes, object, new_name)?;
+        check_uses.push(uses);
     }
     let name = object.column_index.map_or(&mut table.name, |index| &mut table.columns[index].name);
     let old_name = std::mem::replace(name, new_name.to_owned());
     schema.validate()?;
+
+    // A column named `true` captures that keyword.
+    let table = schema.require_table(object.table)?;
+    for (check, expected) in table.checks.iter().zip(check_uses).filter(|_| rules.is_new) {
+        let query = format_check_prefix(&table.name) + &check.expression;
+        if find_uses(&schema, &query, object)? != expected {
+            return Err(MigrateError::Unsupported {
+                feature: format!(
+                    "renaming {old_name} to {new_name} under constraint {} (its meaning would change)",
+                    check.name
+                ),
+                hint: "drop the constraint, and add it again after the rename",
+            });
+        }
+    }
 
     // A view that is invalid for now keeps its text.
     let uses: Vec<_> =
@@ -53,6 +70,11 @@ pub(super) fn rename_object(
         });
     }
     Ok(schema)
+}
+
+/// Returns the text that makes a query of a CHECK expression of the table `table_name`.
+fn format_check_prefix(table_name: &str) -> String {
+    format!("SELECT 1 FROM {} WHERE ", quote_identifier(table_name))
 }
 
 /// What a rename must leave unchanged in a query.

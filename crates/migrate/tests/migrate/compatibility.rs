@@ -44,3 +44,14 @@ fn rows_lineage_and_steps_equal_those_of_the_first_release() {
     }
     assert_eq!(migration_count, 194);
 }
+
+#[test]
+fn existing_rows_read_the_default_that_the_first_release_gave_them() {
+    let database =
+        Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY)", "INSERT INTO t VALUES (1)");
+    let sql = "ALTER TABLE t ADD size TEXT DEFAULT 1e18";
+    assert_eq!(database.migrate_applied(sql).query("SELECT size FROM t"), "1e18");
+    assert!(database.get_compile_error(sql).to_string().contains("write '1.0e+18'"));
+    let migration = database.migrate("ALTER TABLE t ADD size TEXT DEFAULT 1.0");
+    assert_eq!(migration.query("SELECT size FROM t"), "1.0");
+}

@@ -29,6 +29,12 @@ fn key_that_depends_on_other_rows_is_refused_at_its_statement() {
             "events.kind",
         ),
         (
+            "WITH RECURSIVE walk (n, name) AS (
+               SELECT 0, '' UNION ALL SELECT n + 1, (SELECT min(kind) FROM events WHERE kind > name) FROM walk WHERE name NOTNULL
+             ) INSERT INTO kinds SELECT * FROM walk",
+            "kinds.id",
+        ),
+        (
             "WITH RECURSIVE tree (depth, id) AS (
                SELECT 0, 'a' UNION ALL SELECT depth + 1, i.id FROM issues i JOIN tree ON parent_id = tree.id
              ) INSERT INTO kinds SELECT * FROM tree",

@@ -311,3 +311,30 @@ fn rename_keeps_the_rows_of_a_view_or_is_refused() {
         );
     }
 }
+
+#[test]
+fn view_that_is_already_refused_blocks_no_migration() {
+    let sql =
+        "CREATE TABLE t (at TIMESTAMP PRIMARY KEY); CREATE VIEW v AS SELECT 1 FROM t WHERE at > 0";
+    let mut database = create_tracker();
+    let migration = database.migrate_applied(sql);
+    database.snapshot = migration.run.get_output(&migration.plan);
+    let migration = database
+        .migrate("ALTER TABLE t ADD n INTEGER DEFAULT 7, RENAME at TO time; INSERT INTO t (time) VALUES ('2026-03-01')");
+    assert_eq!(migration.query("SELECT n FROM t"), "7");
+    let error = database.get_compile_error("CREATE VIEW w AS SELECT * FROM v");
+    assert!(error.to_string().contains("view w is invalid"), "{error}");
+}
+
+#[test]
+fn rename_or_conversion_may_not_change_the_meaning_of_a_check() {
+    let table = "CREATE TABLE t (n INTEGER CHECK (n > 0), done BOOLEAN CHECK (done = TRUE))";
+    for (alteration, constraint) in [
+        ("RENAME n TO \"true\"", "t_done_check"),
+        ("ALTER n TYPE TIMESTAMP USING datetime(n, 'unixepoch')", "t_n_check"),
+    ] {
+        let error =
+            create_tracker().get_compile_error(&format!("{table}; ALTER TABLE t {alteration}"));
+        assert!(error.to_string().contains(constraint), "{error}");
+    }
+}

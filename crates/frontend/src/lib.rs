@@ -38,12 +38,13 @@ pub use operators::{
 pub use printer::{PrintedQuery, print_query, print_query_with};
 pub use reads::{Clauses, ColumnReads, find_clause_reads, find_reads};
 pub use resolver::{
-    Action, Catalog, Resolved, SchemaObject, find_occurrences, resolve_check, resolve_constant,
-    resolve_default, resolve_query, resolve_statement, resolve_stored_check,
+    Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,
+    resolve_constant, resolve_default, resolve_query, resolve_statement, resolve_stored_check,
 };
 pub use runtime::{
     CAST_FUNCTION, DATE_CAST, KEY_COLUMN, NORMALIZE_FUNCTION, NUMERIC_CAST, PACK_FUNCTION,
-    SOURCE_TABLE, TIME_BOUND_CAST, get_table_name, is_time_bound, normalize_text,
+    SOURCE_TABLE, SPELLING_FUNCTION, TIME_BOUND_CAST, get_table_name, is_time_bound,
+    normalize_text,
 };
 pub use text::{
     Lexer, Token, TokenEdits, TokenKind, TokenReader, contains_phrase, get_source_text, is_keyword,

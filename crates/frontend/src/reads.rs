@@ -97,8 +97,7 @@ impl<'q> Collector<'q> {
                 self.pending.extend(filter.iter().chain(group_by).chain(having));
             }
         }
-        self.pending.extend(query.order_by.iter().map(|term| &term.expression));
-        self.pending.extend(query.limit.as_deref().into_iter().chain(query.offset.as_deref()));
+        self.pending.extend(query.list_ordering_expressions());
         if selects_by_results(query) {
             self.add_results(query);
         }
@@ -162,7 +161,7 @@ impl<'q> Collector<'q> {
 
 /// Returns whether a result column can affect the rows of `query` or its other columns. In an
 /// aggregate query, `max` chooses the row from which a bare column comes.
-fn selects_by_results(query: &Query) -> bool {
+pub(crate) fn selects_by_results(query: &Query) -> bool {
     let combines_rows =
         |arm: &Arm| matches!(arm, Arm::Select(select) if select.is_distinct || select.is_aggregate);
     query.arms.iter().any(combines_rows)

@@ -20,6 +20,9 @@ pub const NUMERIC_CAST: &str = "NUMERIC";
 pub const TIME_BOUND_CAST: &str = "TIME BOUND";
 /// The function `(value, type)` that implements [`Operator::Normalize`](crate::Operator::Normalize).
 pub const NORMALIZE_FUNCTION: &str = "anabranch_normalize";
+/// The function of `text_column MATCH value`, which is always true. The table of `text_column` may
+/// omit the rows in which it is no spelling of `value`, a TIMESTAMP or a UUID.
+pub const SPELLING_FUNCTION: &str = "match";
 /// The function that encodes its arguments as one blob, because a subquery yields only one value.
 pub const PACK_FUNCTION: &str = "anabranch_pack";
 

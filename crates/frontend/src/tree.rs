@@ -236,7 +236,8 @@ pub enum ExpressionKind {
     Parameter(usize),
     /// A column of an item of this SELECT or of an enclosing one.
     Column(ColumnReference),
-    /// A result column that another clause names by alias or number. The operand is a copy of it.
+    /// A result column that another clause names by alias or number. The operand is a copy of it
+    /// from before a compound query converted it to the type of the other arms.
     Alias {
         /// The ID of the SELECT.
         select: NodeId,
@@ -315,6 +316,12 @@ impl Query {
             Arm::Values(rows) => rows.iter().map(|row| row[index].value_type).collect(),
         };
         self.arms.iter().map(get_type).collect()
+    }
+
+    /// Returns the expressions of `ORDER BY`, `LIMIT` and `OFFSET`.
+    pub(crate) fn list_ordering_expressions(&self) -> impl Iterator<Item = &Expression> {
+        let terms = self.order_by.iter().map(|term| &term.expression);
+        terms.chain(self.limit.as_deref()).chain(self.offset.as_deref())
     }
 
     /// Returns the result columns, which have the names of the first arm.

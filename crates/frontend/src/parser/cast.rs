@@ -47,6 +47,12 @@ pub(super) fn parse_cast<'a>(parser: &mut Parser<'_, 'a>) -> Result<Expression<'
         let type_name = parse_type(parser)?;
         Ok(if type_name.is_native {
             Expression::from_operator(Operator::Cast(type_name.column_type), vec![operand])
+        } else if type_name.target == NUMERIC_CAST
+            && !matches!(operand.kind, ExpressionKind::Parameter(_))
+        {
+            // Arithmetic reads text as leniently as SQLite's own cast, which stored SQL may rely on.
+            let negate = |operand| Expression::from_operator(Operator::Negate, vec![operand]);
+            type_name.create_strict_cast(negate(negate(operand)))
         } else {
             type_name.create_strict_cast(operand)
         })

@@ -31,6 +31,15 @@ fn write_node(printer: &mut Printer<'_>, expression: &Expression) {
             printer.write_value(index + 1);
         }
         ExpressionKind::Column(column) => write_column(printer, *column),
+        // The clauses of an arm see a result as it was before the compound query converted it.
+        ExpressionKind::Alias { select, index }
+            if printer
+                .names
+                .find_result_type(*select, *index)
+                .is_some_and(|converted| converted != expression.value_type) =>
+        {
+            write_operand(printer, &operands[0], Precedence::Primary)
+        }
         ExpressionKind::Alias { select, index } => {
             let names = printer.names.get_select_results(*select);
             printer.write_value(names.format_name(*index));
@@ -45,6 +54,7 @@ fn write_node(printer: &mut Printer<'_>, expression: &Expression) {
             write_operation(printer, Operator::InQuery, operands);
             printer.write_text(")");
         }
+        ExpressionKind::Operation(Operator::Equal) => write_equality(printer, operands),
         ExpressionKind::Operation(operator) => write_operation(printer, *operator, operands),
         ExpressionKind::Collate(name) => {
             write_operand(printer, &operands[0], Precedence::Primary);
@@ -116,6 +126,27 @@ fn write_operation(printer: &mut Printer<'_>, operator: Operator, operands: &[Ex
     }
 }
 
+/// Writes an equality. SQLite passes no condition on a normalized column to its table, which would
+/// make a join quadratic. So the [`crate::SPELLING_FUNCTION`] is added as one that it does pass.
+fn write_equality(printer: &mut Printer<'_>, operands: &[Expression]) {
+    let is_column = |value: &Expression, value_type: ValueType| {
+        matches!(value.kind, ExpressionKind::Column(_)) && value.value_type == value_type
+    };
+    let is_join = |[text, typed]: &[&Expression; 2]| {
+        matches!(text.kind, ExpressionKind::Operation(Operator::Normalize(target @ (ColumnType::Timestamp | ColumnType::Uuid)))
+            if is_column(&text.operands[0], ValueType::TEXT) && is_column(typed, target.into()))
+    };
+    let orders = [[&operands[0], &operands[1]], [&operands[1], &operands[0]]];
+    let Some([text, typed]) = orders.into_iter().find(is_join) else {
+        return write_operation(printer, Operator::Equal, operands);
+    };
+    write_enclosed(printer, "(", &text.operands, &[" MATCH "]);
+    write_expression(printer, typed);
+    printer.write_text(" AND ");
+    write_operation(printer, Operator::Equal, operands);
+    printer.write_text(")");
+}
+
 /// Returns whether a virtual table finds all matches of `IN (SELECT ...)` with these `operands`.
 ///
 /// SQLite does not report a collation of the subquery to the table. It also presents each element of
@@ -128,7 +159,12 @@ fn is_searchable(operands: &[Expression]) -> bool {
     let mut elements = left.operands.iter().enumerate().filter(|_| is_row);
     let needs_affinity = elements.any(|(index, element)| {
         let kinds = element.value_type | query.get_column_type(index);
-        kinds.intersects(ValueType::ANY_TEXT) && kinds.intersects(ValueType::ANY_NUMBER)
+        kinds.intersects(ValueType::ANY_TEXT)
+            && kinds.intersects(ValueType::ANY_NUMBER)
+            && query.arms.iter().any(|arm| match arm {
+                Arm::Select(select) => may_have_affinity(&select.results[index].expression),
+                Arm::Values(rows) => rows.iter().any(|row| may_have_affinity(&row[index])),
+            })
     });
     let needs_collation = query.arms.iter().any(|arm| match arm {
         Arm::Select(select) => {
@@ -139,6 +175,16 @@ fn is_searchable(operands: &[Expression]) -> bool {
     // A search drops the elements that no tree serves from the query, which changes an EXCEPT.
     let needs_all_elements = is_row && query.arms.len() > 1;
     !needs_affinity && !needs_collation && !needs_all_elements
+}
+
+fn may_have_affinity(value: &Expression) -> bool {
+    matches!(
+        value.skip_collations().kind,
+        ExpressionKind::Column(_)
+            | ExpressionKind::Alias { .. }
+            | ExpressionKind::Subquery(..)
+            | ExpressionKind::Operation(Operator::Cast(_) | Operator::MergedColumn)
+    )
 }
 
 fn write_enclosed(printer: &mut Printer<'_>, prefix: &str, list: &[Expression], suffix: &[&str]) {

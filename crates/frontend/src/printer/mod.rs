@@ -7,12 +7,14 @@
 
 mod expression;
 mod names;
+mod pruning;
 mod query;
 
 use std::collections::{BTreeSet, HashMap};
 use std::fmt::{Display, Write};
 
 use names::Names;
+use pruning::Pruning;
 
 use crate::limits::run_with_stack;
 use crate::{Column, ExpressionKind, NodeId, Query, Select, SubqueryKind};
@@ -44,6 +46,8 @@ pub fn print_query_with(query: &Query, replace_select: SelectReplacer<'_>) -> Pr
     let mut printer = Printer {
         sql: String::with_capacity(256),
         depth: 0,
+        root: query,
+        pruning: None,
         names: Names::default(),
         common_table_names: HashMap::new(),
         common_tables: Vec::new(),
@@ -77,6 +81,9 @@ struct Printer<'a> {
     sql: String,
     /// The number of expressions and queries that enclose the end of `sql`.
     depth: usize,
+    root: &'a Query,
+    /// Computed from `root` when the first view is printed.
+    pruning: Option<Pruning>,
     names: Names,
     /// The quoted name of each common table that is printed.
     common_table_names: HashMap<NodeId, String>,

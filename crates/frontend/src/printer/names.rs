@@ -4,12 +4,17 @@ use std::collections::{BTreeMap, HashSet};
 use std::fmt::{self, Display};
 use std::sync::Arc;
 
-use crate::{Arm, Column, Join, NodeId, Query, Select, Source, quote_identifier};
+use crate::{Arm, Column, Join, NodeId, Query, Select, Source, ValueType, quote_identifier};
+
+/// An alias is printed with every column, so a longer one would multiply the size of a statement.
+const MAX_ALIAS_BYTES: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Names {
     items: BTreeMap<NodeId, ItemNames>,
     select_numbers: BTreeMap<NodeId, usize>,
+    /// The types of the results of each SELECT that refers to one of them.
+    result_types: BTreeMap<NodeId, Vec<ValueType>>,
     /// In lower case.
     aliases: HashSet<String>,
     common_table_names: HashSet<String>,
@@ -50,7 +55,7 @@ impl ResultNames {
 }
 
 impl Names {
-    /// Returns the names of an item that [`Self::add_items`] has seen.
+    /// Returns the names of an item that [`Self::add_select`] has seen.
     pub fn get_item(&self, item: NodeId) -> &ItemNames {
         self.items.get(&item).expect("a column refers to an item of an enclosing SELECT")
     }
@@ -73,8 +78,22 @@ impl Names {
         }
     }
 
+    /// Returns the type of a result that its SELECT refers to.
+    pub fn find_result_type(&self, select: NodeId, index: usize) -> Option<ValueType> {
+        self.result_types.get(&select)?.get(index).copied()
+    }
+
+    /// Records what the clauses of `select` can refer to.
+    pub fn add_select(&mut self, select: &Select) {
+        self.add_items(&select.from);
+        if select.has_alias_references {
+            let types = select.results.iter().map(|result| result.expression.value_type);
+            self.result_types.insert(select.id, types.collect());
+        }
+    }
+
     /// Names the items of a FROM clause. An item that is printed twice keeps its names.
-    pub fn add_items(&mut self, joins: &[Join]) {
+    fn add_items(&mut self, joins: &[Join]) {
         for Join { item, .. } in joins {
             let columns = match &item.source {
                 _ if self.items.contains_key(&item.id) => continue,
@@ -107,6 +126,7 @@ impl Names {
 
 /// Returns a quoted name that is not in `used`. It stays close to `name`, which query plans show.
 fn reserve_name(used: &mut HashSet<String>, name: &str) -> String {
+    let name = &name[..name.floor_char_boundary(MAX_ALIAS_BYTES)];
     // Inside joins in parentheses, SQLite cannot find an alias that has a dot.
     let mut name = if name.is_empty() { "subquery".into() } else { name.replace('.', "_") };
     while !used.insert(name.to_ascii_lowercase()) {

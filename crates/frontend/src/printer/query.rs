@@ -3,6 +3,7 @@
 use super::Printer;
 use super::expression::{write_expression, write_order_by};
 use super::names::ResultNames;
+use super::pruning::Pruning;
 use crate::operators::Keywords;
 use crate::{Arm, CommonTable, Item, Join, JoinKind, Query, Select, Source, get_table_name};
 
@@ -29,10 +30,11 @@ pub(super) fn write_query(printer: &mut Printer<'_>, query: &Query) {
 }
 
 fn write_select(printer: &mut Printer<'_>, select: &Select, names: Option<ResultNames>) {
-    printer.names.add_items(&select.from);
+    printer.names.add_select(select);
     let keywords = if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " };
-    printer.write_list(keywords, select.results.iter().enumerate(), |printer, (index, result)| {
-        write_expression(printer, &result.expression);
+    let results = printer.pruning.as_ref().unwrap_or(&Pruning::default()).list_results(select);
+    printer.write_list(keywords, results, |printer, (index, result)| {
+        write_expression(printer, result);
         printer.write_list(
             " AS ",
             names.map(|names| names.format_name(index)),
@@ -73,6 +75,7 @@ fn write_item(printer: &mut Printer<'_>, item: &Item) {
         }
         Source::View { name, query } => {
             printer.tables.insert(name.clone());
+            printer.pruning.get_or_insert_with(|| Pruning::new(printer.root));
             // Each use of a view gets its own common tables. SQLite would materialize a shared one.
             let enclosing_names = std::mem::take(&mut printer.common_table_names);
             write_subquery(printer, query);

@@ -2,6 +2,7 @@
 
 use anabranch_table::{Schema, TableId};
 
+use super::ViewCache;
 use crate::{Column, ValueType};
 
 /// The row number of a JSON table. Any declared column of this name hides it.
@@ -20,12 +21,20 @@ pub struct Catalog<'a> {
     pub find_external_table: Option<TableFinder<'a>>,
     /// Whether an operation on the wrong types has SQLite's result, as stored SQL may rely on.
     pub is_lenient: bool,
+    /// The views that earlier statements have resolved with an equal catalog.
+    pub view_cache: Option<&'a ViewCache>,
 }
 
 impl<'a> Catalog<'a> {
     /// Returns a catalog of `schema` and SQLite's JSON tables.
     pub fn new(schema: &'a Schema) -> Self {
-        Self { schema, source_table: None, find_external_table: None, is_lenient: false }
+        Self {
+            schema,
+            source_table: None,
+            find_external_table: None,
+            is_lenient: false,
+            view_cache: None,
+        }
     }
 
     /// Returns the columns of a table that is not in the schema. `name` is in lower case.

@@ -134,11 +134,17 @@ fn is_recursive(table: &syntax::CommonTable<'_>) -> bool {
     )
 }
 
+/// Resolved views by name, which all statements with one catalog can share.
+#[derive(Default)]
+pub struct ViewCache(RefCell<HashMap<String, Definition>>);
+
 /// Resolves a use of `view`, whose query sees none of the names of the statement.
 pub(super) fn resolve_view<'c>(context: &mut Context<'c>, view: &'c View) -> Result<Definition> {
-    if let Some(entry) = context.views.get(&*view.name) {
+    let cache = context.catalog.view_cache;
+    let cached = cache.and_then(|cache| cache.0.borrow().get(&view.name).cloned());
+    if let Some(entry) = cached.map(Some).or_else(|| context.views.get(&*view.name).cloned()) {
         let message = || format!("view {} is circularly defined", view.name);
-        let definition = entry.clone().ok_or_else(|| StatementError::Invalid(message()))?;
+        let definition = entry.ok_or_else(|| StatementError::Invalid(message()))?;
         return context.budget.add_subtree(definition.size).map(|()| definition);
     }
     let parsed = parse_statement(&view.query)?;
@@ -163,6 +169,9 @@ pub(super) fn resolve_view<'c>(context: &mut Context<'c>, view: &'c View) -> Res
         source: Source::View { name: view.name.clone(), query: query.into() },
     };
     context.views.insert(&view.name, Some(definition.clone()));
+    if let Some(cache) = cache {
+        cache.0.borrow_mut().insert(view.name.clone(), definition.clone());
+    }
     Ok(definition)
 }
 

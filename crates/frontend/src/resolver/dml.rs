@@ -11,7 +11,7 @@ use super::context::Context;
 use super::environment::{Environment, Scope};
 use super::expression::{resolve_condition, resolve_expression};
 use super::from_clause::FromClause;
-use super::query::{list_column_values, resolve_limit, resolve_query};
+use super::query::{list_column_values, resolve_limit, resolve_stored_query};
 use super::resolve_default;
 use super::select::{SortKeys, resolve_results};
 use crate::syntax::{self, DmlAction, ExpressionKind as Syntax, Name};
@@ -128,7 +128,7 @@ impl Target<'_> {
         columns: &[usize],
         query: &syntax::Query<'_>,
     ) -> Result<Query> {
-        let mut query = resolve_query(context, environment, query)?;
+        let mut query = resolve_stored_query(context, environment, query)?;
         self.check_value_count(query.get_column_count(), columns)?;
         for (position, &index) in columns.iter().enumerate() {
             for value in list_column_values(&mut query, position) {

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use anabranch_table::{Schema, TableSchema};
 pub use catalog::Catalog;
+pub use common_tables::ViewCache;
 use context::Context;
 use environment::{Environment, Scope};
 use from_clause::FromClause;

@@ -9,12 +9,33 @@ use super::expression::{resolve_expression, resolve_expressions};
 use super::select::{SortKeys, resolve_select};
 use crate::limits::{MAX_LIST_LENGTH, check_limit};
 use crate::typing::unify_alternatives;
-use crate::{Arm, Expression, Query, Result, StatementError, syntax};
+use crate::{Arm, CompoundOperator, Expression, Query, Result, StatementError, syntax};
 
 pub(super) fn resolve_query(
     context: &mut Context<'_>,
     outer: Environment<'_>,
     syntax: &syntax::Query<'_>,
+) -> Result<Query> {
+    resolve_arms(context, outer, syntax, true)
+}
+
+/// Resolves a query whose values are stored. Unless it compares them, each is converted to its
+/// stored column alone, so that its meaning does not depend on the other arms.
+pub(super) fn resolve_stored_query(
+    context: &mut Context<'_>,
+    outer: Environment<'_>,
+    syntax: &syntax::Query<'_>,
+) -> Result<Query> {
+    let compares_values = !syntax.ordering.terms.is_empty()
+        || syntax.operators.iter().any(|operator| *operator != CompoundOperator::UnionAll);
+    resolve_arms(context, outer, syntax, compares_values)
+}
+
+fn resolve_arms(
+    context: &mut Context<'_>,
+    outer: Environment<'_>,
+    syntax: &syntax::Query<'_>,
+    unifies_types: bool,
 ) -> Result<Query> {
     let with = WithClause::new(&syntax.with, outer)?;
     let mut sort_keys = SortKeys::new(&syntax.ordering.terms, syntax.arms.len() > 1);
@@ -23,7 +44,12 @@ pub(super) fn resolve_query(
         for arm in &syntax.arms {
             query.arms.push(resolve_arm(context, with.get_environment(), arm, &mut sort_keys)?);
         }
-        unify_arms(context, &mut query)?;
+        if query.get_select().is_none() {
+            check_column_counts(&query)?;
+            for index in (0..query.get_column_count()).filter(|_| unifies_types) {
+                unify_alternatives(&mut context.inference, list_column_values(&mut query, index));
+            }
+        }
         query.order_by = sort_keys.into_terms()?;
         resolve_limit(context, with.get_environment(), &syntax.ordering, &mut query)?;
         Ok(query)
@@ -75,11 +101,8 @@ pub(super) fn list_column_values(query: &mut Query, index: usize) -> Vec<&mut Ex
     values
 }
 
-/// Checks that all arms and rows have the same columns, and gives each column one type if possible.
-fn unify_arms(context: &mut Context<'_>, query: &mut Query) -> Result<()> {
-    if query.get_select().is_some() {
-        return Ok(());
-    }
+/// Checks that all arms and rows have the same number of columns.
+fn check_column_counts(query: &Query) -> Result<()> {
     let expected = query.get_column_count();
     check_limit("number of result columns", expected, MAX_LIST_LENGTH)?;
     let row_lengths = query.arms.iter().flat_map(|arm| match arm {
@@ -91,9 +114,6 @@ fn unify_arms(context: &mut Context<'_>, query: &mut Query) -> Result<()> {
         return Err(StatementError::Invalid(format!(
             "the first SELECT or row of a query has {expected} columns, but a later one has {actual}"
         )));
-    }
-    for index in 0..expected {
-        unify_alternatives(&mut context.inference, list_column_values(query, index));
     }
     Ok(())
 }

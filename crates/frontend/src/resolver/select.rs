@@ -1,5 +1,7 @@
 //! Resolves one SELECT, and the `ORDER BY` terms that refer to it.
 
+use std::collections::BTreeMap;
+
 use super::context::{Context, Size};
 use super::environment::{Environment, ResultColumn, Results, Scope};
 use super::expression::{parse_integer, resolve_condition, resolve_expression};
@@ -17,21 +19,32 @@ pub(super) struct SortKeys<'s> {
     /// In a compound query, a term must match a result column of one of the arms.
     is_compound: bool,
     keys: Vec<Option<Expression>>,
+    /// Why a term was invalid in an arm, by its index. Another arm may still match it.
+    errors: BTreeMap<usize, StatementError>,
 }
 
 impl<'s> SortKeys<'s> {
     pub fn new(terms: &'s [SortTerm<syntax::Expression<'s>>], is_compound: bool) -> Self {
-        Self { terms, is_compound, keys: vec![None; terms.len()] }
+        Self { terms, is_compound, keys: vec![None; terms.len()], errors: BTreeMap::new() }
     }
 
     /// Resolves the remaining terms in `scope`, as far as that is possible.
     pub fn resolve_terms(&mut self, context: &mut Context<'_>, scope: &Scope<'_>) -> Result<()> {
-        for (SortTerm { expression: term, .. }, key) in self.terms.iter().zip(&mut self.keys) {
+        for (term_index, key) in self.keys.iter_mut().enumerate() {
+            let term = &self.terms[term_index].expression;
             if !self.is_compound {
                 *key = Some(resolve_term(context, scope, term, Clause::OrderBy)?);
             } else if let (None, Some(results)) = (&key, scope.results) {
                 let index = match find_result(context, results, term, Clause::OrderBy)? {
-                    None => find_equal_result(context, scope, results, term.skip_modifiers())?,
+                    None => match find_equal_result(context, scope, results, term.skip_modifiers())
+                    {
+                        Err(error @ StatementError::Limit(_)) => return Err(error),
+                        Err(error @ StatementError::Invalid(_)) => {
+                            self.errors.insert(term_index, error);
+                            None
+                        }
+                        index => index.unwrap_or_default(),
+                    },
                     index => index,
                 };
                 let kind = index.map(ExpressionKind::Position);
@@ -43,12 +56,15 @@ impl<'s> SortKeys<'s> {
         Ok(())
     }
 
-    pub fn into_terms(self) -> Result<Vec<SortTerm<Expression>>> {
-        let create_term = |((term, key), number): ((&SortTerm<_>, Option<_>), usize)| {
-            let message = || format!("ORDER BY term {number} does not match any result column");
-            Ok(term.with_expression(key.ok_or_else(|| StatementError::Invalid(message()))?))
+    pub fn into_terms(mut self) -> Result<Vec<SortTerm<Expression>>> {
+        let create_term = |(index, (term, key)): (usize, (&SortTerm<_>, Option<_>))| {
+            let message =
+                || format!("ORDER BY term {} does not match any result column", index + 1);
+            let take_error =
+                || self.errors.remove(&index).unwrap_or_else(|| StatementError::Invalid(message()));
+            Ok(term.with_expression(key.ok_or_else(take_error)?))
         };
-        self.terms.iter().zip(self.keys).zip(1..).map(create_term).collect()
+        self.terms.iter().zip(self.keys).enumerate().map(create_term).collect()
     }
 }
 
@@ -236,11 +252,7 @@ fn find_equal_result(
         return Ok(None);
     }
     let scope = Scope { outer: Environment::default(), ..*scope };
-    let key = match resolve_expression(context, scope.get_environment(), term) {
-        Err(error @ StatementError::Limit(_)) => return Err(error),
-        Err(_) => return Ok(None),
-        Ok(key) => key,
-    };
+    let key = resolve_expression(context, scope.get_environment(), term)?;
     Ok(results.columns.iter().position(|column| *column.output.expression.skip_collations() == key))
 }
 

@@ -3,7 +3,7 @@
 use anabranch_table::ColumnType;
 
 use super::conversions::{convert_compared, unify_alternatives};
-use super::operations::{infer_case, is_case_result};
+use super::operations::{create_operation, infer_case, is_case_result};
 use super::{Inference, ValueType, select_operands};
 use crate::{CAST_FUNCTION, Call, Expression, ExpressionKind, NUMERIC_CAST, Operator, Result};
 
@@ -45,6 +45,17 @@ pub(crate) fn create_call(
         if let Some(column_type) = get_argument_type(name, index) {
             inference.expect_type(argument, column_type);
         }
+    }
+    // The comparison normalizes the text of a column, which must be returned as it is.
+    if let ("nullif", [first, second]) = (name, &arguments[..])
+        && matches!(first.kind, ExpressionKind::Column(_))
+        && first.value_type.contains(ValueType::TEXT)
+        && second.value_type.intersects(ValueType::TIMESTAMP | ValueType::UUID | ValueType::BOOLEAN)
+    {
+        let column = first.clone();
+        let equality = create_operation(inference, Operator::Equal, arguments)?;
+        let operands = vec![equality, Expression::default(), column];
+        return create_operation(inference, Operator::Case { has_base: false }, operands);
     }
     if matches!(name, "max" | "min" | "nullif") && argument_count > 1 {
         convert_compared(inference, arguments.iter_mut().collect())?;

@@ -103,3 +103,10 @@ fn long_lists_of_rows_and_members_are_not_limited() {
     assert_limit_error(&schema, &format!("SELECT *{} FROM t", ", *".repeat(1000)));
     assert_limit_error(&schema, &format!("SELECT 1 FROM t{}", ", t".repeat(100_000)));
 }
+
+#[test]
+fn long_alias_is_not_repeated_for_each_column() {
+    let sql = format!("SELECT {} FROM t AS {}", ["a"; 100].join(", "), "x".repeat(100_000));
+    let printed = print_query(&resolve_query(&Catalog::new(&create_schema()), &sql).unwrap());
+    assert!(printed.sql.len() < sql.len(), "{} bytes", printed.sql.len());
+}

@@ -11,6 +11,9 @@ use rusqlite::Connection;
 use crate::grammar::expand_phrase;
 use crate::support::{create_schema, open_sqlite};
 
+/// The seeds of the queries among the first million whose outcome needs a special rule.
+const RARE_SEEDS: [u64; 7] = [37_674, 490_778, 619_057, 730_993, 748_597, 959_668, 993_863];
+
 #[derive(Debug, PartialEq)]
 enum Outcome {
     SameRows,
@@ -62,19 +65,51 @@ impl Checker {
         };
         match &results {
             [Ok(expected), Ok(actual)] if expected == actual => Outcome::SameRows,
+            [Ok(_), Ok(actual)] if Self::is_result_of_other_plan(sql, &query, actual) => {
+                Outcome::SameRows
+            }
             [Ok(_), Ok(_)] => Outcome::OtherRows(describe(&results)),
             [Err(_), Err(_)] => Outcome::Invalid,
             [Err(error), _] if is_star_failure(&error.to_string()) => Outcome::Invalid,
+            // SQLite does not see that `t.a` is the `USING` column of joins in parentheses.
+            [Err(error), _]
+                if error.to_string().contains("ORDER BY term does not match")
+                    && sql.contains("USING ( a ) ) AS x") =>
+            {
+                Outcome::Invalid
+            }
             _ => Outcome::OneFails(describe(&results)),
         }
     }
+
+    /// Returns whether SQLite returns `rows` for the aggregate query `sql` when it reads its tables
+    /// in another order. A bare column comes from an arbitrary row of its group.
+    fn is_result_of_other_plan(sql: &str, query: &Query, rows: &[String]) -> bool {
+        let returns_rows = |pragma: &str| {
+            let mut checker = Self::new();
+            checker.sqlite.execute_batch(pragma).unwrap();
+            let mut expected = checker.run_query(sql).unwrap();
+            if query.order_by.is_empty() {
+                expected.sort();
+            }
+            expected == rows
+        };
+        query.get_select().is_some_and(|select| select.is_aggregate)
+            && ["PRAGMA reverse_unordered_selects = ON", "PRAGMA automatic_index = OFF"]
+                .into_iter()
+                .any(returns_rows)
+    }
 }
 
-/// Returns whether `message` refuses one of the mistakes that SQLite can overlook: an aggregate that
-/// it never evaluates, or `t.a` with two items named `t`.
+/// Returns whether `message` refuses one of the mistakes that SQLite can overlook: an aggregate or
+/// a row value that it never evaluates, or `t.a` with two items named `t`. The manual lists the
+/// refusal of a collated `USING` column.
 fn is_known_refusal(message: &str) -> bool {
     let ambiguous_name = message.strip_prefix("ambiguous column name: ");
-    message.starts_with("misuse of") || ambiguous_name.is_some_and(|name| name.contains('.'))
+    ["misuse of", "row value misused", "USING or NATURAL on a column with COLLATE"]
+        .iter()
+        .any(|start| message.starts_with(start))
+        || ambiguous_name.is_some_and(|name| name.contains('.'))
 }
 
 /// Returns whether `message` is about a name that SQLite wrote itself when it expanded `*`. Those
@@ -91,7 +126,7 @@ fn check_generated(phrase: &'static str, max_mutation_count: usize, min_valid_pe
     let count =
         std::env::var("ANABRANCH_ROUND_TRIP_COUNT").map_or(20_000, |text| text.parse().unwrap());
     let (mut checker, mut valid_count, mut failures) = (Checker::new(), 0, Vec::new());
-    for seed in 0..count {
+    for seed in (0..count).chain(RARE_SEEDS.into_iter().filter(|seed| *seed >= count)) {
         let (mut random, mut tokens) = (StdRng::seed_from_u64(seed), Vec::new());
         expand_phrase(&mut random, phrase, 0, &mut tokens);
         for _ in 0..random.random_range(max_mutation_count.min(1)..=max_mutation_count) {

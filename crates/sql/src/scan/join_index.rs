@@ -6,7 +6,7 @@
 
 use std::hash::{DefaultHasher, Hasher};
 
-use anabranch_table::{RowReader, TableSchema, append_key_cell};
+use anabranch_table::{AsValueRef, ColumnType, RowReader, TableSchema, ValueRef, append_key_cell};
 use anabranch_tree::{NodeStore, Tree};
 
 use super::key_ranges::Condition;
@@ -46,10 +46,8 @@ impl JoinIndex {
         if !is_due && self.entries.is_none() || u32::try_from(rows.len()).is_err() {
             return Ok(None);
         }
-        let equalities: Vec<_> = conditions
-            .iter()
-            .filter(|condition| matches!(condition.term.operator, Operator::Equal | Operator::Is))
-            .collect();
+        let equalities: Vec<_> =
+            conditions.iter().filter(|condition| condition.term.operator.is_hashable()).collect();
         let entries = match &mut self.entries {
             Some(entries) => entries,
             None => self.entries.insert(build_entries(nodes, schema, rows, &equalities)?),
@@ -66,12 +64,17 @@ fn build_entries(
     rows: &Tree,
     equalities: &[&Condition],
 ) -> Result<Vec<(u32, u32)>, SqlError> {
-    let columns: Vec<_> = equalities.iter().map(|equality| equality.term.column).collect();
     let (mut reader, mut cursor) = (RowReader::new(schema), rows.scan(nodes));
     let (mut entries, mut cells) = (Vec::with_capacity(rows.len() as usize), Vec::new());
     while let Some((key, value)) = cursor.next()? {
         cells.clear();
-        reader.read_row(key, value)?.append_key_cells(&columns, &mut cells)?;
+        let row = reader.read_row(key, value)?;
+        for Condition { term, .. } in equalities {
+            match term.operator {
+                Operator::Spells => append_spelled_value(row.get_cell(term.column)?, &mut cells),
+                _ => row.append_key_cells(&[term.column], &mut cells)?,
+            }
+        }
         entries.push((hash_cells(&cells), entries.len() as u32));
     }
     entries.sort_unstable();
@@ -85,12 +88,29 @@ fn find_bucket<'a>(
 ) -> Option<&'a [(u32, u32)]> {
     let mut cells = Vec::new();
     for equality in equalities {
+        if let Some(value) = equality.get_spelled_value() {
+            if value == ValueRef::Null {
+                return Some(&[]);
+            }
+            append_spelled_value(value, &mut cells);
+            continue;
+        }
         let Some(&value) = equality.get_matching_values()?.first() else { return Some(&[]) };
         append_key_cell(value, &mut cells);
     }
     let hash = hash_cells(&cells);
     let entries = &entries[entries.partition_point(|entry| entry.0 < hash)..];
     Some(&entries[..entries.partition_point(|entry| entry.0 == hash)])
+}
+
+/// Appends the UUID or the TIMESTAMP that `cell` spells. Any other cell appends nothing.
+fn append_spelled_value(cell: ValueRef<'_>, cells: &mut Vec<u8>) {
+    if let ValueRef::Text(text) = cell
+        && let Ok(value) =
+            ColumnType::Uuid.parse_text(text).or_else(|_| ColumnType::Timestamp.parse_text(text))
+    {
+        append_key_cell(value.as_value_ref(), cells);
+    }
 }
 
 fn hash_cells(cells: &[u8]) -> u32 {

@@ -114,6 +114,9 @@ pub(super) struct Condition {
 impl Condition {
     /// Returns the sorted, distinct values that satisfy an equality, or `None` if any value may.
     pub(super) fn get_matching_values(&self) -> Option<Vec<ValueRef<'_>>> {
+        if self.term.operator == Operator::Spells {
+            return None;
+        }
         let matches_null = matches!(self.term.operator, Operator::Is | Operator::IsNull);
         let mut values = Vec::new();
         for operand in &self.operands {
@@ -128,6 +131,14 @@ impl Condition {
         values.sort_unstable();
         values.dedup();
         Some(values)
+    }
+
+    /// Returns the operand of [`Operator::Spells`].
+    pub(super) fn get_spelled_value(&self) -> Option<ValueRef<'_>> {
+        match (self.term.operator, &self.operands[..]) {
+            (Operator::Spells, [Operand::Exact(value)]) => Some(value.as_value_ref()),
+            _ => None,
+        }
     }
 
     /// Returns the operand of a single equality between a text column and a number.

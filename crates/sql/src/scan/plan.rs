@@ -17,6 +17,8 @@ pub(super) enum Operator {
     Equal,
     Is,
     IsNull,
+    /// The cell is any spelling of the operand. Only a join index can find those.
+    Spells,
     /// The operand is a whole list, so the scan can return its matches in key order.
     In,
     Greater,
@@ -35,6 +37,11 @@ impl Operator {
         self <= Self::In
     }
 
+    /// Returns whether a join index can serve it.
+    pub(super) fn is_hashable(self) -> bool {
+        matches!(self, Self::Equal | Self::Is | Self::Spells)
+    }
+
     pub(super) fn is_upper_bound(self) -> bool {
         self >= Self::Less
     }
@@ -48,6 +55,7 @@ impl Operator {
             Self::Equal => "= ?",
             Self::Is => "IS ?",
             Self::IsNull => "IS NULL",
+            Self::Spells => "MATCH ?",
             Self::In => "IN (?)",
             Self::Greater => "> ?",
             Self::GreaterOrEqual => ">= ?",

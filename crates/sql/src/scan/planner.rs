@@ -66,7 +66,7 @@ pub(super) fn choose_plan(table: &StoredTable, info: &mut IndexInfo) -> Result<S
             2.0 * BOUND_SELECTIVITY
         };
     }
-    residuals.retain(|residual| matches!(residual.term.operator, Operator::Equal | Operator::Is));
+    residuals.retain(|residual| residual.term.operator.is_hashable());
     // A join index returns rows in primary key order.
     let allows_join_index =
         !residuals.is_empty() && !best.is_unique() && (!is_ordered || best.layout_index == 0);
@@ -177,6 +177,7 @@ fn collect_constraints(table: &StoredTable, info: &IndexInfo) -> Result<Vec<Cons
             Op::SQLITE_INDEX_CONSTRAINT_EQ if info.is_in_constraint(position)? => Operator::In,
             Op::SQLITE_INDEX_CONSTRAINT_EQ => Operator::Equal,
             Op::SQLITE_INDEX_CONSTRAINT_IS => Operator::Is,
+            Op::SQLITE_INDEX_CONSTRAINT_MATCH => Operator::Spells,
             Op::SQLITE_INDEX_CONSTRAINT_ISNULL => Operator::IsNull,
             Op::SQLITE_INDEX_CONSTRAINT_ISNOTNULL => Operator::IsNotNull,
             Op::SQLITE_INDEX_CONSTRAINT_GT => Operator::Greater,
@@ -225,7 +226,7 @@ impl<'a> Candidate<'a> {
                     constraint.term.column == column && is_match(constraint.term.operator)
                 })
             };
-            let Some(equality) = find(Operator::is_equality) else {
+            let Some(equality) = find(|it| it.is_equality() && it != Operator::Spells) else {
                 bounds.extend(
                     find(Operator::is_lower_bound)
                         .into_iter()

@@ -9,8 +9,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use anabranch_frontend::{
-    self as frontend, Catalog, Column, PrintedQuery, Resolved, Select, ValueType, find_reads,
-    print_query, print_query_with, resolve_default, resolve_statement,
+    self as frontend, Catalog, Column, PrintedQuery, Resolved, Select, ValueType, ViewCache,
+    find_reads, print_query, print_query_with, resolve_default, resolve_statement,
 };
 use anabranch_table::{AsValueRef, Row, Schema, TableId, TableSchema, Value};
 use rusqlite::config::DbConfig;
@@ -94,6 +94,7 @@ pub(crate) struct Connection {
     source_table: Option<TableId>,
     external_tables: Vec<Arc<ExternalTable>>,
     definitions: RefCell<Definitions>,
+    view_cache: ViewCache,
 }
 
 /// Clears the [`Scope`] of a connection when it is dropped.
@@ -137,6 +138,7 @@ impl Connection {
             source_table: options.source_table,
             external_tables: options.tables.clone(),
             definitions: RefCell::default(),
+            view_cache: ViewCache::default(),
         })
     }
 
@@ -196,6 +198,7 @@ impl Connection {
         let catalog = Catalog {
             source_table,
             find_external_table: Some(&find_table),
+            view_cache: Some(&self.view_cache),
             ..Catalog::new(schema)
         };
         Ok(resolve_statement(&catalog, text, parameter_types)?)

@@ -39,6 +39,12 @@ pub(super) fn cast_value(call: &Call<'_>) -> Result<Value, SqlError> {
         (Value::Integer(integer), ColumnType::Real) if target != NUMERIC_CAST => {
             Value::Real(integer as f64)
         }
+        (Value::Text(text), ColumnType::Real)
+            if target == NUMERIC_CAST
+                && let Ok(integer) = text.trim().parse() =>
+        {
+            column_type.coerce(Value::Integer(integer))?
+        }
         (Value::Integer(integer), ColumnType::Boolean) => Value::Boolean(integer != 0),
         (Value::Integer(bit), ColumnType::Text) if has_source(ColumnType::Boolean) => {
             Value::Text((bit != 0).to_string())

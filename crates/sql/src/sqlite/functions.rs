@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anabranch_frontend::{CAST_FUNCTION, NORMALIZE_FUNCTION, PACK_FUNCTION};
+use anabranch_frontend::{CAST_FUNCTION, NORMALIZE_FUNCTION, PACK_FUNCTION, SPELLING_FUNCTION};
 use anabranch_table::{TableId, Value};
 use regex::bytes::Regex;
 use rusqlite::functions::{Context as Call, FunctionFlags};
@@ -46,7 +46,7 @@ const WITHHELD_FUNCTIONS: [&str; 6] = [
 
 /// Returns an error unless a statement in `mode` may call the function `name`.
 pub(super) fn check_function(name: &str, mode: Mode) -> Result<(), SqlError> {
-    if WITHHELD_FUNCTIONS.contains(&name) {
+    if WITHHELD_FUNCTIONS.contains(&name) || name == SPELLING_FUNCTION {
         Err(SqlError::Unsupported(format!("the function {name}")))
     } else if mode == Mode::Deterministic && DETERMINISTIC_FUNCTIONS.binary_search(&name).is_err() {
         Err(SqlError::Nondeterministic(format!("the function {name}")))
@@ -85,6 +85,7 @@ impl FunctionRegistry<'_> {
         }
         self.register(NORMALIZE_FUNCTION, 2, true, |call, _| normalize_value(call))?;
         self.register(PACK_FUNCTION, -1, true, |call, _| pack_row(call))?;
+        self.register(SPELLING_FUNCTION, 2, true, |_, _| Ok(Value::Boolean(true)))?;
         for name in ["now", "current_timestamp"] {
             self.register(name, 0, true, |_, context| {
                 Ok(Value::Timestamp(context.lock().scope.start_time))

@@ -156,3 +156,48 @@ fn engines_and_evaluators_can_move_between_threads() {
     fn assert_send<T: Send>() {}
     assert_send::<(Engine, DeterministicEngine, CheckEvaluator)>();
 }
+
+#[test]
+fn join_of_text_with_a_typed_column_takes_a_linear_number_of_instructions() {
+    for (column_type, spelling) in
+        [("UUID", "printf('%032X', n)"), ("TIMESTAMP", "datetime(n, 'unixepoch')")]
+    {
+        let mut database = Database::new(&format!(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, typed {column_type}); CREATE TABLE u (text TEXT PRIMARY KEY)"
+        ));
+        let numbers = format_numbers(2000);
+        database.execute(&format!(
+            "{numbers} INSERT INTO t SELECT n, iif(n > 1000, NULL, {spelling}) FROM numbers;
+            {numbers} INSERT INTO u SELECT iif(n % 2, n, {spelling}) FROM numbers;
+            INSERT INTO u SELECT typed FROM t WHERE id = 1000"
+        ));
+        for (sql, expected) in [
+            ("SELECT count(*), count(text) FROM t LEFT JOIN u ON text = typed", "2001|501"),
+            ("SELECT count(*), count(id) FROM u LEFT JOIN t ON text = typed", "2001|501"),
+            ("SELECT count(*) FROM t WHERE EXISTS (SELECT 1 FROM u WHERE typed = text)", "500"),
+            (
+                "SELECT count(*), count(b.id) FROM t a CROSS JOIN u LEFT JOIN t b ON text = a.typed AND b.id = 1 WHERE a.id < 5",
+                "8004|2",
+            ),
+        ] {
+            assert_eq!(
+                run_query(&database, sql, None, Some(200 * 2000)).unwrap(),
+                expected,
+                "{sql}"
+            );
+            assert_eq!(database.query(sql), expected, "{sql}");
+        }
+    }
+}
+
+#[test]
+fn unused_columns_of_a_view_are_not_printed() {
+    let mut database = create_database(2);
+    database.migrate("CREATE VIEW v AS SELECT * FROM t; CREATE VIEW w AS SELECT * FROM v").unwrap();
+    let sql = "SELECT a.id, (SELECT b.n) FROM w a JOIN w b ON b.id > a.id";
+    let catalog = Catalog::new(&database.transaction.snapshot.schema);
+    let printed = print_query(&resolve_query(&catalog, sql).unwrap()).sql;
+    assert!(!printed.contains("data"), "{printed}");
+    assert_eq!(database.query(sql), "1|20");
+    assert_eq!(database.query("SELECT * FROM w WHERE n = 10"), "1|10|NULL");
+}

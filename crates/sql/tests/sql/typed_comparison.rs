@@ -158,3 +158,63 @@ fn texts_that_equal_one_number_are_sorted_by_the_next_key_column() {
     assert_eq!(database.query("SELECT b FROM t WHERE a = 5::int ORDER BY a DESC"), "1; 3; 2");
     assert_eq!(database.query("SELECT b FROM t WHERE a = 5 ORDER BY b"), "3");
 }
+
+#[test]
+fn alias_denotes_a_result_before_a_compound_query_converts_it() {
+    let [mut database, _] = create_databases();
+    for first_arm in [
+        "SELECT date(at) AS day FROM t WHERE day = '2026-03-01' GROUP BY day",
+        "SELECT max(date(at)) AS day FROM t HAVING length(day) = 10",
+        "SELECT '2026-03-01' AS day FROM t WHERE date(at) = day GROUP BY 1",
+    ] {
+        assert_eq!(
+            database.query(&format!("{first_arm} UNION ALL SELECT min(at) FROM t")),
+            "2026-03-01T00:00:00.000000Z; 2026-02-28T23:00:00.000000Z",
+            "{first_arm}"
+        );
+    }
+}
+
+#[test]
+fn text_keeps_its_spelling_beside_a_typed_value() {
+    let [mut database, _] = create_databases();
+    database.migrate("CREATE TABLE settings (name TEXT PRIMARY KEY, value TEXT)").unwrap();
+    database.execute(
+        "INSERT INTO settings SELECT 'build', '20260301' UNION ALL SELECT 'start', min(at) FROM t",
+    );
+    assert_eq!(
+        database.query("SELECT value FROM settings"),
+        "20260301; 2026-02-28T23:00:00.000000Z"
+    );
+    assert_eq!(
+        database.query("SELECT nullif(value, at) FROM settings, t WHERE id = 1"),
+        "20260301; NULL"
+    );
+}
+
+#[test]
+fn cast_to_numeric_reads_text_as_sqlite_does_and_rounds_no_integer() {
+    let mut database = Database::new("");
+    assert_eq!(
+        database.query("SELECT CAST('3 kg' AS NUMERIC) / 2, CAST('' AS DECIMAL(9, 2))"),
+        "1.5|0.0"
+    );
+    for cast in ["CAST('9007199254740993' AS NUMERIC)", "'9007199254740993'::numeric"] {
+        let error = database.get_error(&format!("SELECT {cast}"));
+        assert!(error.to_string().contains("9007199254740993"), "{error}");
+    }
+}
+
+#[test]
+fn row_values_without_an_affinity_are_searched_by_key() {
+    let mut database = Database::new("CREATE TABLE t (a TEXT, b INTEGER, PRIMARY KEY (a, b))");
+    database.execute("INSERT INTO t VALUES ('05', 2), ('5', 2), ('5.0', 2), ('x', 1)");
+    for rows in [
+        "VALUES (5, '2'), ($1, 1)",
+        r#"SELECT value ->> 0, value ->> 1 FROM json_each('[[5, "2"], ["x", 1]]')"#,
+    ] {
+        let sql = format!("SELECT a FROM t WHERE (a, b) IN ({rows})");
+        assert_eq!(database.query_with(&sql, &["x".into()]), "5; x");
+        assert!(database.explain(&sql)[0].starts_with("t: search primary key"), "{sql}");
+    }
+}

@@ -137,7 +137,11 @@ pub fn write_row(
         Edit::InsertIssue if has_notes => {
             sql += &format!(" INSERT INTO notes VALUES ('{row}', NULL);")
         }
+        Edit::Set("note") if has_notes => {
+            sql += &format!(" INSERT INTO notes VALUES ('{row}', {id}) ON CONFLICT DO NOTHING;")
+        }
         Edit::DeleteIssue if has_notes => {
+            user.record.ledger.note_deletions.insert(id);
             sql += &format!(" DELETE FROM notes WHERE name = '{row}';")
         }
         _ => {}

@@ -203,7 +203,7 @@ impl Fleet {
             let is_inserted = matches!(migration, Migration::AddTable | Migration::AddColumn);
             self.old_versions.extend((!is_inserted).then_some(old_version));
             if migration == Migration::DeleteSpam {
-                let (Contents { receipts, rows }, ledger) =
+                let (Contents { receipts, rows, .. }, ledger) =
                     (&self.state.contents, &mut self.record.ledger);
                 let is_spam =
                     |row| rows.get(row).is_some_and(|cells| cells.get("is_spam") == Some(&1));

@@ -43,6 +43,9 @@ pub struct Ledger {
     pub overruled: BTreeSet<WriteId>,
     /// The transactions that a user reverted or reset, or was told to repeat.
     pub withdrawn: BTreeSet<WriteId>,
+    /// The deletes of issues that also deleted a row of `notes`. No foreign key relates the two
+    /// rows, so a resolution that restores the issue does not restore its note.
+    pub note_deletions: BTreeSet<WriteId>,
     /// The claims that failed.
     pub refused: BTreeSet<WriteId>,
 }
@@ -73,7 +76,10 @@ impl Ledger {
             if count_increments(write, contents).is_some_and(|count| count > limit) {
                 return fail("repeated increment");
             }
-            if is_present && !self.is_excused(*id) && !self.is_visible_or_replaced(*id, contents) {
+            if is_present
+                && !self.is_excused(*id, contents)
+                && !self.is_visible_or_replaced(*id, contents)
+            {
                 return fail("lost write");
             }
             if is_present && self.has_changed_reinserted_row(*id, contents) {
@@ -83,8 +89,13 @@ impl Ledger {
         Ok(())
     }
 
-    fn is_excused(&self, id: WriteId) -> bool {
-        self.overruled.contains(&id) || self.withdrawn.contains(&id)
+    fn is_excused(&self, id: WriteId, contents: &Contents) -> bool {
+        let write = &self.writes[&id];
+        let mut deletes =
+            self.note_deletions.intersection(&contents.receipts).map(|id| &self.writes[id]);
+        let is_deleted_note = write.effect == Effect::Set("note")
+            && deletes.any(|delete| delete.row == write.row && delete.seen.contains(&id));
+        self.overruled.contains(&id) || self.withdrawn.contains(&id) || is_deleted_note
     }
 
     /// Returns whether the update `id` is visible although a concurrent delete of its row stands.
@@ -94,7 +105,7 @@ impl Ledger {
         let is_concurrent_delete = |other_id: &WriteId| {
             let other = &self.writes[other_id];
             (other.effect, &other.row) == (Effect::Delete, &write.row)
-                && !(self.is_excused(*other_id)
+                && !(self.is_excused(*other_id, contents)
                     || other.seen.contains(&id)
                     || write.seen.contains(other_id))
         };
@@ -123,7 +134,9 @@ impl Ledger {
             return true;
         }
         let Some(cells) = contents.rows.get(&write.row) else {
-            return write.effect == Effect::Delete || later.any(overwrites);
+            return write.effect == Effect::Delete
+                || contents.orphaned_notes.contains(&id)
+                || later.any(overwrites);
         };
         match write.effect {
             Effect::Insert => true,

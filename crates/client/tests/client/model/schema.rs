@@ -71,6 +71,8 @@ pub struct Contents {
     pub receipts: BTreeSet<WriteId>,
     /// The integer cells of each row, by the row's name and the column's.
     pub rows: BTreeMap<String, BTreeMap<String, i64>>,
+    /// The values in `notes` whose issue is deleted.
+    pub orphaned_notes: BTreeSet<WriteId>,
 }
 
 /// Returns the table into which the transaction `id` inserts an event, if it does.
@@ -95,7 +97,8 @@ impl Contents {
         connection: &mut Connection,
         names_by_key: &mut BTreeMap<String, String>,
     ) -> Result<Self, String> {
-        let issues = match has_notes_table(connection) {
+        let has_notes = has_notes_table(connection);
+        let issues = match has_notes {
             true => "issues LEFT JOIN notes USING (name)",
             false => "issues",
         };
@@ -114,6 +117,13 @@ impl Contents {
                 return Err(format!(
                     "wrong event count: {table} has {actual} rows for {expected:?}"
                 ));
+            }
+        }
+        if has_notes {
+            let sql =
+                "SELECT note FROM notes WHERE note > 0 AND name NOT IN (SELECT name FROM issues)";
+            for row in query(sql)?.rows {
+                contents.orphaned_notes.insert(row[0].to_string().parse().unwrap());
             }
         }
         for sql in [

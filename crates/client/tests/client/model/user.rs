@@ -241,8 +241,11 @@ impl User<'_> {
                     (ConflictKind::Cell, None) => false,
                     // A comment cannot outlive its issue, so a conflict about either concerns both.
                     _ => {
+                        let moves_issue = write.effect == Effect::Set("title")
+                            && conflict.kind == ConflictKind::ForeignKey;
                         is_within(&write.row, row)
-                            || write.effect == Effect::Delete && is_within(row, &write.row)
+                            || (write.effect == Effect::Delete || moves_issue)
+                                && is_within(row, &write.row)
                     }
                 };
                 // `ours` accepts that a migration drops our own row.

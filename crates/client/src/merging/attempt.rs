@@ -336,8 +336,10 @@ impl Merging<'_> {
         match self.merge_stage(&stage)? {
             Ok(StageResult { branch, commits, .. }) => {
                 new.set_synced_rows(&old.get_history().get_head(&branch)?)?;
+                // A resolution that writes the remote's value changes no row, but is still a write.
                 if new.get_working_set().is_dirty()
-                    && !are_plain_edits(old.get_history(), &clean, &commits)?
+                    && !(self.resolutions[2].is_empty()
+                        && are_plain_edits(old.get_history(), &clean, &commits)?)
                 {
                     if commits.iter().any(|commit| !commit.list_trees().is_empty()) {
                         new.add_pins(old.state.branch.pins.iter().copied())?;

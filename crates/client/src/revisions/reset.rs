@@ -170,12 +170,17 @@ fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Res
     let originals = [removed, old.get_working_set().get_carried_commits()].concat();
     let shared_ids = list_shared_commits(old, &originals)?;
     let (mut rewriter, mut commits) = (CommitRewriter::default(), Vec::new());
-    for commit in originals {
+    let has_user_writes =
+        |commit: &Commit| commit.is_visible() || commit.kind == CommitKind::Carried;
+    // A shared commit keeps its ID, so it also keeps the invisible commits that it descends from.
+    let last_shared_index =
+        originals.iter().rposition(|it| has_user_writes(it) && shared_ids.contains(&it.id()));
+    for (index, commit) in originals.into_iter().enumerate() {
         let content = rewriter.relink_commit(&commit);
-        if !commit.is_visible() && commit.kind != CommitKind::Carried {
-            rewriter.remove_commit(commit.id(), content.parents);
-        } else if shared_ids.contains(&commit.id()) {
+        if shared_ids.contains(&commit.id()) && Some(index) <= last_shared_index {
             commits.push(commit);
+        } else if !has_user_writes(&commit) {
+            rewriter.remove_commit(commit.id(), content.parents);
         } else {
             let content =
                 CommitContent { kind: CommitKind::Carried, message: String::new(), ..content };

@@ -231,7 +231,7 @@ impl Workspace {
     pub fn list_parents(&self) -> Vec<Parent> {
         let carried = self.working_set.get_carried_commits().iter();
         let mut parents = self.state.branch.list_parents();
-        parents.extend(carried.map(|commit| Parent::Commit(commit.id())));
+        parents.extend(carried.map(Commit::to_parent));
         parents
     }
 

@@ -305,3 +305,31 @@ fn abort_does_not_replay_a_commit_that_another_branch_has() {
         remote SELECT total FROM t => 8";
     run_scenario(SCHEMA, ROW, script);
 }
+
+#[test]
+fn reset_keeps_the_ancestors_of_a_merge_that_another_branch_has() {
+    let script = "
+        a commit UPDATE t SET total = total + 5
+        all migrate
+        a merge origin/main
+        a branch other
+        a reset HEAD~2
+        a commit
+        a merge other
+        a sync
+        remote SELECT total FROM t => 5";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn resolution_of_uncommitted_changes_is_a_write_even_if_it_has_the_remote_value() {
+    let script = "
+        b push UPDATE t SET title = 'theirs'
+        a edit UPDATE t SET title = 'ours', total = total + 1
+        a pull => conflict
+        a resolve UPDATE t SET title = 'theirs'
+        a commit
+        b push UPDATE t SET title = 'later'
+        a sync => conflict";
+    run_scenario(SCHEMA, ROW, script);
+}

@@ -54,7 +54,6 @@ fn shorten_failure(mut plans: Vec<Plan>, mut failure: String) -> String {
 }
 
 #[test]
-#[ignore = "late commits and retirement do not follow the new rules yet"]
 fn random_commands_never_lose_repeat_or_strand_a_write() {
     let seeds = std::env::var("ANABRANCH_MODEL_SEEDS").unwrap_or("0..48".into());
     let (start, end) = seeds.split_once("..").expect("ANABRANCH_MODEL_SEEDS must be FIRST..END");

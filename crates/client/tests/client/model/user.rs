@@ -241,16 +241,27 @@ impl User<'_> {
                     (ConflictKind::Cell, None) => false,
                     // A comment cannot outlive its issue, so a conflict about either concerns both.
                     _ => {
+                        // So does a title, which can change the key that the comment references.
                         let moves_issue = write.effect == Effect::Set("title")
-                            && conflict.kind == ConflictKind::ForeignKey;
+                            && write.version < conflict.schema_version.0;
                         is_within(&write.row, row)
                             || (write.effect == Effect::Delete || moves_issue)
                                 && is_within(row, &write.row)
                     }
                 };
+                // The winner can have a write and a concurrent delete that a second delete covered.
+                let is_deleted =
+                    winning_writes.iter().map(|id| &record.ledger.writes[id]).any(|other| {
+                        other.effect == Effect::Delete
+                            && is_within(&write.row, &other.row)
+                            && !other.seen.contains(id)
+                    });
                 // `ours` accepts that a migration drops our own row.
-                let has_lost =
-                    !winning_writes.contains(id) || conflict.kind == ConflictKind::Migration;
+                let has_lost = !winning_writes.contains(id)
+                    || conflict.kind == ConflictKind::Migration
+                    || conflict.kind == ConflictKind::Existence
+                        && write.get_column().is_some()
+                        && is_deleted;
                 if rows.iter().any(is_named) {
                     record.decided.insert(*id);
                     record

@@ -41,3 +41,7 @@ A late write to a dropped table, or to a row that the migration filters both bef
 conflict. It changes no migrated row, but its author would otherwise never learn that the work is gone. A write to a
 dropped column is not one. Concurrent writes to such a column take the greatest value, because the old version still
 needs a result that is independent of their order.
+
+The model test shows two losses that the rule allows. A branch that takes a cleanup from `main` and pushes that upgrade
+has acknowledged its own older commits through it, so they are never checked. And an accepted consequence names a row,
+not its contents, so it also drops another clone's late write that arrives between `resolve` and the push.

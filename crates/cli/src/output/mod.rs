@@ -101,7 +101,13 @@ impl Output {
     /// Returns the callback that prints warnings on stderr, also if JSON was requested.
     pub fn create_warning_callback(&self) -> WarningCallback {
         let (color, progress) = (self.color, self.progress.clone());
+        let previous = std::sync::Mutex::new(None);
         Arc::new(move |warning| {
+            // One command can copy a version for several mirrors.
+            let last = previous.lock().ok().and_then(|mut last| last.replace(warning.clone()));
+            if last.as_ref() == Some(warning) {
+                return;
+            }
             progress.iter().for_each(|display| display.clear());
             print_diagnostic(color, YELLOW, "warning", &warning.to_string());
         })

@@ -1,6 +1,6 @@
 //! Commits that reach the remote after a migration which drops or moves rows because of them.
 
-use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode, Side};
+use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode, Repository, Side};
 
 use crate::support::*;
 
@@ -112,4 +112,21 @@ fn commit_acknowledged_before_the_migration_merges_into_a_migrated_branch() {
     commit_late(&topic, "INSERT INTO users VALUES ('u7', 'z', 'open')");
     topic.merge("origin/main", ConflictPolicy::Stop).unwrap();
     assert_eq!(topic.query(SELECT_IDS), "u6, u7");
+}
+
+#[test]
+fn late_update_of_a_row_that_an_accepted_consequence_dropped_conflicts() {
+    let migrations = [SCHEMA, "ALTER TABLE users REKEY id", DELETE_CLOSED];
+    let remote = Remote::start(&migrations, ROWS);
+    let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+    remote.upgrade_to(3);
+    commit_late(&first, "UPDATE users SET state = 'closed', email = 'a' WHERE id = 'u6'");
+    Repository::sync(&first, None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+    commit_late(&second, "UPDATE users SET email = 'b' WHERE id = 'u6'");
+    assert_fails(second.try_sync(), ErrorCode::Conflict);
+    second.resolve_with_sql("UPDATE users SET email = 'b' WHERE id = 'u6'").unwrap();
+    assert_eq!(second.list_conflicts().unwrap()[0].kind, ConflictKind::Migration);
+    second.resolve(Side::Ours, None, &[]).unwrap();
+    assert_converged(&remote, &[&first, &second]);
+    assert_eq!(second.query(SELECT_EMAILS), "x");
 }

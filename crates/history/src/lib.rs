@@ -50,7 +50,7 @@ pub use history::History;
 pub use log::{PARALLEL_ENTRY_COUNT, map_entries};
 pub use merge::{
     Conflicted, MAX_CONFLICT_COUNT, MergeOutcome, MergeRequest, Merged, PreparedMerge,
-    SeparationOptions, Upgrade, add_difference, run_both,
+    SeparationOptions, Upgrade, add_difference, compute_copy_identity, run_both,
 };
 pub use push::{BatchOutcome, Push, Verdict};
 pub use record::BULK_ROW_COUNT;

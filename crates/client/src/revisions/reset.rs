@@ -52,7 +52,10 @@ impl Repository {
         update.set_head(checkout.branch);
         update.edit_working_set().clear();
         // The revision can lie between two identical inserts and the commit that separates them.
-        if old.list_unacknowledged_commits()?.iter().any(|it| it.commit.moves_rows())
+        let pending = old.list_unacknowledged_commits()?.into_iter().map(|it| it.commit);
+        let separating = pending.filter(Commit::moves_rows).collect_vec();
+        if mode == ResetMode::Hard
+            && !separating.is_empty()
             && let Err(error) = separate_rows(&mut update)
         {
             let mut missing = MissingHistory::default();
@@ -60,6 +63,7 @@ impl Repository {
             widen_branch(&mut update, missing)?;
         }
         if mode == ResetMode::KeepChanges {
+            keep_mergeable_commits(&mut update, separating)?;
             let removed = list_removed_commits(&old, &update)?.ok_or_else(|| {
                 Error::refuse_with_hint(
                     ErrorCode::Usage,
@@ -75,6 +79,23 @@ impl Repository {
         update.add_pins([])?;
         update.finish()
     }
+}
+
+/// Adds those of `commits` that merge into the head. One whose parents it lacks does not.
+fn keep_mergeable_commits(update: &mut Update, commits: Vec<Commit>) -> Result<()> {
+    for commit in commits {
+        let (history, head) = (update.get_history(), update.get_head());
+        let Ok(Ok(merged)) = update.repository.merge_commits(history, head, &[commit], &[]) else {
+            continue;
+        };
+        let state = &update.state.branch;
+        let pending =
+            list_pending_commits(history.get_nodes(), &merged, state, state.published.index)?;
+        update.state.branch.tips =
+            find_tips(&pending.into_iter().map(|it| it.commit).collect_vec());
+        update.set_head(merged);
+    }
+    Ok(())
 }
 
 /// Merges the pending commits again, and adds the separating commits that they need.

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use anabranch_history::{
     Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, History, Parent,
-    RowDelta, TableWrites,
+    RowDelta, TableWrites, WriteKind, compute_copy_identity,
 };
 use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_tree::Direction;
@@ -23,6 +23,8 @@ pub(crate) struct CommitRewriter {
     parents: HashMap<CommitId, Vec<Parent>>,
     /// The copy that has the writes of each changed commit, or `None` if they were dropped.
     targets: HashMap<CommitId, Option<CommitId>>,
+    /// The new identity of each inserted row, which a separating commit names if it moves the row.
+    identities: HashMap<[u8; 16], [u8; 16]>,
 }
 
 impl CommitRewriter {
@@ -38,7 +40,20 @@ impl CommitRewriter {
             let target = self.targets.get(&amendment.target).copied();
             target.unwrap_or(Some(amendment.target)).map(|id| amendment.target = id).is_some()
         });
+        self.relink_copies(&mut content.changesets);
         content
+    }
+
+    /// Gives each moved row in `changesets` the identity that its rewritten insert has.
+    pub fn relink_copies(&self, changesets: &mut [Changeset]) {
+        for (_, writes) in changesets.iter_mut().flat_map(|it| &mut it.tables) {
+            let TableWrites::Rows(writes) = writes else { continue };
+            for write in writes {
+                if let WriteKind::Copy(identity) = &mut write.kind {
+                    *identity = *self.identities.get(identity).unwrap_or(identity);
+                }
+            }
+        }
     }
 
     /// Makes `content` the copy of the commit `original`.
@@ -46,6 +61,12 @@ impl CommitRewriter {
         let copy = Commit::new(content);
         self.parents.insert(original, vec![copy.to_parent()]);
         self.targets.insert(original, Some(copy.id()));
+        for (row, write) in copy.changesets.iter().flat_map(Changeset::list_row_writes) {
+            if matches!(write.delta, RowDelta::Insert(_)) {
+                let [old, new] = [original, copy.id()].map(|id| compute_copy_identity(&row, id));
+                self.identities.insert(old, new);
+            }
+        }
         copy
     }
 

@@ -170,8 +170,9 @@ impl<'a> Replay<'a> {
         &self,
         branch: &Branch,
         commit: &Commit,
-        changesets: Vec<Changeset>,
+        mut changesets: Vec<Changeset>,
     ) -> Result<CommitContent> {
+        self.rewriter.relink_copies(&mut changesets);
         let mut content = self.rewriter.relink_commit(commit);
         for amendment in std::mem::take(&mut content.amendments) {
             let writes = self.convert_changeset(branch, &amendment.writes)?;

@@ -251,3 +251,19 @@ fn reset_does_not_fuse_separated_rows() {
         }
     }
 }
+
+#[test]
+fn revert_of_a_moved_row_also_removes_a_concurrent_copy() {
+    let (remote, [first, second]) = start_rekeyed();
+    first.commit_sql(INSERT);
+    first.sync();
+    second.commit_sql(INSERT);
+    second.create_branch("topic", None, true).unwrap();
+    second.merge("origin/main", ConflictPolicy::Stop).unwrap();
+    second.revert("main").unwrap().unwrap();
+    second.switch_branch("main").unwrap();
+    second.sync();
+    second.merge("topic", ConflictPolicy::Stop).unwrap();
+    assert_converged(&remote, &[&second, &first]);
+    assert_eq!(first.query(COUNT_QUERY), "x|1|1");
+}

@@ -42,7 +42,7 @@ use self::rewound::RewoundRows;
 use self::row::RowMerger;
 use self::separation::Collisions;
 pub use self::separation::SeparationOptions;
-pub(crate) use self::separation::compute_copy_identity;
+pub use self::separation::compute_copy_identity;
 pub(crate) use self::window::visit_entries;
 pub(crate) use self::writes::WriteReader;
 use crate::effect::{BaseEffect, VersionEffect};

@@ -173,7 +173,8 @@ impl<'a> TimelineReader<'a> {
             || !self.list_bulk_writes(version, row.table, first_position, skipped)?.is_empty())
     }
 
-    /// Returns the writes of kind [`crate::WriteKind::Copy`] with `identity`, retracted or not.
+    /// Returns the commits that make or confirm a [`crate::WriteKind::Copy`] with `identity`, each
+    /// with its row. The copy may have been retracted since.
     pub fn list_copies(
         &self,
         version: SchemaVersion,

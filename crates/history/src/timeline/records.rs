@@ -158,6 +158,13 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
             }
         }
     }
+    for amendment in commit.amendments.iter().filter(|it| it.kind == AmendmentKind::Confirm) {
+        for (row, write) in amendment.writes.list_row_writes() {
+            if let WriteKind::Copy(identity) = write.kind {
+                copies.insert(encode_copy_subject(amendment.writes.version, &identity), row);
+            }
+        }
+    }
     observers.iter().for_each(|(subject, rows)| records.add_record(subject, position, rows));
     copies.iter().for_each(|(subject, row)| records.add_record(subject, position, &(stamp, row)));
 }

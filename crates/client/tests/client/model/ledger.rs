@@ -140,7 +140,11 @@ impl Ledger {
         };
         match write.effect {
             Effect::Insert => true,
-            Effect::Delete => false,
+            // It merged with another delete, and a newer version has an independent row.
+            Effect::Delete => contents.receipts.iter().map(|id| &self.writes[id]).any(|other| {
+                (other.effect, &other.row) == (Effect::Insert, &write.row)
+                    && other.version > write.version
+            }),
             Effect::Increment(_) => count_increments(write, contents) == Some(1),
             Effect::Set(column) => cells.get(column).is_some_and(|&value| {
                 let wins_by_rule = column == "priority" && value > id;

@@ -6,12 +6,11 @@ use anabranch_table::{DuplicateRule, Row, RowId, TableSchema};
 use itertools::{Itertools, iproduct};
 use parking_lot::Mutex;
 
-use super::compute_copy_identity;
+use super::copies::{list_other_copies, list_reverted_copies};
 use crate::merge::amended::AmendedWrite;
 use crate::merge::cell::{ColumnReference, DecodedWrite};
 use crate::merge::row::RowMerger;
-use crate::stamp::{Stamp, find_heads};
-use crate::timeline::WriteFilter;
+use crate::stamp::find_heads;
 use crate::{Result, WriteKind};
 
 /// Two rows that have one key.
@@ -63,13 +62,18 @@ impl Collisions {
         };
         let mut is_colliding = find_collision(writes, base_row.is_some()).is_some()
             && (content_key.on_duplicate == DuplicateRule::Keep || has_different_content());
-        for write in writes.iter().filter(|it| it.stamp.position >= rows.reader.branch.end_position)
-        {
-            is_colliding |= !list_concurrent_copies(rows, write)?.is_empty();
+        let end_position = rows.reader.branch.end_position;
+        for write in writes.iter().filter(|it| matches!(it.write.kind, WriteKind::Copy(_))) {
+            if write.stamp.position >= end_position
+                || amended
+                    .iter()
+                    .any(|it| it.target == write.stamp && it.is_amended_since(end_position))
+            {
+                is_colliding |= !list_other_copies(rows, table, write)?.is_empty();
+            }
         }
         is_colliding |= !list_reverted_copies(rows, table, row, amended)?.is_empty();
         if is_colliding {
-            let end_position = rows.reader.branch.end_position;
             let mut first_positions = self.first_positions.lock();
             if first_positions.len() <= self.max_count {
                 first_positions.insert(
@@ -114,60 +118,4 @@ pub(super) fn find_collision(writes: &[DecodedWrite], has_base_row: bool) -> Opt
     };
     let mut pairs = iproduct!(&one_sided, &one_sided).map(|(&first, &second)| [first, second]);
     pairs.find(is_colliding).map(Collision::Inserts)
-}
-
-/// If `write` is a moved row, returns the keys to which concurrent commits moved the same row.
-pub(super) fn list_concurrent_copies(
-    rows: &RowMerger,
-    write: &DecodedWrite,
-) -> Result<Vec<(Stamp, RowId)>> {
-    let WriteKind::Copy(identity) = write.write.kind else { return Ok(Vec::new()) };
-    let mut copies =
-        rows.reader.list_copies(rows.version, &identity, write.stamp.ancestors.get_prefix())?;
-    copies.retain(|(stamp, _)| !write.stamp.includes(stamp) && !stamp.includes(&write.stamp));
-    Ok(copies)
-}
-
-/// Returns the copies of those `amended` inserts of `row` that one commit moved while a concurrent
-/// one retracted them for good, as a revert does.
-pub(super) fn list_reverted_copies(
-    rows: &RowMerger,
-    table: &TableSchema,
-    row: &RowId,
-    amended: &[AmendedWrite],
-) -> Result<Vec<(Stamp, RowId)>> {
-    let mut reverted = Vec::new();
-    for amended in amended.iter().filter(|it| it.is_amended_since(rows.reader.branch.end_position))
-    {
-        let (retractions, position) = (amended.list_retractions(), amended.target.position);
-        if retractions.len() < 2 || amended.column.is_some() {
-            continue;
-        }
-        let filter = WriteFilter {
-            is_included: &|it, _| it == position,
-            ..WriteFilter::from_position(position)
-        };
-        let identity = match rows
-            .get_writes()
-            .select_all(rows.version, table, &row.key, filter)?
-            .pop()
-            .map(|it| it.write.kind)
-        {
-            Some(WriteKind::Copy(identity)) => identity,
-            _ => compute_copy_identity(row, amended.target.id),
-        };
-        let copies = rows.reader.list_copies(rows.version, &identity, position + 1)?;
-        let (moves, reverts): (Vec<_>, Vec<_>) =
-            retractions.into_iter().partition(|it| copies.iter().any(|(stamp, _)| stamp == *it));
-        reverted.extend(
-            copies
-                .iter()
-                .filter(|(stamp, _)| {
-                    moves.iter().any(|it| stamp.includes(it))
-                        && reverts.iter().any(|it| !it.includes(stamp))
-                })
-                .cloned(),
-        );
-    }
-    Ok(reverted)
 }

@@ -5,6 +5,7 @@
 //! *separating commit*, which retracts one side's writes and inserts its row at a free ordinal.
 
 mod collision;
+mod copies;
 mod planner;
 
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
 pub(super) use self::collision::Collisions;
-pub(crate) use self::planner::compute_copy_identity;
+pub use self::planner::compute_copy_identity;
 pub(super) use self::planner::plan_moves;
 use super::row::RowMerger;
 use crate::stamp::find_heads;
@@ -84,7 +85,7 @@ impl History {
         request: MergeRequest,
     ) -> Result<(MergeOutcome, Vec<Commit>)> {
         let (mut outcome, mut added) = (self.merge(branch, timeline, request)?, Vec::new());
-        // A moved row can collide at the next version, so there is one round for each version.
+        // A round either removes surplus copies or moves rows, and it covers one version.
         while let MergeOutcome::Conflicted(conflicted) = &mut outcome
             && !conflicted.separating_commits.is_empty()
         {

@@ -10,7 +10,8 @@ use anabranch_table::{
 };
 use itertools::Itertools;
 
-use super::collision::{Collision, find_collision, list_concurrent_copies, list_reverted_copies};
+use super::collision::{Collision, find_collision};
+use super::copies::{list_other_copies, list_reverted_copies};
 use super::{RowMove, SeparationOptions};
 use crate::base_view::BaseView;
 use crate::history::get_table;
@@ -45,9 +46,18 @@ pub(crate) fn plan_moves(
             copies: BTreeMap::new(),
             amended: BTreeSet::new(),
         };
-        let table_rows = table_rows.collect_vec();
+        let (table_rows, move_count) = (table_rows.collect_vec(), moves.len());
         for (row, _) in &table_rows {
             planner.remove_reverted_copies(row, &mut moves)?;
+        }
+        for &(row, &first_position) in &table_rows {
+            for write in planner.list_writes(&row.key, first_position)? {
+                moves.extend(planner.remove_second_copy(&write)?);
+            }
+        }
+        // A third copy that moved now would descend from the kept one, and so escape the next round.
+        if moves.len() > move_count {
+            continue;
         }
         for (row, &first_position) in table_rows {
             planner.plan_row(row, first_position, &mut moves)?;
@@ -57,7 +67,7 @@ pub(crate) fn plan_moves(
 }
 
 /// Returns the identity of every copy of the row that the commit `insert` inserted as `row`.
-pub(crate) fn compute_copy_identity(row: &RowId, insert: CommitId) -> [u8; 16] {
+pub fn compute_copy_identity(row: &RowId, insert: CommitId) -> [u8; 16] {
     ObservedBase::compute_digest(&encode(&(row, insert)))
 }
 
@@ -98,9 +108,6 @@ impl TablePlanner<'_> {
         first_position: u64,
         moves: &mut Vec<RowMove>,
     ) -> Result<()> {
-        for write in self.list_writes(&row.key, first_position)? {
-            moves.extend(self.remove_second_copy(&write)?);
-        }
         let mut writes = self.list_writes(&row.key, first_position)?;
         let base_row = self.base.get_row(&row.key)?.map(|(row, _)| row);
         while let Some(collision) = find_collision(&writes, base_row.is_some()) {
@@ -243,12 +250,15 @@ impl TablePlanner<'_> {
     /// Two merges can move one row independently. If `copy` has such a twin, retracts one of the two
     /// that nobody has written since. Confirming the other makes the opposite choice a conflict.
     fn remove_second_copy(&mut self, copy: &DecodedWrite) -> Result<Option<RowMove>> {
-        for (stamp, other_row) in list_concurrent_copies(self.rows, copy)? {
+        for (stamp, other_row) in list_other_copies(self.rows, self.table, copy)? {
             let mut pair = Vec::new();
             for (stamp, key) in [(&stamp, &other_row.key), (&copy.stamp, &copy.write.key)] {
                 pair.extend(self.find_live_insert(stamp, key)?);
             }
-            pair.sort_by_key(|(is_written, insert)| (!is_written, insert.stamp.position));
+            // A copy that one merge moved on is still live if another merge confirmed it.
+            pair.sort_by_key(|(is_written, insert)| {
+                (!is_written, stamp.descends_from(&insert.stamp), insert.stamp.position)
+            });
             if let [(_, kept), (false, removed)] = &pair[..]
                 && self.has_same_content(kept.get_inserted_row(), removed.get_inserted_row())
             {

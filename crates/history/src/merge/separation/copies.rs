@@ -1,0 +1,87 @@
+//! Finds surplus copies. A moved row must have one live copy, or none if it was reverted.
+
+use anabranch_table::{RowId, TableSchema};
+
+use super::compute_copy_identity;
+use crate::merge::amended::{AmendedWrite, list_amended_writes};
+use crate::merge::cell::DecodedWrite;
+use crate::merge::row::RowMerger;
+use crate::stamp::Stamp;
+use crate::timeline::WriteFilter;
+use crate::{Result, WriteKind};
+
+/// Copies of one row, each with the commit that made it.
+type Copies = Vec<(Stamp, RowId)>;
+
+/// If `write` is a copy, returns the other live copies of its row that its commit did not have.
+pub(super) fn list_other_copies(
+    rows: &RowMerger,
+    table: &TableSchema,
+    write: &DecodedWrite,
+) -> Result<Copies> {
+    let WriteKind::Copy(identity) = write.write.kind else { return Ok(Vec::new()) };
+    let mut copies =
+        rows.reader.list_copies(rows.version, &identity, write.stamp.ancestors.get_prefix())?;
+    copies.retain(|(stamp, _)| !write.stamp.includes(stamp));
+    select_live_copies(rows, table, copies)
+}
+
+/// Returns the live copies of the `amended` inserts of `row` that are concurrent with a revert.
+pub(super) fn list_reverted_copies(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
+    amended: &[AmendedWrite],
+) -> Result<Copies> {
+    let RowMerger { reader, version, .. } = *rows;
+    let mut reverted = Vec::new();
+    for insert in amended.iter().filter(|it| it.is_amended_since(reader.branch.end_position)) {
+        if insert.column.is_some() || insert.list_retractions().len() < 2 {
+            continue;
+        }
+        let identity = read_identity(rows, table, row, &insert.target)?;
+        let copies =
+            reader.list_copies(version, &identity, insert.target.ancestors.get_prefix())?;
+        let mut reverts = Vec::from_iter(insert.list_retractions().into_iter().cloned());
+        for (copy, row) in &copies {
+            let amended = list_amended_writes(reader, version, table, &row.key, copy.position)?;
+            let amended = amended.iter().filter(|it| it.target == *copy);
+            reverts.extend(amended.flat_map(AmendedWrite::list_retractions).cloned());
+        }
+        // Unlike a revert, a separating commit makes or confirms another copy.
+        reverts.retain(|revert| copies.iter().all(|(stamp, _)| stamp != revert));
+        reverted.extend(copies.into_iter().filter(|(copy, _)| {
+            reverts.iter().any(|revert| !revert.includes(copy) && !copy.includes(revert))
+        }));
+    }
+    select_live_copies(rows, table, reverted)
+}
+
+/// Returns the identity of the row that the commit `insert` inserted as `row`.
+fn read_identity(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
+    insert: &Stamp,
+) -> Result<[u8; 16]> {
+    let filter = WriteFilter {
+        is_included: &|position, _| position == insert.position,
+        ..WriteFilter::from_position(insert.position)
+    };
+    let write = rows.get_writes().select_all(rows.version, table, &row.key, filter)?.pop();
+    Ok(match write.map(|it| it.write.kind) {
+        Some(WriteKind::Copy(identity)) => identity,
+        _ => compute_copy_identity(row, insert.id),
+    })
+}
+
+fn select_live_copies(rows: &RowMerger, table: &TableSchema, copies: Copies) -> Result<Copies> {
+    let mut live = Vec::new();
+    for (stamp, row) in copies {
+        let writes = rows.list_writes(rows.version, table, &row.key, stamp.position)?;
+        if writes.first().is_some_and(|it| it.stamp == stamp) {
+            live.push((stamp, row));
+        }
+    }
+    Ok(live)
+}

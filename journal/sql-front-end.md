@@ -38,11 +38,23 @@ Each of three generators made 1,000,000 queries, which ran in plain SQLite as wr
 | Queries | Valid, with equal rows | Reported as different |
 |---|---|---|
 | Chains of operators | 968,915 | 0 |
-| Colliding names in all clauses and join forms | 202,376 | 7 |
+| Colliding names in all clauses and join forms | 202,377 | 0 |
 | The same with mutated tokens, where only rows are compared | 37,375 | 0 |
 
-So that run fails. Five of the seven are deliberate refusals, and one is an `ORDER BY` term that only SQLite refuses.
-The last has other rows, because its `HAVING` tests a bare column, which comes from an arbitrary row.
+The first such run reported seven queries, whose seeds CI now always runs. Five are deliberate refusals; two of those
+had a misleading message. One is an `ORDER BY` term that only SQLite refuses. The last had other rows, because its
+`HAVING` tests a bare column. The test accepts such rows only if SQLite returns them for the original text under
+another plan.
+
+A later check used about 450 statements that were written for idioms and boundaries, and compared them with 0.1.0.
+It found what the generators could not:
+
+| Finding | Fix |
+|---|---|
+| In `SELECT date(t) AS d ... WHERE d = '2026-03-01' UNION ALL SELECT t ...`, the alias saw the converted result and matched nothing | The printer writes the unconverted copy for such an alias |
+| A `LEFT JOIN` or `EXISTS` on `text = uuid` was quadratic: over 8 s of CPU for 10,000 rows, where 0.1.0 took 0.02 s | A redundant `MATCH` condition reaches the table, whose join index hashes normalized values: 0.07 s. A collation would have leaked into enclosing expressions again |
+| A strict `CAST(x AS NUMERIC)` failed in a default that 0.1.0 had published, and the node did not start | It reads text as SQLite does |
+| The new casts and the new spelling of a REAL changed the default that existing rows read, under an equal root hash | An applied migration keeps the old value, and a new one is refused if the two differ |
 
 Earlier runs found two mistakes in the resolver, a false ambiguity beside joins in parentheses and
 `x IS TRUE COLLATE nocase`, and a panic on row values of different widths.
@@ -63,14 +75,16 @@ near 80, so the instruction counts from Callgrind are the better comparison.
 | The first of a process | 596, 627 | 675, 794 | Not separated |
 | Point query, 1 column | 14, 15 | 14, 20 | +13% |
 | Point query, 20 columns | 35, 36 | 29, 44 | +11% |
-| Point query on a view of 20 columns | 20, 29 | 33, 51 | +70% |
+| Point query on a view of 20 columns, at first | 20, 29 | 33, 51 | +70% |
+| The same, with the view cached and pruned | | Not timed | −26% |
 | Point update | 36, 39 | 16, 24 | −45% |
 | Insert of 1 row | 16, 16 | 10, 15 | −20% |
 | Insert of 100,000 rows | 736,000, 829,000 | 706,000, 884,000 | −14% |
 
-An update is cheaper because its read columns come from the tree, where 0.1.0 prepared two more queries. A view costs
-more because it is parsed twice for each new statement, where SQLite had kept its tree. Omitting its unused columns
-should recover a part of that and was not tried. A repeated statement uses its cached plan and pays none of this.
+An update is cheaper because its read columns come from the tree, where 0.1.0 prepared two more queries. A view cost
+more because it was parsed twice for each new statement, where SQLite had kept its tree. A connection now keeps its
+resolved views, and the printer omits the plain columns that nothing uses. The two were measured only together.
+A repeated statement uses its cached plan and pays none of this.
 
 ## Stack
 

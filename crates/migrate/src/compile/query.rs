@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_frontend::{
-    self as frontend, Action, Catalog, Mutation, PrintedQuery, Select, print_query, resolve_check,
+    self as frontend, Action, CAST_FUNCTION, Catalog, Expression, ExpressionKind, Mutation,
+    NUMERIC_CAST, Operator, PrintedQuery, Select, ValueType, print_query, resolve_check,
     resolve_constant, resolve_default, resolve_statement, resolve_stored_check,
 };
 use anabranch_sql::{CheckEvaluator, SqlError, evaluate_expression};
@@ -85,35 +86,43 @@ impl Compiler {
         })
     }
 
-    /// Returns the value that existing rows have in an added column. No root hash covers it, so
-    /// every release must compute the same one, and a REAL keeps the text that 0.1.0 gave it.
+    /// Returns the value that existing rows have in an added column. No root hash covers it, so it
+    /// must be the one that 0.1.0 computed. A new default is refused unless it has that value today.
     pub(super) fn evaluate_absent_value(
         &self,
         table: &TableSchema,
         column_index: usize,
     ) -> Result<Value> {
-        let value = self.evaluate_default(table, column_index)?;
-        let Value::Text(text) = &value else { return Ok(value) };
-        match evaluate_expression(resolve_default(table, column_index)?)? {
-            real @ Value::Real(_) if real.to_string() != *text && self.rules.is_new => {
-                Err(MigrateError::invalid(format!(
-                    "the default of the TEXT column {}.{} is a number with several spellings; write '{text}'",
-                    table.name, table.columns[column_index].name
-                )))
-            }
-            real @ Value::Real(_) => Ok(Value::Text(real.to_string())),
-            _ => Ok(value),
+        let column = &table.columns[column_index];
+        let Some(default) = &column.default else { return Ok(Value::Null) };
+        let current =
+            self.rules.is_new.then(|| self.evaluate_default(table, column_index)).transpose()?;
+        let mut expression = resolve_default(table, column_index)?;
+        restore_original_casts(&mut expression);
+        let value = match (evaluate_expression(expression)?, column.column_type) {
+            (real @ Value::Real(_), ColumnType::Text) => Value::Text(real.to_string()),
+            (value, _) => table.coerce_cell(column_index, value)?,
+        };
+        match current.filter(|current| *current != value) {
+            Some(current) => Err(MigrateError::invalid(format!(
+                "the default ({default}) of column {}.{} has another value in release 0.1.0; write {}",
+                table.name,
+                column.name,
+                current.to_sql_literal()
+            ))),
+            None => Ok(value),
         }
     }
 
     /// Fails unless the default is a value of the column's type. It may read the clock or a random
     /// source as long as no migration uses it.
     pub(super) fn validate_default(&self, table: &TableSchema, column_index: usize) -> Result<()> {
-        if let Some(default) =
+        let Some(default) =
             table.columns[column_index].default.as_ref().filter(|_| self.rules.is_new)
-        {
-            resolve_constant(default)?;
-        }
+        else {
+            return Ok(());
+        };
+        resolve_constant(default)?;
         match self.evaluate_default(table, column_index) {
             Err(error) if error.get_code() != ErrorCode::Nondeterministic => Err(error),
             _ => Ok(()),
@@ -297,4 +306,28 @@ fn find_indexed_columns(table: &TableSchema, columns: &BTreeSet<ColumnId>) -> Ve
         path.iter().copied().take_while(|column| columns.contains(column)).collect::<Vec<_>>()
     });
     prefixes.max_by_key(Vec::len).unwrap_or_default()
+}
+
+/// Gives the casts in `expression` their results in 0.1.0, which made no REAL of a NUMERIC and did
+/// not know the type of the operand.
+fn restore_original_casts(expression: &mut Expression) {
+    expression.operands.iter_mut().for_each(restore_original_casts);
+    if expression.value_type.contains(ValueType::DECIMAL) {
+        expression.value_type |= ValueType::UNKNOWN_NUMBER;
+    }
+    let is_strict_cast = |it: &Expression| matches!(&it.kind, ExpressionKind::Call(call) if call.name == CAST_FUNCTION);
+    if is_strict_cast(expression) {
+        expression.operands.truncate(2);
+    }
+    // `CAST(x AS NUMERIC)` resolves to `CAST(anabranch_cast(- -x, 'NUMERIC') AS REAL)`.
+    let is_negation = |it: &Expression| it.kind == ExpressionKind::Operation(Operator::Negate);
+    if expression.kind == ExpressionKind::Operation(Operator::Cast(ColumnType::Real))
+        && is_strict_cast(&expression.operands[0])
+        && let [operand, target] = &mut expression.operands[0].operands[..]
+        && target.get_text() == Some(NUMERIC_CAST)
+        && is_negation(operand)
+        && is_negation(&operand.operands[0])
+    {
+        *expression = std::mem::take(operand);
+    }
 }

@@ -49,9 +49,17 @@ fn rows_lineage_and_steps_equal_those_of_the_first_release() {
 fn existing_rows_read_the_default_that_the_first_release_gave_them() {
     let database =
         Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY)", "INSERT INTO t VALUES (1)");
-    let sql = "ALTER TABLE t ADD size TEXT DEFAULT 1e18";
-    assert_eq!(database.migrate_applied(sql).query("SELECT size FROM t"), "1e18");
-    assert!(database.get_compile_error(sql).to_string().contains("write '1.0e+18'"));
+    for (default, expected, replacement) in [
+        ("1e18", "1e18", "'1.0e+18'"),
+        ("TRUE::text", "1", "'true'"),
+        ("CAST('7 kg' AS NUMERIC) / 2", "3", "'3.5'"),
+    ] {
+        let sql = format!("ALTER TABLE t ADD size TEXT DEFAULT ({default})");
+        assert_eq!(database.migrate_applied(&sql).query("SELECT size FROM t"), expected);
+        assert!(database.get_compile_error(&sql).to_string().ends_with(replacement), "{sql}");
+    }
+    let sql = "ALTER TABLE t ADD size INTEGER DEFAULT (CAST(9007199254740993 AS NUMERIC))";
+    assert_eq!(database.migrate_applied(sql).query("SELECT size FROM t"), "9007199254740993");
     let migration = database.migrate("ALTER TABLE t ADD size TEXT DEFAULT 1.0");
     assert_eq!(migration.query("SELECT size FROM t"), "1.0");
 }

@@ -1,0 +1,47 @@
+# Undoing writes
+
+## The problem
+
+In 0.1.0, `resolve`, `revert`, `reset` and `migrate abort` each computed a delta by a rule of their own. A delta
+describes one state, so it was wrong in any other: two reverts of an increment subtracted it twice, and a write that had
+lost a resolution still conflicted with a third clone. All four commands now produce commits for the one merge.
+
+## How a write is undone
+
+| Option | Outcome |
+|---|---|
+| Rewrite the unpushed commits without the write | Rejected. A remote cannot do it, and a copy on another branch would count twice |
+| Commit the inverse as a child of the commit | Rejected. It has no meaning at another schema version, or under `LATEST` |
+| An *amendment* that names the commit and the write | Chosen. Equal amendments count once |
+
+An amendment retracts, restores or confirms. Without confirmation, opposite resolutions on two branches would merge
+without a conflict and remove both writes.
+
+The engine must then recompute a row without the retracted write.
+
+| Option | Outcome |
+|---|---|
+| Evaluate all writes to the row | Used on the remote, which has an index of them. A clone would need the whole log |
+| Start from the write's `before` values | Rejected. They are wrong in a commit that `migrate abort` copied |
+| Undo the logged effects of the entries since the write | Chosen for clones |
+
+`migrate abort` copies commits to the older version. The branch that it keeps retracts the originals, so merging it
+later adds only what was skipped. Retracting the copies would conflict with every later write that builds on them.
+
+## Wrong guesses
+
+- *A resolution is small.* Resolving 100,000 conflicting rows of 1 kB took 101.5 MB, more than one message holds.
+  Large amendments are now trees, like bulk writes.
+- *`ours` can always supersede.* A superseding delete gave other rows once an unrelated migration was inserted. `ours`
+  now supersedes only conflicting cells of commits that no other branch has, and retracts otherwise.
+- *A foreign key conflict is caused by every write to its rows.* That retracted unrelated updates of the parent.
+- *Uncommitted changes are just edited rows.* A delete that the remote also made changes no row, and neither does a
+  resolution that writes the remote's value. Both are now carried as commits.
+- *Conflicts can be judged one version at a time.* An update followed by a migration and a delete conflicted with a
+  concurrent delete, although it merges without the migration. Such a conflict is now resolved without the user.
+
+## Open
+
+- `ours` on a late edit that moves a rekeyed parent stops if the other side added a child. Nothing repoints the child.
+- A migration reports at most 1,000 failing rows, so resolving more takes one merge for each thousand.
+- Each written row costs one more lookup, for its amendments. That cost was not measured.

@@ -30,3 +30,5 @@ deleting the source would have lost the rows.
   write is now accepted, and an unforced retirement waits for such a clone instead.
 - *The reproductions cover the hints.* The model test found a new branch that starts at a retired version, whose push
   failed without any hint.
+- *A clone cannot gain old work after it has upgraded.* The model test merged a pushed branch and deleted it before the
+  next sync. A merge that brings in old commits now calls the remote.

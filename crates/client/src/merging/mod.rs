@@ -27,6 +27,7 @@ pub(crate) use self::report::{name_key, name_row};
 pub use self::resolve::ResolveReport;
 use self::stop::{Signature, Stop, StoppedMerge};
 use crate::storage::{BranchState, Update};
+use crate::upgrade::{finish_merge, list_work_versions};
 use crate::{Error, Repository, Result};
 
 /// What a merge does with conflicts.
@@ -156,12 +157,13 @@ impl Repository {
     /// older schema versions, but `revision` must not be at a newer one.
     pub fn merge(&self, revision: &str, policy: ConflictPolicy) -> Result<MergeReport> {
         let mut update = Update::begin(self)?;
+        let work_versions = list_work_versions(&update)?;
         let mut checkout = self.check_out(&update, revision)?;
         checkout.store(&update)?;
         let source =
             MergeSource::Branch { name: revision.to_owned(), state: Box::new(checkout.state) };
         let result = Merging::new(&mut update, source).run(policy);
-        update.finish()?;
+        finish_merge(update, &work_versions)?;
         result
     }
 

@@ -8,6 +8,7 @@ use super::attempt::Attempt;
 use super::stop::Stop;
 use super::{Merging, Side};
 use crate::storage::Update;
+use crate::upgrade::{finish_merge, list_work_versions};
 use crate::{ConflictPolicy, Error, Repository, Result};
 
 /// What a resolution did.
@@ -32,8 +33,9 @@ impl Repository {
     ) -> Result<ResolveReport> {
         let Some(table) = table else {
             let mut update = Update::begin(self)?;
+            let work_versions = list_work_versions(&update)?;
             let result = Merging::resume(&mut update)?.run(ConflictPolicy::Choose(side));
-            update.finish()?;
+            finish_merge(update, &work_versions)?;
             let report = result?;
             return Ok(ResolveReport {
                 resolved_count: report.resolved_conflict_count,
@@ -59,6 +61,7 @@ impl Repository {
         resolve: impl Fn(&mut Merging, &Stop) -> Result<usize>,
     ) -> Result<ResolveReport> {
         let mut update = Update::begin(self)?;
+        let work_versions = list_work_versions(&update)?;
         let mut merging = Merging::resume(&mut update)?;
         let (mut attempt, resolved_count) = merging.fetch_and_retry(|merging| {
             let attempt = merging.attempt_merge()?;
@@ -76,7 +79,7 @@ impl Repository {
                 report.remaining_count = stop.conflicts.len();
             }
         }
-        update.finish().map(|()| report)
+        finish_merge(update, &work_versions).map(|()| report)
     }
 }
 

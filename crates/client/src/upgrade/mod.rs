@@ -30,7 +30,7 @@ pub(crate) use self::undeliverable::{
     keep_undeliverable_commits, keep_undeliverable_source, list_deliverable_commits,
     require_deliverable_source,
 };
-pub(crate) use self::work_versions::list_work_versions;
+pub(crate) use self::work_versions::{finish_merge, list_work_versions};
 use crate::storage::{Update, Workspace};
 use crate::sync::{VersionRange, require_common_chain};
 use crate::{Error, Progress, Repository, Result, VersionError};

@@ -1,12 +1,16 @@
 //! The old schema versions that a clone still needs, which the remote does not retire unforced.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anabranch_history::Branch;
 use anabranch_table::SchemaVersion;
 
-use crate::Result;
-use crate::storage::{BranchState, Workspace};
+use crate::storage::{BranchState, Update, Workspace};
+use crate::{Options, Repository, Result};
+
+/// A merge also works offline, so it waits only this long for the remote.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the versions, other than its current one, at which `workspace` may hold undelivered work.
 ///
@@ -38,4 +42,23 @@ pub(crate) fn list_work_versions(workspace: &Workspace) -> Result<BTreeSet<Schem
     }
     versions.remove(&head.get_version());
     Ok(versions)
+}
+
+/// Saves the clone after a merge. If that has brought in commits of a version that `earlier_versions`
+/// lacks, this tells the remote, because the branch that they came from may be deleted next.
+pub(crate) fn finish_merge(
+    update: Update,
+    earlier_versions: &BTreeSet<SchemaVersion>,
+) -> Result<()> {
+    let has_old_work = list_work_versions(&update).is_ok_and(|it| !it.is_subset(earlier_versions));
+    let repository = update.repository.clone();
+    update.finish()?;
+    if has_old_work {
+        let retry_timeout = Some(ANNOUNCEMENT_TIMEOUT);
+        let options = Options { retry_timeout, ..repository.get_options().clone() };
+        if let Ok(repository) = Repository::open(repository.get_directory(), options) {
+            repository.announce_clone();
+        }
+    }
+    Ok(())
 }

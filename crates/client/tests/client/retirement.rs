@@ -70,7 +70,11 @@ fn pushed_branch_blocks_retirement() {
     publish_version(&admin, 2);
     assert!(!try_retire(&remote, false));
     admin.merge("origin/topic", ConflictPolicy::Stop).unwrap();
+    // Now only the unpushed merge has the commit.
+    remote.cluster.create_client("tracker").delete_branch("topic").unwrap();
+    assert!(!try_retire(&remote, false));
     assert_converged(&remote, &[&admin]);
+    assert!(try_retire(&remote, false));
     assert_eq!(admin.query(SELECT_NOTES), "old");
 }
 

@@ -31,6 +31,10 @@ lookup: it inspects the writes that the row's evaluation has already read.
 - `revert` of a moved insert did nothing, because that write was already retracted. It now retracts the copy.
   If the revert is concurrent with the move, the merge retracts the copy.
 - `reset` to a revision between the inserts and their separating commit fused the rows. It now separates them again.
+- The removal of a second copy looked like a revert, so a later merge removed the last copy too. The write index now lists a
+  commit that confirms a copy with those that make one, and only any other retraction counts as a revert.
+- `migrate abort` replayed a separating commit at the older version, where it conflicted, and then kept only its retraction.
+  It now leaves such a commit out whole and separates the rows again. The model test found these last three cases.
 - `--ours` found no opposing write when the copy violated a UNIQUE constraint, because the separating commit descends from
   both sides. It is now left out when the sides are told apart.
 

@@ -32,7 +32,8 @@ impl Changeset {
         })
     }
 
-    pub(crate) fn from_rows(version: SchemaVersion, rows: &BTreeMap<RowId, RowWrite>) -> Self {
+    /// Returns the changeset that lists `rows`.
+    pub fn from_rows(version: SchemaVersion, rows: &BTreeMap<RowId, RowWrite>) -> Self {
         let tables = rows.iter().chunk_by(|(row, _)| row.table);
         let tables = tables.into_iter().map(|(table, writes)| {
             (table, TableWrites::Rows(writes.map(|(_, write)| write.clone()).collect()))

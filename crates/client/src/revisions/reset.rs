@@ -105,10 +105,7 @@ fn separate_rows(update: &mut Update) -> Result<()> {
     let pending = list_pending_commits(history.get_nodes(), head, state, state.published.index)?;
     let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
     let (upgrades, pins) = find_upgrades(&update.stores, &start, head, head.get_version())?;
-    let separation = SeparationOptions {
-        max_collision_count: usize::MAX,
-        ..SeparationOptions::for_remote(&start, false)
-    };
+    let separation = SeparationOptions::for_clone(vec![Parent::Entry(state.published)]);
     let request = MergeRequest {
         commits: &commits,
         upgrades: &upgrades,

@@ -3,7 +3,7 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::{
     Amendment, Branch, Commit, CommitContent, CommitId, CommitKind, LogTimeline, MergeOutcome,
-    MergeRequest, Side,
+    MergeRequest, SeparationOptions, Side,
 };
 use anabranch_table::SchemaVersion;
 
@@ -182,13 +182,20 @@ fn replay_groups<'a>(
 ) -> Result<(Workspace, Replay<'a>)> {
     let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
     let (upgrades, pins) = find_upgrades(&old.stores, start, head, SchemaVersion(version.0 - 1))?;
+    let parents = replace_head(old, start.clone())?.state.branch.list_parents();
+    let separation = Some(&SeparationOptions::for_clone(parents));
     loop {
         let mut replay = Replay::new(history, header.nonce);
         groups.iter_mut().try_for_each(|group| replay.add_group(head, group))?;
         let (commits, upgrades) = (&replay.commits, &upgrades);
-        let request =
-            MergeRequest { commits, upgrades, time: header.time, ..MergeRequest::default() };
-        let branch = match history.merge(start, &LogTimeline::default(), request)? {
+        let request = MergeRequest {
+            commits,
+            upgrades,
+            separation,
+            time: header.time,
+            ..MergeRequest::default()
+        };
+        let branch = match history.merge_and_separate(start, &LogTimeline::default(), request)?.0 {
             MergeOutcome::Merged(merged) => merged.branch,
             MergeOutcome::Unchanged => start.clone(),
             MergeOutcome::Conflicted(conflicted) => {

@@ -1,6 +1,6 @@
 //! Copies the commits of an aborted schema version to the version before it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anabranch_history::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
@@ -18,6 +18,8 @@ pub(super) struct CommitGroup {
     pub is_skipped: bool,
     /// Whether even its resolutions of older commits' conflicts are left out.
     is_dropped: bool,
+    /// Whether its separating commits of the aborted version are left out, for the merge to redo.
+    omits_separations: bool,
 }
 
 impl CommitGroup {
@@ -27,6 +29,7 @@ impl CommitGroup {
             commits: commits.to_vec(),
             is_skipped: commits.iter().any(is_shared),
             is_dropped: false,
+            omits_separations: false,
         }
     }
 
@@ -85,7 +88,20 @@ pub(super) fn skip_conflicting_groups(
     conflicts: &[Conflict],
     aborted: SchemaVersion,
 ) -> Result<bool> {
-    let rows = conflicts.iter().flat_map(|conflict| &conflict.rows).collect();
+    let rows: HashSet<_> = conflicts.iter().flat_map(|conflict| &conflict.rows).collect();
+    // Rows that had one key at different versions now have it at the same version.
+    let is_cause = |commit: &Commit| {
+        commit.schema_version == aborted
+            && commit.moves_rows()
+            && commit
+                .list_affected_changesets()
+                .flat_map(Changeset::list_row_writes)
+                .any(|(row, _)| rows.contains(&row))
+    };
+    if groups.iter().any(|it| !it.omits_separations && it.commits.iter().any(is_cause)) {
+        groups.iter_mut().for_each(|group| group.omits_separations = true);
+        return Ok(true);
+    }
     let mut is_changed = false;
     for group in groups.iter_mut().filter(|group| group.has_version(aborted)) {
         is_changed |= group.skip_if_writing(history, &rows)?;
@@ -121,6 +137,13 @@ impl<'a> Replay<'a> {
             Some(converted) => {
                 let mut commits = group.commits.iter().zip(converted);
                 commits.try_for_each(|(commit, changesets)| {
+                    if group.omits_separations
+                        && commit.schema_version == branch.get_version()
+                        && commit.moves_rows()
+                    {
+                        self.omit_separation(commit);
+                        return Ok(());
+                    }
                     self.copy_commit(branch, commit, changesets)
                 })
             }
@@ -210,6 +233,10 @@ impl<'a> Replay<'a> {
 
     /// The commits that stay may need the amendments and the resolving writes of a skipped one.
     fn skip_commit(&mut self, branch: &Branch, commit: &Commit, is_dropped: bool) -> Result<()> {
+        if commit.moves_rows() {
+            self.omit_separation(commit);
+            return Ok(());
+        }
         let is_resolution = |(_, writes): &(_, TableWrites)| matches!(writes, TableWrites::Rows(writes) if writes.iter().all(|it| it.kind.is_resolution()));
         let is_kept = |changeset: &&Changeset| {
             !is_dropped
@@ -227,6 +254,28 @@ impl<'a> Replay<'a> {
         self.rewriter.remove_commit(commit.id(), vec![copy.to_parent()]);
         self.commits.push(copy);
         Ok(())
+    }
+
+    /// Leaves out a whole separating commit. Its retractions alone would remove the moved rows.
+    fn omit_separation(&mut self, commit: &Commit) {
+        let parents = self.rewriter.relink_commit(commit).parents;
+        self.rewriter.remove_commit(commit.id(), parents);
+        // The kept branch must not have a replayed row and also the copy of its original.
+        for changeset in &commit.changesets {
+            let mut relinked = [changeset.clone()];
+            self.rewriter.relink_copies(&mut relinked);
+            let pairs = changeset.list_row_writes().zip(relinked[0].list_row_writes());
+            let replayed: BTreeMap<_, _> = pairs
+                .filter(|(old, new)| old.1.kind != new.1.kind)
+                .map(|((row, write), _)| (row, write.clone()))
+                .collect();
+            if !replayed.is_empty() {
+                self.retract_originals(
+                    commit,
+                    &[Changeset::from_rows(changeset.version, &replayed)],
+                );
+            }
+        }
     }
 
     fn retract_originals(&mut self, commit: &Commit, changesets: &[Changeset]) {

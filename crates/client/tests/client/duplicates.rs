@@ -267,3 +267,20 @@ fn revert_of_a_moved_row_also_removes_a_concurrent_copy() {
     assert_converged(&remote, &[&second, &first]);
     assert_eq!(first.query(COUNT_QUERY), "x|1|1");
 }
+
+#[test]
+fn abort_keeps_rows_that_were_separated_at_the_aborted_version() {
+    let migrations = [&MIGRATIONS[..2].join(";"), MIGRATIONS[2]];
+    let remote = Remote::start(&migrations, "INSERT INTO events (kind) VALUES ('first')");
+    let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+    second.migrate_to(2);
+    second.commit_sql(INSERT);
+    second.commit_sql(INSERT);
+    first.commit_sql(INSERT);
+    first.sync();
+    second.try_pull().unwrap();
+    assert_eq!(second.abort_migration().unwrap().skipped_commits, []);
+    assert_eq!(second.query(COUNT_QUERY), "x|3|1");
+    assert_converged(&remote, &[&second, &first]);
+    assert_eq!(first.query(COUNT_QUERY), "x|3|1");
+}

@@ -44,6 +44,16 @@ pub struct SeparationOptions {
 }
 
 impl SeparationOptions {
+    /// Returns the options for merging a clone's own commits again.
+    pub fn for_clone(branch_parents: Vec<Parent>) -> Self {
+        Self {
+            branch_parents,
+            kind: CommitKind::Regular,
+            keeps_incoming_keys: false,
+            max_collision_count: usize::MAX,
+        }
+    }
+
     /// Returns the options of the remote, which leaves a large separation to the pushing clone.
     /// So it does any separation for an expensive push, which would have to be merged twice.
     pub fn for_remote(branch: &Branch, is_expensive: bool) -> Self {

@@ -176,7 +176,7 @@ fn classify_output(output: &Output, json: &Value) -> Outcome {
     let error = &json["error"];
     match (output.status.code(), error["code"].as_str(), error["message"].as_str()) {
         (Some(0), None, _) if json.is_object() => Outcome::Success,
-        (Some(status @ 1..=5), Some(code), Some(message)) => {
+        (Some(status @ 1..=6), Some(code), Some(message)) => {
             Outcome::Error { status, code: code.to_owned(), message: message.to_owned() }
         }
         _ => Outcome::Malformed(format!(
@@ -262,6 +262,8 @@ mod tests {
         let refusal = r#"echo '{"error": {"code": "schema_version", "message": "m"}}'; exit"#;
         assert!(run_script("echo {}", BULK_TIMEOUT, None).is_success());
         assert!(run_script(&format!("{refusal} 4"), BULK_TIMEOUT, None).is_version_refusal());
+        let in_doubt = r#"echo '{"error": {"code": "in_doubt", "message": "m"}}'; exit 6"#;
+        assert!(run_script(in_doubt, BULK_TIMEOUT, None).is_indeterminate());
         let copy = "echo {}; echo 'warning: copied schema version 2 from the remote' >&2";
         for script in [&format!("{refusal} 0"), copy, "echo text", "exit 101", "kill -KILL $$"] {
             assert!(matches!(run_script(script, BULK_TIMEOUT, None), Outcome::Malformed(_)));

@@ -55,6 +55,19 @@ A restore in place also leaves newer references beside older segments. The first
 lease, so every clone verified the whole store, and a new clone trusted a dangling mirror. The store now records the change time
 under which its references were last verified.
 
+That version took a new inode of `pins/sentinel.path` for a complete copy. In 72 random sequences of 140 steps with the real binary,
+which mixed `cp`, `tar`, `mv`, `gc`, commits and migrations, 10 ended with `missing` instead of a download:
+
+| Restore | Why it was missed | Remedy |
+|---|---|---|
+| `tar` over the store | It gives each file a new inode | The record also names the inode of `segments/`, which `tar` keeps |
+| `cp` over a store that was itself a copy | The old record, with its foreign inode, replaced the current one | A record is named by its hash, so two records show a mixture |
+| A copy that 0.1.0 wrote | It has no sentinel, so none was overwritten | The fingerprint is that of `coordination`, which every release creates |
+| The same, with a clone on another mount | Its old path pin came back and was trusted | Such a pin counts only for a state of version 1 |
+
+Verifying every copy in full would be simpler, but each start of a container would then read its whole store. Attributes cannot
+show a mixture that was copied again before its first use, or a restore that skips the empty file. Those need `verify --repair`.
+
 A test expected a clone with an expired lease to fail offline. It did not: the repair rewound the store's mirror. The test now
 removes the mirror too.
 

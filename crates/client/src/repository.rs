@@ -9,12 +9,12 @@ use std::time::Duration;
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{Branch, CommitContent, CommitKind};
 use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH, RemoteClient};
-use anabranch_store::{ChunkStore, IoResultExt, StateFile};
+use anabranch_store::{ChunkStore, DiskStore, IoResultExt, StateFile};
 use parking_lot::Mutex;
 
 use crate::storage::{
-    BranchState, CloneCache, CloneLock, CloneState, Location, MissingChunkPolicy, Stores,
-    Workspace, register_complete_clone, try_register_clone,
+    BranchState, CloneCache, CloneLock, CloneState, Location, MissingChunkPolicy, OpenStore,
+    Stores, Workspace, register_complete_clone, try_register_clone,
 };
 use crate::{Error, Options, Result};
 
@@ -60,16 +60,16 @@ impl Repository {
 
     /// Opens the clone in `directory`, or in the nearest directory above it that is a clone.
     pub fn open(directory: &Path, options: Options) -> Result<Self> {
-        Self::open_stores(directory, options, false)
+        Self::open_stores(directory, options, DiskStore::open)
     }
 
-    /// Like [`Repository::open`], but creates an empty store in place of a deleted one, so that
+    /// Like [`Repository::open`], but also opens a store that is deleted or damaged, so that
     /// [`Repository::repair`] can fill it.
     pub fn open_for_repair(directory: &Path, options: Options) -> Result<Self> {
-        Self::open_stores(directory, options, true)
+        Self::open_stores(directory, options, DiskStore::open_for_repair)
     }
 
-    fn open_stores(directory: &Path, options: Options, should_create: bool) -> Result<Self> {
+    fn open_stores(directory: &Path, options: Options, open_store: OpenStore) -> Result<Self> {
         let file_system = &options.file_system;
         let absolute = std::path::absolute(directory).with_path("resolve", directory)?;
         let mut candidates = absolute.ancestors();
@@ -91,7 +91,7 @@ impl Repository {
             &options,
             &metadata_directory,
             state.store_directory.as_deref(),
-            should_create,
+            open_store,
         );
         let stores = stores.map_err(|error| match error.get_code() {
             ErrorCode::NotFound => {
@@ -122,7 +122,7 @@ impl Repository {
         file_system
             .create_directory_all(&metadata_directory)
             .with_path("create", &metadata_directory)?;
-        Stores::open(options, &metadata_directory, store_directory.as_deref(), true)
+        Stores::open(options, &metadata_directory, store_directory.as_deref(), DiskStore::create)
     }
 
     /// Writes the state file, which turns `directory` into a clone. The caller holds write guards,

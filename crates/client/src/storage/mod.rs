@@ -24,6 +24,6 @@ pub(crate) use registration::{
 pub(crate) use state::{
     BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches, Upstream,
 };
-pub(crate) use stores::{Stores, get_scratch_directory};
+pub(crate) use stores::{OpenStore, Stores, get_scratch_directory};
 pub(crate) use update::{CloneLock, Update, edit_configuration};
 pub(crate) use workspace::{Carried, LocalTables, WorkingSet, Workspace};

@@ -14,7 +14,7 @@ use anabranch_table::SchemaVersion;
 
 use super::cache::Fingerprints;
 use super::identity::relocate_clone;
-use super::{CloneLock, CloneState, Fingerprint, Stores};
+use super::{CloneLock, CloneState, Fingerprint, Location, Stores};
 use crate::maintenance::{has_shared_chunks, rebuild_branches, remove_damaged_caches};
 use crate::{Repository, Result};
 
@@ -46,7 +46,10 @@ pub(crate) fn register_clone(
             return Ok(Lease::new(&stores.shared, state_file).renew().map(|()| stored)?);
         }
         LeaseStatus::Inherited => {}
-        LeaseStatus::Absent if stores.shared.has_version_1_pin(state_file)? => {}
+        // Beside a converted state, such a pin has come back with an old copy of the store.
+        LeaseStatus::Absent
+            if matches!(state.location, Location::Inode(_))
+                && stores.shared.has_version_1_pin(state_file)? => {}
         LeaseStatus::Absent | LeaseStatus::StoreOverwritten => {
             // If the clone is where it was, then it is the store that has changed.
             if status == LeaseStatus::Absent && state.location.matches(&lock.fingerprints.clone)

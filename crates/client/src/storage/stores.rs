@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use anabranch_history::History;
 use anabranch_store::{
-    Chunk, ChunkHash, ChunkStore, CopyOptions, DiskStore, FileSystem, LayeredStore, WriteGuard,
-    copy_missing_chunks,
+    Chunk, ChunkHash, ChunkStore, CopyOptions, DiskStore, FileSystem, LayeredStore, StoreError,
+    WriteGuard, copy_missing_chunks,
 };
 use anabranch_tree::{BulkContext, NodeStore};
 
@@ -18,6 +18,9 @@ use crate::{Options, Result};
 
 const STORE_DIRECTORY: &str = "store";
 const SCRATCH_DIRECTORY: &str = "scratch";
+
+/// A constructor of [`DiskStore`].
+pub(crate) type OpenStore = fn(Arc<dyn FileSystem>, &Path) -> Result<DiskStore, StoreError>;
 
 /// One view of the stores. It keeps the files that it has seen open, so the snapshots read through
 /// it survive garbage collection.
@@ -34,16 +37,15 @@ pub(crate) struct Stores {
 }
 
 impl Stores {
-    /// Opens the stores of the clone whose metadata is in `directory`, creating them on request.
+    /// Opens the stores of the clone whose metadata is in `directory` with `open_store`.
     pub fn open(
         options: &Options,
         directory: &Path,
         shared_directory: Option<&Path>,
-        should_create: bool,
+        open_store: OpenStore,
     ) -> Result<Self> {
         let open = |directory: &Path| -> Result<Arc<DiskStore>> {
-            let open = if should_create { DiskStore::create } else { DiskStore::open };
-            Ok(Arc::new(open(Arc::clone(&options.file_system), directory)?))
+            Ok(Arc::new(open_store(Arc::clone(&options.file_system), directory)?))
         };
         let own = open(&directory.join(STORE_DIRECTORY))?;
         let (shared, private) = match shared_directory {

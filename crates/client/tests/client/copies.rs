@@ -19,15 +19,28 @@ const EVENT_COUNT: &str = "SELECT count(kind) FROM events WHERE kind NOT LIKE '%
 enum Restore {
     /// Files keep their inodes, and newer files stay.
     InPlace,
+    /// Files get new inodes, as from `tar`, and newer files stay.
+    FileByFile,
     ByReplacement,
 }
 
 impl Restore {
     fn run(self, snapshot: &Path, directory: &Path) {
-        if let Self::ByReplacement = self {
-            fs::remove_dir_all(directory).unwrap();
+        match self {
+            Self::InPlace => {}
+            Self::FileByFile => remove_common_files(snapshot, directory),
+            Self::ByReplacement => fs::remove_dir_all(directory).unwrap(),
         }
         copy_directory(&snapshot.join("."), directory);
+    }
+}
+
+fn remove_common_files(snapshot: &Path, directory: &Path) {
+    for entry in fs::read_dir(snapshot).unwrap().map(Result::unwrap) {
+        match directory.join(entry.file_name()) {
+            path if path.is_dir() => remove_common_files(&entry.path(), &path),
+            path => drop(fs::remove_file(path)),
+        }
     }
 }
 
@@ -46,7 +59,7 @@ fn open_without_retries(remote: &Remote, name: &str) -> TestClone {
 
 #[test]
 fn restored_store_changes_no_row_or_commit_of_its_clones() {
-    for restore in [Restore::InPlace, Restore::ByReplacement] {
+    for restore in [Restore::InPlace, Restore::FileByFile, Restore::ByReplacement] {
         for (keeps_handles, is_collected) in
             [(false, false), (true, false), (false, true), (true, true)]
         {
@@ -78,6 +91,37 @@ fn restored_store_changes_no_row_or_commit_of_its_clones() {
             assert_eq!(reopened.query(ISSUE_IDS), "a, b, idle, later, pulled, pushed");
             assert_eq!(reopened.query("SELECT sum(view_count) FROM issues"), "3");
         }
+    }
+}
+
+#[test]
+fn migration_ignores_a_result_whose_chunks_a_restore_has_removed() {
+    use Restore::{ByReplacement, FileByFile, InPlace};
+    for (restore, was_replaced, is_version_1) in
+        [(FileByFile, false, false), (InPlace, true, false), (InPlace, false, true)]
+    {
+        let remote = start_remote();
+        let (store, snapshot) =
+            (remote.get_store_directory().unwrap(), remote.get_path("snapshot"));
+        insert_issue(&remote.create_clone("clone"), "pending");
+        copy_directory(&store, &snapshot);
+        if is_version_1 {
+            fs::remove_dir_all(snapshot.join("leases")).unwrap();
+            fs::remove_file(snapshot.join("pins/sentinel.path")).unwrap();
+            let paths = fs::read_dir(&snapshot).unwrap().map(|entry| entry.unwrap().path());
+            let mut paths = paths.filter(|path| path.to_string_lossy().contains("/verified-"));
+            fs::remove_file(paths.next().unwrap()).unwrap();
+        }
+        if was_replaced {
+            ByReplacement.run(&snapshot, &store);
+        }
+        remote.upgrade_to(2).sync();
+        restore.run(&snapshot, &store);
+        let clone = remote.open_clone("clone", remote.get_options());
+        clone.migrate_to(2);
+        clone.sync();
+        assert_eq!(clone.query(EVENT_COUNT), "3002");
+        assert_eq!(remote.create_clone("new").query(ISSUE_IDS), "a, b, pending");
     }
 }
 

@@ -193,3 +193,28 @@ fn writer_upgrades_a_pushed_branch_only_with_migrations_of_the_default_branch() 
     writer.migrate_to(3);
     assert_fails(writer.push(SWITCH), ErrorCode::Unauthorized);
 }
+
+#[test]
+fn pending_work_blocks_retirement_although_a_copy_of_its_clone_has_upgraded() {
+    let (remote, admin) = start_remote();
+    let [early, late] = ["early", "late"].map(|name| remote.get_path(name));
+    let clone = remote.create_clone("clone");
+    copy_directory(clone.get_directory(), &early);
+    commit_note(&clone, "pushed");
+    clone.sync();
+    commit_note(&clone, "pending");
+    copy_directory(clone.get_directory(), &late);
+    publish_version(&admin, 2);
+    // The files keep their inodes, as those of a disk image do.
+    let restore_image = |image: &std::path::Path| {
+        copy_directory(&image.join("."), clone.get_directory());
+        let restored = remote.open_clone("clone", remote.get_options());
+        restored.migrate_from_remote();
+        restored.sync();
+    };
+    restore_image(&early);
+    assert!(!try_retire(&remote, false));
+    restore_image(&late);
+    admin.sync();
+    assert_eq!(admin.query(SELECT_NOTES), "pending, pushed");
+}

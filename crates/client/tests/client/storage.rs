@@ -160,6 +160,22 @@ fn deleted_shared_store_is_an_error_and_is_repaired_with_unpushed_work_kept() {
 }
 
 #[test]
+fn damaged_control_file_is_an_error_and_is_repaired_with_unpushed_work_kept() {
+    for shares_store in [false, true] {
+        let remote = start_remote(shares_store);
+        let root = create_busy_clone(&remote, "busy").get_root();
+        let own_store = remote.get_path("busy/.anabranch/store");
+        for store in remote.get_store_directory().into_iter().chain([own_store]) {
+            fs::write(store.join("control"), []).unwrap();
+        }
+        assert_fails(scan_events(&remote, "busy"), ErrorCode::Corrupt);
+        let clone = Repository::open_for_repair(&remote.get_path("busy"), remote.get_options());
+        assert_eq!(clone.unwrap().repair().unwrap().root_hash, root);
+        assert_work_is_delivered(&remote, &remote.open_clone("busy", remote.get_options()));
+    }
+}
+
+#[test]
 fn unpushed_bulk_commit_is_repaired_after_the_clone_has_pulled_and_migrated() {
     let remote = start_remote(true);
     let clone = remote.create_clone("clone");

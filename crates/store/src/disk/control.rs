@@ -22,7 +22,8 @@ use crate::file_system::{check_identity, create_file_atomically, open_existing};
 use crate::{File, FileSystem, IoResultExt, Lock, LockMode, OpenMode, Result, StoreError};
 
 const FILE_NAME: &str = "control";
-const POLLED_LOCK_FILE_NAME: &str = "coordination";
+/// An empty file that is only ever locked.
+pub const POLLED_LOCK_FILE_NAME: &str = "coordination";
 
 /// A record in a sector of its own, which is overwritten in place and never synced.
 struct Field {
@@ -76,11 +77,16 @@ impl ControlFile {
         }
         let lock_path = directory.join(POLLED_LOCK_FILE_NAME);
         file_system.open(&lock_path, OpenMode::OpenOrCreate).with_path("create", &lock_path)?;
-        let epoch = envelope::encode(EPOCH.magic, &[0; 8]);
-        let threshold = envelope::encode(THRESHOLD.magic, &[0; 24]);
-        let extents = [(EPOCH.offset, &epoch[..]), (THRESHOLD.offset, &threshold[..])];
-        let result = create_file_atomically(file_system, &path, &extents);
+        let result = create_file_atomically(file_system, &path, &[(0, &encode_initial_fields())]);
         ignore_kind(ErrorKind::AlreadyExists, result).map(drop).with_path("create", &path)
+    }
+
+    /// Durably gives the file its initial contents. It keeps its inode, and thereby its locks.
+    pub fn reset(file_system: &dyn FileSystem, directory: &Path) -> Result<()> {
+        let path = directory.join(FILE_NAME);
+        let file = file_system.open(&path, OpenMode::ReadWrite).with_path("open", &path)?;
+        file.write_all_at(&encode_initial_fields(), 0).with_path("write", &path)?;
+        file.sync_data().with_path("sync", &path)
     }
 
     pub fn open(file_system: Arc<dyn FileSystem>, directory: &Path) -> Result<Self> {
@@ -196,6 +202,13 @@ impl ControlFile {
     pub fn is_locked(&self, range: Range<u64>) -> Result<bool> {
         self.file.is_locked(range).with_path("test a lock of", &self.path)
     }
+}
+
+fn encode_initial_fields() -> Vec<u8> {
+    let mut bytes = envelope::encode(EPOCH.magic, &[0; 8]);
+    bytes.resize(THRESHOLD.offset as usize, 0);
+    bytes.extend(envelope::encode(THRESHOLD.magic, &[0; 24]));
+    bytes
 }
 
 fn select_named_byte(name: &str) -> Range<u64> {

@@ -1,22 +1,36 @@
 //! Detects that another program has replaced or overwritten the files of a store.
 //!
 //! A restore in place leaves newer files beside older ones, so a reference or a lease can then name
-//! chunks that are gone. It also changes the attributes of the sentinel, which nothing else modifies.
+//! chunks that are gone. It also changes the inode or the change time of the polled lock file, which
+//! stores of every release have, and which nothing else modifies.
+//!
+//! A copy into a new directory is complete, and every start of a container makes one. It is told
+//! from a restore, so that it is not read in full. See `journal/leases.md`.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use anabranch_base::{decode, encode};
+use anabranch_base::{compute_hash, decode, encode, format_hash};
 use serde::{Deserialize, Serialize};
 
+use super::control::POLLED_LOCK_FILE_NAME;
 use super::pins::{SENTINEL_FILE, encode_sentinel};
 use super::{DiskStore, PINS_DIRECTORY, REFERENCES_DIRECTORY};
 use crate::error::{ignore_kind, ignore_not_found};
 use crate::file_system::create_file_atomically;
-use crate::{FileIdentity, FileMetadata, IoResultExt, Result};
+use crate::{FileIdentity, FileMetadata, IoResultExt, OpenMode, Result};
 
-/// Holds the last fingerprint under which the references were known to be complete.
-const VERIFIED_FILE: &str = "fingerprint";
+/// Starts the name of a file with a [`Verification`]. The rest is a hash of the contents, so a
+/// restore adds such a file instead of replacing one.
+const VERIFICATION_PREFIX: &str = "verified-";
+
+/// Where the references were known to be complete.
+#[derive(Serialize, Deserialize)]
+struct Verification {
+    fingerprint: StoreFingerprint,
+    /// `tar` gives the files that it overwrites new inodes, but keeps the directories.
+    segments_directory: FileIdentity,
+}
 
 /// Changes when another program replaces or overwrites the files of a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,16 +44,12 @@ impl StoreFingerprint {
     pub(super) fn matches(&self, old: &Self) -> bool {
         self.identity.has_same_inode(&old.identity) && self.change_time == old.change_time
     }
-
-    pub(super) fn is_overwrite_of(&self, old: &Self) -> bool {
-        self.identity.has_same_inode(&old.identity) && self.change_time != old.change_time
-    }
 }
 
 impl DiskStore {
-    /// Returns the fingerprint, which a store has from its first lease on.
+    /// Returns the fingerprint, unless a user has removed its file.
     pub fn read_fingerprint(&self) -> Result<Option<StoreFingerprint>> {
-        let metadata = self.get_optional_metadata(&self.get_sentinel_path())?;
+        let metadata = self.get_optional_metadata(&self.directory().join(POLLED_LOCK_FILE_NAME))?;
         Ok(metadata.map(|FileMetadata { identity, change_time, .. }| StoreFingerprint {
             identity,
             change_time,
@@ -49,41 +59,83 @@ impl DiskStore {
     /// Returns the fingerprint if the store may have been overwritten since its references were last
     /// verified.
     pub fn find_unverified_fingerprint(&self) -> Result<Option<StoreFingerprint>> {
-        let path = self.directory().join(VERIFIED_FILE);
-        let bytes =
-            ignore_not_found(self.shared.file_system.read_file(&path)).with_path("read", &path)?;
-        let verified = bytes.and_then(|bytes| decode(VERIFIED_FILE, &bytes).ok());
-        let is_unverified =
-            |current: &StoreFingerprint| verified.is_none_or(|old| current.is_overwrite_of(&old));
-        Ok(self.read_fingerprint()?.filter(is_unverified))
+        // The sentinel is created after the first verification is written.
+        let has_sentinel = self.get_optional_metadata(&self.get_sentinel_path())?.is_some();
+        let Some(fingerprint) = self.read_fingerprint()? else { return Ok(None) };
+        let current = self.create_verification(fingerprint)?;
+        let is_verified = match &self.read_verifications()?[..] {
+            [] => !has_sentinel,
+            all if all.iter().any(|old| fingerprint.matches(&old.fingerprint)) => true,
+            [old] => {
+                !fingerprint.identity.has_same_inode(&old.fingerprint.identity)
+                    && !current.segments_directory.has_same_inode(&old.segments_directory)
+            }
+            _ => false,
+        };
+        Ok((!is_verified).then_some(fingerprint))
     }
 
     /// Records that no reference lacked a chunk after the store had `fingerprint`.
     pub fn write_verified_fingerprint(&self, fingerprint: StoreFingerprint) -> Result<()> {
-        let path = self.directory().join(VERIFIED_FILE);
-        let (file_system, bytes) = (&self.shared.file_system, encode(&fingerprint));
+        let (file_system, bytes) =
+            (&self.shared.file_system, encode(&self.create_verification(fingerprint)?));
+        let name = format!("{VERIFICATION_PREFIX}{:.16}", format_hash(&compute_hash(&bytes)));
+        let path = self.directory().join(name);
         if file_system.read_file(&path).is_ok_and(|existing| existing == bytes) {
             return Ok(());
         }
         // A power loss must not restore a reference that was removed as incomplete.
         self.sync_subdirectory(REFERENCES_DIRECTORY)?;
-        file_system.write_file_atomically(&path, &bytes).with_path("write", &path)
+        file_system.write_file_atomically(&path, &bytes).with_path("write", &path)?;
+        let paths = self.list_verification_files()?;
+        paths.iter().filter(|other| **other != path).try_for_each(|other| self.remove_file(other))
     }
 
-    /// Durably creates the sentinel unless it exists, and records a new or copied store as verified.
+    /// Durably creates the fingerprint's file and the sentinel unless they exist, and records a new
+    /// or copied store as verified.
     pub(super) fn create_fingerprint(&self) -> Result<Option<StoreFingerprint>> {
-        let is_verified = self.find_unverified_fingerprint()?.is_none();
+        let file_system = &*self.shared.file_system;
         if self.read_fingerprint()?.is_none() {
-            let (path, record) = (self.get_sentinel_path(), encode_sentinel());
-            let result = create_file_atomically(&*self.shared.file_system, &path, &[(0, &record)]);
-            ignore_kind(ErrorKind::AlreadyExists, result).with_path("create", &path)?;
+            let path = self.directory().join(POLLED_LOCK_FILE_NAME);
+            file_system.open(&path, OpenMode::OpenOrCreate).with_path("create", &path)?;
+            self.sync_subdirectory("")?;
         }
-        self.sync_subdirectory(PINS_DIRECTORY)?;
         let fingerprint = self.read_fingerprint()?;
-        if let Some(fingerprint) = fingerprint.filter(|_| is_verified) {
+        if let (Some(fingerprint), None) = (fingerprint, self.find_unverified_fingerprint()?) {
             self.write_verified_fingerprint(fingerprint)?;
         }
-        Ok(fingerprint)
+        let path = self.get_sentinel_path();
+        if self.get_optional_metadata(&path)?.is_none() {
+            let result = create_file_atomically(file_system, &path, &[(0, &encode_sentinel())]);
+            ignore_kind(ErrorKind::AlreadyExists, result).with_path("create", &path)?;
+        }
+        self.sync_subdirectory(PINS_DIRECTORY).map(|()| fingerprint)
+    }
+
+    fn create_verification(&self, fingerprint: StoreFingerprint) -> Result<Verification> {
+        let path = &self.view.directory;
+        let metadata = self.shared.file_system.get_metadata(path).with_path("stat", path)?;
+        Ok(Verification { fingerprint, segments_directory: metadata.identity })
+    }
+
+    /// Returns the verifications that are intact.
+    fn read_verifications(&self) -> Result<Vec<Verification>> {
+        let mut verifications = Vec::new();
+        for path in self.list_verification_files()? {
+            let bytes = ignore_not_found(self.shared.file_system.read_file(&path));
+            let bytes = bytes.with_path("read", &path)?.unwrap_or_default();
+            verifications.extend(decode::<Verification>("verification", &bytes).ok());
+        }
+        Ok(verifications)
+    }
+
+    fn list_verification_files(&self) -> Result<Vec<PathBuf>> {
+        let mut files = self.list_subdirectory("")?;
+        // A file with an extension is still being written.
+        files.retain(|(name, path)| {
+            name.starts_with(VERIFICATION_PREFIX) && path.extension().is_none()
+        });
+        Ok(files.into_iter().map(|(_, path)| path).collect())
     }
 
     fn get_sentinel_path(&self) -> PathBuf {

@@ -116,6 +116,20 @@ impl DiskStore {
         Self::open_shared(file_system, directory)
     }
 
+    /// Like [`DiskStore::create`] for a `directory` that is known to have held a store. It also
+    /// rewrites a damaged control file, which holds nothing that cannot be recomputed.
+    pub fn open_for_repair(file_system: Arc<dyn FileSystem>, directory: &Path) -> Result<Self> {
+        match Self::create(file_system.clone(), directory) {
+            Err(StoreError::CorruptFile { .. }) => {
+                ControlFile::reset(&*file_system, directory)?;
+                let store = Self::open(file_system, directory)?;
+                // Damage is rarely confined to one file.
+                store.remove_inventory().map(|()| store)
+            }
+            result => result,
+        }
+    }
+
     /// Opens an existing store in constant time and without a lock.
     pub fn open(file_system: Arc<dyn FileSystem>, directory: &Path) -> Result<Self> {
         Self::open_shared(share_directory(file_system, directory), directory)

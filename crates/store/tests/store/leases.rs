@@ -149,7 +149,7 @@ fn copy_of_the_store_does_not_take_its_holders_as_deleted() {
     collect(&process);
     let holder = Holder::open_moved(&process);
     assert!(holder.is_tree_readable());
-    assert_eq!(holder.check_lease(), LeaseStatus::Inherited);
+    assert_eq!(holder.check_lease(), LeaseStatus::StoreOverwritten);
 }
 
 #[test]

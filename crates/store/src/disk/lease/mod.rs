@@ -53,8 +53,11 @@ struct LeaseRecord {
 impl LeaseRecord {
     /// Returns whether neither a power loss nor a restore of the store can have dropped an update.
     fn is_complete(&self, boot_id: Option<u64>, fingerprint: Option<StoreFingerprint>) -> bool {
-        self.boot_id == boot_id
-            && self.store_fingerprint.zip(fingerprint).is_some_and(|(old, new)| new.matches(&old))
+        self.boot_id == boot_id && self.matches_store(fingerprint)
+    }
+
+    fn matches_store(&self, fingerprint: Option<StoreFingerprint>) -> bool {
+        self.store_fingerprint.zip(fingerprint).is_some_and(|(old, new)| new.matches(&old))
     }
 }
 
@@ -65,8 +68,7 @@ pub enum LeaseStatus {
     Valid,
     /// Call [`Lease::renew`].
     RenewalDue,
-    /// Call [`Lease::acquire`]. The lease has the roots, but is from another boot or another copy
-    /// of the store.
+    /// Call [`Lease::acquire`]. The lease has the roots, but is from another boot.
     Inherited,
     /// Check the chunks first, because no lease has all the roots.
     Absent,
@@ -97,12 +99,11 @@ impl<'a> Lease<'a> {
     ) -> Result<LeaseStatus> {
         let Some(record) = self.read()? else { return Ok(LeaseStatus::Absent) };
         let file_system = &self.store.shared.file_system;
-        let fingerprints = record.store_fingerprint.zip(store_fingerprint);
-        Ok(if fingerprints.is_some_and(|(old, new)| new.is_overwrite_of(&old)) {
+        Ok(if !record.matches_store(store_fingerprint) {
             LeaseStatus::StoreOverwritten
         } else if !roots.iter().all(|root| record.roots.contains(root)) {
             LeaseStatus::Absent
-        } else if !record.is_complete(file_system.get_boot_id(), store_fingerprint) {
+        } else if record.boot_id != file_system.get_boot_id() {
             LeaseStatus::Inherited
         } else if file_system.get_time().abs_diff(record.renewal_time) >= RENEWAL_INTERVAL {
             LeaseStatus::RenewalDue

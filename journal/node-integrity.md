@@ -57,3 +57,16 @@ of chunks that the checkpoint refers to.
 
 The root object of a checkpoint holds the tokens, so a node that loses it can serve nothing. It still
 rejoins, and a sole voter then needs a backup.
+
+## Damage to every kind of file
+
+A later check deleted, truncated and overwrote each kind of file under real processes. It found these faults:
+
+| Damage | Result | Cause and remedy |
+|---|---|---|
+| An input chunk of a committed switch, on every node | No database was served | The builder retried forever while the replay waited. Damage in a run that reuses nothing now counts as the migration's failure, which suspends the database |
+| The same before the switch | `push --upgrade` had not returned after 150 s | The same. The upgrade now fails in about 1 s |
+| A chunk on every node, then the manual's restore from a backup | The chunk stayed lost | The copy skipped all that the last checkpoint reaches. A restore now reads every chunk |
+| A segment of a backup | The next `backup` succeeded and could not be restored | It trusted the previous backup. It now reads it |
+| A zeroed `control` file on a sole voter | The node never served again | Its intact store was moved aside. The file has only hints, and is now rewritten |
+| A deleted `segments/` | The node never finished starting | Only a store without `control` got its directories |

@@ -1,8 +1,8 @@
 //! `backup` and `restore`: one database, with all of its branches and history, in a directory.
 //!
 //! The directory holds a chunk store and a state file that names the root of the last complete
-//! backup. A further backup copies only the difference, and an interrupted one leaves the previous
-//! one intact.
+//! backup. A further backup copies only what is new or damaged, and an interrupted one leaves the
+//! previous one intact.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -43,12 +43,13 @@ pub fn back_up_database(
 ) -> Result<DatabaseStatus> {
     let mut lease = client.get_backup()?;
     let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
-    let store = DiskStore::create(Arc::clone(&file_system), &directory.join(STORE_DIRECTORY))?;
+    let manifest_path = directory.join(MANIFEST_FILE);
+    let open = if manifest_path.exists() { DiskStore::open_for_repair } else { DiskStore::create };
+    let store = open(Arc::clone(&file_system), &directory.join(STORE_DIRECTORY))?;
     let Some(_lock) = store.lock_with_timeout("backup", Duration::ZERO)? else {
         let message = format!("another backup is writing to {}", directory.display());
         return Err(ServerError::create_unavailable(message));
     };
-    let manifest_path = directory.join(MANIFEST_FILE);
     let manifest = Manifest { database_id: lease.status.id }.to_record();
     let open_file = || StateFile::open(Arc::clone(&file_system), &manifest_path);
     let file = manifest_path.exists().then(open_file).transpose()?;
@@ -58,9 +59,8 @@ pub fn back_up_database(
         return Err(ServerError::refuse(ErrorCode::Usage, message));
     }
 
-    let complete_roots = previous.map(|previous| previous.references).unwrap_or_default();
-    let progress = Some(report_progress);
-    let options = CopyOptions { complete_roots: &complete_roots, progress, ..Default::default() };
+    // Nothing else reads a backup before it is needed, so the previous one is checked, not trusted.
+    let options = CopyOptions { progress: Some(report_progress), ..Default::default() };
     let mut attempt_count = 1;
     while let Err(error) = copy_missing_chunks(client, &store, &[lease.root], &options) {
         if error.get_code() != ErrorCode::Unavailable || attempt_count == MAX_ATTEMPT_COUNT {
@@ -74,7 +74,7 @@ pub fn back_up_database(
         Some(file) => drop(file.write(&[root], &manifest)?),
         None => drop(StateFile::create(file_system, &manifest_path, &[root], &manifest)?),
     }
-    if !complete_roots.is_empty() && store.should_collect_garbage()? {
+    if previous.is_some() && store.should_collect_garbage()? {
         let list_roots = || Ok(vec![root]);
         store
             .collect_garbage(&GcOptions { extra_roots: Some(&list_roots), ..Default::default() })?;

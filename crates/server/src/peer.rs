@@ -19,6 +19,7 @@ use crate::error::{Result, ServerError};
 use crate::pipeline::is_checkpoint_behind;
 use crate::service::{encode_failure, encode_reply};
 use crate::state::UpgradeId;
+use crate::storage::CopyScope;
 
 /// The limit of a call that the peer answers from memory.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
@@ -32,7 +33,7 @@ pub(crate) enum PeerRequest {
     /// Fails with `missing` if the first one is lost on every node.
     GetChunks(Vec<ChunkHash>),
     /// Copies what is reachable from `roots` from the node at `source`. Replies with `()`.
-    CopyChunks { roots: Vec<ChunkHash>, source: String },
+    CopyChunks { roots: Vec<ChunkHash>, source: String, scope: CopyScope },
     /// Replies with the contacts that the node has not handed over yet.
     TakeContacts,
     /// Replies with whether the node holds the upgrade's result durably.
@@ -123,14 +124,14 @@ impl Context {
     ///
     /// A follower fetches what it lacks anyway before it acknowledges an entry, but every later
     /// entry then waits too. A failure here only leaves the work to that moment.
-    pub async fn distribute_chunks(&self, roots: Vec<ChunkHash>) -> Result<()> {
+    pub async fn distribute_chunks(&self, roots: Vec<ChunkHash>, scope: CopyScope) -> Result<()> {
         if roots.is_empty() {
             return Ok(());
         }
         let members = self.cluster.list_other_members(&self.config.address)?;
         let mut remaining_count = count_quorum_peers(&members);
         let source = self.config.address.clone();
-        let request = Bytes::from(PeerRequest::CopyChunks { roots, source }.to_record());
+        let request = Bytes::from(PeerRequest::CopyChunks { roots, source, scope }.to_record());
         let start_copy = |Member { peer, is_voting }| {
             let request = request.clone();
             tokio::spawn(async move { peer.call(request, COPY_TIMEOUT).await.is_ok() && is_voting })
@@ -156,9 +157,9 @@ impl Context {
             PeerRequest::GetLocalChunks(hashes) => {
                 Ok(encode_reply(&self.read_local_chunks(&hashes)?))
             }
-            PeerRequest::CopyChunks { roots, source } => {
+            PeerRequest::CopyChunks { roots, source, scope } => {
                 let peer = self.cluster.get_node()?.get_peer(&source);
-                Ok(encode_reply(&self.storage.copy_chunks(&PeerFetcher(&peer), roots)?))
+                Ok(encode_reply(&self.storage.copy_chunks(&PeerFetcher(&peer), roots, scope)?))
             }
             PeerRequest::TakeContacts => Ok(encode_reply(&self.contacts.take_all())),
             PeerRequest::IsBuilt(id) => Ok(encode_reply(

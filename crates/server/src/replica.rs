@@ -23,6 +23,7 @@ use crate::peer::{ClusterHandle, PeerFetcher};
 use crate::state::{
     BranchLog, Command, LogId, Manifest, Proposal, State, Tokens, Upgrades, replay_command,
 };
+use crate::storage::CopyScope;
 
 /// A shorter batch of proposals is applied on the calling thread, which saves two thread switches.
 const POOLED_PAYLOAD_LENGTH: usize = 8 << 10;
@@ -221,7 +222,7 @@ impl Context {
 
     /// The source's failure to deliver a chunk says nothing about this node's state.
     fn fetch_roots(&self, roots: Vec<ChunkHash>, source: &Peer) -> Result<(), ApplicationError> {
-        let result = self.storage.copy_chunks(&PeerFetcher(source), roots);
+        let result = self.storage.copy_chunks(&PeerFetcher(source), roots, CopyScope::NewChunks);
         result.map_err(|error| ApplicationError::Transient(error.to_string()))
     }
 }

@@ -260,8 +260,15 @@ impl Exchange<'_> {
                 UpgradeState::Failed(failure) => {
                     let message =
                         format!("migration {next} failed on the remote: {}", failure.message);
-                    let hint = "run `anabranch migrate abort` and `anabranch pull`, correct the rows \
-                                with a commit, then migrate and push again";
+                    let hint = match failure.code {
+                        ErrorCode::Corrupt | ErrorCode::Missing => {
+                            "run `anabranch remote status`, repair the remote, then push again"
+                        }
+                        _ => {
+                            "run `anabranch migrate abort` and `anabranch pull`, correct the rows \
+                             with a commit, then migrate and push again"
+                        }
+                    };
                     return Err(Error::refuse_with_hint(failure.code, message, hint));
                 }
                 UpgradeState::Building(_) | UpgradeState::Absent => {

@@ -17,6 +17,7 @@ use super::PushRequest;
 use crate::context::Context;
 use crate::error::Result;
 use crate::state::State;
+use crate::storage::CopyScope;
 
 const MAX_WAITING_COUNT: usize = 256;
 const MAX_RUNNING_COUNT: usize = 4;
@@ -76,21 +77,25 @@ impl Context {
         let mut uploaded = list_roots(trees.collect());
         if !uploaded.is_empty() {
             let roots = uploaded.clone();
-            self.run_blocking(move |context| context.storage.adopt_upload(roots)).await?;
+            self.run_blocking(move |context| {
+                context.storage.adopt_upload(roots, CopyScope::NewChunks)
+            })
+            .await?;
         }
         for _ in 0..MAX_PASS_COUNT {
             let position = get_position(&state)?;
             let input = Arc::clone(&state);
             let prepare = self.run_blocking(move |context| context.prepare_push(&input, request));
             // Followers only store the upload. No entry names it before it has been validated.
-            let distribute = self.distribute_chunks(std::mem::take(&mut uploaded));
+            let distribute =
+                self.distribute_chunks(std::mem::take(&mut uploaded), CopyScope::NewChunks);
             let (preparation, distribution) = tokio::join!(prepare, distribute);
             distribution?;
             match preparation? {
                 Preparation::Decided(verdict) => return Ok(verdict),
                 Preparation::Ready(prepared, roots) => {
                     request = *prepared;
-                    self.distribute_chunks(roots).await?;
+                    self.distribute_chunks(roots, CopyScope::NewChunks).await?;
                 }
             }
             state = self.replica.get_successor(&state)?;

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::error::{Result, ServerError};
 use crate::pipeline::Round;
 use crate::state::{Command, Database, State};
-use crate::storage::LeasePurpose;
+use crate::storage::{CopyScope, LeasePurpose};
 
 /// Uploads are refused below this much free disk space, which the Raft log may need.
 const MIN_FREE_BYTES: u64 = 128 << 20;
@@ -131,11 +131,11 @@ impl Context {
         self.cluster.get_leadership()?;
         let _guard = self.storage.get_disk().begin_write()?;
         let load = move |context: &Context| {
-            context.storage.adopt_upload(vec![root])?;
+            context.storage.adopt_upload(vec![root], CopyScope::AllChunks)?;
             Database::load_backup(context.storage.get_nodes(), &root)
         };
         let restored = self.run_blocking(load).await?;
-        self.distribute_chunks(vec![root]).await?;
+        self.distribute_chunks(vec![root], CopyScope::AllChunks).await?;
         let change = move |round: &mut Round| {
             let list_tips = |database: &Database| -> Vec<_> {
                 database.branches.values().map(|log| log.branch.get_tip()).collect()

@@ -12,7 +12,6 @@ mod view;
 use std::path::Path;
 use std::sync::Arc;
 
-use anabranch_base::ErrorCode;
 use anabranch_history::History;
 use anabranch_protocol::{Failure, MAX_HASH_COUNT};
 use anabranch_store::{
@@ -21,6 +20,7 @@ use anabranch_store::{
 };
 use anabranch_tree::{BulkContext, NodeStore, Tree, VisitTrees, persist_trees};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 pub(crate) use self::damage::DamageRegistry;
 pub(crate) use self::leases::{LeasePurpose, Leases};
@@ -34,6 +34,15 @@ use crate::state::{DatabaseReference, State};
 /// One merge may hold this fraction of `request_memory_mib` in rows. Five merges can run at once, and
 /// each also has its rows encoded in tree nodes.
 const MERGE_MEMORY_DIVISOR: usize = 4;
+
+/// Which of the chunks under its roots a copy looks at.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum CopyScope {
+    /// Those that neither the checkpoint nor an earlier copy reaches.
+    NewChunks,
+    /// All of them, so that the copy also replaces what the node has lost.
+    AllChunks,
+}
 
 pub(crate) struct Storage {
     pub view: SharedView,
@@ -126,13 +135,18 @@ impl Storage {
 
     /// Makes the chunks under `roots` present and durable, and keeps them for the time of a lease.
     /// A chunk that `source` reports as missing is lost on every node, and is left out.
-    pub fn copy_chunks(&self, source: &dyn ChunkFetcher, roots: Vec<ChunkHash>) -> Result<()> {
+    pub fn copy_chunks(
+        &self,
+        source: &dyn ChunkFetcher,
+        roots: Vec<ChunkHash>,
+        scope: CopyScope,
+    ) -> Result<()> {
         let _guard = self.get_disk().begin_write()?;
         let mut complete_roots = self.leases.list_copied_roots();
         complete_roots.extend(*self.checkpoint_root.lock());
         let skip_missing = |hash| self.repairer.damage.add_lost_chunk(hash);
         let options = CopyOptions {
-            complete_roots: &complete_roots,
+            complete_roots: if scope == CopyScope::NewChunks { &complete_roots } else { &[] },
             skip_missing: Some(&skip_missing),
             ..CopyOptions::default()
         };
@@ -144,9 +158,9 @@ impl Storage {
 
     /// Like [`Storage::copy_chunks`] for chunks that a client has uploaded. Fails with the hashes
     /// of some absent chunks if the upload is incomplete.
-    pub fn adopt_upload(&self, roots: Vec<ChunkHash>) -> Result<()> {
+    pub fn adopt_upload(&self, roots: Vec<ChunkHash>, scope: CopyScope) -> Result<()> {
         let fetcher = MissingChunkRecorder::default();
-        let result = self.copy_chunks(&fetcher, roots);
+        let result = self.copy_chunks(&fetcher, roots, scope);
         let mut missing = fetcher.0.into_inner();
         missing.sort();
         missing.truncate(MAX_HASH_COUNT);
@@ -154,21 +168,11 @@ impl Storage {
     }
 }
 
-/// Opens or creates the store. One that cannot be opened is moved aside, so that the node finds its
-/// checkpoint missing and copies it from a peer.
+/// Opens or creates the store, and replaces whatever it has lost other than chunks.
 fn open_store(directory: &Path) -> Result<DiskStore> {
-    let create = || DiskStore::create(Arc::new(OsFileSystem), directory);
     // Opening writes nothing, so a node also starts on a full disk.
-    match DiskStore::open(Arc::new(OsFileSystem), directory).or_else(|_| create()) {
-        Err(error) if error.get_code() == ErrorCode::Corrupt => {
-            let destination =
-                directory.with_extension(format!("damaged-{}", rand::random::<u32>()));
-            tracing::error!(%error, ?destination, "moving the damaged chunk store aside");
-            std::fs::rename(directory, &destination).with_path("rename", directory)?;
-            Ok(create()?)
-        }
-        result => Ok(result?),
-    }
+    let open = |error| DiskStore::open(Arc::new(OsFileSystem), directory).or(Err(error));
+    Ok(DiskStore::open_for_repair(Arc::new(OsFileSystem), directory).or_else(open)?)
 }
 
 /// A source that has no chunk and records which ones it was asked for.

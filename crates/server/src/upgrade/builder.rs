@@ -59,6 +59,8 @@ pub(super) struct Builder {
     upgrade: PendingUpgrade,
     bulk: BulkContext,
     save_time: Instant,
+    /// Whether the result was discarded as damaged, and none has been built since.
+    is_rebuilding: bool,
 }
 
 impl Builder {
@@ -86,6 +88,7 @@ impl Builder {
             upgrade: upgrade.clone(),
             bulk,
             save_time: Instant::now(),
+            is_rebuilding: false,
         }
     }
 
@@ -125,11 +128,18 @@ impl Builder {
         let is_costly = plan.needs_recomputation() || result.is_err();
         match result {
             Ok(run) => {
+                self.is_rebuilding = false;
                 self.build.update_status(|status| (status.run, status.failure) = (Some(run), None))
             }
             Err(error) if is_damage(error.get_code()) => {
                 self.build.discard_result();
-                return Err(error);
+                if !std::mem::replace(&mut self.is_rebuilding, true) {
+                    return Err(error);
+                }
+                // A run that has reused nothing failed too, so the damage is in its input.
+                let message = format!("no node has all rows that the migration reads: {error}");
+                let failure = describe_failure(ServerError::refuse(error.get_code(), message));
+                self.build.update_status(|status| status.failure = Some((root, failure)));
             }
             Err(error) if error.is_local() => return Err(error),
             // A later commit may correct the rows, and the leader may have built on that one.

@@ -100,6 +100,22 @@ fn restore_root_hash(directory: &Path) -> Result<RootHash, ErrorCode> {
 }
 
 #[test]
+fn repeated_backup_replaces_what_its_directory_has_lost() {
+    let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let mut writer = create_tracker(&cluster);
+    writer.write(&format_bulk_insert(1, 20_000));
+    back_up_database(&writer.client, directory.path(), &|_| {}).unwrap();
+    for entry in std::fs::read_dir(directory.path().join("store/segments")).unwrap() {
+        let file = std::fs::File::options().write(true).open(entry.unwrap().path()).unwrap();
+        file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    }
+    std::fs::write(directory.path().join("store/control"), []).unwrap();
+    writer.write("DELETE FROM issues WHERE id = 1");
+    back_up_database(&writer.client, directory.path(), &|_| {}).unwrap();
+    assert_eq!(restore_root_hash(directory.path()), Ok(writer.compute_root_hash()));
+}
+
+#[test]
 fn interrupted_backup_keeps_the_previous_one_and_can_be_repeated() {
     let (cluster, parent) = (TestCluster::start(1), tempfile::tempdir().unwrap());
     let [empty, previous] = ["empty", "previous"].map(|name| parent.path().join(name));

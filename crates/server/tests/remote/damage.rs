@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_base::compute_hash;
-use anabranch_protocol::{ClientOptions, NodeDamage, PushVerdict, RemoteClient};
-use anabranch_server::Limits;
+use anabranch_protocol::{ClientOptions, NodeDamage, PushVerdict, RemoteClient, UpgradeState};
 use anabranch_server::testing::TestCluster;
+use anabranch_server::{Limits, back_up_database, restore_database};
 use anabranch_store::{Chunk, ChunkHash, ChunkStore, DiskStore, OsFileSystem};
 
 use crate::clone::TestClone;
@@ -17,6 +17,8 @@ use crate::faults::assert_node_has_head;
 use crate::operations::fetch_page;
 use crate::{DATABASE, SCHEMA, clone_tracker, create_tracker, format_bulk_insert, wait_until};
 
+const MIGRATION: &str = "UPDATE issues SET title = 'migrated ' || id;";
+const COUNT_MIGRATED_ROWS: &str = "SELECT count(*) FROM issues WHERE title = 'migrated ' || id";
 const EDIT_MARKED_ROW: &str = "UPDATE issues SET views = views + 1 WHERE id = 7000";
 
 /// Returns a text that no compression shortens.
@@ -274,7 +276,6 @@ fn sole_voter_rebuilds_a_damaged_write_index() {
 
 #[test]
 fn sole_voter_recomputes_a_damaged_result_of_a_staged_migration() {
-    const MIGRATION: &str = "UPDATE issues SET title = 'migrated ' || id;";
     let (mut cluster, mut clone, mut other) = start_cluster(1, 8);
     clone.request_upgrade(MIGRATION, false).unwrap();
     write_until_checkpoints(&cluster, &mut other);
@@ -282,7 +283,80 @@ fn sole_voter_recomputes_a_damaged_result_of_a_staged_migration() {
     find_chunks(&cluster, 0, b"migrated 7001").iter().for_each(StoredChunk::flip_byte);
     cluster.start_node(0);
     clone.upgrade(MIGRATION);
-    let query = "SELECT count(*) FROM issues WHERE title = 'migrated ' || id";
-    assert_eq!(clone_tracker(&cluster).query_integer(query), 20_000);
+    assert_eq!(clone_tracker(&cluster).query_integer(COUNT_MIGRATED_ROWS), 20_000);
     assert_eq!(wait_for_scrub(&cluster, 0), NodeDamage::default());
+}
+
+#[test]
+fn sole_voter_keeps_its_chunks_when_the_control_file_is_damaged() {
+    let (mut cluster, clone, _) = start_cluster(1, 8);
+    cluster.stop_node(0);
+    let directory = cluster.get_report().nodes[0].data_directory.join("store");
+    std::fs::write(directory.join("control"), [0; 512]).unwrap();
+    cluster.start_node(0);
+    assert_node_has_head(&cluster, 0, &clone);
+}
+
+#[test]
+fn node_restores_the_deleted_directories_of_its_store() {
+    let (mut cluster, clone, _) = start_cluster(3, 8);
+    cluster.stop_node(0);
+    let directory = cluster.get_report().nodes[0].data_directory.join("store");
+    for name in ["segments", "references", "pins", "retained"] {
+        std::fs::remove_dir_all(directory.join(name)).unwrap();
+    }
+    cluster.start_node(0);
+    assert_node_has_head(&cluster, 0, &clone);
+    wait_until("a collection succeeds", || cluster.get_node(0).collect_garbage().is_ok());
+}
+
+/// Restarts all nodes without the chunks that contain one of `needles`, and returns their copies.
+fn lose_chunks(cluster: &mut TestCluster, needles: &[&str]) -> Vec<StoredChunk> {
+    let (indexes, mut damaged) = (0..cluster.get_report().nodes.len(), Vec::new());
+    for index in indexes.clone() {
+        cluster.stop_node(index);
+        damaged.extend(needles.iter().flat_map(|it| find_chunks(cluster, index, it.as_bytes())));
+    }
+    damaged.iter().for_each(StoredChunk::flip_byte);
+    indexes.for_each(|index| cluster.start_node(index));
+    damaged
+}
+
+#[test]
+fn restore_replaces_a_chunk_that_every_node_has_lost() {
+    let (mut cluster, clone, _) = start_cluster(3, 200);
+    let directory = tempfile::tempdir().unwrap();
+    let id = back_up_database(&clone.client, directory.path(), &|_| {}).unwrap().id;
+    lose_chunks(&mut cluster, &["issue 7001"]);
+    clone.client.delete_database(id).unwrap();
+    restore_database(directory.path(), &clone.client).unwrap();
+    let query = "SELECT id FROM issues WHERE title || '' = 'issue 7001'";
+    assert_eq!(clone_tracker(&cluster).query_integer(query), 7001);
+}
+
+#[test]
+fn upgrade_that_needs_a_lost_chunk_fails_and_can_be_repeated() {
+    let (mut cluster, mut clone, _) = start_cluster(1, 8);
+    let damaged = lose_chunks(&mut cluster, &["issue 7001"]);
+    let error = match clone.request_upgrade(MIGRATION, true).unwrap() {
+        UpgradeState::Failed(failure) => failure.message,
+        state => panic!("expected a failure, got {state:?}"),
+    };
+    assert!(damaged.iter().any(|it| error.contains(&it.chunk.hash().to_string())), "{error}");
+
+    damaged.iter().for_each(StoredChunk::flip_byte);
+    clone.upgrade(MIGRATION);
+    assert_eq!(clone_tracker(&cluster).query_integer(COUNT_MIGRATED_ROWS), 20_000);
+}
+
+#[test]
+fn switch_that_cannot_be_replayed_suspends_only_its_database() {
+    let (mut cluster, mut clone, mut other) = start_cluster(1, 200);
+    clone.upgrade(MIGRATION);
+    let damaged = lose_chunks(&mut cluster, &["issue 7001", "migrated 7001"]);
+    other.write("UPDATE issues SET title = 'served' WHERE id = 1");
+    assert_eq!(read_metric(&cluster, 0, "suspended_databases"), 1);
+
+    damaged.iter().for_each(StoredChunk::flip_byte);
+    assert_eq!(clone_tracker(&cluster).query_integer(COUNT_MIGRATED_ROWS), 20_000);
 }

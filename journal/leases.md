@@ -65,6 +65,8 @@ which mixed `cp`, `tar`, `mv`, `gc`, commits and migrations, 10 ended with `miss
 | A copy that 0.1.0 wrote | It has no sentinel, so none was overwritten | The fingerprint is that of `coordination`, which every release creates |
 | The same, with a clone on another mount | Its old path pin came back and was trusted | Such a pin counts only for a state of version 1 |
 
+A store inside a clone had no such record at all, although restoring the clone in place overwrites it. It now has one.
+
 Verifying every copy in full would be simpler, but each start of a container would then read its whole store. Attributes cannot
 show a mixture that was copied again before its first use, or a restore that skips the empty file. Those need `verify --repair`.
 

@@ -45,12 +45,13 @@ pub(crate) fn register_clone(
         LeaseStatus::RenewalDue => {
             return Ok(Lease::new(&stores.shared, state_file).renew().map(|()| stored)?);
         }
-        LeaseStatus::Inherited => {}
+        // Restoring a clone in place also overwrites a store that is inside it.
+        LeaseStatus::Inherited if stores.shared.find_unverified_fingerprint()?.is_none() => {}
         // Beside a converted state, such a pin has come back with an old copy of the store.
         LeaseStatus::Absent
             if matches!(state.location, Location::Inode(_))
                 && stores.shared.has_version_1_pin(state_file)? => {}
-        LeaseStatus::Absent | LeaseStatus::StoreOverwritten => {
+        LeaseStatus::Inherited | LeaseStatus::Absent | LeaseStatus::StoreOverwritten => {
             // If the clone is where it was, then it is the store that has changed.
             if status == LeaseStatus::Absent && state.location.matches(&lock.fingerprints.clone)
                 || stores.shared.find_unverified_fingerprint()?.is_some()
@@ -80,7 +81,10 @@ pub(crate) fn register_complete_clone(repository: &Repository, lock: &CloneLock)
     match stores.private {
         Some(_) => Lease::new(&stores.shared, state_file)
             .acquire(&old_state.list_shared_roots(), &encode(&get_leased_version(&old_state)))?,
-        None => stores.shared.register_pin(PIN_ID, state_file)?,
+        None => {
+            stores.shared.create_fingerprint()?;
+            stores.shared.register_pin(PIN_ID, state_file)?;
+        }
     }
     stores.shared.remove_version_1_pins(state_file)?;
     repository.get_cache().forget_fingerprints();

@@ -91,25 +91,32 @@ impl DiskStore {
         paths.iter().filter(|other| **other != path).try_for_each(|other| self.remove_file(other))
     }
 
-    /// Durably creates the fingerprint's file and the sentinel unless they exist, and records a new
-    /// or copied store as verified.
-    pub(super) fn create_fingerprint(&self) -> Result<Option<StoreFingerprint>> {
-        let file_system = &*self.shared.file_system;
-        if self.read_fingerprint()?.is_none() {
-            let path = self.directory().join(POLLED_LOCK_FILE_NAME);
-            file_system.open(&path, OpenMode::OpenOrCreate).with_path("create", &path)?;
+    /// Durably creates the fingerprint's file unless it exists, and records a new or copied store as
+    /// verified.
+    pub fn create_fingerprint(&self) -> Result<Option<StoreFingerprint>> {
+        let is_new = self.read_fingerprint()?.is_none();
+        // An overlay mount changes the attributes of a file when it is first opened for writing.
+        let path = self.directory().join(POLLED_LOCK_FILE_NAME);
+        self.shared.file_system.open(&path, OpenMode::OpenOrCreate).with_path("open", &path)?;
+        if is_new {
             self.sync_subdirectory("")?;
         }
         let fingerprint = self.read_fingerprint()?;
         if let (Some(fingerprint), None) = (fingerprint, self.find_unverified_fingerprint()?) {
             self.write_verified_fingerprint(fingerprint)?;
         }
+        Ok(fingerprint)
+    }
+
+    /// Durably creates the sentinel unless it exists.
+    pub(super) fn create_sentinel(&self) -> Result<()> {
+        let file_system = &*self.shared.file_system;
         let path = self.get_sentinel_path();
         if self.get_optional_metadata(&path)?.is_none() {
             let result = create_file_atomically(file_system, &path, &[(0, &encode_sentinel())]);
             ignore_kind(ErrorKind::AlreadyExists, result).with_path("create", &path)?;
         }
-        self.sync_subdirectory(PINS_DIRECTORY).map(|()| fingerprint)
+        self.sync_subdirectory(PINS_DIRECTORY)
     }
 
     fn create_verification(&self, fingerprint: StoreFingerprint) -> Result<Verification> {

@@ -117,6 +117,7 @@ impl<'a> Lease<'a> {
     pub fn acquire(self, roots: &[ChunkHash], payload: &[u8]) -> Result<()> {
         let (file_system, path) = (&self.store.shared.file_system, self.get_path());
         let store_fingerprint = self.store.create_fingerprint()?;
+        self.store.create_sentinel()?;
         create_leases_directory(self.store)?;
         // A dead link of an earlier holder must not count for this one.
         remove_auxiliary_files(self.store, &path)?;

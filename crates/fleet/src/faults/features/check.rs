@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use super::history::{History, IMPORT_ROW_COUNT, LoggedCommit, Read, Write, WriteKind};
+use super::history::{
+    History, IMPORT_ROW_COUNT, LoggedCommit, Read, ResolvedLabel, Write, WriteKind,
+};
 use crate::check::verdict::{Promise, Verdict};
 
 pub fn check_history(history: &History, verdict: &mut Verdict) {
@@ -91,7 +93,18 @@ fn check_cells(
     check_equal!(Resolutions, snapshot.counter, iter_writes(WriteKind::Increment).count() as u64);
     let mut labels = iter_writes(WriteKind::Label).map(|write| &write.name);
     let written_label = labels.clone().find(|&name| Some(name) == snapshot.label.as_ref());
-    let expected_label = read.resolved_label.as_ref().or(written_label).or(labels.next());
+    let resolved_label =
+        read.resolved_label.as_ref().map(|ResolvedLabel { name, theirs_version }| {
+            // `--theirs` only retracts our write, so their later writes at a newer version stand.
+            let successors = iter_writes(WriteKind::Label).filter(|write| {
+                let versions = theirs_version.zip(log.get(write.name.as_str()));
+                write.ancestors.contains(name)
+                    && versions.is_some_and(|(version, commit)| commit.schema_version > version)
+            });
+            let mut names = successors.map(|write| &write.name);
+            names.clone().find(|&name| Some(name) == written_label).or(names.next()).unwrap_or(name)
+        });
+    let expected_label = resolved_label.or(written_label).or(labels.next());
     check_equal!(Resolutions, snapshot.label.as_ref(), expected_label);
 
     let get_ticket = |write: &&Write| match write.kind {
@@ -145,7 +158,12 @@ mod tests {
                 is_discarded: name == "lost",
             });
             let (time, id, message) = (index.to_string(), String::new(), name.to_owned());
-            history.log.extend((name != "lost").then_some(LoggedCommit { time, id, message }));
+            history.log.extend((name != "lost").then_some(LoggedCommit {
+                time,
+                id,
+                message,
+                schema_version: 2,
+            }));
         }
         let snapshot = Snapshot {
             names: history.writes[..4].iter().map(|write| write.name.clone()).collect(),
@@ -188,9 +206,18 @@ mod tests {
         for (promise, corrupt) in corruptions {
             assert_violates(&[promise], |it| corrupt(&mut it.reads[0].snapshot));
         }
-        assert_violates(&[Promise::Resolutions], |it| {
-            it.reads[0].resolved_label = Some("other".to_owned());
-        });
+        let resolve = |name: &'static str, theirs_version| {
+            move |it: &mut History| {
+                it.reads[0].resolved_label =
+                    Some(ResolvedLabel { name: name.to_owned(), theirs_version });
+            }
+        };
+        assert_violates(&[], resolve("import", Some(1)));
+        for (name, version) in
+            [("other", None), ("other", Some(1)), ("import", None), ("import", Some(2))]
+        {
+            assert_violates(&[Promise::Resolutions], resolve(name, version));
+        }
         assert_violates(&[Promise::EqualRoots], |it| it.reads[1].root_hash.push('x'));
     }
 

@@ -119,10 +119,17 @@ pub struct Read {
     /// The writes that the clone had committed, merged or read on this branch.
     pub required_names: BTreeSet<String>,
     /// The label that a resolution chose just before this read.
-    pub resolved_label: Option<String>,
+    pub resolved_label: Option<ResolvedLabel>,
     pub schema_version: u32,
     pub root_hash: String,
     pub snapshot: Snapshot,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ResolvedLabel {
+    pub name: String,
+    /// The schema version of the conflict, if `--theirs` resolved it.
+    pub theirs_version: Option<u64>,
 }
 
 /// The fields are in the order in which `MERGE LATEST` compares commits.
@@ -132,6 +139,7 @@ pub struct LoggedCommit {
     pub time: String,
     pub id: String,
     pub message: String,
+    pub schema_version: u64,
 }
 
 #[derive(Default, Serialize)]

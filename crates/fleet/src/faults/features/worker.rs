@@ -10,7 +10,8 @@ use serde_json::Value;
 
 use super::FeatureWorkload;
 use super::history::{
-    History, IMPORT_ROW_COUNT, LoggedCommit, READ_QUERY, Read, Snapshot, Write, WriteKind,
+    History, IMPORT_ROW_COUNT, LoggedCommit, READ_QUERY, Read, ResolvedLabel, Snapshot, Write,
+    WriteKind,
 };
 use crate::faults::retrying_client::RetryingClient;
 use crate::product::{convert_path, get_first_cell};
@@ -158,7 +159,7 @@ impl<'a> Worker<'a> {
         Ok(Vec::deserialize(&self.client.execute_command(&["log"])?["commits"])?)
     }
 
-    fn read_snapshot(&mut self, resolved_label: Option<String>) -> Result<()> {
+    fn read_snapshot(&mut self, resolved_label: Option<ResolvedLabel>) -> Result<()> {
         let status = Status::deserialize(self.client.execute_command(&["status"])?)?;
         let output = self.client.execute_command(&["sql", READ_QUERY])?;
         let cell = get_first_cell(&output).and_then(Value::as_str);
@@ -342,7 +343,10 @@ impl<'a> Worker<'a> {
             let arguments = match conflict["table"].as_str() {
                 Some("counters") => ["resolve", "--sql", RECOUNT_SQL],
                 Some("labels") => {
-                    resolved_label = conflict[side]["label"].as_str().map(str::to_owned);
+                    let theirs_version =
+                        conflict["schema_version"].as_u64().filter(|_| side == "theirs");
+                    let name = conflict[side]["label"].as_str().map(str::to_owned);
+                    resolved_label = name.map(|name| ResolvedLabel { name, theirs_version });
                     ["resolve", option, "labels"]
                 }
                 _ => bail!("false conflict: {conflict}"),

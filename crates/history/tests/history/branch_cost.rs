@@ -148,3 +148,24 @@ fn entry_of_one_merge_grows_with_the_number_of_commits() {
     });
     assert!(long < short * 9 / 2, "{long} bytes for 4 times the commits of {short} bytes");
 }
+
+#[test]
+fn rewinding_gives_the_same_index_by_removing_and_by_copying_records() {
+    let mut fleet = Fleet::new();
+    let mut topic = fleet.main.execute("UPDATE t SET n = n + 1 WHERE id = 1");
+    let mut states = Vec::new();
+    for commits in fleet.run_round().chunks(6) {
+        states.push(topic.branch.clone());
+        topic.branch = merge(&topic.history, &topic.branch, commits, &[]).branch;
+    }
+    let nodes = topic.history.get_nodes();
+    let index = WriteIndex::from(WriteIndex::rebuild(nodes, &topic.branch).unwrap());
+    for expected in states {
+        let entry_index = expected.get_tip().index;
+        let branch = topic.history.rewind(&topic.branch, entry_index).unwrap();
+        assert_eq!(branch.to_record(), expected.to_record());
+        let rewound = index.rewind(nodes, &topic.branch, entry_index).unwrap();
+        let rebuilt = WriteIndex::rebuild(nodes, &expected).unwrap();
+        assert_eq!(rewound.get_stored().to_record(), rebuilt.to_record());
+    }
+}

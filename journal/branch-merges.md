@@ -1,0 +1,64 @@
+# Merging a busy branch in linear time
+
+## Problem
+
+Merging 4,800 commits of `main` into a branch took 641 MiB, ten times the memory of 1,200. Twelve minutes of the fleet
+could not be merged at all.
+
+A merge copies each entry of the other log as its commits and a header. A commit's ancestors are stored as a prefix,
+ranges, and one pair for each chain of commits. The second commit of every sync added a pair, its header inherited it,
+and every later commit inherited all pairs from its header.
+
+## The ancestors of a copied commit
+
+The options were compared on paper, and only the last was built.
+
+| Option | Result |
+|---|---|
+| Drop a pair once a range covers its chain | One merge is linear. But each merge leaves a gap for the branch's own commits, so after m merges every commit has m ranges |
+| Make the whole copied log one chain | A clone that pushes n times without pulling needs n ranges again |
+| Let a commit refer to its header's set | The ancestor test would read storage, in every caller |
+| **A second membership: the chain of the log's headers is the *source* of their commits** | One pair covers the copy up to any header, whatever lies in between |
+
+The source is stored in the upper half of an integer that used to have 64 bits. Entries and index records without a
+source keep their bytes, so no ID changes. A header that the other log had itself copied from a third uses ranges,
+because a commit has only one source. Headers are untrusted, so a property test compares the stored sets with the
+transitive closure, for forged headers and for copies that stop in the middle of an entry.
+
+## Looking back to the fork
+
+A copied commit has seen none of the branch's own commits, so its merge reads each row's writes back to the fork. Nearly
+all of those are earlier copies. That made each batch of a push, and each repeated merge, slower than the last.
+
+| Change | Effect |
+|---|---|
+| The search for the merge base stops at the last copied header | A repeated merge lists only new entries |
+| A lookup names the copies that its commits have seen, and the node's index seeks past them | The 16th merge of 100 commits visits 216 records instead of 3,101 |
+| The log stores an excerpt beside an entry that is mostly a copy, with the records of its other commits | A clone reads 76 kB for the 2nd such merge and 88 kB for the 30th, where the earlier entries have 725 kB |
+| The late commits of the log are listed once for a merge, and a row's deletes once for the row | Both were listed for each incoming commit or write. Not measured apart |
+
+Each merge still reads the branch's own commits since the fork, about 350 bytes for each earlier merge in that test.
+
+Pushing a branch first creates it at the fork, which rewinds the write index. Removing records one batch at a time
+rewrites most leaves for each batch. When more than a sixteenth of the log goes, the remaining records are copied
+instead. That was not measured apart either.
+
+## Results
+
+[docs/performance.md](../docs/performance.md#branch-merges) has the figures of `fleet branches`. An earlier build, without
+the [throttle](node-memory.md), gave these CPU seconds for 30,000, 120,000 and 480,000 commits: 4.6, 14 and 47 for the
+merge, 12, 89 and 450 for the push on the nodes, and 2.7, 12 and 58 for merging back. The load average was 60 to 180 on
+32 cores during both series. Two connections sent the syncs, so there were 206,000 entries for 240,000 syncs.
+
+The nodes' CPU time for each pushed commit is not flat: 0.52, 0.67 and 0.85 ms for the three sizes. The counts of records
+and bytes in the tests are. A profile of the largest push has no function of the merge above 1%; the time goes to comparing,
+compressing and hashing tree nodes. The likely cause is that the trees and the index, whose keys are random, grow during the
+push, so that a batch rewrites more leaves. That was not confirmed.
+
+With every commit writing one row, a merge of 16,000 commits took 2.5 to 3.8 times the CPU time of 4,000. That held with a
+bulk commit to the same table, with a rekey and a late commit, and with a conflict resolved for either side.
+
+## What remains
+
+A clone needs about 8 kB for each commit of one merge. After a late commit, lookups at older versions do not skip copies, so
+a repeated merge on a clone reads the earlier copies again.

@@ -38,7 +38,8 @@ entry decodes all of it, until the backlog has been pushed and pulled.
 An amendment goes into the first part after its target. A superseding write is repeated after each batch that writes
 its row, which is harmless except for `MERGE SUM` increments; those stay in the final commit alone. The parts are
 hidden commits of the kind that carries changes through a migration. The first version forgot the commits that
-separate rows with equal content keys, which also follow the whole backlog.
+separate rows with equal content keys, which also follow the whole backlog. The second repeated their retractions in
+parts that those commits did not descend from. Such a retraction counts as a revert, and a test lost the moved row.
 
 One case remains. If a commit causes a conflict and an ordinary commit more than 64 MiB later removes it, the user is
 shown the conflict and has to resolve it.

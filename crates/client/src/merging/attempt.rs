@@ -13,7 +13,7 @@ use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
 
-use super::partial_resolutions::insert_partial_resolutions;
+use super::partial_resolutions::{append_separating_commits, insert_partial_resolutions};
 use super::source_log::SourceLog;
 use super::stop::Stop;
 use super::{MergeReport, MergeSource, Merging, Side};
@@ -360,13 +360,7 @@ impl Merging<'_> {
     }
 
     /// Adds to `commits` their descendant that holds the resolution of `stage`, and returns it.
-    /// `commits` end with `separating`.
-    fn add_own_commit(
-        &self,
-        stage: &Stage,
-        commits: &mut Vec<Commit>,
-        separating: &[Commit],
-    ) -> Result<Commit> {
+    fn add_own_commit(&self, stage: &Stage, commits: &mut Vec<Commit>) -> Result<Commit> {
         let head = self.update.get_head();
         let header = self.signature.describe_commit(head, stage.kind, &stage.message);
         let mut content = self.resolutions[stage.index].to_commit_content(header);
@@ -383,14 +377,7 @@ impl Merging<'_> {
         };
         if stage.kind == CommitKind::Regular {
             let history = self.update.get_history();
-            insert_partial_resolutions(
-                history,
-                head,
-                commits,
-                separating,
-                &mut content,
-                &stage.start_parents,
-            )?;
+            insert_partial_resolutions(history, head, commits, &mut content, &stage.start_parents)?;
         }
         Ok(commits.push_mut(Commit::new(content)).clone())
     }
@@ -422,7 +409,7 @@ impl Merging<'_> {
         let merged_commit_count = commits.iter().filter(|it| it.is_visible()).count() as u64;
         let resolution = &self.resolutions[stage.index];
         let has_input = !commits.is_empty() || !stage.upgrades.is_empty();
-        let mut needs_commit = has_input && (stage.needs_commit || !resolution.is_empty());
+        let needs_commit = has_input && (stage.needs_commit || !resolution.is_empty());
         let separation = SeparationOptions {
             branch_parents: stage.start_parents.clone(),
             kind: stage.kind,
@@ -445,19 +432,21 @@ impl Merging<'_> {
         // Separating commits precede the stage's own commit, which can amend them. That takes
         // another merge, so it is done only if there can be any.
         let mut separates_first = self.affects_content_keys(resolution)?;
-        let mut separating = Vec::new();
+        let mut separating_ids = Vec::new();
         let (outcome, own_commit) = loop {
             if separates_first {
-                separating = merge_commits(&commits)?.1;
+                let (head, added) = (self.update.get_head(), merge_commits(&commits)?.1);
+                let parents = &stage.start_parents;
+                separating_ids =
+                    append_separating_commits(history, head, &mut commits, &added, parents)?;
             }
-            let mut extended = [&commits[..], &separating].concat();
-            let add_own_commit = || self.add_own_commit(stage, &mut extended, &separating);
-            let own_commit = needs_commit.then(add_own_commit).transpose()?;
+            let mut extended = commits.clone();
+            let own_commit =
+                needs_commit.then(|| self.add_own_commit(stage, &mut extended)).transpose()?;
             let (outcome, added) = merge_commits(&extended)?;
-            // Only the parts of an own commit can separate the rows of an earlier batch.
-            needs_commit |= !added.is_empty() && count_batch_commits(&commits) < commits.len();
-            if added.is_empty() || !needs_commit || separates_first {
-                separating.extend_from_slice(&added);
+            let is_one_batch = || count_batch_commits(&commits) == commits.len();
+            if added.is_empty() || separates_first || (!needs_commit && is_one_batch()) {
+                separating_ids.extend(added.iter().map(Commit::id));
                 commits = [extended, added].concat();
                 break (outcome, own_commit);
             }
@@ -483,7 +472,7 @@ impl Merging<'_> {
             conflicts,
             start: stage.start.clone(),
             timeline,
-            separating_commits: separating.iter().map(Commit::id).collect(),
+            separating_commits: separating_ids,
             commits,
             upgrades: stage.upgrades.to_vec(),
             resolving_commit,

@@ -4,11 +4,11 @@
 //! the last commit resolves. Each batch is therefore followed by the part of the resolution that
 //! concerns it. The parts are not listed in the log, and count as parts of the resolving commit.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use anabranch_history::{
-    Amendment, Branch, Changeset, Commit, CommitContent, CommitKind, History, Parent, RowDelta,
-    TableWrites,
+    Amendment, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, History, Parent,
+    RowDelta, TableWrites,
 };
 use anabranch_table::{MergeRule, Schema};
 
@@ -16,23 +16,19 @@ use crate::Result;
 use crate::sync::{count_batch_commits, find_tips};
 
 /// Inserts the parts of `resolution` into `commits`, and makes them its parents. `start_parents`
-/// cover the branch that `commits` are merged into, and `head` has all of their schemas. The
-/// parts also repeat the amendments of the `separating` commits, with which `commits` end.
+/// cover the branch that `commits` are merged into, and `head` has all of their schemas.
 pub(super) fn insert_partial_resolutions(
     history: &History,
     head: &Branch,
     commits: &mut Vec<Commit>,
-    separating: &[Commit],
     resolution: &mut CommitContent,
     start_parents: &[Parent],
 ) -> Result<()> {
-    if separating.is_empty()
-        && resolution.list_affected_changesets().next().is_none()
+    if resolution.list_affected_changesets().next().is_none()
         && resolution.accepted_consequences.is_empty()
     {
         return Ok(());
     }
-    let mut separations: Vec<_> = separating.iter().flat_map(|it| it.amendments.clone()).collect();
     let incoming = std::mem::take(commits);
     let mut later_ids: HashSet<_> = incoming.iter().map(Commit::id).collect();
     let (mut rest, mut uncovered_index) = (&incoming[..], 0);
@@ -45,8 +41,7 @@ pub(super) fn insert_partial_resolutions(
         batch.iter().for_each(|commit| _ = later_ids.remove(&commit.id()));
         // An amendment holds for good. A write supersedes only its ancestors, so it is repeated.
         let is_due = |amendment: &mut Amendment| !later_ids.contains(&amendment.target);
-        let amendments =
-            resolution.amendments.extract_if(.., is_due).chain(separations.extract_if(.., is_due));
+        let amendments = resolution.amendments.extract_if(.., is_due);
         let mut part = CommitContent {
             kind: CommitKind::Carried,
             amendments: amendments.collect(),
@@ -70,6 +65,44 @@ pub(super) fn insert_partial_resolutions(
         uncovered_index = commits.len();
         resolution.parents.push(commits.push_mut(Commit::new(part)).to_parent());
     }
+}
+
+/// Appends `separating` to `commits`, and repeats their amendments after the batches that need them.
+/// Returns the IDs of all added commits. Equal arguments give equal IDs, so a resolution can name them.
+pub(super) fn append_separating_commits(
+    history: &History,
+    head: &Branch,
+    commits: &mut Vec<Commit>,
+    separating: &[Commit],
+    start_parents: &[Parent],
+) -> Result<Vec<CommitId>> {
+    let Some(first) = separating.first() else { return Ok(Vec::new()) };
+    let mut new_ids: HashMap<_, _> = separating.iter().map(|it| (it.id(), it.id())).collect();
+    let amendments = separating.iter().flat_map(|commit| &commit.amendments);
+    let mut early = CommitContent {
+        amendments: amendments.filter(|it| !new_ids.contains_key(&it.target)).cloned().collect(),
+        author: first.author.clone(),
+        time: first.time,
+        ..CommitContent::default()
+    };
+    if first.kind == CommitKind::Regular {
+        insert_partial_resolutions(history, head, commits, &mut early, start_parents)?;
+    }
+    // A retraction that is concurrent with the copy of its row counts as a revert, and removes the
+    // copy. The separating commits must therefore descend from the parts.
+    for commit in separating {
+        let mut content = CommitContent::clone(commit);
+        let parent_ids = content.parents.iter_mut().filter_map(|parent| match parent {
+            Parent::Commit(id) => Some(id),
+            Parent::Entry(_) => None,
+        });
+        for id in parent_ids.chain(content.amendments.iter_mut().map(|it| &mut it.target)) {
+            *id = new_ids.get(id).copied().unwrap_or(*id);
+        }
+        content.parents.extend(&early.parents);
+        new_ids.insert(commit.id(), commits.push_mut(Commit::new(content)).id());
+    }
+    Ok(early.parents.iter().map(Parent::get_id).chain(new_ids.into_values()).collect())
 }
 
 /// Returns the writes of `changesets` to the rows that `batch` may affect.

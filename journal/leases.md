@@ -63,7 +63,7 @@ which mixed `cp`, `tar`, `mv`, `gc`, commits and migrations, 10 ended with `miss
 | `tar` over the store | It gives each file a new inode | The record also names the inode of `segments/`, which `tar` keeps |
 | `cp` over a store that was itself a copy | The old record, with its foreign inode, replaced the current one | A record is named by its hash, so two records show a mixture |
 | A copy that 0.1.0 wrote | It has no sentinel, so none was overwritten | The fingerprint is that of `coordination`, which every release creates |
-| The same, with a clone on another mount | Its old path pin came back and was trusted | Such a pin counts only for a state of version 1 |
+| The same, with a clone on another mount | Its old path pin came back and was trusted | A clone without a lease always checks its chunks |
 
 A store inside a clone had no such record at all, although restoring the clone in place overwrites it. It now has one.
 

@@ -159,6 +159,21 @@ fn a_node_replays_its_log_and_takes_the_pending_work_of_every_clone() {
 }
 
 #[test]
+fn a_pinned_clone_downloads_what_its_store_lacks_at_its_first_use() {
+    for fixture in Fixture::unpack_all() {
+        let (url, _node) = fixture.start_node();
+        fixture
+            .sandbox
+            .run_shell("rm host/store/segments/* host/store/references/*")
+            .expect_success();
+        let clone = fixture.sandbox.get_clone("old");
+        clone.run_json(&["remote", "set-url", "origin", &url]);
+        assert_eq!(query_csv(&clone, EVENTS_QUERY), "old,1\nviewed,300");
+        fixture.verify_clone("old");
+    }
+}
+
+#[test]
 fn a_claim_in_doubt_keeps_its_guard() {
     for fixture in Fixture::unpack_all() {
         let (url, _node) = fixture.start_node();

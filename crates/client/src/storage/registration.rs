@@ -14,7 +14,7 @@ use anabranch_table::SchemaVersion;
 
 use super::cache::Fingerprints;
 use super::identity::relocate_clone;
-use super::{CloneLock, CloneState, Fingerprint, Location, Stores};
+use super::{CloneLock, CloneState, Fingerprint, Stores};
 use crate::maintenance::{has_shared_chunks, rebuild_branches, remove_damaged_caches};
 use crate::{Repository, Result};
 
@@ -47,10 +47,6 @@ pub(crate) fn register_clone(
         }
         // Restoring a clone in place also overwrites a store that is inside it.
         LeaseStatus::Inherited if stores.shared.find_unverified_fingerprint()?.is_none() => {}
-        // Beside a converted state, such a pin has come back with an old copy of the store.
-        LeaseStatus::Absent
-            if matches!(state.location, Location::Inode(_))
-                && stores.shared.has_version_1_pin(state_file)? => {}
         LeaseStatus::Inherited | LeaseStatus::Absent | LeaseStatus::StoreOverwritten => {
             // If the clone is where it was, then it is the store that has changed.
             if status == LeaseStatus::Absent && state.location.matches(&lock.fingerprints.clone)

@@ -44,6 +44,4 @@ later adds only what was skipped. Retracting the copies would conflict with ever
 
 - `ours` on a late edit that moves a rekeyed parent stops if the other side added a child. Nothing repoints the child.
 - A migration reports at most 1,000 failing rows, so resolving more takes one merge for each thousand.
-- A retraction can make the remote evaluate a `LATEST` cell again after the version of an inherited write was retired.
-  That write's time is gone, which is the likely cause of a false conflict (`ANABRANCH_HISTORY_SEEDS=10864..10865`).
 - Each written row costs one more lookup, for its amendments. That cost was not measured.

@@ -211,13 +211,7 @@ pub fn sync_branch(user: &mut User, state: &mut RemoteState) -> Result<(), Strin
     let committed = Contents::read(connection, &mut user.record.names_by_key)?.receipts;
     match branch.as_str() {
         MAIN => state.acknowledged.extend(committed),
-        _ => {
-            user.record
-                .ledger
-                .overruled
-                .extend(committed.intersection(&user.record.locally_dropped));
-            state.branches.insert(branch, committed);
-        }
+        _ => _ = state.branches.insert(branch, committed),
     }
     Ok(())
 }

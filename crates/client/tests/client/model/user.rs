@@ -24,9 +24,6 @@ pub struct Record {
     pub names_by_key: BTreeMap<String, String>,
     /// The writes that a resolution or a revert has decided about. An opposite decision conflicts.
     pub decided: BTreeSet<WriteId>,
-    /// The writes to spam that a migration removed in a clone. A branch that pushes that upgrade
-    /// has had them acknowledged before it, so they are not late.
-    pub locally_dropped: BTreeSet<WriteId>,
     /// The number of the current action, without an inserted migration.
     pub action_number: i64,
     /// Each action that had conflicts, with the issues that they concerned.
@@ -142,15 +139,7 @@ impl User<'_> {
                 ["conflicts"] => self.resolve_conflicts(their_writes)?,
                 ["migrate"] => clone.migrate(MigrationSource::Remote, None).map(drop),
                 ["migrate", "--from-branch", name] => {
-                    let Contents { receipts, rows, .. } = self.read_contents()?;
-                    let result = clone.migrate(MigrationSource::Branch(name), None);
-                    let (remaining, record) = (self.read_contents()?.rows, &mut *self.record);
-                    record.locally_dropped.extend(receipts.iter().filter(|id| {
-                        let row = &record.ledger.writes[id].row;
-                        !remaining.contains_key(row)
-                            && rows.get(row).is_some_and(|cells| cells.get("is_spam") == Some(&1))
-                    }));
-                    result.map(drop)
+                    clone.migrate(MigrationSource::Branch(name), None).map(drop)
                 }
                 ["migrate", "abort"] => clone.abort_migration().map(drop),
                 ["push", "--upgrade"] => clone.push(SWITCH).map(drop),

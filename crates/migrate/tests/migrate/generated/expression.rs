@@ -248,7 +248,9 @@ impl Generator {
         if members.contains("COLLATE") {
             query = format!("SELECT {members} FROM ({query})");
         }
-        format!("{operands} {negation}IN ({query})")
+        // The plus keeps SQLite from searching for part of a row value, which breaks an EXCEPT.
+        let membership = format!("{operands} {negation}IN ({query})");
+        self.select_dialect(membership.clone(), format!("+({membership})"))
     }
 
     fn generate_comparison(&mut self, depth: usize) -> String {

@@ -100,7 +100,10 @@ impl Generator {
     fn generate_update(&mut self, table: &Relation, depth: usize) -> String {
         let (target, assignments) =
             (self.enter_target(table), self.generate_assignments(table, depth));
-        format!("UPDATE {target} SET {assignments}{}", self.generate_filter(table, depth))
+        // Only with FROM does SQLite compute all values before an action changes rows of the target.
+        let has_early_actions = self.spelling == Spelling::Sqlite && table.name == "issues";
+        let from = if has_early_actions { " FROM (SELECT 1)" } else { "" };
+        format!("UPDATE {target} SET {assignments}{from}{}", self.generate_filter(table, depth))
     }
 
     fn generate_assignments(&mut self, table: &Relation, depth: usize) -> String {

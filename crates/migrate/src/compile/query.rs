@@ -95,8 +95,12 @@ impl Compiler {
     ) -> Result<Value> {
         let column = &table.columns[column_index];
         let Some(default) = &column.default else { return Ok(Value::Null) };
-        let current =
-            self.rules.is_new.then(|| self.evaluate_default(table, column_index)).transpose()?;
+        let current = match self.evaluate_default(table, column_index) {
+            Err(error) if self.rules.is_new || error.get_code() == ErrorCode::Nondeterministic => {
+                return Err(error);
+            }
+            result => result.ok().filter(|_| self.rules.is_new),
+        };
         let mut expression = resolve_default(table, column_index)?;
         restore_original_casts(&mut expression);
         let value = match (evaluate_expression(expression)?, column.column_type) {

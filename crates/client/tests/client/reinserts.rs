@@ -81,3 +81,16 @@ fn delete_does_not_remove_a_concurrently_reinserted_row_at_any_versions() {
         assert_eq!(deleter.query("SELECT * FROM stock"), "1|open|5");
     });
 }
+
+#[test]
+fn revert_of_an_increment_of_the_deleted_row_leaves_the_reinserted_one() {
+    let remote = Remote::start(&MIGRATIONS, INSERT);
+    let clone = remote.create_clone("clone");
+    commit_all(
+        &clone,
+        &["UPDATE stock SET quantity = quantity + 1", "DELETE FROM stock", INSERT],
+        1,
+    );
+    clone.revert("HEAD~2").unwrap();
+    assert_eq!(clone.query("SELECT * FROM stock"), "1|open|5");
+}

@@ -4,17 +4,44 @@
 //! update was meant for the deleted row and must not change the new one. The deletes of release
 //! 0.1.0 do not count, because it has merged such updates.
 
-use anabranch_table::{RowId, SchemaVersion, TableSchema};
+use anabranch_table::{RowId, SchemaVersion, TableSchema, Value};
 
-use super::cell::{Candidate, DecodedWrite};
+use super::cell::{Candidate, ColumnReference, DecodedWrite};
 use super::row::RowMerger;
 use crate::history::get_table;
-use crate::stamp::Stamp;
+use crate::stamp::{Stamp, find_heads};
 use crate::timeline::SkippedCopies;
 use crate::{Result, WriteKind};
 
 fn is_counted_delete(write: &DecodedWrite) -> bool {
     write.is_delete() && !write.write.kind.is_legacy()
+}
+
+fn is_reinsert(write: &DecodedWrite) -> bool {
+    write.get_inserted_row().is_some()
+        && write.write.kind == WriteKind::Edit
+        && write.write.observed_base.is_some()
+}
+
+/// If the newest of `writes` to set the counter `at` is a reinsert, and the base cell has changed only
+/// by amendments, returns the cell that it saw. Undoing an increment of the deleted row must not
+/// change the new one.
+pub(super) fn find_replaced_counter<'a>(
+    rows: &RowMerger,
+    row: &RowId,
+    writes: &'a [DecodedWrite],
+    at: ColumnReference,
+) -> Result<Option<&'a Value>> {
+    let resets = find_heads(writes.iter().filter(|it| !it.is_update()), |it| &it.stamp);
+    let [insert] = resets[..] else { return Ok(None) };
+    if !is_reinsert(insert) {
+        return Ok(None);
+    }
+    let has_seen = |stamp: &Stamp| insert.stamp.includes(stamp);
+    let inherited = rows.list_inherited(row, at.column.id, get_seen_prefix(&resets))?;
+    let is_only_amended = inherited.amended.iter().any(|it| it.is_stale_in_view(has_seen))
+        && inherited.candidates.iter().flat_map(|it| &it.stamp).all(has_seen);
+    Ok(insert.get_observed_value(at).filter(|_| is_only_amended))
 }
 
 /// Returns whether one of `writes` updates `row` although an unseen commit has deleted it.
@@ -46,11 +73,6 @@ pub(super) fn has_reinsert_over_updated_base(
     heads: &[&DecodedWrite],
 ) -> Result<bool> {
     // The delete itself may precede `writes`, which start where an incoming commit left off.
-    let is_reinsert = |it: &DecodedWrite| {
-        it.get_inserted_row().is_some()
-            && it.write.kind == WriteKind::Edit
-            && it.write.observed_base.is_some()
-    };
     if !writes.iter().any(is_reinsert) {
         return Ok(false);
     }

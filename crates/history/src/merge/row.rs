@@ -17,8 +17,8 @@ use super::amended::{
 use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::counter::{add_increments, merge_counter};
 use super::reinsert::{
-    has_delete_of_reinserted_base, has_reinsert_over_updated_base, has_update_of_deleted_row,
-    may_delete_older_row,
+    find_replaced_counter, has_delete_of_reinserted_base, has_reinsert_over_updated_base,
+    has_update_of_deleted_row, may_delete_older_row,
 };
 use super::rewound::RewoundRows;
 use super::separation::Collisions;
@@ -194,7 +194,10 @@ impl RowMerger<'_> {
             };
             let merged = match column.merge_rule {
                 _ if !amended.is_empty() && has_undo_conflict() => None,
-                Some(MergeRule::Sum) if is_reset => merge_counter(&writes, at, base_cell),
+                Some(MergeRule::Sum) if is_reset => {
+                    let replaced = find_replaced_counter(self, &row_id, &writes, at)?;
+                    merge_counter(&writes, at, replaced.or(base_cell))
+                }
                 Some(MergeRule::Sum) => add_increments(&row[index], evaluated, column.id),
                 _ => {
                     let heads = CellHeads::find(&writes, at);

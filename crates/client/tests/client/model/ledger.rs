@@ -104,7 +104,12 @@ impl Ledger {
         let cell = write.get_column().and_then(|column| contents.rows.get(&write.row)?.get(column));
         let is_concurrent_delete = |other_id: &WriteId| {
             let other = &self.writes[other_id];
+            // A delete cannot concern a row that a newer version inserted.
+            let is_newer_insert = |it: &Write| {
+                (it.effect, &it.row) == (Effect::Insert, &write.row) && it.version > other.version
+            };
             (other.effect, &other.row) == (Effect::Delete, &write.row)
+                && !write.seen.iter().map(|id| &self.writes[id]).any(is_newer_insert)
                 && !(self.is_excused(*other_id, contents)
                     || other.seen.contains(&id)
                     || write.seen.contains(other_id))
@@ -121,10 +126,18 @@ impl Ledger {
             })
             .map(|(_, other)| other);
         let overwrites = |other: &Write| other.row == write.row && other.effect == write.effect;
+        let is_reinserted = |delete: &Write| {
+            let mut unseen = contents.receipts.difference(&delete.seen).map(|id| &self.writes[id]);
+            unseen.any(|it| {
+                (it.effect, &it.row) == (Effect::Insert, &write.row) && it.version > delete.version
+            })
+        };
         let removes_row = |other: &Write| {
             is_within(&write.row, &other.row)
                 && match other.effect {
-                    Effect::Delete => !contents.rows.contains_key(&write.row),
+                    Effect::Delete => {
+                        !contents.rows.contains_key(&write.row) || is_reinserted(other)
+                    }
                     // Its author found the row deleted.
                     Effect::Insert => true,
                     Effect::Set(_) | Effect::Increment(_) => false,
@@ -141,10 +154,7 @@ impl Ledger {
         match write.effect {
             Effect::Insert => true,
             // It merged with another delete, and a newer version has an independent row.
-            Effect::Delete => contents.receipts.iter().map(|id| &self.writes[id]).any(|other| {
-                (other.effect, &other.row) == (Effect::Insert, &write.row)
-                    && other.version > write.version
-            }),
+            Effect::Delete => is_reinserted(write),
             Effect::Increment(_) => count_increments(write, contents) == Some(1),
             Effect::Set(column) => cells.get(column).is_some_and(|&value| {
                 let wins_by_rule = column == "priority" && value > id;

@@ -136,6 +136,16 @@ pub fn merge_cells(
         let is_stale = |write: &&AmendedWrite| write.is_stale(commits, &seen);
         let older = amended.inherited.get(&column).into_iter().flatten().filter(is_stale);
         let own = amended.writes.iter().filter(|write| write.column.is_none_or(|c| c == column));
+        // Undoing an increment of a deleted row does not change the row that replaced it.
+        let resets = find_heads(writes.iter().filter(|it| it.write.kind != WriteKind::Update));
+        let reinsert = resets.first().filter(|insert| {
+            let seen = insert.commit.list_seen();
+            let mut older = amended.inherited.get(&column).into_iter().flatten();
+            (resets.len(), insert.write.kind) == (1, WriteKind::Insert)
+                && older.any(|it| it.is_stale(commits, &seen))
+                && heads.iter().filter_map(|it| it.commit).all(|it| seen.contains(&it))
+        });
+        let counter_base = reinsert.and_then(|it| it.get_observed_value(column)).or(base);
         *heads = find_cell_heads(column, base, heads, &writes, older.clone().count() > 0);
         // Under a rule, a write stands against the undoing of an earlier one.
         let has_undo_conflict = match rule {
@@ -152,7 +162,7 @@ pub fn merge_cells(
         let merged = match rule {
             None if is_discarded(column) && find_greatest().is_some() => find_greatest(),
             _ if has_undo_conflict => None,
-            Some(MergeRule::Sum) => merge_counter(column, base, &writes),
+            Some(MergeRule::Sum) => merge_counter(column, counter_base, &writes),
             rule => select_value(commits, heads, rule),
         };
         match merged {

@@ -218,3 +218,15 @@ fn pending_work_blocks_retirement_although_a_copy_of_its_clone_has_upgraded() {
     admin.sync();
     assert_eq!(admin.query(SELECT_NOTES), "pending, pushed");
 }
+
+#[test]
+fn download_of_an_older_version_shows_a_retirement_since_the_previous_download() {
+    let (remote, admin) = start_remote();
+    publish_version(&admin, 3);
+    let (client, version) = (remote.cluster.create_client("tracker"), SchemaVersion(2));
+    let get_branch =
+        || client.get_branch_versions(DEFAULT_BRANCH, None, Some(version)).unwrap().branch;
+    assert!(get_branch().get_first_live_version() < version);
+    assert!(try_retire(&remote, true));
+    assert_eq!(get_branch().get_first_live_version(), version);
+}

@@ -333,3 +333,16 @@ fn resolution_of_uncommitted_changes_is_a_write_even_if_it_has_the_remote_value(
         a sync => conflict";
     run_scenario(SCHEMA, ROW, script);
 }
+
+#[test]
+fn reverted_increment_does_not_change_a_reinserted_row() {
+    let script = "
+        a push UPDATE t SET total = total + 5
+        b sync
+        b revert HEAD
+        a commit DELETE FROM t
+        a push INSERT INTO t (id) VALUES (1)
+        b sync
+        remote SELECT total FROM t => 0";
+    run_scenario_with_migrations(SCHEMA, ROW, script);
+}

@@ -65,7 +65,12 @@ impl Context {
         let oldest =
             oldest_version.unwrap_or(version).clamp(log.branch.get_first_live_version(), version);
         let entry_index = get_version_end(&log.branch, version);
-        let (lease, branch) = match self.storage.leases.renew_branch(log.id, entry_index, oldest) {
+        // A state that was leased before a retirement claims that the retired version is live.
+        let leased =
+            self.storage.leases.renew_branch(log.id, entry_index, oldest).filter(|(_, branch)| {
+                branch.get_first_live_version() == log.branch.get_first_live_version()
+            });
+        let (lease, branch) = match leased {
             Some(leased) => leased,
             None => {
                 let mut branch = log.branch.clone();

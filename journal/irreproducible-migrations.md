@@ -33,3 +33,14 @@ pending work, into 97 kB.
 - A clone that copies a version can lack the rows of the version that its commits write. A shortcut that looked at the
   held versions then missed those commits, and `sync` told the user to run `sync`.
 - A staged migration that is now refused must fail, since no node can build it.
+
+## Migrations that no longer compile
+
+0.1.0 accepted 210 chained common tables, and the new front end stops at 200. A version that is in a checkpoint has its
+schema, so its plan is built from that, with every table as an input. That is not enough for a switch that is only in
+the Raft log: the saved run has the rows, but nothing on the node has the schema, and the builder retried without end.
+
+The compiler therefore omits from an applied migration each data statement, `USING` expression and `CHECK` validation
+that fails, and still derives the schema. The tables that the omitted text names count as inputs, with those behind its
+views and those that refer to them. The lineage of such a replayed switch ends at the first omission. If a definition
+itself no longer compiles, or an input changed after the run was saved, the node stops and changes nothing.

@@ -170,15 +170,26 @@ impl History {
 
     /// Returns the compiled migration that creates `version`, even if it would be refused today.
     pub fn get_plan(&self, branch: &Branch, version: SchemaVersion) -> Result<Arc<Plan>> {
-        self.compile_applied_plan(branch, &self.get_record(branch, version)?.file)
+        let record = self.get_record(branch, version)?;
+        match self.compile_applied_plan(branch, &record.file) {
+            Err(HistoryError::Migrate(cause)) => {
+                let previous = self.get_schema(branch, SchemaVersion(version.0 - 1))?;
+                Ok(Arc::new(Plan::from_stored_schema(previous, record.schema.clone(), &cause)))
+            }
+            result => result,
+        }
     }
 
     /// Compiles `file` against the version of `branch` that precedes it, unless its result cannot be
     /// reproduced. A new file must also pass the stricter [`Plan::compile`].
     pub fn compile_plan(&self, branch: &Branch, file: &MigrationFile) -> Result<Arc<Plan>> {
-        match self.compile_applied_plan(branch, file)? {
-            plan if plan.is_refused() => Ok(Arc::new(Plan::compile(plan.previous_schema(), file)?)),
-            plan => Ok(plan),
+        match self.compile_applied_plan(branch, file) {
+            Ok(plan) if !plan.is_refused() => Ok(plan),
+            // Only the rules for a new migration report the first error of the file.
+            _ => {
+                let previous = SchemaVersion(file.version.0.saturating_sub(1));
+                Ok(Arc::new(Plan::compile(&self.get_schema(branch, previous)?, file)?))
+            }
         }
     }
 
@@ -197,8 +208,8 @@ impl History {
                 None => break,
             }
             for version in (version.0 + 1..=last.0).map(SchemaVersion) {
-                let plan = self.find_plan(branch, version)?;
-                if plan.is_none_or(|plan| plan.get_data_flow().is_reading_column(table, column)) {
+                if self.get_plan(branch, version)?.get_data_flow().is_reading_column(table, column)
+                {
                     return Ok(false);
                 }
             }

@@ -63,10 +63,10 @@ impl History {
         let mut refreshed = branch.clone();
         for (&version, state) in &branch.versions {
             let Some(run) = &state.run else { continue };
-            let run = match self.find_plan(branch, version)?.filter(|plan| !plan.is_refused()) {
-                Some(plan) if !includes_outdated && !plan.is_current(run) => continue,
-                Some(plan) => self.reproduce_base(branch, &plan, run)?,
-                None => None,
+            let run = match self.get_plan(branch, version)? {
+                plan if plan.is_refused() => None,
+                plan if !includes_outdated && !plan.is_current(run) => continue,
+                plan => self.reproduce_base(branch, &plan, run)?,
             };
             refreshed.replace_run(version, run);
         }
@@ -108,16 +108,8 @@ impl History {
         version: SchemaVersion,
     ) -> Result<Option<(Arc<Plan>, &'a MigrationRun)>> {
         let Some(run) = branch.get_run(version) else { return Ok(None) };
-        let plan = self.find_plan(branch, version)?.filter(|plan| plan.is_current(run));
-        Ok(plan.map(|plan| (plan, run)))
-    }
-
-    /// Like [`Self::get_plan`], with `None` for a migration that no longer compiles at all.
-    pub fn find_plan(&self, branch: &Branch, version: SchemaVersion) -> Result<Option<Arc<Plan>>> {
-        match self.get_plan(branch, version) {
-            Err(HistoryError::Migrate(_)) => Ok(None),
-            plan => plan.map(Some),
-        }
+        let plan = self.get_plan(branch, version)?;
+        Ok(plan.is_current(run).then_some((plan, run)))
     }
 
     /// Returns a run that outputs the stored base and lineage, if `plan` has one.
@@ -171,7 +163,8 @@ impl History {
         let mut head = self.get_head(published)?;
         if previous < published.first_live_version {
             adopted.retire(SchemaVersion(published.first_live_version.0 - 1));
-        } else if let Some(plan) = self.find_plan(published, version)? {
+        } else {
+            let plan = self.get_plan(published, version)?;
             for &table in plan.previous_schema().tables.keys() {
                 if !plan.get_data_flow().is_input(table) {
                     let rows = branch.get_state(previous)?.get_head_tree(table);
@@ -202,10 +195,10 @@ impl History {
             let changesets = commit.list_affected_changesets().filter(|it| it.version == previous);
             tables.extend(changesets.flat_map(|it| &it.tables).map(|(table, _)| *table));
             let version = SchemaVersion(previous.0 + 1);
-            let plan = self.find_plan(branch, version)?;
+            let plan = self.get_plan(branch, version)?;
             if branch.list_irreproducible_versions().any(|other| other == version) {
-                self.require_no_input(branch, version, plan.as_deref(), &tables)?;
-            } else if let Some(plan) = plan {
+                self.require_no_input(branch, version, &plan, &tables)?;
+            } else {
                 plan.get_data_flow().add_dependent_tables(&mut tables);
             }
         }
@@ -216,7 +209,7 @@ impl History {
         &self,
         branch: &Branch,
         version: SchemaVersion,
-        plan: Option<&Plan>,
+        plan: &Plan,
         tables: &BTreeSet<TableId>,
     ) -> Result<()> {
         let previous = SchemaVersion(version.0 - 1);
@@ -224,7 +217,7 @@ impl History {
         let schema = self.get_schema(branch, previous)?;
         for table in tables.iter().filter_map(|&table| schema.get_table(table)) {
             // The earlier release may have changed a table that this one would leave alone.
-            if plan.is_none_or(|plan| plan.get_data_flow().is_input(table.id))
+            if plan.get_data_flow().is_input(table.id)
                 || input.get_head_tree(table.id) != output.get_base_tree(table.id)
             {
                 let table = table.name.clone();

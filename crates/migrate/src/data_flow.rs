@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anabranch_table::{ColumnId, Schema, TableId};
 
+use crate::compile::Omission;
 use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Rewrite, Step};
 
 /// The dependencies between the tables before and after a migration.
@@ -12,6 +13,7 @@ pub struct DataFlow<'a> {
     pub(crate) previous_schema: &'a Schema,
     pub(crate) schema: &'a Schema,
     pub(crate) steps: &'a [Step],
+    pub(crate) omission: Option<&'a Omission>,
 }
 
 impl<'a> DataFlow<'a> {
@@ -26,10 +28,15 @@ impl<'a> DataFlow<'a> {
         })
     }
 
+    fn is_omitted(self, table: TableId) -> bool {
+        self.omission.is_some_and(|omission| omission.tables.contains(&table))
+    }
+
     /// Returns whether the migration drops `table`, rewrites it or computes anything from it. The
     /// primary tree of every other table is the same before and after.
     pub fn is_input(self, table: TableId) -> bool {
         self.schema.get_table(table).is_none()
+            || self.is_omitted(table)
             || self.list_writing_steps().flat_map(Step::list_read_tables).any(|id| id == table)
     }
 
@@ -89,7 +96,9 @@ impl<'a> DataFlow<'a> {
                 });
             is_copied || (step.table.id == table && is_in_key)
         };
-        self.list_writing_steps()
-            .any(|step| step.list_producers().iter().any(|producer| is_reading(step, producer)))
+        self.is_omitted(table)
+            || self
+                .list_writing_steps()
+                .any(|step| step.list_producers().iter().any(|producer| is_reading(step, producer)))
     }
 }

@@ -95,6 +95,14 @@ pub enum MigrateError {
     /// Another release computed a stored run with other steps. [`crate::Plan::propagate`] renews it.
     #[error("the stored run of migration {0} was computed by another release")]
     OutdatedRun(SchemaVersion),
+    /// An applied migration would have to be computed again, and this release cannot compile it.
+    #[error("this release cannot compute migration {version}: {cause}")]
+    Uncompilable {
+        /// The version that the migration creates.
+        version: SchemaVersion,
+        /// The compilation error.
+        cause: String,
+    },
     /// A migration file or its directory breaks the naming or encoding rules.
     #[error("{}: {reason}", path.display())]
     InvalidFile {
@@ -139,7 +147,7 @@ impl MigrateError {
         match self {
             Self::Statement { cause, .. } => cause.get_code(),
             Self::Nondeterministic { .. } => ErrorCode::Nondeterministic,
-            Self::Unsupported { .. } => ErrorCode::Sql,
+            Self::Unsupported { .. } | Self::Uncompilable { .. } => ErrorCode::Sql,
             Self::RowsRejected { .. } | Self::InvalidDefault { .. } => ErrorCode::Constraint,
             Self::VersionMismatch { .. } | Self::ChainMismatch { .. } => ErrorCode::SchemaVersion,
             Self::OutdatedRun(_) => ErrorCode::UnsupportedFormat,
@@ -165,6 +173,9 @@ impl MigrateError {
                 "write a default of the column's type; before a change of the type, run ALTER COLUMN \
                  ... DROP DEFAULT, because USING converts only the rows",
             ),
+            Self::Uncompilable { .. } => Some(
+                "if the migration is not published, run `anabranch migrate abort` and correct the file",
+            ),
             Self::TooLarge { .. } => {
                 Some("split the file, or load the rows with `anabranch import`")
             }
@@ -173,6 +184,17 @@ impl MigrateError {
                      command; a REKEY accepts duplicates with ON DUPLICATE KEEP or COLLAPSE",
             ),
             _ => None,
+        }
+    }
+
+    /// Returns whether the cause is a syntax error, or a table or column that does not exist.
+    pub fn is_syntax_or_name_error(&self) -> bool {
+        match self {
+            Self::Statement { cause, .. } => cause.is_syntax_or_name_error(),
+            Self::Sql(
+                SqlError::Syntax(_) | SqlError::UnknownTable(_) | SqlError::UnknownColumn(_),
+            ) => true,
+            _ => false,
         }
     }
 

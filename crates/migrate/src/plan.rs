@@ -7,7 +7,7 @@ use anabranch_base::{HASH_LENGTH, Hasher};
 use anabranch_table::{ChainHash, RowId, Schema, Snapshot, TableId};
 use anabranch_tree::{BulkContext, NodeStore};
 
-use crate::compile::compile_migration;
+use crate::compile::{Omission, compile_migration};
 use crate::execute::{Failures, Previous, StepError, StepExecutor};
 use crate::lineage::LineageEntry;
 use crate::rules::Rules;
@@ -22,13 +22,15 @@ use crate::{
 const LISTED_ROW_COUNT: usize = 10;
 
 /// A migration compiled against the schema that precedes it.
+#[derive(Clone)]
 pub struct Plan {
     previous_schema: Arc<Schema>,
     schema: Arc<Schema>,
-    steps: Vec<Step>,
+    steps: Arc<[Step]>,
     lineage_map: LineageMap,
     hash: [u8; HASH_LENGTH],
     is_refused: bool,
+    omission: Option<Omission>,
 }
 
 /// One pass of a migration over the rows of a table.
@@ -104,15 +106,35 @@ impl Plan {
         Ok(Self {
             previous_schema: previous.clone(),
             schema: compilation.schema,
-            steps: compilation.steps,
+            steps: compilation.steps.into(),
             lineage_map: compilation.lineage_map,
             hash: hasher.finalize(),
             is_refused: compilation.is_refused,
+            omission: compilation.omission,
         })
     }
 
-    /// Returns whether the result of this applied migration can differ between clones, so that it
-    /// must not be recomputed.
+    /// Returns the refused plan of an applied migration from `previous` to `schema`, for which
+    /// [`Plan::compile_applied`] fails with `cause`. Every table counts as its input.
+    pub fn from_stored_schema(
+        previous: Arc<Schema>,
+        schema: Arc<Schema>,
+        cause: &MigrateError,
+    ) -> Self {
+        let tables = previous.tables.keys().copied().collect();
+        Self {
+            lineage_map: LineageMap::new(&previous, &schema, Vec::new()),
+            previous_schema: previous,
+            schema,
+            steps: Arc::default(),
+            hash: Default::default(),
+            is_refused: true,
+            omission: Some(Omission { tables, ..Omission::new(cause, 0) }),
+        }
+    }
+
+    /// Returns whether the result of this applied migration can differ between clones, or a part of
+    /// it no longer compiles, so that it must not be recomputed.
     pub fn is_refused(&self) -> bool {
         self.is_refused
     }
@@ -123,6 +145,7 @@ impl Plan {
             previous_schema: &self.previous_schema,
             schema: &self.schema,
             steps: &self.steps,
+            omission: self.omission.as_ref(),
         }
     }
 
@@ -177,7 +200,54 @@ impl Plan {
     /// Applies the migration to the non-local tables of `input`. Large steps run in parallel, and
     /// resume from the checkpoints of `context`.
     pub fn run(&self, context: &BulkContext, input: &Snapshot) -> Result<MigrationRun> {
+        self.require_complete()?;
         self.execute(context, None, input)
+    }
+
+    /// Like [`Plan::run`], but skips the parts of an applied migration that no longer compile, and
+    /// the steps that fail without them. The result serves only [`Plan::migrate_local_tables`].
+    pub fn run_for_local_tables(
+        &self,
+        context: &BulkContext,
+        input: &Snapshot,
+    ) -> Result<MigrationRun> {
+        self.execute(context, None, input)
+    }
+
+    fn require_complete(&self) -> Result<()> {
+        let Some(Omission { cause, .. }) = &self.omission else { return Ok(()) };
+        Err(MigrateError::Uncompilable { version: self.schema.version, cause: cause.clone() })
+    }
+
+    /// Moves the `run` of an earlier release to `input` without executing a step. Fails if they
+    /// differ in a table that the migration reads or rewrites.
+    fn bypass_steps(
+        &self,
+        context: &BulkContext,
+        run: &MigrationRun,
+        input: &Snapshot,
+    ) -> Result<MigrationRun> {
+        check_chain_hash("input", self.previous_schema.chain_hash, input.schema.chain_hash)?;
+        let (mut state, mut output) = (RunState::clone(&run.0), run.get_output(self));
+        let old_input = Snapshot { schema: input.schema.clone(), tables: state.input };
+        for table in input.schema.tables.values().filter(|table| !table.is_local) {
+            let rows = input.get_rows_tree(table.id);
+            if rows != old_input.get_rows_tree(table.id) {
+                if self.get_data_flow().is_input(table.id) {
+                    self.require_complete()?;
+                }
+                output.replace_rows(context, table.id, rows)?;
+                // The trees of the output are persisted through the steps.
+                let trees = output.tables.get(&table.id).cloned();
+                state.steps.push(StepState { trees, ..StepState::default() });
+            }
+        }
+        Ok(MigrationRun(Arc::new(RunState {
+            input_root: input.compute_root_hash(),
+            input: select_tables(&input.tables, &self.previous_schema, false),
+            output: select_tables(&output.tables, &self.schema, false),
+            ..state
+        })))
     }
 
     /// Returns what [`Plan::run`] would return for `input`, by moving `run` there from its own input.
@@ -191,7 +261,10 @@ impl Plan {
         input: &Snapshot,
     ) -> Result<MigrationRun> {
         check_chain_hash("run", self.schema.chain_hash, run.0.chain_hash)?;
-        self.execute(context, self.check_run(run).ok(), input)
+        match self.omission {
+            Some(_) => self.bypass_steps(context, run, input),
+            None => self.execute(context, self.check_run(run).ok(), input),
+        }
     }
 
     /// Like [`Plan::propagate`], but a run of another release is not computed again: only the rows
@@ -206,7 +279,8 @@ impl Plan {
         if !self.is_current(run) && run.0.input_root == input.compute_root_hash() {
             return Ok(run.clone());
         }
-        if self.is_current(run) || run.0.steps.len() != self.steps.len() {
+        if self.is_current(run) || self.omission.is_some() || run.0.steps.len() != self.steps.len()
+        {
             return self.propagate(context, run, input);
         }
         let state = Arc::unwrap_or_clone(self.execute(context, Some(&run.0), input)?.0);
@@ -246,7 +320,12 @@ impl Plan {
                     &previous_tables,
                     &previous.steps[..=index],
                 )),
-                None => executor.run(),
+                None => match executor.run() {
+                    Err(StepError::Rejected(_)) if self.omission.is_some() => {
+                        Ok(StepState::default())
+                    }
+                    result => result,
+                },
             };
             let state = result
                 .map_err(|error| self.convert_error(context.nodes(), step, &lineage, error))?;

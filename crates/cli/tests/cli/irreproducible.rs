@@ -1,17 +1,20 @@
 //! Databases with migrations that release 0.1.0 compiled wrongly or that are refused today.
 //! `scripts/fixtures/migrations.sh` describes them.
 
+use itertools::Itertools;
 use serde_json::json;
 
 use crate::compatibility::{Fixture, query_csv};
 use crate::support::{CloneDirectory, wait_until};
 
 /// Each published database, with the issues that 0.1.0 computed.
-const PUBLISHED_ISSUES: [(&str, &str); 4] = [
+const PUBLISHED_ISSUES: [(&str, &str); 6] = [
     ("join", "1,bob,ada@x\n2,ada,bob@x\n"),
     ("tie", "1,bob,[0.0]\n2,ada,[null]\n"),
     ("limit", ""),
     ("number", "1,bob,\n2,ada,\n"),
+    ("depth", "1,bob,deep\n2,ada,deep\n"),
+    ("stored-depth", "1,bob,deep\n2,ada,deep\n"),
 ];
 
 const ALL_NOTES: &str = "after,-\nauthor,-\nbefore,-\ndirty,-\nstaged,-";
@@ -54,7 +57,8 @@ fn published_results_stay_and_old_clones_deliver_what_bypasses_the_migration() {
 
             let warning = old.run_command(&["migrate"]).expect_success().stderr;
             assert!(warning.starts_with("warning: copied schema version 2 "), "{warning}");
-            let holder = if database == "join" { "OLD" } else { "old" };
+            let holder =
+                if database == "join" || database.ends_with("depth") { "OLD" } else { "old" };
             assert_eq!(query_csv(&old, "SELECT holder FROM leases"), holder);
             assert_eq!(query_csv(&old, "SELECT * FROM issues"), issues.trim_end(), "{database}");
 
@@ -102,8 +106,8 @@ fn old_clones_upgrade_from_their_own_files() {
 #[test]
 fn old_clones_cross_a_later_migration_and_a_retirement() {
     run_with_node(|fixture, url| {
-        for ((database, issues), retired) in PUBLISHED_ISSUES.into_iter().zip(["0", "1", "2", "2"])
-        {
+        let retired_versions = ["0", "1", "2", "2", "0", "1"];
+        for ((database, issues), retired) in PUBLISHED_ISSUES.into_iter().zip_eq(retired_versions) {
             let [author, old] =
                 ["author", "old"].map(|role| connect_clone(fixture, url, database, role));
             let directory = format!("{database}.migrations");
@@ -148,17 +152,27 @@ fn unpublished_migration_is_computed_again_or_refused() {
         assert_eq!(query_csv(&author, "SELECT * FROM issues"), "1,bob,bob@x\n2,ada,ada@x");
         assert_eq!(query_csv(&author, "SELECT id FROM notes"), "author");
 
-        for database in ["unpublished-number", "staged-number"] {
+        for (database, code) in [
+            ("unpublished-number", "nondeterministic"),
+            ("staged-number", "nondeterministic"),
+            ("unpublished-depth", "limit"),
+            ("staged-depth", "limit"),
+        ] {
             let author = connect_clone(fixture, url, database, "author");
             author.run_json(&["pull"]);
-            author.expect_error(&["push", "--upgrade"], "nondeterministic");
+            author.expect_error(&["push", "--upgrade"], code);
             author.run_json(&["migrate", "abort"]);
             author.run_json(&["sync"]);
             assert_eq!(query_csv(&author, "SELECT * FROM notes"), "author");
         }
-        let author = fixture.sandbox.get_clone("staged-number-author");
-        wait_until("the staged upgrade has failed", || {
-            author.run_command(&["remote", "status"]).stdout.contains("version 2 (change) failed")
-        });
+        for name in ["staged-number-author", "staged-depth-author"] {
+            let author = fixture.sandbox.get_clone(name);
+            wait_until("the staged upgrade has failed", || {
+                author
+                    .run_command(&["remote", "status"])
+                    .stdout
+                    .contains("version 2 (change) failed")
+            });
+        }
     });
 }

@@ -2,8 +2,8 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Amendment, Branch, Commit, CommitContent, CommitId, CommitKind, LogTimeline, MergeOutcome,
-    MergeRequest, SeparationOptions, Side,
+    Amendment, Branch, Commit, CommitContent, CommitId, CommitKind, HistoryError, LogTimeline,
+    MergeOutcome, MergeRequest, SeparationOptions, Side,
 };
 use anabranch_table::SchemaVersion;
 
@@ -249,8 +249,18 @@ fn retract_replayed_commits(
         request,
         &header,
         Side::Theirs,
-    )?;
-    let MergeOutcome::Merged(merged) = outcome else { return Ok(None) };
+    );
+    let merged = match outcome {
+        Ok(MergeOutcome::Merged(merged)) => merged,
+        Ok(_) => return Ok(None),
+        // This release may be unable to compute a migration that an earlier one applied.
+        Err(HistoryError::Migrate(_))
+            if old.get_history().get_plan(head, head.get_version())?.is_refused() =>
+        {
+            return Ok(None);
+        }
+        Err(error) => return Err(error.into()),
+    };
     let mut kept = replace_head(new, merged.branch)?;
     kept.add_pins(pins).map(|()| Some(kept))
 }

@@ -1,7 +1,7 @@
 //! Upgrades a clone with the remote's stored result of a migration that it cannot reproduce.
 
 use anabranch_base::ErrorCode;
-use anabranch_migrate::{MigrationFile, compute_chain_hash};
+use anabranch_migrate::{MigrationFile, Plan, compute_chain_hash};
 use anabranch_protocol::Migrations;
 use anabranch_table::SchemaVersion;
 
@@ -20,7 +20,11 @@ pub(super) fn find_publication(
     let (head, state) = (workspace.get_head(), &workspace.state);
     // A plain mistake in a new file is reported without waiting for the network.
     if state.branch.progress.upstream_version < file.version {
-        workspace.get_history().compile_applied_plan(head, file).ok()?;
+        let plan = workspace.get_history().compile_applied_plan(head, file).ok()?;
+        let result = Plan::compile(plan.previous_schema(), file);
+        if result.is_err_and(|error| error.is_syntax_or_name_error()) {
+            return None;
+        }
     }
     let remote = repository.connect_to_origin(state, &state.branch).ok()?;
     let migrations = remote.client.get_migrations(remote.get_name(), head.get_version()).ok()?;

@@ -32,14 +32,12 @@ pub(super) fn migrate_local_tables(
 pub(super) fn adopt_local_tables(workspace: &mut Workspace, published: &Branch) -> Result<()> {
     let (history, mut input) = (workspace.get_history().clone(), workspace.get_snapshot()?);
     let versions = (workspace.get_version().0 + 1..=published.get_version().0).map(SchemaVersion);
-    let plans: Vec<_> =
-        versions.clone().map(|it| history.find_plan(published, it)).try_collect()?;
+    let plans: Vec<_> = versions.clone().map(|it| history.get_plan(published, it)).try_collect()?;
     for (index, version) in versions.enumerate() {
         let (previous, schema) = (input.schema.clone(), history.get_schema(published, version)?);
-        if let Some(plan) = &plans[index]
-            && plans[index..].iter().flatten().any(|plan| plan.has_local_steps())
-        {
-            let run = plan.run(history.get_context(), &input)?;
+        if plans[index..].iter().any(|plan| plan.has_local_steps()) {
+            let plan = &plans[index];
+            let run = plan.run_for_local_tables(history.get_context(), &input)?;
             migrate_local_tables(workspace, plan, &run)?;
             input = run.get_output(plan);
             continue;

@@ -1,6 +1,7 @@
 //! Compiles the alterations of a table that keep its keys.
 
 use anabranch_frontend::SchemaObject;
+use anabranch_frontend::quote_identifier;
 use anabranch_table::{DuplicateRule, MergeRule, TableId};
 
 use super::definitions::add_column;
@@ -178,7 +179,13 @@ impl Compiler {
         let was_nullable = column.is_nullable;
         match change {
             ColumnChange::Type { column_type, using } => {
-                return self.change_column_type(id, index, column_type, using);
+                let table_name = quote_identifier(&self.get_table(id)?.name);
+                let sql = format!("{table_name} {}", using.as_deref().unwrap_or_default());
+                let convert = |it: &mut Self| it.change_column_type(id, index, column_type, using);
+                return match self.compile_or_omit(&sql, convert)? {
+                    Some(()) => Ok(()),
+                    None => self.change_column_type(id, index, column_type, None),
+                };
             }
             ColumnChange::Default(default) => {
                 column.default = default;

@@ -10,6 +10,7 @@ mod definitions;
 mod insert;
 mod insert_order;
 mod key_dependence;
+mod omission;
 mod query;
 mod rekey;
 mod rename;
@@ -29,6 +30,7 @@ use anabranch_table::{ChainHash, ColumnId, Index, IndexId, Schema, TableId, Tabl
 
 use self::insert_order::list_rows;
 use self::key_dependence::{KEY_HINT, find_key_name, record_step};
+pub(crate) use self::omission::Omission;
 use self::update::RowEdit;
 use crate::analysis::StoredValues;
 use crate::ddl::{Ddl, parse_ddl};
@@ -47,10 +49,12 @@ pub(crate) struct Compilation {
     pub lineage_map: LineageMap,
     /// See [`Rules::refuse`].
     pub is_refused: bool,
+    pub omission: Option<Omission>,
 }
 
 struct Compiler {
     rules: Rules,
+    omission: Option<Omission>,
     schema: Schema,
     chain_hash: ChainHash,
     /// The file name and line of the current statement.
@@ -115,6 +119,9 @@ pub(crate) fn compile_migration(
     if compiler.rules.is_new {
         compiler.validate_views(previous).map_err(|error| error.locate(file, None))?;
     }
+    if let Some(omission) = &compiler.omission {
+        compiler.transitions.truncate(omission.transition_count);
+    }
     let schema =
         Schema { version: file.version, chain_hash: compiler.chain_hash, ..compiler.schema };
     let lineage_map = LineageMap::new(previous, &schema, compiler.transitions);
@@ -123,6 +130,7 @@ pub(crate) fn compile_migration(
         steps: compiler.steps,
         lineage_map,
         is_refused: compiler.rules.is_refused(),
+        omission: compiler.omission,
     })
 }
 
@@ -130,6 +138,7 @@ impl Compiler {
     fn new(previous: &Schema, chain_hash: ChainHash, rules: Rules) -> Self {
         Self {
             rules,
+            omission: None,
             schema: previous.clone(),
             chain_hash,
             location: String::new(),
@@ -159,15 +168,8 @@ impl Compiler {
             return Ok(());
         }
         if tokens[0].is_any_keyword(&["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"]) {
-            let mutation = self.resolve_mutation(get_source_text(source, tokens))?;
-            if tokens.iter().any(|token| token.is_keyword("DEFAULT")) {
-                self.check_assigned_defaults(&mutation)?;
-            }
-            match mutation.verb {
-                DmlVerb::Insert => self.compile_insert(mutation, has_nested_with(tokens))?,
-                DmlVerb::Update => self.compile_update(mutation)?,
-                DmlVerb::Delete => self.delete_with_cascades(&RowEdit::from_mutation(mutation)?)?,
-            }
+            let sql = get_source_text(source, tokens);
+            self.compile_or_omit(sql, |compiler| compiler.compile_mutation(sql, tokens))?;
             return self.finish_statement();
         }
         match parse_ddl(source, tokens)? {
@@ -186,6 +188,44 @@ impl Compiler {
             }
         }
         self.finish_statement()
+    }
+
+    fn compile_mutation(&mut self, sql: &str, tokens: &[Token<'_>]) -> Result<()> {
+        let mutation = self.resolve_mutation(sql)?;
+        if tokens.iter().any(|token| token.is_keyword("DEFAULT")) {
+            self.check_assigned_defaults(&mutation)?;
+        }
+        match mutation.verb {
+            DmlVerb::Insert => self.compile_insert(mutation, has_nested_with(tokens)),
+            DmlVerb::Update => self.compile_update(mutation),
+            DmlVerb::Delete => self.delete_with_cascades(&RowEdit::from_mutation(mutation)?),
+        }
+    }
+
+    /// Calls `compile`, which compiles `sql`. If that fails in an applied migration, reverts its
+    /// effects, records an [`Omission`] and returns `None`.
+    fn compile_or_omit<T>(
+        &mut self,
+        sql: &str,
+        compile: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<Option<T>> {
+        if self.rules.is_new {
+            return compile(self).map(Some);
+        }
+        let (schema, step_count, transition_count) =
+            (self.schema.clone(), self.steps.len(), self.transitions.len());
+        let error = match compile(self) {
+            Ok(value) => return Ok(Some(value)),
+            Err(error) => error,
+        };
+        self.schema = schema;
+        self.steps.truncate(step_count);
+        self.transitions.truncate(transition_count);
+        self.hidden_indexes.clear();
+        self.active_cascades.clear();
+        self.rules.mark_refused();
+        let omission = self.omission.get_or_insert_with(|| Omission::new(&error, transition_count));
+        omission.add_tables(&self.schema, sql).map(|()| None)
     }
 
     /// Fails with the name of the column if `mutation` assigns a default that is not deterministic.

@@ -15,6 +15,7 @@ use anabranch_table::{
 };
 
 use super::Compiler;
+use super::omission::collect_names;
 use super::selection::correlate_subqueries;
 use crate::analysis::{Analysis, Reference, Shape, TIE_CAUSE, TIE_HINT, Usage, analyze_query};
 use crate::rules::Rules;
@@ -140,6 +141,17 @@ impl Compiler {
         table: &Arc<TableSchema>,
         expression: &str,
     ) -> Result<Vec<ColumnId>> {
+        let analyze = |compiler: &mut Self| compiler.analyze_check(table, expression);
+        if let Some(columns) = self.compile_or_omit(expression, analyze)? {
+            return Ok(columns);
+        }
+        let names = collect_names(expression)?;
+        let columns =
+            table.columns.iter().filter(|it| names.contains(&it.name.to_ascii_lowercase()));
+        Ok(columns.map(|column| column.id).collect())
+    }
+
+    fn analyze_check(&self, table: &Arc<TableSchema>, expression: &str) -> Result<Vec<ColumnId>> {
         let is_new = self.rules.is_new && table.checks.iter().all(|it| it.expression != expression);
         let resolve = if is_new { resolve_check } else { resolve_stored_check };
         let analysis = self

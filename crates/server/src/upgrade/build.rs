@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Entry, History};
+use anabranch_history::{Branch, Entry, History, HistoryError};
 use anabranch_migrate::MigrationRun;
 use anabranch_protocol::{UpgradeFailure, UpgradeProgress};
 use anabranch_store::{FileSystem, OsFileSystem};
@@ -136,11 +136,15 @@ impl Builds {
         entry: &Entry,
     ) -> Result<MigrationRun> {
         let run = self.wait_for_run(id, Some(history.get_head(branch)?.compute_root_hash()));
-        let Some(outdated) = self.find_build(id).and_then(|build| build.get_status().outdated_run)
-        else {
-            return run;
+        let outdated = self.find_build(id).and_then(|build| build.get_status().outdated_run);
+        let candidates = match (history.compile_applied_plan(branch, &entry.upgrades[0]), outdated)
+        {
+            // Not even the schema can be derived, so no build will ever finish.
+            (Err(HistoryError::Migrate(_)), _) => Vec::new(),
+            (_, Some(outdated)) => vec![Ok(outdated), run],
+            (_, None) => return run,
         };
-        for run in [Ok(outdated), run] {
+        for run in candidates {
             match run.and_then(|run| Ok(history.apply_upgrade(branch, entry, &run).map(|_| run)?)) {
                 Err(error) if !error.is_transient() => {}
                 result => return result,

@@ -44,3 +44,10 @@ The compiler therefore omits from an applied migration each data statement, `USI
 that fails, and still derives the schema. The tables that the omitted text names count as inputs, with those behind its
 views and those that refer to them. The lineage of such a replayed switch ends at the first omission. If a definition
 itself no longer compiles, or an input changed after the run was saved, the node stops and changes nothing.
+
+## Equal roots, different schemas
+
+No root hash covers the schema. For an added column with `TEXT DEFAULT (CAST('7.0' AS NUMERIC))`, existing rows read
+`7` in 0.1.0 and `7.0` today. Sending clones a hash of the schema was rejected, because the files of two clones may
+differ in the case of names. The remote compares its own stored and recompiled schemas instead. A switch that is only
+in the Raft log has no stored schema, so there the node takes the recompiled one.

@@ -169,12 +169,17 @@ impl History {
     }
 
     /// Returns the compiled migration that creates `version`, even if it would be refused today.
+    /// Its schema is always the stored one.
     pub fn get_plan(&self, branch: &Branch, version: SchemaVersion) -> Result<Arc<Plan>> {
         let record = self.get_record(branch, version)?;
         match self.compile_applied_plan(branch, &record.file) {
             Err(HistoryError::Migrate(cause)) => {
                 let previous = self.get_schema(branch, SchemaVersion(version.0 - 1))?;
                 Ok(Arc::new(Plan::from_stored_schema(previous, record.schema.clone(), &cause)))
+            }
+            // No root hash covers the schema, or the value that rows read for an added column.
+            Ok(plan) if *plan.schema() != record.schema => {
+                Ok(Arc::new(plan.with_stored_schema(record.schema.clone())))
             }
             result => result,
         }

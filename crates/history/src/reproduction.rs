@@ -1,8 +1,8 @@
 //! Keeps the runs of a branch's migrations in step with its stored results, which are the truth.
 //!
-//! A migration is *irreproducible* if this release refuses it, or computes another base than the
-//! branch stores. The branch then holds both of its versions but no run. Such a migration is never
-//! computed again, so a late commit can pass it only in the tables that it leaves alone.
+//! A migration is *irreproducible* if this release refuses it, or computes another base or schema
+//! than the branch stores. The branch then holds both of its versions but no run. Such a migration is
+//! never computed again, so a late commit can pass it only in the tables that it leaves alone.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -71,6 +71,23 @@ impl History {
             refreshed.replace_run(version, run);
         }
         Ok(refreshed)
+    }
+
+    /// Returns the versions that a clone must copy: those that `branch` has marked as
+    /// irreproducible, and those of `pending` that are refused. The latter may be unmarked, because
+    /// their check has not finished or their previous version is retired.
+    pub fn list_copied_versions(
+        &self,
+        branch: &Branch,
+        pending: impl IntoIterator<Item = SchemaVersion>,
+    ) -> Result<Vec<SchemaVersion>> {
+        let mut versions = BTreeSet::from_iter(branch.list_irreproducible_versions());
+        for version in pending {
+            if self.get_plan(branch, version)?.is_refused() {
+                versions.insert(version);
+            }
+        }
+        Ok(Vec::from_iter(versions))
     }
 
     /// Returns whether `branch` holds a run whose migration this release has yet to check.

@@ -133,6 +133,11 @@ impl Plan {
         }
     }
 
+    /// Returns this plan as a refused one, with the different `schema` that its database stores.
+    pub fn with_stored_schema(&self, schema: Arc<Schema>) -> Self {
+        Self { schema, is_refused: true, ..self.clone() }
+    }
+
     /// Returns whether the result of this applied migration can differ between clones, or a part of
     /// it no longer compiles, so that it must not be recomputed.
     pub fn is_refused(&self) -> bool {

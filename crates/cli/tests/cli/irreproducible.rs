@@ -176,3 +176,37 @@ fn unpublished_migration_is_computed_again_or_refused() {
         }
     });
 }
+
+#[test]
+fn migration_with_an_equal_root_and_another_schema_is_irreproducible() {
+    let from_files = ["migrate", "--from", "default.migrations"];
+    for (arguments, is_retired) in
+        [(&["migrate"][..], false), (&["migrate"], true), (&from_files, false)]
+    {
+        run_with_node(|fixture, url| {
+            let [author, old] =
+                ["author", "old"].map(|role| connect_clone(fixture, url, "default", role));
+            let query = "SELECT level FROM users";
+            assert_eq!(query_csv(&author, query), "7\n7");
+            wait_until("the node has checked the migration", || {
+                author.run_command(&["remote", "status"]).stdout.contains("is irreproducible")
+            });
+            author.run_json(&["sync"]);
+            if is_retired {
+                author.run_json(&["remote", "retire-version", "1", "--force"]);
+            }
+
+            old.run_json(arguments);
+            // A valid file is applied without a request to the remote.
+            let expected = if arguments == from_files { "7.0\n7.0" } else { "7\n7" };
+            assert_eq!(query_csv(&old, query), expected, "{arguments:?}");
+            if is_retired {
+                old.expect_error(&["sync"], "schema_version");
+            }
+            for clone in [&old, &author] {
+                clone.run_json(&["sync"]);
+                assert_eq!(query_csv(clone, query), "7\n7", "{arguments:?}");
+            }
+        });
+    }
+}

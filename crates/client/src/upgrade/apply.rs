@@ -41,13 +41,17 @@ impl Repository {
         let plan = start.get_history().compile_plan(start.get_head(), file);
         let remote = match (remote.cloned(), plan) {
             (None, Ok(plan)) => {
+                let mut remote = None;
                 if let MigrationSource::Files(_) = source
                     && !is_marked(&start.state, &plan)
                     && let Err(error) = Plan::compile(plan.previous_schema(), file)
                 {
-                    find_publication(self, &start, file).ok_or(error)?;
+                    remote = Some(find_publication(self, &start, file).ok_or(error)?);
                 }
-                return self.compute_migration(file, false, report);
+                match remote.filter(|it| it.irreproducible_versions.contains(&file.version)) {
+                    Some(remote) => remote,
+                    None => return self.compute_migration(file, false, report),
+                }
             }
             (None, Err(error)) => find_publication(self, &start, file)
                 .filter(|remote| !remote.published.is_empty())

@@ -174,6 +174,13 @@ impl Context {
                 let history = &context.storage.history;
                 history.list_dropped_rows(&earlier.branch, &log.branch, MAX_DROPPED_ROW_COUNT)
             });
+            let pulled_versions = scope.pull.iter().flat_map(|pull| {
+                let newest = log.branch.get_version();
+                let last = pull.max_version.map_or(newest, |version| version.min(newest));
+                (log.branch.get_version_at(pull.after.index).0 + 1..=last.0).map(SchemaVersion)
+            });
+            let irreproducible_versions =
+                context.storage.history.list_copied_versions(&log.branch, pulled_versions)?;
             Ok(encode_reply(&SyncReply {
                 database_id: state.get_database(&scope.path.database)?.id,
                 verdict,
@@ -181,7 +188,7 @@ impl Context {
                 tip,
                 chain: log.branch.get_chain().to_vec(),
                 first_live_version: log.branch.get_first_live_version(),
-                irreproducible_versions: log.branch.list_irreproducible_versions().collect(),
+                irreproducible_versions,
                 staged: staged.map(|upgrade| (upgrade.migration.version, upgrade.chain_hash)),
                 pulled: scope.pull.map(|pull| context.pull_entries(log, &pull)).transpose()?,
                 receipt: context.cluster.get_node()?.create_receipt().unwrap_or_default(),

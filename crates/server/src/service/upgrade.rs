@@ -27,11 +27,13 @@ impl Context {
     ) -> Result<Migrations> {
         let branch = &state.get_log(path)?.branch;
         let versions = (after.0..branch.get_version().0).map(|number| SchemaVersion(number + 1));
+        let irreproducible_versions =
+            self.storage.history.list_copied_versions(branch, versions.clone())?;
         let published = versions.map(|version| self.storage.history.get_migration(branch, version));
         Ok(Migrations {
             chain: branch.get_chain().to_vec(),
             first_live_version: branch.get_first_live_version(),
-            irreproducible_versions: branch.list_irreproducible_versions().collect(),
+            irreproducible_versions,
             published: published.collect::<Result<_, _>>()?,
             staged: state.find_active_upgrade(path).map(|upgrade| upgrade.migration.clone()),
         })

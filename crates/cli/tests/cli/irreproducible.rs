@@ -210,3 +210,27 @@ fn migration_with_an_equal_root_and_another_schema_is_irreproducible() {
         });
     }
 }
+
+#[test]
+fn clone_copies_an_unmarked_version_for_which_it_computes_another_root() {
+    run_with_node(|fixture, url| {
+        let [author, old] = ["author", "old"].map(|role| connect_clone(fixture, url, "join", role));
+        author.run_json(&["sync"]);
+        // The remote marks a migration only while it holds the previous version.
+        author.run_json(&["remote", "retire-version", "1", "--force"]);
+        assert!(!author.run_command(&["remote", "status"]).stdout.contains("irreproducible"));
+
+        old.run_json(&["migrate", "--from", "join.migrations"]);
+        let query = "SELECT email FROM issues WHERE id < 3";
+        assert_eq!(query_csv(&old, query), "bob@x\nada@x");
+        let stderr = old.run_command(&["sync"]).stderr;
+        let expected =
+            "warning: copied schema version 2 from the remote, because its migration diverged";
+        assert!(stderr.contains(expected) && stderr.contains("root hash"), "{stderr}");
+        for clone in [&old, &author] {
+            clone.run_json(&["sync"]);
+            assert_eq!(query_csv(clone, query), "ada@x\nbob@x");
+        }
+        assert_eq!(old.run_json(&["verify"])["root_hash"], author.get_root_hash());
+    });
+}

@@ -109,16 +109,30 @@ impl<'a> Analyzer<'a> {
         let mut is_search = core.is_none() && !matches!(usage, Usage::Result | Usage::Item);
         if let Some(limit) = &query.limit {
             self.analyze_row([limit].into_iter().chain(&query.offset).map(|bound| &**bound))?;
-            relation.columns.iter_mut().for_each(|column| column.origin = None);
             let takes_one = matches!(&limit.kind, ExpressionKind::Number(text) if &**text == "1");
-            is_search |= (usage == Usage::Membership || usage == Usage::Item && takes_one)
-                && relation.keys.iter().all(|key| !key.columns.is_empty());
+            let has_several_rows = relation.keys.iter().all(|key| !key.columns.is_empty());
+            is_search |= has_several_rows
+                && (usage == Usage::Membership || usage == Usage::Item && takes_one);
+            // With `ORDER BY id DESC LIMIT 1`, `id` is `max(id)`. With a larger limit, a value that
+            // is computed from `id` continues the sequence, but a copy still identifies its row.
+            for (index, column) in relation.columns.iter_mut().enumerate() {
+                let is_copy = column.origin.take().is_some() && !takes_one;
+                column.variation.depends_on_other_rows |= has_several_rows
+                    && relation.has_input_rows
+                    && !is_copy
+                    && !core.as_ref().is_some_and(|core| self.is_constant_output(core, index));
+            }
             relation.keys.extend(takes_one.then(|| UniqueKey::new([])));
         }
         for column in &mut relation.columns {
             column.variation.depends_on_other_rows |= is_search && relation.has_input_rows;
         }
         Ok((relation, core))
+    }
+
+    fn is_constant_output(&self, core: &Core, index: usize) -> bool {
+        let prover = Prover { items: &self.items, core, rules: self.rules };
+        prover.fix_terms(&[]).are_equal(&core.outputs[index..=index])
     }
 
     fn describe_core(

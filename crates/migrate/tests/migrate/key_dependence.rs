@@ -17,6 +17,10 @@ fn key_that_depends_on_other_rows_is_refused_at_its_statement() {
         ("INSERT INTO kinds SELECT #, kind FROM events", "kinds.id"),
         ("INSERT INTO events (id) VALUES ((SELECT max(id) + 1 FROM events))", "events.id"),
         ("INSERT INTO events (id) VALUES (1 + (SELECT id FROM events ORDER BY id DESC LIMIT 1))", "events.id"),
+        ("INSERT INTO events (id, kind) SELECT id + 1, kind FROM events ORDER BY id DESC LIMIT 1", "events.id"),
+        ("INSERT INTO events (id) SELECT id + 2 FROM events ORDER BY id DESC LIMIT 2", "events.id"),
+        ("INSERT INTO events (id) SELECT id + 1 FROM events UNION SELECT 1 ORDER BY 1 DESC LIMIT 1", "events.id"),
+        ("INSERT INTO kinds SELECT id, 'last' FROM events ORDER BY id DESC LIMIT 1", "kinds.id"),
         ("UPDATE events SET id = -id WHERE # > 2", "events.id"),
         ("INSERT INTO kinds SELECT key, value FROM json_each((SELECT json_group_array(id ORDER BY id) FROM issues))", "kinds.id"),
         ("INSERT INTO kinds SELECT column1, kind FROM events JOIN (VALUES (1), (2)) ON column1 = #", "kinds.id"),
@@ -64,6 +68,9 @@ fn content_key_over_an_aggregate_refuses_only_a_new_migration() {
 fn key_from_its_own_row_a_lookup_or_constants_is_accepted() {
     for (statements, expected) in [
         ("INSERT INTO kinds SELECT id, # FROM events WHERE id > 2", "3|3; 4|4"),
+        ("INSERT INTO kinds SELECT 9, kind FROM events ORDER BY id DESC LIMIT 1", "9|closed"),
+        ("INSERT INTO kinds SELECT id + 1, kind FROM events WHERE id = 4 LIMIT 1", "5|closed"),
+        ("INSERT INTO kinds SELECT id, kind FROM events ORDER BY id DESC LIMIT 2", "3|created; 4|closed"),
         (
             "INSERT INTO kinds SELECT id, kind FROM events WHERE id IN (SELECT min(id) FROM events GROUP BY kind)",
             "1|created; 4|closed",

@@ -50,6 +50,9 @@ other needs; a rejoin heals the loss of one. If all nodes need the chunk, a rejo
 | Copy a peer's state and replay onto it, without a membership change | Designed, not built. It needs a buffer of the entries applied during the copy, and repeats what a rejoin does |
 | Compare the nodes' reports, and rejoin only from a leader that lacks strictly less | Chosen. Each rejoin lowers the count, so it cannot loop |
 
+The first version looped all the same. `fleet faults --rotate` found a node that kept the count from before its
+rejoin, because only a scrub recomputes it. Loading a checkpoint now requests one.
+
 A committed command cannot be refused, so a replay that needs a lost chunk used to stop every database. Marking
 the database as failed and skipping its commands would have been short, but the next checkpoint would then
 have dropped acknowledged commits that a returning node could still save. The commands instead form a chain

@@ -216,6 +216,7 @@ impl Context {
         proposed.clear();
         state.generation = self.replica.get_state().generation + 1;
         self.publish_state(Arc::new(state));
+        self.storage.repairer.damage.recheck_lost_chunks();
         self.replica.notify_watchers();
         Ok(())
     }

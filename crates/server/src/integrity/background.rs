@@ -63,6 +63,9 @@ pub(super) fn scrub_store(context: &Context) -> Result<()> {
         tracing::error!(chunk_count, ?first, "the store is damaged, and no peer has these chunks");
     }
     damage.record_scrub(request_count, lost_chunks);
+    if context.replica.get_state().generation != generation {
+        damage.recheck_lost_chunks();
+    }
     let chunk_count = context.metrics.scrub_progress.get();
     tracing::info!(chunk_count, "scrubbed the store");
     context.metrics.last_scrub_size.set(chunk_count);

@@ -27,6 +27,12 @@ impl DamageRegistry {
         self.0.lock().request_count += 1;
     }
 
+    /// Requests a scrub if there are lost chunks, which a state that was replaced may not need.
+    pub fn recheck_lost_chunks(&self) {
+        let mut findings = self.0.lock();
+        findings.request_count += u64::from(!findings.lost_chunks.is_empty());
+    }
+
     pub fn is_scrub_requested(&self) -> bool {
         let findings = self.0.lock();
         findings.served_request_count < findings.request_count

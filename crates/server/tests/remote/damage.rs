@@ -220,6 +220,26 @@ fn chunk_that_no_node_has_fails_only_the_requests_that_need_it() {
     assert_eq!(clone_tracker(&cluster).query_integer("SELECT sum(views) FROM issues"), 2);
 }
 
+#[test]
+fn follower_that_needs_a_chunk_which_its_peers_no_longer_do_replaces_its_state() {
+    let (mut cluster, mut clone, _) = start_cluster(3, 200);
+    let follower = (cluster.wait_until_serving() + 1) % 3;
+    let list_leaves = |index| {
+        let marked = find_chunks(&cluster, index, get_marker().as_bytes());
+        let mut leaves = find_chunks(&cluster, index, b"issue 7001");
+        leaves.retain(|leaf| marked.iter().any(|other| other.chunk == leaf.chunk));
+        leaves
+    };
+    let old_leaves: Vec<_> = (0..3).flat_map(list_leaves).collect();
+    cluster.stop_node(follower);
+    clone.write(EDIT_MARKED_ROW);
+    (1..3).for_each(|offset| assert_node_has_head(&cluster, (follower + offset) % 3, &clone));
+    old_leaves.iter().for_each(StoredChunk::flip_byte);
+    cluster.start_node(follower);
+    assert_node_has_head(&cluster, follower, &clone);
+    assert_eq!(wait_for_scrub(&cluster, follower), NodeDamage::default());
+}
+
 /// Restarts a sole voter whose replay needs a damaged leaf, and returns the copies of that leaf.
 fn suspend_tracker(cluster: &mut TestCluster, clone: &mut TestClone) -> Vec<StoredChunk> {
     clone.write(EDIT_MARKED_ROW);

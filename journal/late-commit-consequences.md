@@ -42,6 +42,14 @@ conflict. It changes no migrated row, but its author would otherwise never learn
 dropped column is not one. Concurrent writes to such a column take the greatest value, because the old version still
 needs a result that is independent of their order.
 
-The model test shows two losses that the rule allows. A branch that takes a cleanup from `main` and pushes that upgrade
-has acknowledged its own older commits through it, so they are never checked. And an accepted consequence names a row,
+## What the model test found
+
+At first a header carried the newest version of any remote branch. A branch that took a cleanup from `main` and pushed
+that upgrade thereby exempted its own older commits, and their rows vanished in the merge. Now only the default branch's
+upgrades exempt earlier commits, and the header of another branch has the version at which its entry was written.
+Checking at the branch's upgrade was not built: it would see the branch's rows, and miss what its commits do to those of
+`main`. A clone cannot tell which branch published a migration first, so a branch's older commits are also checked
+against a cleanup of its own, as those of an unpushed branch always were.
+
+An accepted consequence names a row,
 not its contents, so it also drops another clone's late write that arrives between `resolve` and the push.

@@ -69,8 +69,8 @@ pub struct CommitContent {
     pub kind: CommitKind,
     /// The direct ancestors.
     pub parents: Vec<Parent>,
-    /// The version of the clone that wrote the commit. In an entry header it is the version that the
-    /// entry's log had reached when the header was copied, and the ID does not cover it.
+    /// The version of the clone that wrote the commit. In an entry header it is the version up to
+    /// which the entry's commits are not late, and the ID does not cover it.
     pub schema_version: SchemaVersion,
     /// The hash of the migration chain up to `schema_version`.
     pub chain_hash: ChainHash,

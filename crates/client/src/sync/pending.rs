@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use anabranch_history::{Branch, Commit, Parent};
+use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_tree::{Direction, NodeStore};
 
 use crate::Result;
@@ -24,6 +25,10 @@ pub(crate) fn list_pending_commits(
     state: &BranchState,
     index: u64,
 ) -> Result<Vec<PendingCommit>> {
+    // A migration of the default branch was written for that branch's earlier commits. Another branch
+    // may only have copied it, so its earlier commits are still late.
+    let is_default = state.upstream.as_ref().is_some_and(|it| it.branch == DEFAULT_BRANCH);
+    let last_default_index = if is_default { state.progress.common_index } else { 0 };
     let mut pending = Vec::new();
     for entry in branch.read_entries(nodes, index + 1..=u64::MAX, Direction::Forward)? {
         let entry = entry?;
@@ -33,8 +38,9 @@ pub(crate) fn list_pending_commits(
         pending
             .extend(commits.map(|(commit, end_position)| PendingCommit { commit, end_position }));
         if entry.get_index() <= state.published.index {
+            let version = branch.get_version_at(entry.get_index().max(last_default_index));
             pending.push(PendingCommit {
-                commit: entry.to_header(state.published_version),
+                commit: entry.to_header(version),
                 end_position: entry.get_end_position(),
             });
         }

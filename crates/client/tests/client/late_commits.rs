@@ -1,6 +1,8 @@
 //! Commits that reach the remote after a migration which drops or moves rows because of them.
 
-use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode, Repository, Side};
+use anabranch_client::{
+    ConflictKind, ConflictPolicy, ErrorCode, MigrationSource, Repository, Side,
+};
 
 use crate::support::*;
 
@@ -129,4 +131,31 @@ fn late_update_of_a_row_that_an_accepted_consequence_dropped_conflicts() {
     second.resolve(Side::Ours, None, &[]).unwrap();
     assert_converged(&remote, &[&first, &second]);
     assert_eq!(second.query(SELECT_EMAILS), "x");
+}
+
+#[test]
+fn older_commit_of_a_branch_that_pushed_the_migration_conflicts_in_the_merge() {
+    for (source, side, expected) in
+        [("topic", Side::Ours, "p1, u5, u6"), ("origin/topic", Side::Theirs, "u6")]
+    {
+        let remote = Remote::start(&[SCHEMA, DELETE_CLOSED], ROWS);
+        let clone = remote.create_clone("clone");
+        clone.create_branch("topic", None, true).unwrap();
+        clone.commit_sql(&format!("{CLOSE_USER}; INSERT INTO notes VALUES ('unrelated')"));
+        clone.sync();
+        remote.upgrade_to(2);
+        clone.migrate(MigrationSource::Branch("origin/main"), None).unwrap();
+        clone.push(SWITCH).unwrap();
+        clone.sync();
+
+        clone.switch_branch("main").unwrap();
+        clone.migrate_from_remote();
+        clone.sync();
+        assert_fails(clone.merge(source, ConflictPolicy::Stop), ErrorCode::Conflict);
+        assert_eq!(clone.list_conflicts().unwrap()[0].kind, ConflictKind::Migration);
+        clone.resolve(side, None, &[]).unwrap();
+        assert_converged(&remote, &[&clone]);
+        assert_eq!(clone.query(SELECT_IDS), expected);
+        assert_eq!(clone.query("SELECT id FROM notes"), "unrelated");
+    }
 }

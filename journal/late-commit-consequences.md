@@ -51,5 +51,6 @@ Checking at the branch's upgrade was not built: it would see the branch's rows, 
 `main`. A clone cannot tell which branch published a migration first, so a branch's older commits are also checked
 against a cleanup of its own, as those of an unpushed branch always were.
 
-An accepted consequence names a row,
-not its contents, so it also drops another clone's late write that arrives between `resolve` and the push.
+An accepted consequence named only a row, so it also dropped another clone's late write that arrived between `resolve`
+and the push. An acceptance now lapses if a concurrent commit wrote the row at any version before the migration. Storing
+a digest of the row was not built, since ancestry gives the answer without a change of the commit format.

@@ -159,3 +159,41 @@ fn older_commit_of_a_branch_that_pushed_the_migration_conflicts_in_the_merge() {
         assert_eq!(clone.query("SELECT id FROM notes"), "unrelated");
     }
 }
+
+#[test]
+fn accepted_consequence_does_not_cover_a_concurrent_late_write() {
+    let add_title = "ALTER TABLE posts ADD COLUMN title TEXT";
+    for (accepting_version, other_version, sql, has_conflict) in [
+        (1, 1, "UPDATE users SET email = 'z' WHERE id = 'u5'", true),
+        (2, 1, "UPDATE users SET email = 'z' WHERE id = 'u5'", true),
+        (1, 2, "UPDATE users SET email = 'z' WHERE id = 'u5'", true),
+        (1, 2, "UPDATE posts SET title = 'new'", true),
+        (1, 1, "UPDATE users SET email = 'z' WHERE id = 'u6'", false),
+    ] {
+        for (side, expected) in [(Side::Ours, "u6"), (Side::Theirs, "p1, u5, u6")] {
+            let remote = Remote::start(&[SCHEMA, add_title, DELETE_CLOSED], ROWS);
+            let [late, other] = ["late", "other"].map(|name| remote.create_clone(name));
+            remote.upgrade_to(2);
+            for (clone, version) in [(&late, accepting_version), (&other, other_version)] {
+                if version == 2 {
+                    clone.migrate_from_remote();
+                    clone.sync();
+                }
+            }
+            remote.upgrade_to(3);
+            commit_late(&late, CLOSE_USER);
+            assert_fails(late.try_sync(), ErrorCode::Conflict);
+            late.resolve(Side::Ours, None, &[]).unwrap();
+            commit_late(&other, sql);
+            other.sync();
+
+            if has_conflict {
+                assert_fails(late.try_sync(), ErrorCode::Conflict);
+                assert_eq!(late.list_conflicts().unwrap()[0].kind, ConflictKind::Migration);
+                late.resolve(side, None, &[]).unwrap();
+            }
+            assert_converged(&remote, &[&late, &other]);
+            assert_eq!(late.query(SELECT_IDS), if has_conflict { expected } else { "u6" }, "{sql}");
+        }
+    }
+}

@@ -5,6 +5,7 @@
 //! commits are accepted. It changes no row, so the contents stay a function of the set of commits.
 //! `journal/late-commit-consequences.md` has the reasons.
 
+mod acceptances;
 mod bystanders;
 mod causes;
 mod successors;
@@ -16,6 +17,7 @@ use std::ops::ControlFlow;
 use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
+use self::acceptances::Acceptances;
 use self::bystanders::Bystanders;
 use self::causes::CauseFinder;
 use self::successors::SuccessorTracer;
@@ -63,14 +65,13 @@ impl<'a> ConsequenceCheck<'a> {
         if writes.is_empty() {
             return Ok(Vec::new());
         }
-        let commits = entry.commits.iter().map(|accepted| &accepted.commit);
-        let accepted: BTreeSet<_> = commits.flat_map(|it| &it.accepted_consequences).collect();
-        let mut causes = self.find_dropped_rows(&writes, &accepted, limit)?;
+        let acceptances = Acceptances::new(self, reader, entry);
+        let mut causes = self.find_dropped_rows(&writes, &acceptances, limit)?;
 
         let (finder, bystanders) = (CauseFinder(self), Bystanders(self));
         let (mut affected, mut baseline) = (BTreeSet::new(), None);
         bystanders.visit_candidates(&mut |row| {
-            if accepted.contains(&row)
+            if acceptances.covers_row(&row)?
                 || writes.is_written(&row)?
                 || !bystanders.is_affected(&row)?
                 || bystanders.is_harmless_move(&row)?
@@ -106,7 +107,7 @@ impl<'a> ConsequenceCheck<'a> {
     fn find_dropped_rows(
         self,
         writes: &LateWrites,
-        accepted: &BTreeSet<&VersionedRow>,
+        acceptances: &Acceptances,
         limit: usize,
     ) -> Result<Causes> {
         let (tracer, mut dropped) = (self.create_tracer(self.after), Causes::new());
@@ -115,7 +116,7 @@ impl<'a> ConsequenceCheck<'a> {
         }
         for row in writes.list_changed_rows() {
             let row = row?;
-            if !accepted.contains(&row)
+            if !acceptances.covers_row(&row)?
                 && tracer.trace_row(&row)?.is_some_and(|successors| successors.is_dropped())
                 && !writes.changes_only_discarded_columns(&row)?
             {

@@ -33,11 +33,13 @@ type Successors = [BTreeSet<RowName>; 2];
 
 impl Oracle {
     /// Returns the consequences of the migration to `version` when `incoming` joins `existing`, or
-    /// `None` if a conflict or a failure precedes that version's base.
+    /// `None` if a conflict or a failure precedes that version's base. `acceptances` has the numbers of
+    /// the commits that accept each row.
     pub fn find_consequences(
         &self,
         existing: &CommitSet,
         incoming: &CommitSet,
+        acceptances: &BTreeMap<VersionedRow, CommitSet>,
         version: u32,
         newest: u32,
     ) -> Option<Consequences> {
@@ -107,7 +109,27 @@ impl Oracle {
                 }
             }
         }
+        let are_ordered = |a: usize, b: usize| {
+            a == b
+                || self.commits[a].ancestors.contains(&b)
+                || self.commits[b].ancestors.contains(&a)
+        };
+        for (row, accepting) in acceptances.iter().filter(|(row, _)| row.0 < version) {
+            let mut writes = writes.iter().filter(|it| self.is_copy(&after, row, &it.0));
+            if writes.all(|write| accepting.iter().any(|&it| are_ordered(it, write.1))) {
+                consequences.remove(row);
+                optional_rows.remove(row);
+            }
+        }
         Some(Consequences { rows: consequences, optional_rows })
+    }
+
+    /// Returns whether `other` is `row`, a source of it or a successor of it.
+    fn is_copy(&self, versions: &Versions, row: &VersionedRow, other: &VersionedRow) -> bool {
+        if other.0 <= row.0 {
+            return is_written(versions, &[other.clone()].into(), row);
+        }
+        self.trace_row_until(versions, row, other.0).is_some_and(|it| it[1].contains(&other.1))
     }
 
     /// Returns the row, the commit and the cells of each unretracted write below `version`.
@@ -173,9 +195,18 @@ impl Oracle {
     }
 
     /// Returns `None` if a commit has deleted the row or one that represents it.
-    fn trace_row(&self, versions: &Versions, (first, row): &VersionedRow) -> Option<Successors> {
+    fn trace_row(&self, versions: &Versions, row: &VersionedRow) -> Option<Successors> {
+        self.trace_row_until(versions, row, u32::MAX)
+    }
+
+    fn trace_row_until(
+        &self,
+        versions: &Versions,
+        (first, row): &VersionedRow,
+        last: u32,
+    ) -> Option<Successors> {
         let mut successors = [BTreeSet::new(), [row.clone()].into()];
-        for (&version, head) in versions.heads.range(first..) {
+        for (&version, head) in versions.heads.range(*first..last) {
             successors = [std::mem::take(&mut successors[1]), BTreeSet::new()];
             for row in successors[0].clone() {
                 head.get(&row)?;

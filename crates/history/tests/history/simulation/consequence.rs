@@ -1,6 +1,6 @@
 //! Compares the consequences that the engine finds for late commits with the oracle's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_history::{Commit, Conflict};
 use anabranch_table::{RowId, SchemaVersion};
@@ -22,18 +22,20 @@ impl ExpectedConsequences {
         commits: &[Commit],
         version: SchemaVersion,
     ) -> Self {
-        let new_commits =
-            commits.iter().filter(|it| existing.is_disjoint(&checker.list_numbers([*it])));
-        let accepted = convert_rows(checker, new_commits.flat_map(|it| &it.accepted_consequences));
+        let mut acceptances = BTreeMap::<_, CommitSet>::new();
+        for commit in commits.iter().filter(|it| !it.accepted_consequences.is_empty()) {
+            for number in &checker.list_numbers([commit]) - existing {
+                for row in convert_rows(checker, commit.accepted_consequences.iter()) {
+                    acceptances.entry(row).or_default().insert(number);
+                }
+            }
+        }
         let incoming = &checker.list_numbers(commits) - existing;
         let oldest = commits.iter().filter_map(Commit::get_oldest_written_version).min();
-        let found = (oldest.unwrap_or(version).0 + 1..=version.0)
-            .map_while(|it| checker.oracle.find_consequences(existing, &incoming, it, version.0));
-        let unaccepted = found.map(|Consequences { rows, optional_rows }| Consequences {
-            rows: &rows - &accepted,
-            optional_rows: &optional_rows - &accepted,
+        let found = (oldest.unwrap_or(version).0 + 1..=version.0).map_while(|it| {
+            checker.oracle.find_consequences(existing, &incoming, &acceptances, it, version.0)
         });
-        Self(unaccepted.take_while_inclusive(|it| it.rows.is_empty()).collect())
+        Self(found.take_while_inclusive(|it| it.rows.is_empty()).collect())
     }
 
     /// Returns whether a remote's `conflicts` have all consequences of the oldest version.

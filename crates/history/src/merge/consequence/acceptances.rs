@@ -1,0 +1,85 @@
+//! The consequences that the commits of a merge accept.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_table::SchemaVersion;
+
+use super::{ConsequenceCheck, VersionedRow};
+use crate::base_view::LineageView;
+use crate::history::get_table;
+use crate::merge::writes::WriteReader;
+use crate::stamp::Stamp;
+use crate::timeline::TimelineReader;
+use crate::{Entry, Result};
+
+/// An acceptance does not cover a concurrent write, because its author did not know of that loss.
+pub(super) struct Acceptances<'a> {
+    check: ConsequenceCheck<'a>,
+    reader: &'a TimelineReader<'a>,
+    /// The accepting commits.
+    stamps: Vec<Stamp>,
+    /// For each row, the indexes in `stamps` of the commits that accept it.
+    stamp_indexes: BTreeMap<&'a VersionedRow, Vec<usize>>,
+}
+
+impl<'a> Acceptances<'a> {
+    pub fn new(
+        check: ConsequenceCheck<'a>,
+        reader: &'a TimelineReader<'a>,
+        entry: &'a Entry,
+    ) -> Self {
+        let (mut stamps, mut stamp_indexes) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for (position, accepted) in (entry.first_position..).zip(&entry.commits) {
+            let rows = &accepted.commit.accepted_consequences;
+            for row in rows {
+                stamp_indexes.entry(row).or_default().push(stamps.len());
+            }
+            stamps.extend((!rows.is_empty()).then(|| accepted.get_stamp(position)));
+        }
+        Self { check, reader, stamps, stamp_indexes }
+    }
+
+    /// Returns whether `row` is accepted, and each write to it or to a copy of it is covered.
+    pub fn covers_row(&self, row: &VersionedRow) -> Result<bool> {
+        let Some(indexes) = self.stamp_indexes.get(row) else { return Ok(false) };
+        let stamps = indexes.iter().map(|&index| &self.stamps[index]);
+        let first_position = stamps.clone().map(|it| it.ancestors.get_prefix()).fold(0, u64::max);
+        let is_covered =
+            |write: &Stamp| stamps.clone().any(|it| it.includes(write) || write.includes(it));
+        let ConsequenceCheck { history, after, .. } = self.check;
+        let writes = WriteReader { history, branch: after, reader: self.reader };
+        for (version, id) in self.list_copies(row)? {
+            let schema = history.get_schema(after, version)?;
+            let table = get_table(&schema, id.table)?;
+            let (live, _) = writes.list_live(version, table, &id.key, first_position, |_| true)?;
+            if !live.iter().all(|write| is_covered(&write.stamp)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns `row`, its sources and its successors at the versions before the checked migration.
+    fn list_copies(&self, row: &VersionedRow) -> Result<BTreeSet<VersionedRow>> {
+        let ConsequenceCheck { after, version, .. } = self.check;
+        let (mut tracer, mut copies) = (self.check.create_tracer(after), BTreeSet::new());
+        let mut pending = Vec::from_iter((row.0 < version).then(|| row.clone()));
+        while let Some(copy) = pending.pop() {
+            if copy.0 > after.first_live_version.max(SchemaVersion(1)) {
+                let sources =
+                    LineageView::new(self.check.history, after).list_sources(copy.0, &copy.1)?;
+                if tracer.is_in_base(&copy)? {
+                    let previous = SchemaVersion(copy.0.0 - 1);
+                    pending.extend(sources.into_iter().map(|source| (previous, source.row)));
+                }
+            }
+            copies.insert(copy);
+        }
+        for later in (row.0.0 + 1..version.0).map(SchemaVersion) {
+            tracer.version = later;
+            let successors = tracer.trace_row(row)?.into_iter().flat_map(|it| it.outputs);
+            copies.extend(successors.map(|id| (later, id)));
+        }
+        Ok(copies)
+    }
+}

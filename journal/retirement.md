@@ -32,3 +32,6 @@ deleting the source would have lost the rows.
   failed without any hint.
 - *A clone cannot gain old work after it has upgraded.* The model test merged a pushed branch and deleted it before the
   next sync. A merge that brings in old commits now calls the remote.
+- *The winner of an `existence` conflict can always write its row again.* If an undeliverable commit had moved the row,
+  that kept it under both keys. The lineage that names the other key is retired, so that side is now refused if the merged
+  base lacks the row and has any row of that table which the side's own base lacks.

@@ -1,7 +1,7 @@
 //! Retiring a schema version while clones and branches still have work.
 
 use anabranch_client::{
-    ConflictPolicy, Credentials, ErrorCode, MigrationSource, Options, SchemaVersion,
+    ConflictPolicy, Credentials, ErrorCode, MigrationSource, Options, SchemaVersion, Side,
 };
 use anabranch_protocol::{DEFAULT_BRANCH, Role};
 
@@ -229,4 +229,34 @@ fn download_of_an_older_version_shows_a_retirement_since_the_previous_download()
     assert!(get_branch().get_first_live_version() < version);
     assert!(try_retire(&remote, true));
     assert_eq!(get_branch().get_first_live_version(), version);
+}
+
+#[test]
+fn ours_does_not_duplicate_a_row_that_an_undeliverable_commit_moved() {
+    for (sql, is_moved, expected) in [
+        ("UPDATE users SET name = 'bob'", true, "ada|open"),
+        ("INSERT INTO users VALUES ('2', 'bob', 'open')", false, "ada|open, bob|closed"),
+    ] {
+        for should_commit in [true, false] {
+            let (remote, admin) = start_remote();
+            let late = remote.create_clone("late");
+            late.commit_sql(sql);
+            publish_version(&admin, 2);
+            late.migrate_from_remote();
+            late.run_sql("UPDATE users SET state = 'closed' WHERE name = 'bob'");
+            if should_commit {
+                late.commit("Close").unwrap();
+            }
+            assert!(try_retire(&remote, true));
+            assert_fails(late.try_sync(), ErrorCode::SchemaVersion);
+            assert_fails(late.try_sync(), ErrorCode::Conflict);
+            if is_moved {
+                assert_fails(late.resolve(Side::Ours, None, &[]), ErrorCode::Conflict);
+            }
+            late.resolve(if is_moved { Side::Theirs } else { Side::Ours }, None, &[]).unwrap();
+            late.commit("Close").unwrap();
+            assert_converged(&remote, &[&late, &admin]);
+            assert_eq!(admin.query("SELECT name, state FROM users ORDER BY name"), expected);
+        }
+    }
 }

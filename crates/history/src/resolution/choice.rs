@@ -7,6 +7,7 @@
 
 use anabranch_base::encode;
 use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
+use itertools::Itertools;
 
 use super::cascades::list_cascaded_cells;
 use super::causes::CauseSearch;
@@ -358,12 +359,35 @@ impl Choice<'_> {
         Ok(true)
     }
 
+    /// Returns whether the merged rows may have the winner's migrated `row` under another key, which
+    /// the lineage of a retired version would tell. Writing `row` again would then duplicate it.
+    fn may_have_untraced_move(&self, row: &RowId) -> Result<bool> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let mut is_untraced = false;
+        for version in (2..=merged.first_live_version.0).map(SchemaVersion) {
+            is_untraced |= !history.get_record(merged, version)?.lineage_map.is_identity(row.table);
+        }
+        let winning = self.merge.get_side_branch(self.winner).filter(|_| is_untraced);
+        let Some(Ok(winning)) = winning.map(|branch| branch.get_state(self.version)) else {
+            return Ok(false);
+        };
+        let [old_base, base] =
+            [winning, merged.get_state(self.version)?].map(|it| it.get_base_tree(row.table));
+        let nodes = history.get_nodes();
+        if !old_base.contains_key(nodes, &row.key)? || base.contains_key(nodes, &row.key)? {
+            return Ok(false);
+        }
+        let differences = old_base.diff(nodes, &base);
+        Ok(differences.process_results(|mut all| all.any(|it| it.before.is_none()))?)
+    }
+
     /// Resolves a write conflict whose losing write cannot be undone.
     fn write_winning_rows(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<()> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
         match conflict.kind {
             ConflictKind::Cell => self.supersede_writes(resolution, conflict),
             ConflictKind::Moved if self.follow_move(resolution, conflict)? => Ok(()),
+            ConflictKind::Existence if self.may_have_untraced_move(&conflict.rows[0])? => Ok(()),
             ConflictKind::Existence | ConflictKind::Moved => {
                 for row in &conflict.rows {
                     let Some(chosen) = self.merge.find_side_row(self.winner, self.version, row)?

@@ -69,6 +69,10 @@ pub struct ConflictedMerge<'a> {
 }
 
 impl ConflictedMerge<'_> {
+    fn get_side_branch(&self, side: Side) -> Option<&Branch> {
+        if side == self.incoming_side { self.incoming_branch } else { Some(self.branch) }
+    }
+
     /// Returns `row` of `version` as `side` has it, or `None` if that side's rows are not held. A
     /// side on an older version has the row that the migration makes of the merged older rows.
     pub fn find_side_row(
@@ -77,8 +81,7 @@ impl ConflictedMerge<'_> {
         version: SchemaVersion,
         row: &RowId,
     ) -> Result<Option<Option<Row>>> {
-        let branch =
-            if side == self.incoming_side { self.incoming_branch } else { Some(self.branch) };
+        let branch = self.get_side_branch(side);
         let Some(branch) = branch.filter(|it| version >= it.get_oldest_held_version()) else {
             return Ok(None);
         };

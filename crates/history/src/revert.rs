@@ -8,8 +8,8 @@ use crate::history::get_table;
 use crate::merge::{WriteStatus, compute_copy_identity, list_amended_writes, visit_entries};
 use crate::timeline::TimelineReader;
 use crate::{
-    Amendment, AmendmentKind, Branch, Changeset, Commit, Conflict, ConflictKind, History, Result,
-    RowDelta, TableWrites, Timeline, WriteKind,
+    Amendment, AmendmentKind, Branch, Changeset, Commit, CommitKind, Conflict, ConflictKind,
+    History, Result, RowDelta, TableWrites, Timeline, WriteKind,
 };
 
 impl History {
@@ -39,7 +39,8 @@ impl History {
 fn invert_commits(commits: &[Commit]) -> Vec<Amendment> {
     let ids: HashSet<_> = commits.iter().map(Commit::id).collect();
     let mut undoing = Vec::new();
-    for commit in commits {
+    // A carried separating commit can move other commits' rows, so it stays.
+    for commit in commits.iter().filter(|it| it.kind != CommitKind::Carried || !it.moves_rows()) {
         let retract = |writes| Amendment::new(commit.id(), AmendmentKind::Retract, writes);
         undoing.extend(commit.changesets.iter().map(retract));
         for amendment in commit.amendments.iter().filter(|it| !ids.contains(&it.target)) {

@@ -226,6 +226,11 @@ impl<'a> Replay<'a> {
             }
         }
         let content = self.describe_copy(branch, commit, changesets)?;
+        // The copy of a row must not outlive its skipped insert.
+        if commit.moves_rows() && content.amendments.len() < commit.amendments.len() {
+            self.omit_separation(commit);
+            return Ok(());
+        }
         self.commits.push(self.rewriter.replace_commit(commit.id(), content));
         self.retract_originals(commit, &commit.changesets);
         Ok(())

@@ -135,7 +135,9 @@ pub fn write_row(
     };
     match edit {
         Edit::InsertIssue if has_notes => {
-            sql += &format!(" INSERT INTO notes VALUES ('{row}', NULL);")
+            sql += &format!(
+                " INSERT INTO notes VALUES ('{row}', NULL) ON CONFLICT (name) DO UPDATE SET note = NULL;"
+            )
         }
         Edit::Set("note") if has_notes => {
             sql += &format!(" INSERT INTO notes VALUES ('{row}', {id}) ON CONFLICT DO NOTHING;")

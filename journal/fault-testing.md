@@ -96,3 +96,14 @@ The "longest acknowledgement gap" of an ordinary `fleet` report still uses ends,
 - Power loss on the host that runs the rollout, torn sectors on real machines, and slow disks.
 - A leader that lacks a chunk which no peer has, and so transfers its leadership.
 - The late-quorum history of `disk-loss-safety.md` is still only argued.
+
+## The check of 0.1.0
+
+These 432 schedules passed at commit `510dbd8`, in a release build on 8-core AMD EPYC virtual machines, 4 at a time (2 with
+600,000 rows). Of their 3,643 faults, 3,457 took effect, and at least 164 of each kind. Nodes started recovery 1,359 times,
+installed 794 checkpoints and repaired 2,911 chunks.
+
+| Options of `fleet faults` | `--voters` |
+|---|---|
+| `--seeds 0..200` | 3 and 5 |
+| `--seeds 0..16 --rows 600000 --duration 30` | 3 and 5 |

@@ -22,7 +22,9 @@ Reading the code showed a fourth. Before Raft had started, the member list was e
 | An inventory file that checkpoints and the collector update | One `stat` for each file | Chosen |
 
 A false alarm costs a full read of the store, so the inventory lists only synced lengths, and no length of a
-segment that a bulk writer may still truncate. `power_loss_at_any_step_leaves_a_complete_inventory` checks that.
+segment that a bulk writer may still truncate. `power_loss_at_any_step_leaves_a_complete_inventory` checks that. A race
+still caused one: a checkpoint listed a segment again between its leaving the inventory and its removal. The
+collector now holds the inventory's lock for both steps.
 
 The collector ignores absent chunks. After the loss of a segment with internal nodes it would have deleted
 their intact descendants, so it now removes nothing while a listed file is missing.

@@ -55,32 +55,38 @@ impl DiskStore {
     ///
     /// [`StoreError::CorruptFile`] if a segment was lost. The inventory then stays as it is.
     pub fn update_inventory(&self) -> Result<()> {
-        self.update_inventory_without(&[])
+        self.update_inventory_without(&self.lock_inventory()?, &[])
     }
 
     /// Durably removes the inventory, so that a repair that is interrupted starts again. It also
     /// ends the appends to open segments that were deleted.
     pub fn remove_inventory(&self) -> Result<()> {
-        let _lock = self.lock_inventory()?;
-        self.remove_file(&self.directory().join(FILE_NAME))?;
-        self.sync_subdirectory("")?;
+        let lock = self.lock_inventory()?;
+        self.remove_inventory_file(&lock)?;
         while let Some(segment) = self.find_unlinked_open_segment()? {
             segment.write_state(SegmentState::Sealed).with_path("seal", &segment.path)?;
         }
         Ok(())
     }
 
-    /// Prepares the removal of the segments with `names`.
-    pub(super) fn remove_from_inventory(&self, names: &[SegmentName]) -> Result<()> {
-        match self.update_inventory_without(names) {
+    /// Prepares the removal of the segments with `names`. The caller holds the returned lock until
+    /// they are gone, since another update would list them again.
+    pub(super) fn remove_from_inventory(&self, names: &[SegmentName]) -> Result<Lock> {
+        let lock = self.lock_inventory()?;
+        match self.update_inventory_without(&lock, names) {
             // A full disk must still regain space.
-            Err(StoreError::Io { .. }) => self.remove_inventory(),
-            result => result,
+            Err(StoreError::Io { .. }) => self.remove_inventory_file(&lock)?,
+            result => result?,
         }
+        Ok(lock)
     }
 
-    fn update_inventory_without(&self, excluded_names: &[SegmentName]) -> Result<()> {
-        let _lock = self.lock_inventory()?;
+    fn remove_inventory_file(&self, _: &Lock) -> Result<()> {
+        self.remove_file(&self.directory().join(FILE_NAME))?;
+        self.sync_subdirectory("")
+    }
+
+    fn update_inventory_without(&self, _: &Lock, excluded_names: &[SegmentName]) -> Result<()> {
         let Some(previous) = self.read_inventory()? else { return Ok(()) };
         if let Some(path) = self.find_lost_segment(&previous)? {
             let reason = "the file was deleted or truncated".into();

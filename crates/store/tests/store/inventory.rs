@@ -62,3 +62,20 @@ fn power_loss_at_any_step_leaves_a_complete_inventory() {
         }
     }
 }
+
+#[test]
+fn update_during_a_collection_lists_no_segment_that_is_being_removed() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_store(&process);
+    store.create_inventory().unwrap();
+    publish_tree(&store, 0).unwrap();
+    let (collector, writer) = (process.spawn_process(), store.clone());
+    collector.set_operation_hook(move || {
+        let is_unlocked = writer.try_lock("inventory").unwrap().is_some();
+        if is_unlocked {
+            writer.update_inventory().unwrap();
+        }
+    });
+    assert_eq!(collect_all(&open_store(&collector)).unwrap().removed_segment_count, 1);
+    assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Complete);
+}

@@ -95,12 +95,13 @@ impl DiskStore {
             if copied_bytes == 0 || copied_bytes >= BATCH_BYTES || index + 1 == victims.len() {
                 copier.writer.sync()?;
                 let names: Vec<_> = copied.iter().map(|victim| victim.segment.name).collect();
-                self.remove_from_inventory(&names)?;
+                let inventory_lock = self.remove_from_inventory(&names)?;
                 report.removed_segment_count += copied.len();
                 for victim in copied.drain(..) {
                     self.remove_file(&victim.segment.path)?;
                     removed.push(victim.segment.clone());
                 }
+                drop(inventory_lock);
                 self.free_segments(removed, Duration::ZERO, options)?;
             }
         }

@@ -132,7 +132,11 @@ impl Repository {
         // Another process may have applied other migrations under the same numbers.
         list_unapplied_files(&workspace, &files)?;
         if !report.applied.is_empty() {
-            remote.inspect(|_| self.announce_clone());
+            if remote.is_some() {
+                self.announce_clone();
+            } else if matches!(source, MigrationSource::Branch(_)) {
+                work_versions::announce_if_online(self);
+            }
             self.collect_garbage_if_due(&workspace.stores);
         }
         Ok(MigrateReport { schema_version: workspace.get_version(), ..report })

@@ -9,7 +9,7 @@ use anabranch_table::SchemaVersion;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::{Options, Repository, Result};
 
-/// A merge also works offline, so it waits only this long for the remote.
+/// A command that also works offline waits only this long for the remote.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the versions, other than its current one, at which `workspace` may hold undelivered work.
@@ -54,11 +54,16 @@ pub(crate) fn finish_merge(
     let repository = update.repository.clone();
     update.finish()?;
     if has_old_work {
-        let retry_timeout = Some(ANNOUNCEMENT_TIMEOUT);
-        let options = Options { retry_timeout, ..repository.get_options().clone() };
-        if let Ok(repository) = Repository::open(repository.get_directory(), options) {
-            repository.announce_clone();
-        }
+        announce_if_online(&repository);
     }
     Ok(())
+}
+
+/// Tells the remote which versions the clone needs, unless that takes [`ANNOUNCEMENT_TIMEOUT`].
+pub(super) fn announce_if_online(repository: &Repository) {
+    let retry_timeout = Some(ANNOUNCEMENT_TIMEOUT);
+    let options = Options { retry_timeout, ..repository.get_options().clone() };
+    if let Ok(repository) = Repository::open(repository.get_directory(), options) {
+        repository.announce_clone();
+    }
 }

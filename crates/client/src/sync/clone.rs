@@ -80,7 +80,10 @@ impl Repository {
     pub(crate) fn announce_clone(&self) {
         let announce = || -> Result<()> {
             let workspace = self.load_workspace()?;
-            self.connect(&workspace, None)?.request_status(&workspace.stores).map(drop)
+            let mut remote = self.connect(&workspace, None)?;
+            // The remote records no request for a branch that was never pushed.
+            remote.upstream = workspace.state.branch.upstream.clone().unwrap_or(remote.upstream);
+            remote.request_status(&workspace.stores).map(drop)
         };
         announce().ok();
     }

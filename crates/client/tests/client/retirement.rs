@@ -62,19 +62,31 @@ fn old_work_of_an_upgraded_clone_blocks_retirement_until_it_is_delivered() {
 
 #[test]
 fn version_that_a_clone_took_from_a_branch_blocks_retirement() {
-    let (remote, admin) = start_remote();
-    let late = remote.create_clone("late");
-    publish_version(&admin, 2);
-    late.migrate(MigrationSource::Branch("origin/main"), None).unwrap();
-    commit_note(&late, "old");
-    publish_version(&admin, 3);
-    assert!(try_retire(&remote, true));
-    let client = remote.cluster.create_client("tracker");
-    assert!(client.retire_version(DEFAULT_BRANCH, SchemaVersion(2), false).is_err());
-    late.migrate_from_remote();
-    assert_converged(&remote, &[&late, &admin]);
-    client.retire_version(DEFAULT_BRANCH, SchemaVersion(2), false).unwrap();
-    assert_eq!(admin.query(SELECT_NOTES), "old");
+    for is_on_topic in [false, true] {
+        let (remote, admin) = start_remote();
+        let late = remote.create_clone("late");
+        if is_on_topic {
+            late.create_branch("topic", None, true).unwrap();
+        }
+        publish_version(&admin, 2);
+        late.migrate(MigrationSource::Branch("origin/main"), None).unwrap();
+        commit_note(&late, "old");
+        publish_version(&admin, 3);
+        assert!(try_retire(&remote, true));
+        let client = remote.cluster.create_client("tracker");
+        assert!(client.retire_version(DEFAULT_BRANCH, SchemaVersion(2), false).is_err());
+        if is_on_topic {
+            late.switch_branch(DEFAULT_BRANCH).unwrap();
+        }
+        late.migrate_from_remote();
+        if is_on_topic {
+            late.merge("topic", ConflictPolicy::Stop).unwrap();
+            late.delete_branch("topic", true).unwrap();
+        }
+        assert_converged(&remote, &[&late, &admin]);
+        client.retire_version(DEFAULT_BRANCH, SchemaVersion(2), false).unwrap();
+        assert_eq!(admin.query(SELECT_NOTES), "old");
+    }
 }
 
 #[test]

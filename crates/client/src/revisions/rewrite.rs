@@ -10,6 +10,7 @@ use anabranch_history::{
     RowDelta, TableWrites, WriteKind, compute_copy_identity,
 };
 use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_table::{MergeRule, RowId, Snapshot};
 use anabranch_tree::Direction;
 use itertools::Itertools;
 
@@ -122,13 +123,9 @@ fn count_carried_commits(history: &History, head: &Branch, commits: &[Commit]) -
             && commit.amendments.iter().all(|amendment| plain_ids.contains(&amendment.target))
             && commit.accepted_consequences.is_empty()
             && commit.get_oldest_written_version().is_none_or(|it| it == head.get_version());
-        // A delete that another commit also made changes no row, but must outlast that commit.
         for (row, write) in commit.changesets.iter().flat_map(Changeset::list_row_writes) {
-            if written_rows.insert(row.clone())
-                && is_plain
-                && matches!(write.delta, RowDelta::Delete(_))
-            {
-                is_plain = rows.get_row(history.get_nodes(), row.table, &row.key)?.is_some();
+            if written_rows.insert(row.clone()) && is_plain {
+                is_plain = !may_be_absorbed(history, &rows, &row, &write.delta)?;
             }
         }
         plain_ids.insert(commit.id());
@@ -137,6 +134,29 @@ fn count_carried_commits(history: &History, head: &Branch, commits: &[Commit]) -
         }
     }
     Ok(count)
+}
+
+/// Returns whether another commit in `rows` can hide `delta`: an equal delete, or a write to the same
+/// `MAX` or `MIN` cell. `delta` then changes no row, but must outlast that commit.
+fn may_be_absorbed(
+    history: &History,
+    rows: &Snapshot,
+    row: &RowId,
+    delta: &RowDelta,
+) -> Result<bool> {
+    let read_row = || rows.get_row(history.get_nodes(), row.table, &row.key);
+    let (RowDelta::Update(cells), Some(table)) = (delta, rows.schema.get_table(row.table)) else {
+        return Ok(matches!(delta, RowDelta::Delete(_)) && read_row()?.is_none());
+    };
+    for cell in cells {
+        if let Some(index) = table.get_column_index(cell.column)
+            && matches!(table.columns[index].merge_rule, Some(MergeRule::Max | MergeRule::Min))
+            && read_row()?.is_some_and(|current| current[index] != cell.before)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Makes `commits` the uncommitted changes of the clean `workspace`, unless they conflict.

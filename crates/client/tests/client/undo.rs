@@ -346,3 +346,19 @@ fn reverted_increment_does_not_change_a_reinserted_row() {
         remote SELECT total FROM t => 0";
     run_scenario_with_migrations(SCHEMA, ROW, script);
 }
+
+#[test]
+fn uncommitted_write_outlasts_the_revert_of_a_greater_value() {
+    let script = "
+        a edit UPDATE t SET priority = 1
+        b push UPDATE t SET priority = 2
+        a edit INSERT INTO t VALUES (2, 0)
+        a sync
+        b revert HEAD
+        b sync
+        a commit
+        a sync
+        remote SELECT priority FROM t WHERE id = 1 => 1";
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, priority INTEGER MERGE MAX)";
+    run_scenario(schema, "INSERT INTO t VALUES (1, 0)", script);
+}

@@ -23,6 +23,7 @@
 //! ```
 
 mod commit;
+mod counter_reset;
 mod error;
 mod maintenance;
 mod merging;

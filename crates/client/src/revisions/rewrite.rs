@@ -14,6 +14,7 @@ use anabranch_table::{MergeRule, RowId, Snapshot};
 use anabranch_tree::Direction;
 use itertools::Itertools;
 
+use crate::counter_reset::has_reset_in_commit;
 use crate::storage::Workspace;
 use crate::{Repository, Result};
 
@@ -122,7 +123,8 @@ fn count_carried_commits(history: &History, head: &Branch, commits: &[Commit]) -
         let mut is_plain = commit.kind == CommitKind::Carried
             && commit.amendments.iter().all(|amendment| plain_ids.contains(&amendment.target))
             && commit.accepted_consequences.is_empty()
-            && commit.get_oldest_written_version().is_none_or(|it| it == head.get_version());
+            && commit.get_oldest_written_version().is_none_or(|it| it == head.get_version())
+            && (index == 0 || !has_reset_in_commit(history, &rows, commit)?);
         for (row, write) in commit.changesets.iter().flat_map(Changeset::list_row_writes) {
             if written_rows.insert(row.clone()) && is_plain {
                 is_plain = !may_be_absorbed(history, &rows, &row, &write.delta)?;

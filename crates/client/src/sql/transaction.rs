@@ -9,6 +9,7 @@ use anabranch_table::{ChainHash, RowChange, SchemaVersion, Snapshot, Violation, 
 use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
 
+use crate::counter_reset::carry_deletes;
 use crate::storage::{Update, Workspace};
 use crate::{CommitId, Error, Repository, Result, SyncReport, VersionError};
 
@@ -151,6 +152,7 @@ impl OpenTransaction {
         }
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
+            carry_deletes(&self.repository, &mut workspace, &self.rows.snapshot)?;
             workspace.set_snapshot(&self.rows.snapshot, &self.rows.reads)?;
         }
         Ok(workspace)

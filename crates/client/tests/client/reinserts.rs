@@ -1,6 +1,6 @@
 //! An update conflicts with a concurrent delete even if the key has been inserted again.
 
-use anabranch_client::{ConflictKind, ErrorCode, Side};
+use anabranch_client::{ConflictKind, ErrorCode, ResetMode, Side};
 use itertools::iproduct;
 
 use crate::crashes::checker::map_in_parallel;
@@ -93,4 +93,27 @@ fn revert_of_an_increment_of_the_deleted_row_leaves_the_reinserted_one() {
     );
     clone.revert("HEAD~2").unwrap();
     assert_eq!(clone.query("SELECT * FROM stock"), "1|open|5");
+}
+
+#[test]
+fn reinsert_in_the_commit_of_its_delete_is_no_decrement() {
+    for (should_pull, should_reset) in iproduct!([false, true], [false, true]) {
+        let remote = Remote::start(&MIGRATIONS, INSERT);
+        let [reverter, inserter] = ["reverter", "inserter"].map(|name| remote.create_clone(name));
+        let increment = reverter.commit_sql("UPDATE stock SET quantity = quantity + 1");
+        assert_converged(&remote, &[&reverter, &inserter]);
+        inserter.run_sql("DELETE FROM stock");
+        inserter.run_sql(INSERT);
+        reverter.commit_sql("INSERT INTO stock VALUES ('2', 'open', 0)");
+        reverter.sync();
+        should_pull.then(|| inserter.try_pull().unwrap());
+        inserter.commit("reinsert").unwrap();
+        if should_reset {
+            inserter.reset("HEAD~1", ResetMode::KeepChanges).unwrap();
+            inserter.commit("reinsert").unwrap();
+        }
+        reverter.revert(&increment.to_string()).unwrap().unwrap();
+        assert_converged(&remote, &[&reverter, &inserter]);
+        assert_eq!(reverter.query("SELECT quantity FROM stock WHERE id = '1'"), "5");
+    }
 }

@@ -9,6 +9,7 @@ use anabranch_history::{
 };
 use itertools::Itertools;
 
+use super::rewrite::merge_separated;
 use super::{CommitRewriter, list_shared_commits, set_uncommitted_changes};
 use crate::merging::widen_branch;
 use crate::storage::{BranchState, Update, Workspace};
@@ -51,20 +52,18 @@ impl Repository {
         update.state.branch = checkout.state;
         update.set_head(checkout.branch);
         update.edit_working_set().clear();
-        // The revision can lie between two identical inserts and the commit that separates them.
-        let pending = old.list_unacknowledged_commits()?.into_iter().map(|it| it.commit);
-        let separating = pending.filter(Commit::moves_rows).collect_vec();
-        if mode == ResetMode::Hard
-            && !separating.is_empty()
-            && let Err(error) = separate_rows(&mut update)
-        {
-            let mut missing = MissingHistory::default();
-            missing.add(error)?;
-            widen_branch(&mut update, missing)?;
-        }
+        let pending = old.list_unacknowledged_commits()?;
+        // The revision can lie between two identical inserts and the commit that moves or reverts one.
+        let may_fuse_rows =
+            old.get_snapshot()?.schema.tables.values().any(|it| it.content_key.is_some())
+                && pending
+                    .iter()
+                    .any(|it| it.commit.moves_rows() || !it.commit.amendments.is_empty());
+        let mut removed = Vec::new();
         if mode == ResetMode::KeepChanges {
-            keep_mergeable_commits(&mut update, separating)?;
-            let removed = list_removed_commits(&old, &update)?.ok_or_else(|| {
+            let separating = pending.into_iter().map(|it| it.commit).filter(Commit::moves_rows);
+            keep_mergeable_commits(&mut update, separating.collect())?;
+            removed = list_removed_commits(&old, &update)?.ok_or_else(|| {
                 Error::refuse_with_hint(
                     ErrorCode::Usage,
                     format!(
@@ -74,6 +73,13 @@ impl Repository {
                 )
             })?;
             restore_published_entries(&mut update, &old, &removed)?;
+        }
+        if may_fuse_rows && let Err(error) = separate_rows(&mut update) {
+            let mut missing = MissingHistory::default();
+            missing.add(error)?;
+            widen_branch(&mut update, missing)?;
+        }
+        if mode == ResetMode::KeepChanges {
             keep_changes(&mut update, &old, &removed)?;
         }
         update.add_pins([])?;
@@ -207,7 +213,15 @@ fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Res
     }
     let (repository, mut missing) = (update.repository.clone(), MissingHistory::default());
     loop {
-        match set_uncommitted_changes(&repository, update, &commits) {
+        // A revert among `commits` must also retract a copy that the head has of the reverted row.
+        let result =
+            merge_separated(update, commits.clone(), CommitKind::Carried).and_then(|merged| {
+                match merged {
+                    Ok((commits, _)) => set_uncommitted_changes(&repository, update, &commits),
+                    Err(conflict) => Ok(Err(conflict)),
+                }
+            });
+        match result {
             Ok(Ok(())) => break,
             Ok(Err(conflict)) => {
                 let message =

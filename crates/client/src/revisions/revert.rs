@@ -7,9 +7,10 @@ use anabranch_history::{
 };
 use anabranch_table::SchemaVersion;
 
+use super::rewrite::merge_separated;
 use crate::merging::widen_branch;
 use crate::storage::Update;
-use crate::sync::MissingHistory;
+use crate::sync::{MissingHistory, find_tips};
 use crate::{Error, Repository, Result};
 
 impl Repository {
@@ -40,7 +41,7 @@ impl Repository {
             }
             widen_branch(&mut update, missing)?;
         };
-        let (commit, head) = merged.map_err(|conflict| {
+        let (commits, head) = merged.map_err(|conflict| {
             let message = format!(
                 "commit {:.12} cannot be reverted, because other writes depend on it: {}",
                 reverted.id(),
@@ -49,22 +50,24 @@ impl Repository {
             let hint = "revert those commits first, or make the change with `anabranch sql`";
             Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
         })?;
+        let commit = &commits[0];
         let oldest_version = commit.get_oldest_written_version().unwrap_or(head.get_version());
         if has_equal_rows(update.get_history(), [update.get_head(), &head], oldest_version)? {
             return Ok(None);
         }
         update.set_head(head);
-        update.state.branch.tips = vec![commit.to_parent()];
+        update.state.branch.tips = find_tips(&commits);
         update.finish().map(|()| Some(commit.id()))
     }
 }
 
-/// Returns the commit that reverts `parts`, and the head with that commit merged.
+/// Returns the commit that reverts `parts`, followed by the separating commits that the restored
+/// rows need, and the head with those commits merged.
 fn merge_revert(
     update: &Update,
     parts: &[Commit],
     header: &CommitContent,
-) -> Result<Result<(Commit, Branch), Conflict>> {
+) -> Result<Result<(Vec<Commit>, Branch), Conflict>> {
     let (history, head) = (update.get_history(), update.get_head());
     let timeline = LogTimeline::default();
     let is_present = match history.list_missing_commits(head, &timeline, parts) {
@@ -82,9 +85,7 @@ fn merge_revert(
     };
     let commit =
         Commit::new(CommitContent { parents: update.list_parents(), amendments, ..header.clone() });
-    let merged =
-        update.repository.merge_commits(history, head, std::slice::from_ref(&commit), &[])?;
-    Ok(merged.map(|head| (commit, head)))
+    merge_separated(update, vec![commit], CommitKind::Regular)
 }
 
 /// Returns whether two states of a branch have the same rows at `oldest_version` and later.

@@ -6,8 +6,9 @@
 use std::collections::{HashMap, HashSet};
 
 use anabranch_history::{
-    Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, History, Parent,
-    RowDelta, TableWrites, WriteKind, compute_copy_identity,
+    Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, History, LogTimeline,
+    MergeOutcome, MergeRequest, Parent, RowDelta, SeparationOptions, TableWrites, WriteKind,
+    compute_copy_identity,
 };
 use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{MergeRule, RowId, Snapshot};
@@ -15,7 +16,7 @@ use anabranch_tree::Direction;
 use itertools::Itertools;
 
 use crate::counter_reset::has_reset_in_commit;
-use crate::storage::Workspace;
+use crate::storage::{Update, Workspace};
 use crate::{Repository, Result};
 
 /// Tracks what has become of each commit. Commits are given to it ancestors first.
@@ -159,6 +160,29 @@ fn may_be_absorbed(
         }
     }
     Ok(false)
+}
+
+/// Merges `commits` into the head of the clean `update`. Returns them, followed by the separating
+/// commits of `kind` that they need, and the merged head.
+pub(super) fn merge_separated(
+    update: &Update,
+    commits: Vec<Commit>,
+    kind: CommitKind,
+) -> Result<Result<(Vec<Commit>, Branch), Conflict>> {
+    let (history, head) = (update.get_history(), update.get_head());
+    let separation =
+        SeparationOptions { kind, ..SeparationOptions::for_clone(update.list_parents()) };
+    let request = MergeRequest {
+        commits: &commits,
+        time: update.repository.get_time(),
+        separation: Some(&separation),
+        ..MergeRequest::default()
+    };
+    Ok(match history.merge_and_separate(head, &LogTimeline::default(), request)? {
+        (MergeOutcome::Merged(merged), added) => Ok(([commits, added].concat(), merged.branch)),
+        (MergeOutcome::Unchanged, _) => Ok((commits, head.clone())),
+        (MergeOutcome::Conflicted(mut conflicted), _) => Err(conflicted.conflicts.swap_remove(0)),
+    })
 }
 
 /// Makes `commits` the uncommitted changes of the clean `workspace`, unless they conflict.

@@ -284,3 +284,51 @@ fn abort_keeps_rows_that_were_separated_at_the_aborted_version() {
     assert_converged(&remote, &[&second, &first]);
     assert_eq!(first.query(COUNT_QUERY), "x|3|1");
 }
+
+#[test]
+fn reset_of_a_revert_does_not_fuse_the_restored_row() {
+    for (mode, row_count) in [(ResetMode::Hard, 2), (ResetMode::KeepChanges, 1)] {
+        let (remote, [first, second]) = start_rekeyed();
+        _ = [&first, &second].map(|clone| clone.commit_sql(INSERT));
+        first.sync();
+        second.revert("HEAD").unwrap().unwrap();
+        second.try_pull().unwrap();
+        second.reset("HEAD~1", mode).unwrap();
+        assert_eq!(second.query_at("HEAD", COUNT_QUERY), "x|2|1");
+        assert_eq!(second.query(COUNT_QUERY), format!("x|{row_count}|1"));
+        first.commit_sql(INSERT);
+        first.sync();
+        second.sync();
+        second.commit("revert").unwrap();
+        assert_converged(&remote, &[&second, &first]);
+        assert_eq!(first.query(COUNT_QUERY), format!("x|{}|1", row_count + 1));
+    }
+}
+
+#[test]
+fn restore_that_is_concurrent_with_the_move_adds_no_row() {
+    let (remote, [first, second]) = start_rekeyed();
+    _ = [&first, &second].map(|clone| clone.commit_sql(INSERT));
+    first.sync();
+    second.push(PushOptions::default()).unwrap();
+    (0..2).for_each(|_| _ = second.revert("HEAD").unwrap().unwrap());
+    assert_converged(&remote, &[&first, &second]);
+    assert_eq!(first.query(COUNT_QUERY), "x|2|1");
+}
+
+#[test]
+fn restored_insert_of_an_older_version_does_not_fuse_with_a_newer_one() {
+    let remote = Remote::start(&MIGRATIONS, "INSERT INTO events VALUES ('0', 'first', 1)");
+    let clone = remote.create_clone("clone");
+    clone.commit_sql("INSERT INTO events VALUES ('1', 'x', 1)");
+    let revert = clone.revert("HEAD").unwrap().unwrap();
+    clone.sync();
+    let other = remote.upgrade_to(2);
+    clone.migrate_to(2);
+    clone.commit_sql(INSERT);
+    clone.sync();
+    clone.revert(&revert.to_string()).unwrap().unwrap();
+    assert_eq!(clone.query(COUNT_QUERY), "x|2|1");
+    assert_converged(&remote, &[&clone, &other]);
+    assert_eq!(other.query(COUNT_QUERY), "x|2|1");
+}

@@ -241,6 +241,15 @@ impl TablePlanner<'_> {
             WriteKind::Copy(identity) => identity,
             _ => compute_copy_identity(row, insert.stamp.id),
         };
+        // An insert that was restored concurrently with its move is live beside its copy.
+        if writes.len() == 1 && insert.write.kind == WriteKind::Edit {
+            let RowMerger { reader, version, .. } = *self.rows;
+            for (stamp, copy) in reader.list_copies(version, &identity, insert.stamp.position)? {
+                if let Some((_, copy)) = self.find_live_insert(&stamp, &copy.key)? {
+                    return Ok(self.remove_duplicate(&copy, insert));
+                }
+            }
+        }
         let copy = merged.map(|merged| self.insert_copy(merged, identity)).transpose()?;
         let amendments =
             writes.iter().map(|it| self.amend_write(it, AmendmentKind::Retract)).collect();
@@ -262,13 +271,17 @@ impl TablePlanner<'_> {
             if let [(_, kept), (false, removed)] = &pair[..]
                 && self.has_same_content(kept.get_inserted_row(), removed.get_inserted_row())
             {
-                let decisions = [(kept, AmendmentKind::Confirm), (removed, AmendmentKind::Retract)];
-                let amendments =
-                    decisions.map(|(write, kind)| self.amend_write(write, kind)).into();
-                return Ok(Some(RowMove { amendments, ..RowMove::default() }));
+                return Ok(Some(self.remove_duplicate(kept, removed)));
             }
         }
         Ok(None)
+    }
+
+    /// Confirms `kept` and retracts `removed`, which are two inserts of one row.
+    fn remove_duplicate(&mut self, kept: &DecodedWrite, removed: &DecodedWrite) -> RowMove {
+        let decisions = [(kept, AmendmentKind::Confirm), (removed, AmendmentKind::Retract)];
+        let amendments = decisions.map(|(write, kind)| self.amend_write(write, kind)).into();
+        RowMove { amendments, ..RowMove::default() }
     }
 
     /// Returns the insert of `key` by the commit `stamp` unless it is retracted, preceded by whether

@@ -43,6 +43,16 @@ impl<'a> LineageView<'a> {
         Ok(version > self.branch.first_live_version && record.traced_tables.contains(&row.table))
     }
 
+    /// Returns whether a retirement has released lineage of `row`'s table.
+    pub fn has_retired_lineage(&self, row: &RowId) -> Result<bool> {
+        for version in (2..=self.branch.first_live_version.0).map(SchemaVersion) {
+            if !self.history.get_record(self.branch, version)?.lineage_map.is_identity(row.table) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn add_origins(
         &self,
         version: SchemaVersion,

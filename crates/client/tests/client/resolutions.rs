@@ -189,6 +189,27 @@ fn ours_keeps_a_rekeyed_row_that_three_clones_updated() {
 }
 
 #[test]
+fn rejected_move_keeps_the_updates_that_do_not_affect_the_key() {
+    for migration in ["a sync", "a publish CREATE TABLE unrelated (id TEXT PRIMARY KEY)"] {
+        for resolution in ["b sync\na choose ours", "a sync\nb choose theirs"] {
+            let script = format!(
+                "a publish ALTER TABLE issues REKEY id FROM (title)
+                 {migration}
+                 a commit UPDATE issues SET state = 'a'
+                 c commit UPDATE issues SET total = total + 2
+                 c migrate
+                 c sync
+                 b commit UPDATE issues SET title = 'b', body = 'b'
+                 b migrate
+                 {resolution}
+                 remote SELECT title, body, state, total FROM issues => old|b|a|3"
+            );
+            run_scenario(ISSUES, ISSUE, &script);
+        }
+    }
+}
+
+#[test]
 fn theirs_retracts_only_the_late_write_that_reaches_the_cell_through_a_lookup() {
     let rows = format!("{ISSUE}; INSERT INTO comments VALUES ('c', '1')");
     let script = "

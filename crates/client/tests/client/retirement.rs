@@ -289,3 +289,50 @@ fn ours_does_not_duplicate_a_row_that_an_undeliverable_commit_moved() {
         }
     }
 }
+
+#[test]
+fn reinsert_conflicts_with_an_update_from_a_retired_version() {
+    for (side, expected) in [(Side::Ours, "ada|open"), (Side::Theirs, "ada|waiting")] {
+        let schema = "CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT, state TEXT MERGE MAX)";
+        let remote = Remote::start(
+            &[schema, MIGRATIONS[1]],
+            "INSERT INTO users VALUES ('1', 'ada', 'open')",
+        );
+        let late = remote.create_clone("late");
+        let admin = remote.open_clone("founder", remote.get_options());
+        publish_version(&admin, 2);
+        admin.commit_sql("DELETE FROM users");
+        admin.commit_sql("INSERT INTO users (name, state) VALUES ('ada', 'open')");
+        late.commit_sql("UPDATE users SET state = 'waiting'");
+        late.migrate_from_remote();
+        late.sync();
+        assert!(try_retire(&remote, false));
+
+        assert_fails(admin.try_sync(), ErrorCode::Conflict);
+        admin.resolve(side, None, &[]).unwrap();
+        assert_converged(&remote, &[&admin, &late]);
+        assert_eq!(late.query("SELECT name, state FROM users"), expected);
+    }
+}
+
+#[test]
+fn ours_follows_a_split_row_that_a_retired_version_moved() {
+    let split = "CREATE TABLE names (name TEXT PRIMARY KEY, state TEXT);
+        INSERT INTO names SELECT name, state FROM users";
+    let migrations = [MIGRATIONS[0], MIGRATIONS[1], split];
+    let remote = Remote::start(&migrations, "INSERT INTO users VALUES ('1', 'ada', 'open')");
+    let late = remote.create_clone("late");
+    let admin = remote.open_clone("founder", remote.get_options());
+    publish_version(&admin, 3);
+    admin.commit_sql("UPDATE users SET state = 'closed'");
+    late.commit_sql("UPDATE users SET name = 'grace'");
+    late.migrate_from_remote();
+    late.sync();
+    assert!(try_retire(&remote, false));
+
+    assert_fails(admin.try_sync(), ErrorCode::Conflict);
+    admin.resolve(Side::Ours, None, &[]).unwrap();
+    assert_converged(&remote, &[&admin, &late]);
+    assert_eq!(late.query("SELECT name, state FROM users"), "grace|closed");
+    assert_eq!(late.query("SELECT name FROM names"), "grace");
+}

@@ -4,7 +4,7 @@
 //! update was meant for the deleted row and must not change the new one. The deletes of release
 //! 0.1.0 do not count, because it has merged such updates.
 
-use anabranch_table::{RowId, SchemaVersion, TableSchema, Value};
+use anabranch_table::{Row, RowId, SchemaVersion, TableSchema, Value};
 
 use super::cell::{Candidate, ColumnReference, DecodedWrite};
 use super::row::RowMerger;
@@ -64,17 +64,28 @@ pub(super) fn has_update_of_deleted_row<'a>(
 }
 
 /// Returns whether one of `writes` inserts `row` again after its base row was deleted, and none of the
-/// `heads` among them saw an update that the base row inherits from an older version.
+/// `heads` among them saw an update that the base row inherits from an older version. `is_base_seen`
+/// states that one of `heads` had the current base row underneath it.
 pub(super) fn has_reinsert_over_updated_base(
     rows: &RowMerger,
     table: &TableSchema,
     row: &RowId,
     writes: &[DecodedWrite],
     heads: &[&DecodedWrite],
+    base_row: Option<&Row>,
+    is_base_seen: bool,
 ) -> Result<bool> {
+    let Some(base_row) = base_row else { return Ok(false) };
     // The delete itself may precede `writes`, which start where an incoming commit left off.
     if !writes.iter().any(is_reinsert) {
         return Ok(false);
+    }
+    // Without the lineage, the changed base row is the only evidence of such an update.
+    if !is_base_seen
+        && rows.get_lineage().has_retired_lineage(row)?
+        && !rows.is_only_amended(table, row, base_row, writes)?
+    {
+        return Ok(true);
     }
     has_unseen_inherited_write(rows, table, row, heads, |candidate| candidate.is_update)
 }

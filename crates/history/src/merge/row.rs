@@ -170,8 +170,15 @@ impl RowMerger<'_> {
             return Ok(RowOutcome { row: None, conflict: None });
         }
         if has_update_of_deleted_row(self, table, &row_id, heads.iter().copied())?
-            || base_row.is_some()
-                && has_reinsert_over_updated_base(self, table, &row_id, &writes, &heads)?
+            || has_reinsert_over_updated_base(
+                self,
+                table,
+                &row_id,
+                &writes,
+                &heads,
+                base_row.as_ref(),
+                is_base_seen,
+            )?
         {
             return report_conflict(ConflictKind::Existence, vec![row_id], REINSERT_REASON);
         }

@@ -5,6 +5,8 @@
 //! undone in turn. A write that supersedes both sides is used where that is equivalent and cheaper,
 //! and where the losing write is at a retired version.
 
+use std::collections::BTreeSet;
+
 use anabranch_base::encode;
 use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
 use itertools::Itertools;
@@ -13,6 +15,7 @@ use super::cascades::list_cascaded_cells;
 use super::causes::CauseSearch;
 use super::sides::{Cells, SideWrite, Sides};
 use super::{ConflictedMerge, Resolution, Side};
+use crate::base_view::LineageView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{index_commits, visit_entries};
@@ -62,6 +65,8 @@ struct Choice<'a> {
 /// How one conflict is resolved.
 enum Decision {
     Undo(Vec<SideWrite>),
+    /// Older updates have moved the row. Those that do not affect its key stand.
+    UndoMove(Vec<SideWrite>),
     Supersede,
     /// A late write stands, with what a migration then does to other rows.
     AcceptConsequences,
@@ -70,10 +75,18 @@ enum Decision {
     Unresolved,
 }
 
+/// The changes of a conflicting row whose causes are sought.
+#[derive(Clone, Copy, PartialEq)]
+enum SearchScope {
+    Cells,
+    /// Only that the row has left its key.
+    Key,
+}
+
 impl Choice<'_> {
     fn resolve(&self, resolution: &mut Resolution, conflicts: &[Conflict]) -> Result<()> {
         let (mut undone, mut superseded, mut untraced) = (Vec::new(), Vec::new(), Vec::new());
-        let mut byte_budget = BULK_BYTE_COUNT;
+        let (mut moves, mut byte_budget) = (Vec::new(), BULK_BYTE_COUNT);
         for conflict in conflicts {
             match self.decide_conflict(conflict, &mut byte_budget)? {
                 Decision::Undo(writes) => {
@@ -83,6 +96,7 @@ impl Choice<'_> {
                     }
                     undone.extend(writes);
                 }
+                Decision::UndoMove(updates) => moves.push((conflict, updates)),
                 Decision::Supersede => superseded.push(conflict),
                 Decision::AcceptConsequences => {
                     resolution.accepted_consequences.extend(conflict.consequences.iter().cloned())
@@ -92,8 +106,9 @@ impl Choice<'_> {
             }
             self.confirm_winner(resolution, conflict)?;
         }
+        undone.extend(self.select_moving_updates(moves)?);
         if undone.is_empty() && !untraced.is_empty() {
-            undone = self.search_causes(&untraced)?;
+            undone = self.search_causes(&untraced, SearchScope::Cells)?;
             if undone.is_empty() {
                 untraced.iter().try_for_each(|it| self.write_winning_rows(resolution, it))?;
             }
@@ -151,7 +166,31 @@ impl Choice<'_> {
                 return Ok(Decision::Unresolved);
             }
         }
+        if conflict.kind == ConflictKind::Moved
+            && losing.len() > 1
+            && losing.iter().all(|write| write.is_update() && write.version < self.version)
+        {
+            return Ok(Decision::UndoMove(losing));
+        }
         Ok(if losing.is_empty() { Decision::SearchCauses } else { Decision::Undo(losing) })
+    }
+
+    /// Returns those updates of `moves` that changed a key, or all of them if none is found to.
+    fn select_moving_updates(
+        &self,
+        moves: Vec<(&Conflict, Vec<SideWrite>)>,
+    ) -> Result<Vec<SideWrite>> {
+        if moves.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (conflicts, updates): (Vec<_>, Vec<_>) = moves.into_iter().unzip();
+        let encode_identity =
+            |it: &SideWrite| encode(&(it.stamp.position, it.version, &it.row, &it.delta));
+        let causes = self.search_causes(&conflicts, SearchScope::Key)?;
+        let causes: BTreeSet<_> = causes.iter().map(encode_identity).collect();
+        let (moving, others): (Vec<_>, _) =
+            updates.into_iter().flatten().partition(|it| causes.contains(&encode_identity(it)));
+        Ok(if moving.is_empty() { others } else { moving })
     }
 
     /// Returns whether undoing the `losing` writes would change cells that do not conflict. Without
@@ -235,7 +274,7 @@ impl Choice<'_> {
     }
 
     /// Returns the losing side's writes that cause `conflicts` through lookups and aggregates.
-    fn search_causes(&self, conflicts: &[&Conflict]) -> Result<Vec<SideWrite>> {
+    fn search_causes(&self, conflicts: &[&Conflict], scope: SearchScope) -> Result<Vec<SideWrite>> {
         let ConflictedMerge { history, branch, merged, incoming_side, .. } = *self.merge;
         let loser = self.winner.to_opposite();
         let (mut version, mut targets) = (self.version, Vec::new());
@@ -244,8 +283,9 @@ impl Choice<'_> {
         } else {
             for conflict in conflicts {
                 targets.extend(self.list_cells(conflict)?);
-                let new_rows =
-                    conflict.rows.iter().skip(1).filter(|_| conflict.kind == ConflictKind::Moved);
+                let has_new_rows =
+                    conflict.kind == ConflictKind::Moved && scope == SearchScope::Cells;
+                let new_rows = conflict.rows.iter().skip(1).filter(|_| has_new_rows);
                 targets.extend(new_rows.map(|row| Cells { row: row.clone(), columns: None }));
             }
         }
@@ -264,6 +304,10 @@ impl Choice<'_> {
         let search = CauseSearch { merge: self.merge, before: &before, after };
         let mut writes = Vec::new();
         while version > oldest_version && writes.is_empty() {
+            if scope == SearchScope::Key {
+                // Only an insert or a delete affects an empty list of columns.
+                targets.iter_mut().for_each(|cells| _ = cells.columns.get_or_insert_default());
+            }
             let mut causes = search.find_causes(version, &targets)?;
             if causes.is_empty() {
                 // Two rows can exchange their keys, which leaves the conflicting cells as they are.
@@ -273,7 +317,9 @@ impl Choice<'_> {
             }
             targets = causes;
             version.0 -= 1;
-            for cells in &targets {
+            for cells in
+                targets.iter().filter(|it| scope == SearchScope::Cells || it.columns.is_some())
+            {
                 writes.extend(self.sides.list_decisive_writes(loser, version, cells, false)?);
             }
             if targets.is_empty() {
@@ -327,19 +373,21 @@ impl Choice<'_> {
         Ok(())
     }
 
-    /// Moves the winner's updates and deletes to the one row that their row has become. Returns
-    /// whether that was possible.
+    /// Moves the winner's updates and deletes to the one row of its table that their row has become.
+    /// Returns whether that was possible.
     fn follow_move(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<bool> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
-        let [row, target] = &conflict.rows[..] else { return Ok(false) };
+        let row = &conflict.rows[0];
+        let targets = conflict.rows[1..].iter().filter(|target| target.table == row.table);
+        let Ok(target) = targets.exactly_one() else { return Ok(false) };
         let writes = self.list_conflicting_writes(self.winner, conflict)?;
         let is_movable = |it: &SideWrite| {
             it.is_own && it.version == self.version && !matches!(it.delta, RowDelta::Insert(_))
         };
         let current = self.merged_rows.get_row(history.get_nodes(), target.table, &target.key)?;
-        let Some(mut chosen) = current.filter(|_| {
-            row.table == target.table && !writes.is_empty() && writes.iter().all(is_movable)
-        }) else {
+        let Some(mut chosen) =
+            current.filter(|_| !writes.is_empty() && writes.iter().all(is_movable))
+        else {
             return Ok(false);
         };
         let (table, mut indexes) = (get_table(&self.merged_rows.schema, row.table)?, Vec::new());
@@ -363,10 +411,7 @@ impl Choice<'_> {
     /// the lineage of a retired version would tell. Writing `row` again would then duplicate it.
     fn may_have_untraced_move(&self, row: &RowId) -> Result<bool> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
-        let mut is_untraced = false;
-        for version in (2..=merged.first_live_version.0).map(SchemaVersion) {
-            is_untraced |= !history.get_record(merged, version)?.lineage_map.is_identity(row.table);
-        }
+        let is_untraced = LineageView::new(history, merged).has_retired_lineage(row)?;
         let winning = self.merge.get_side_branch(self.winner).filter(|_| is_untraced);
         let Some(Ok(winning)) = winning.map(|branch| branch.get_state(self.version)) else {
             return Ok(false);

@@ -137,6 +137,7 @@ impl Context {
 
     /// Applies a non-empty prefix of `proposals` and returns its length.
     fn apply_proposals(self: &Arc<Self>, proposals: &[(u64, &Bytes)]) -> Result<usize> {
+        debug_assert!(proposals.is_sorted_by(|left, right| left.0 < right.0));
         let (_format_version, id): (u8, u128) = decode_prefix(Proposal::NAME, proposals[0].1)?;
         // The replaced tree nodes are freed after the lock, for which the pipeline waits, is released.
         let _replaced = self.replica.get_state();

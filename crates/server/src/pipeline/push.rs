@@ -211,6 +211,11 @@ impl Round<'_> {
         self.staged.extend(upgrade_id.zip(outcome.staged));
         if !outcome.entries.is_empty() {
             let entries = EncodedEntries { decoded: outcome.entries, records };
+            assert_eq!(
+                entries.decoded.len(),
+                entries.records.len(),
+                "followers must get each entry"
+            );
             self.add_applied(Command::AppendEntries { path: path.clone(), entries });
         }
         Ok(verdicts)

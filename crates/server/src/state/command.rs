@@ -209,6 +209,7 @@ impl State {
                 let branches = BTreeMap::from([(DEFAULT_BRANCH.to_owned(), Arc::new(log))]);
                 let clones = CloneRegistry::default();
                 let created = Database { id: *id, is_frozen: false, branches, clones };
+                assert!(self.find_database_id(database).is_none(), "{database:?} exists already");
                 self.databases.insert(database.clone(), Arc::new(created));
             }
             Command::RestoreDatabase { database, root } => {
@@ -256,6 +257,7 @@ impl State {
         entry: &Entry,
     ) -> Result<()> {
         let log = self.get_log_mut(path)?;
+        assert_eq!(entry.previous, log.branch.get_tip(), "a switch must continue its log");
         log.branch = branch;
         log.index.add_entry(entry);
         self.set_upgrade(path, None);
@@ -264,7 +266,9 @@ impl State {
 
     /// Completes [`Command::CreateBranch`], given the forked log.
     pub fn insert_log(&mut self, path: &BranchPath, log: BranchLog) -> Result<()> {
-        self.get_database_mut(&path.database)?.branches.insert(path.branch.clone(), Arc::new(log));
+        let branches = &mut self.get_database_mut(&path.database)?.branches;
+        let replaced = branches.insert(path.branch.clone(), Arc::new(log));
+        assert!(replaced.is_none(), "{path} exists already");
         Ok(())
     }
 

@@ -37,12 +37,16 @@ fixes, 54 of those still fail; the other seeds were not all run again. A change 
 | Failure | Count | Seeds | Known causes |
 |---|---|---|---|
 | An unrelated migration has an effect | 35 | 148, 482, 682, 1012, 7442, ... | A migration makes uncommitted changes a commit, so a later delete no longer cancels them (682). A reinsert conflicts with a concurrent delete only within one version (7442). A delete conflicts with the revert of an update only across versions (482) |
-| Wrong row count under `KEEP` | 4 | 2714, 4673, 6581, 8509 | |
-| Lost write | 6 | 1584, 3038, 4229, 4854, 5541, 8904 | The model does not expect a revert to lose a resolution (3038). 1584 and 4854 follow `ours` on a moved row |
-| Repeated increment | 3 | 2035, 7639, 8018 | A delete and a reinsert in one commit become a decrement, which outlives the retracted increment and leaves -1 |
-| Lost transaction | 3 | 2909, 3144, 5539 | |
-| Duplicate row | 2 | 6263, 7951 | |
-| Update of a deleted row | 1 | 7699 | |
+| A pushed commit applies twice | 1 | 6581 | After `merge origin/main`, `reset --hard` into the middle of a remote entry drops the evidence that its commits were pushed, and a further `reset` copies one. The branch could record such IDs |
+| `migrate abort` skips a commit | 2 | 3144, 5539 | It replays a delete before an older resolution's update of that row. The resolution could be a delete |
+| A delete is lost | 2 | 4229, 5541 | A forced retirement drops the commit that rekeyed the row. Dependent deletes could move to the retired branch too |
+| A child row is lost | 1 | 8904 | The automatic resolution of an obsolete conflict outlives the retracted delete of the parent. It could be recomputed after each retraction |
+| A write is lost, or a row is duplicated | 2 | 1584, 7951 | Probably a resolution that writes a move as a delete and an insert, which later deletes cannot trace |
+| An error of the model | 1 | 3038 | It does not expect a revert to lose a resolution |
 
-The seeds without a cause are not diagnosed, and may be errors of the model. If a pull hides *all* uncommitted changes,
-as with an equal delete, the clone becomes clean and forgets them. The model cannot reach that state.
+Ten of the 54 seeds pass since then, and are not in the table. Only 6581 was reproduced by a fixed history; the causes
+below it are inferred from shortened histories and the code.
+
+The model cannot reach two further faults. If a pull hides *all* uncommitted changes, as with an equal delete, the clone
+becomes clean and forgets them. A delete and a reinsert within one transaction are an update, so their decrement of a
+`MERGE SUM` column can outlive a retracted increment.

@@ -148,6 +148,8 @@ impl Repository {
             stopped_merge: None,
             claim_in_doubt: None,
             migration: None,
+            pushed_commits: None,
+            disjoint_branches: None,
         };
         initialize(&mut state);
         let file_system = Arc::clone(&options.file_system);

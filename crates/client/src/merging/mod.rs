@@ -159,7 +159,7 @@ impl Repository {
         let mut update = Update::begin(self)?;
         let work_versions = list_work_versions(&update)?;
         let mut checkout = self.check_out(&update, revision)?;
-        checkout.store(&update)?;
+        checkout.store(&mut update)?;
         let source =
             MergeSource::Branch { name: revision.to_owned(), state: Box::new(checkout.state) };
         let result = Merging::new(&mut update, source).run(policy);

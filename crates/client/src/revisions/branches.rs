@@ -67,7 +67,7 @@ impl Repository {
             None => update.state.branch.clone(),
             Some(revision) => {
                 let mut checkout = self.check_out(&update, revision)?;
-                checkout.store(&update)?;
+                checkout.store(&mut update)?;
                 checkout.state
             }
         };

@@ -9,6 +9,7 @@ use anabranch_store::ChunkHash;
 use anabranch_table::{SchemaVersion, Snapshot};
 
 use super::entries::EntryReader;
+use super::record_pushed_commits;
 use crate::storage::{BranchState, Upstream, Workspace};
 use crate::sync::{
     Mirrors, MissingHistory, VersionRange, fetch_version, find_tips, list_pending_commits,
@@ -31,9 +32,12 @@ pub(crate) struct Checkout {
 }
 
 impl Checkout {
-    /// Writes the branch object, without a sync.
-    pub fn store(&mut self, workspace: &Workspace) -> Result<()> {
+    /// Writes the branch object, without a sync, and records which of its commits are pushed.
+    pub fn store(&mut self, workspace: &mut Workspace) -> Result<()> {
         self.state.head = workspace.stores.get_nodes().put_object(&self.branch, &[])?;
+        if self.branch.get_tip() != self.state.published {
+            record_pushed_commits(workspace, &self.branch, &self.state)?;
+        }
         Ok(())
     }
 }

@@ -13,6 +13,7 @@ mod reset;
 mod revert;
 mod rewrite;
 mod row_history;
+mod shared_commits;
 
 use anabranch_base::ErrorCode;
 
@@ -20,10 +21,9 @@ pub use branches::BranchInfo;
 pub use diff::RowDifference;
 pub use log::CommitInfo;
 pub use reset::ResetMode;
-pub(crate) use rewrite::{
-    CommitRewriter, are_plain_edits, list_shared_commits, record_reads, set_uncommitted_changes,
-};
+pub(crate) use rewrite::{CommitRewriter, are_plain_edits, record_reads, set_uncommitted_changes};
 pub use row_history::RowRevision;
+pub(crate) use shared_commits::{list_shared_commits, record_pushed_commits, record_sent_commits};
 
 use crate::{Error, Result};
 

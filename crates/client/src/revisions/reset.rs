@@ -10,7 +10,7 @@ use anabranch_history::{
 use itertools::Itertools;
 
 use super::rewrite::merge_separated;
-use super::{CommitRewriter, list_shared_commits, set_uncommitted_changes};
+use super::{CommitRewriter, list_shared_commits, record_pushed_commits, set_uncommitted_changes};
 use crate::merging::widen_branch;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{MissingHistory, PendingCommit, find_tips, list_pending_commits};
@@ -82,6 +82,7 @@ impl Repository {
         if mode == ResetMode::KeepChanges {
             keep_changes(&mut update, &old, &removed)?;
         }
+        record_pushed_commits(&mut update, old.get_clean_branch(), &old.state.branch)?;
         update.add_pins([])?;
         update.finish()
     }

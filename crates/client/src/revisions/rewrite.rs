@@ -12,7 +12,6 @@ use anabranch_history::{
 };
 use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{MergeRule, RowId, Snapshot};
-use anabranch_tree::Direction;
 use itertools::Itertools;
 
 use crate::counter_reset::has_reset_in_commit;
@@ -78,33 +77,6 @@ impl CommitRewriter {
         self.parents.insert(original, parents);
         self.targets.insert(original, None);
     }
-}
-
-/// Returns the IDs of those of the current branch's `commits` that were merged from a remote's log
-/// or that another local branch has.
-pub(crate) fn list_shared_commits(
-    workspace: &Workspace,
-    commits: &[Commit],
-) -> Result<HashSet<CommitId>> {
-    let headers = commits.iter().filter(|commit| matches!(commit.kind, CommitKind::Entry { .. }));
-    let mut shared: HashSet<_> = headers.flat_map(|it| &it.parents).map(Parent::get_id).collect();
-    let indexes = commits.iter().flat_map(|it| &it.parents).filter_map(|parent| match parent {
-        Parent::Entry(entry) => Some(entry.index + 1),
-        Parent::Commit(_) => None,
-    });
-    let Some(first_index) = indexes.min() else { return Ok(shared) };
-    let (nodes, ids) =
-        (workspace.stores.get_nodes(), HashSet::<_>::from_iter(commits.iter().map(Commit::id)));
-    for state in workspace.read_saved_branches()?.0.values() {
-        let branch: Branch = nodes.get_object(&state.head)?;
-        let indexes = first_index.max(branch.find_first_held_index(nodes)?)..=u64::MAX;
-        for entry in branch.read_entries(nodes, indexes, Direction::Forward)? {
-            shared.extend(
-                entry?.commits.iter().map(|it| it.commit.id()).filter(|id| ids.contains(id)),
-            );
-        }
-    }
-    Ok(shared)
 }
 
 /// Returns whether `commits`, merged into `head`, mean no more than the rows that they change.

@@ -102,6 +102,11 @@ impl PushProgress {
         !self.last_commits_in_doubt.is_empty()
     }
 
+    /// Returns whether the commit with `id` is the last one of an unanswered push.
+    pub fn ends_push_in_doubt(&self, id: CommitId) -> bool {
+        self.last_commits_in_doubt.contains(&id)
+    }
+
     /// Makes exactly those commits in doubt that are so in `other`.
     pub fn copy_commits_in_doubt(&mut self, other: &Self) {
         self.last_commits_in_doubt.clone_from(&other.last_commits_in_doubt);

@@ -36,6 +36,11 @@ pub(crate) struct CloneState {
     /// The `Claim` object of a claim whose outcome is unknown.
     pub claim_in_doubt: Option<ChunkHash>,
     pub migration: Option<MigrationMarker>,
+    /// The `PushedCommits` object, unless it is empty.
+    pub pushed_commits: Option<ChunkHash>,
+    /// A `SavedBranches` object that has no unpushed commit of the current branch, so that a push need
+    /// not read it.
+    pub disjoint_branches: Option<ChunkHash>,
 }
 
 impl CloneState {
@@ -49,7 +54,9 @@ impl CloneState {
         let mut roots = vec![self.branch.head];
         roots.extend(&self.branch.pins);
         roots.extend(self.saved_branches.iter().flat_map(|&(object, pins)| [object, pins]));
-        roots.extend(self.working_set.iter().chain(&self.claim_in_doubt));
+        roots.extend(
+            self.working_set.iter().chain(&self.claim_in_doubt).chain(&self.pushed_commits),
+        );
         if let Some((object, pins)) = &self.stopped_merge {
             roots.extend([object].into_iter().chain(pins));
         }

@@ -41,6 +41,8 @@ impl From<CloneStateVersion1> for CloneState {
             stopped_merge: old.stopped_merge,
             claim_in_doubt: old.claim_in_doubt,
             migration: old.migration,
+            pushed_commits: None,
+            disjoint_branches: None,
         }
     }
 }

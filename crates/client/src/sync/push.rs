@@ -13,6 +13,7 @@ use super::claim::Claim;
 use super::remote::{require_common_chain, require_same_version};
 use super::upstream::Attachment;
 use super::{Exchange, PendingCommit, PulledEntries, VersionRange};
+use crate::revisions::record_sent_commits;
 use crate::{Error, Result};
 
 /// What a push does with migrations that the remote lacks.
@@ -182,6 +183,8 @@ impl Exchange<'_> {
         let progress = &mut self.update.state.branch.progress;
         let earlier_progress = progress.clone();
         progress.mark_in_doubt(&commits[..batch.len()]);
+        let earlier_pushed_commits = self.update.state.pushed_commits;
+        record_sent_commits(self.update, &commits[..batch.len()])?;
         self.update.save()?;
 
         let mut has_unanswered_attempt = false;
@@ -213,6 +216,7 @@ impl Exchange<'_> {
             self.report.acknowledged_commits.extend(visible.map(Commit::id));
         } else if !has_unanswered_attempt {
             self.update.state.branch.progress.copy_commits_in_doubt(&earlier_progress);
+            self.update.state.pushed_commits = earlier_pushed_commits;
         }
         let reply = result?;
         self.remote.database_id = Some(reply.database_id);

@@ -13,6 +13,7 @@ use anabranch_tree::Direction;
 use super::grafts::{create_grafts, find_backup_end, find_last_absent_index, list_outside_parents};
 use super::{Downloader, Exchange, MissingHistory, list_pending_commits};
 use crate::merging::widen_branch;
+use crate::revisions::record_pushed_commits;
 use crate::storage::PushProgress;
 use crate::{Error, Result};
 
@@ -65,7 +66,8 @@ impl Exchange<'_> {
                 result => result?,
             }
         };
-        let head = self.update.get_head();
+        let (head, old_state) = (self.update.get_head().clone(), self.update.state.branch.clone());
+        record_pushed_commits(self.update, &head, &old_state)?;
         let (mut position, mut commit_count) = (head.get_end_position(), head.get_commit_count());
         for entry in head.read_entries(
             self.update.stores.get_nodes(),

@@ -11,7 +11,9 @@ use super::local_tables::restore_local_tables;
 use super::replay::{CommitGroup, Replay, skip_conflicting_groups};
 use super::{RunCache, find_upgrades};
 use crate::merging::widen_branch;
-use crate::revisions::{list_shared_commits, record_reads, set_uncommitted_changes};
+use crate::revisions::{
+    list_shared_commits, record_pushed_commits, record_reads, set_uncommitted_changes,
+};
 use crate::storage::{Update, Workspace};
 use crate::sync::{MissingHistory, find_tips, list_pending_commits};
 use crate::{Error, Repository, Result};
@@ -136,6 +138,7 @@ fn undo_version(repository: &Repository, old: &Workspace) -> Result<(Workspace, 
         report.kept_branch = Some(repository.keep_on_new_branch(&mut kept, &prefix)?);
         new.state.saved_branches = kept.state.saved_branches;
     }
+    record_pushed_commits(&mut new, old.get_clean_branch(), &old.state.branch)?;
     Ok((new, report))
 }
 

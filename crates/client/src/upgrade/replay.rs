@@ -24,7 +24,9 @@ pub(super) struct CommitGroup {
 
 impl CommitGroup {
     pub fn new(commits: &[Commit], shared_ids: &HashSet<CommitId>, aborted: SchemaVersion) -> Self {
-        let is_shared = |it: &Commit| it.schema_version >= aborted && shared_ids.contains(&it.id());
+        let is_shared = |it: &Commit| {
+            it.schema_version >= aborted && !it.is_header() && shared_ids.contains(&it.id())
+        };
         Self {
             commits: commits.to_vec(),
             is_skipped: commits.iter().any(is_shared),
@@ -219,6 +221,12 @@ impl<'a> Replay<'a> {
             let parents = self.rewriter.relink_commit(commit).parents;
             if parents == commit.parents && commit.schema_version < branch.get_version() {
                 self.commits.push(commit.clone());
+                return Ok(());
+            } else if parents == commit.parents && commit.is_header() {
+                // Pushed commits descend from it. Its version is no part of its ID.
+                let schema_version = SchemaVersion(branch.get_version().0 - 1);
+                let content = CommitContent { schema_version, ..CommitContent::clone(commit) };
+                self.commits.push(Commit::new(content));
                 return Ok(());
             } else if is_header {
                 self.rewriter.remove_commit(commit.id(), parents);

@@ -94,6 +94,7 @@ impl Scenario {
             "edit" => clone.run_sql(argument),
             "commit" if argument.is_empty() => _ = clone.commit("edits")?,
             "commit" => _ = clone.commit_sql(argument),
+            "push" if argument.is_empty() => _ = clone.push(Default::default())?,
             "push" => _ = (clone.commit_sql(argument), clone.try_sync()?),
             "sync" => _ = clone.try_sync()?,
             "pull" => _ = clone.pull(None, parse_policy(argument))?,
@@ -108,8 +109,15 @@ impl Scenario {
             "publish" => _ = (self.apply_migrations(clone)?, clone.push(SWITCH)?),
             "abort" => _ = clone.abort_migration()?,
             "revert" => _ = clone.revert(argument)?,
-            "reset" => clone.reset(argument, ResetMode::KeepChanges)?,
-            "branch" => clone.create_branch(argument, None, false)?,
+            "reset" => match argument.strip_prefix("--hard ") {
+                Some(revision) => clone.reset(revision, ResetMode::Hard)?,
+                None => clone.reset(argument, ResetMode::KeepChanges)?,
+            },
+            "branch" => match argument.split_once(' ') {
+                Some(("-D", name)) => clone.delete_branch(name, true)?,
+                Some((name, revision)) => clone.create_branch(name, Some(revision), false)?,
+                None => clone.create_branch(argument, None, false)?,
+            },
             "switch" => {
                 clone.switch_branch(argument)?;
                 self.apply_migrations(clone)?;

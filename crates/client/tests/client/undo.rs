@@ -182,6 +182,173 @@ fn reset_commit_that_another_branch_has_applies_once() {
     run_scenario_with_migrations(SCHEMA, ROW, script);
 }
 
+/// Runs `script`, after which the last commit of `a` adds 5 and is on the remote, and resets that commit.
+fn assert_pushed_commit_applies_once(script: &str) {
+    let script = format!(
+        "{script}
+         a reset HEAD~1
+         a commit
+         a switch main
+         a sync
+         remote SELECT total FROM t WHERE id = 1 => 5"
+    );
+    run_scenario(SCHEMA, ROW, &script);
+}
+
+/// `a` merges one entry with two commits, of which the first is `HEAD~2`.
+const MERGE_ENTRY: &str = "
+    a commit INSERT INTO t (id) VALUES (2)
+    b commit UPDATE t SET total = total + 5
+    b push UPDATE t SET title = 'b'
+    a merge origin/main";
+
+#[test]
+fn pushed_commit_applies_once_after_a_hard_reset_into_its_entry() {
+    assert_pushed_commit_applies_once(&format!("{MERGE_ENTRY}\n a reset --hard HEAD~2"));
+}
+
+#[test]
+fn pushed_commit_applies_once_on_a_branch_that_starts_within_its_entry() {
+    assert_pushed_commit_applies_once(&format!(
+        "{MERGE_ENTRY}
+         a branch part HEAD~2
+         a reset --hard HEAD~3
+         a merge part
+         a branch -D part"
+    ));
+}
+
+#[test]
+fn pushed_commit_applies_once_after_a_merge_of_a_part_of_its_entry() {
+    assert_pushed_commit_applies_once(
+        "b commit UPDATE t SET total = total + 5
+         b push UPDATE t SET title = 'b'
+         a merge origin/main~1",
+    );
+}
+
+#[test]
+fn commit_that_another_branch_pushed_applies_once() {
+    for commands in ["a branch other\n a push", "a push\n a branch other"] {
+        assert_pushed_commit_applies_once(&format!(
+            "a commit UPDATE t SET total = total + 5
+             {commands}
+             a switch other
+             a branch -D main
+             a branch main other~1
+             a switch main
+             a merge other
+             a branch -D other"
+        ));
+    }
+}
+
+#[test]
+fn commit_that_was_merged_between_two_pushes_applies_once() {
+    assert_pushed_commit_applies_once(
+        "a branch other
+         a switch other
+         a commit UPDATE t SET total = total + 5
+         a switch main
+         a push UPDATE t SET title = 'a'
+         a merge other
+         a sync
+         a reset --hard other
+         a branch -D other",
+    );
+}
+
+#[test]
+fn commit_that_only_another_remote_branch_has_applies_once() {
+    let script = "
+        a commit UPDATE t SET total = total + 5
+        a branch topic
+        a switch topic
+        a sync
+        a switch main
+        a branch -D topic
+        a reset HEAD~1
+        a commit
+        a merge origin/topic
+        a sync
+        remote SELECT total FROM t => 5";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn reset_commit_that_a_branch_with_a_shorter_log_has_merged_applies_once() {
+    let script = "
+        a branch other
+        a push UPDATE t SET title = 'second'
+        a push UPDATE t SET title = 'third'
+        a commit UPDATE t SET total = total + 5
+        a switch other
+        a merge main
+        a switch main
+        a reset HEAD~1
+        a commit
+        a merge other
+        a sync
+        remote SELECT total FROM t => 5";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn reset_removes_a_commit_of_a_deleted_branch_that_the_remote_refused() {
+    let script = "
+        a commit UPDATE t SET title = 'a'
+        a branch other
+        b push UPDATE t SET title = 'b'
+        a push => conflict
+        a branch -D other
+        a reset HEAD~1
+        a commit
+        a SELECT count(*) FROM anabranch_log => 2";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn abort_does_not_replay_a_commit_that_a_deleted_branch_pushed() {
+    let script = "
+        a apply CREATE TABLE aborted (id TEXT PRIMARY KEY)
+        a commit UPDATE t SET total = total + 5
+        a branch topic
+        a switch topic
+        a publish
+        a switch main
+        a branch -D topic
+        a abort
+        a publish
+        a merge origin/topic
+        a sync
+        remote SELECT total FROM t => 5";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn abort_does_not_copy_the_older_commits_of_an_upgraded_remote_branch() {
+    let script = "
+        a branch topic
+        a switch topic
+        a sync
+        b push UPDATE t SET total = total + 2
+        b push UPDATE t SET total = total + 3
+        b publish CREATE TABLE aborted (id TEXT PRIMARY KEY)
+        b push UPDATE t SET total = total + 10
+        a apply
+        a merge origin/main
+        a abort
+        a SELECT total FROM t => 5
+        a sync
+        a publish
+        a merge origin/main
+        a sync
+        b merge origin/topic
+        b sync
+        remote SELECT total FROM t => 15";
+    run_scenario(SCHEMA, ROW, script);
+}
+
 #[test]
 fn reset_revert_still_counts_once() {
     let script = "

@@ -23,7 +23,6 @@
 //! ```
 
 mod commit;
-mod counter_reset;
 mod error;
 mod maintenance;
 mod merging;
@@ -36,6 +35,7 @@ mod status;
 mod storage;
 mod sync;
 mod transfer;
+mod uncommitted;
 mod upgrade;
 mod warning;
 

@@ -52,6 +52,26 @@ pub enum TableWrites {
 }
 
 impl TableWrites {
+    /// Returns the delta of the row with `key`, if it is written.
+    pub fn find_delta(
+        &self,
+        nodes: &NodeStore,
+        table: &TableSchema,
+        key: &Key,
+    ) -> Result<Option<RowDelta>> {
+        match self {
+            Self::Rows(writes) => {
+                let index = writes.binary_search_by(|write| write.key.cmp(key));
+                Ok(index.ok().map(|index| writes[index].delta.clone()))
+            }
+            Self::Bulk(write) => {
+                let before = read_row(nodes, table, &write.before, key)?;
+                let after = read_row(nodes, table, &write.after, key)?;
+                Ok(RowDelta::compute(table, before.as_ref(), after.as_ref()))
+            }
+        }
+    }
+
     /// Returns the key and the delta of each written row, in key order.
     pub fn list_deltas<'a>(
         &'a self,
@@ -146,7 +166,7 @@ pub struct RowWrite {
 
 impl RowWrite {
     /// Returns an edit that read nothing and had no migrated row underneath it.
-    pub(crate) fn from_delta(key: Key, delta: RowDelta) -> Self {
+    pub fn from_delta(key: Key, delta: RowDelta) -> Self {
         Self {
             key,
             delta,

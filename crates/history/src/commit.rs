@@ -42,8 +42,8 @@ pub enum CommitKind {
     Regular,
     /// A user's commit that the remote refuses if an unseen commit wrote what it read.
     Claim,
-    /// Changes that were uncommitted when their clone migrated. They stay writes of the older
-    /// version and are delivered as a part of the user's next commit, which descends from them.
+    /// Uncommitted changes that edited rows cannot express, such as writes of an older version.
+    /// They are delivered as a part of the user's next commit, which descends from them.
     /// The parts of a resolution that spans several pushes have this kind too.
     Carried,
     /// The header of a log entry. A merge between branches copies the source's entries in this

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anabranch_base::{HASH_LENGTH, Record};
-use anabranch_migrate::{LineageMap, MigrationFile, Plan};
+use anabranch_migrate::{LineageMap, MigrationFile, Plan, Source};
 use anabranch_table::{
     ChainHash, ColumnId, Row, RowId, Schema, SchemaVersion, Snapshot, TableId, TableSchema,
 };
@@ -130,14 +130,13 @@ impl History {
 
     /// Returns the rows of the previous version that the migration to `version` copied to `row`.
     /// There are none if the migration changed its key and the previous version is retired.
-    pub fn list_source_rows(
+    pub fn list_sources(
         &self,
         branch: &Branch,
         version: SchemaVersion,
         row: &RowId,
-    ) -> Result<Vec<RowId>> {
-        let sources = LineageView::new(self, branch).list_sources(version, row)?;
-        Ok(sources.into_iter().map(|source| source.row).collect())
+    ) -> Result<Vec<Source>> {
+        LineageView::new(self, branch).list_sources(version, row)
     }
 
     /// Returns whether `branch`, which `timeline` describes, has `commit`, which may be an entry.

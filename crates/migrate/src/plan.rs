@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_base::{HASH_LENGTH, Hasher};
-use anabranch_table::{ChainHash, RowId, Schema, Snapshot, TableId};
+use anabranch_table::{ChainHash, Column, RowId, Schema, Snapshot, TableId};
 use anabranch_tree::{BulkContext, NodeStore};
 
 use crate::compile::{Omission, compile_migration};
@@ -178,6 +178,26 @@ impl Plan {
     pub fn changes_table(&self, table: TableId) -> bool {
         self.schema.get_table(table) != self.previous_schema.get_table(table)
             || self.steps.iter().any(|step| step.table.id == table)
+    }
+
+    /// Returns whether a write to `table` means the same before and after the migration: nothing
+    /// reads or writes its rows, and its columns keep their types and merge rules.
+    pub fn preserves_rows(&self, table: TableId) -> bool {
+        let (Some(old), Some(new)) =
+            (self.previous_schema.get_table(table), self.schema.get_table(table))
+        else {
+            return false;
+        };
+        let is_kept = |column: &Column| {
+            new.get_column(column.id).is_some_and(|it| {
+                (it.column_type, it.merge_rule) == (column.column_type, column.merge_rule)
+            })
+        };
+        !self.is_refused
+            && !self.get_data_flow().is_input(table)
+            && self.lineage_map.is_identity(table)
+            && (old.is_local, &old.content_key) == (new.is_local, &new.content_key)
+            && old.columns.iter().all(is_kept)
     }
 
     /// Returns the steps in order. A migration that changes only the catalog has none.

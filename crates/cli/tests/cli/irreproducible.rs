@@ -227,6 +227,7 @@ fn clone_copies_an_unmarked_version_for_which_it_computes_another_root() {
         let expected =
             "warning: copied schema version 2 from the remote, because its migration diverged";
         assert!(stderr.contains(expected) && stderr.contains("root hash"), "{stderr}");
+        old.run_json(&["commit", "-m", "Add the uncommitted note"]);
         for clone in [&old, &author] {
             clone.run_json(&["sync"]);
             assert_eq!(query_csv(clone, query), "ada@x\nbob@x");

@@ -17,12 +17,12 @@ use super::partial_resolutions::{append_separating_commits, insert_partial_resol
 use super::source_log::SourceLog;
 use super::stop::Stop;
 use super::{MergeReport, MergeSource, Merging, Side};
-use crate::revisions::are_plain_edits;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{
     Downloader, Mirrors, MissingHistory, count_batch_commits, find_tips, list_pending_commits,
     require_common_chain,
 };
+use crate::uncommitted::{are_plain_edits, drop_retracted_commits};
 use crate::upgrade::{
     find_upgrades, keep_undeliverable_source, list_deliverable_commits, require_deliverable_source,
 };
@@ -160,10 +160,8 @@ impl Merging<'_> {
             commit: committed.own_commit.as_ref().map(Commit::id),
         };
         let result = self.merge_uncommitted(&mut new)?;
-        let is_graft = |commit: &Commit| matches!(commit.kind, CommitKind::Graft { .. });
-        let carried = new.get_working_set().get_carried_commits();
-        if !carried.is_empty() && carried.iter().all(is_graft) {
-            new.edit_working_set().carried = None;
+        if result.is_ok() {
+            drop_retracted_commits(&mut new)?;
         }
         Ok(result.map(|()| (new, report)))
     }
@@ -337,9 +335,8 @@ impl Merging<'_> {
             Ok(StageResult { branch, commits, .. }) => {
                 new.set_synced_rows(&old.get_history().get_head(&branch)?)?;
                 // A resolution that writes the remote's value changes no row, but is still a write.
-                if new.get_working_set().is_dirty()
-                    && !(self.resolutions[2].is_empty()
-                        && are_plain_edits(old.get_history(), &clean, &commits)?)
+                if !self.resolutions[2].is_empty()
+                    || !are_plain_edits(old.get_history(), &clean, &commits)?
                 {
                     if commits.iter().any(|commit| !commit.list_trees().is_empty()) {
                         new.add_pins(old.state.branch.pins.iter().copied())?;

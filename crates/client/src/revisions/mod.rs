@@ -21,7 +21,7 @@ pub use branches::BranchInfo;
 pub use diff::RowDifference;
 pub use log::CommitInfo;
 pub use reset::ResetMode;
-pub(crate) use rewrite::{CommitRewriter, are_plain_edits, record_reads, set_uncommitted_changes};
+pub(crate) use rewrite::{CommitRewriter, record_reads, set_uncommitted_changes};
 pub use row_history::RowRevision;
 pub(crate) use shared_commits::{list_shared_commits, record_pushed_commits, record_sent_commits};
 

@@ -3,19 +3,18 @@
 //! A copy has the ancestors of its original, so it merges with every other commit as the original
 //! did. A commit that a remote or another branch has must never be copied: it would apply twice.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anabranch_history::{
-    Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, History, LogTimeline,
+    Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, LogTimeline,
     MergeOutcome, MergeRequest, Parent, RowDelta, SeparationOptions, TableWrites, WriteKind,
     compute_copy_identity,
 };
 use anabranch_sql::{ReadColumns, ReadLog};
-use anabranch_table::{MergeRule, RowId, Snapshot};
 use itertools::Itertools;
 
-use crate::counter_reset::has_reset_in_commit;
 use crate::storage::{Update, Workspace};
+use crate::uncommitted::count_carried_commits;
 use crate::{Repository, Result};
 
 /// Tracks what has become of each commit. Commits are given to it ancestors first.
@@ -77,61 +76,6 @@ impl CommitRewriter {
         self.parents.insert(original, parents);
         self.targets.insert(original, None);
     }
-}
-
-/// Returns whether `commits`, merged into `head`, mean no more than the rows that they change.
-pub(crate) fn are_plain_edits(
-    history: &History,
-    head: &Branch,
-    commits: &[Commit],
-) -> Result<bool> {
-    Ok(count_carried_commits(history, head, commits)? == 0)
-}
-
-/// Returns the length of the shortest prefix of `commits` after which all are plain edits.
-fn count_carried_commits(history: &History, head: &Branch, commits: &[Commit]) -> Result<usize> {
-    let rows = history.get_head(head)?;
-    let (mut count, mut plain_ids, mut written_rows) = (0, HashSet::new(), HashSet::new());
-    for (index, commit) in commits.iter().enumerate() {
-        let mut is_plain = commit.kind == CommitKind::Carried
-            && commit.amendments.iter().all(|amendment| plain_ids.contains(&amendment.target))
-            && commit.accepted_consequences.is_empty()
-            && commit.get_oldest_written_version().is_none_or(|it| it == head.get_version())
-            && (index == 0 || !has_reset_in_commit(history, &rows, commit)?);
-        for (row, write) in commit.changesets.iter().flat_map(Changeset::list_row_writes) {
-            if written_rows.insert(row.clone()) && is_plain {
-                is_plain = !may_be_absorbed(history, &rows, &row, &write.delta)?;
-            }
-        }
-        plain_ids.insert(commit.id());
-        if !is_plain {
-            (count, plain_ids) = (index + 1, HashSet::new());
-        }
-    }
-    Ok(count)
-}
-
-/// Returns whether another commit in `rows` can hide `delta`: an equal delete, or a write to the same
-/// `MAX` or `MIN` cell. `delta` then changes no row, but must outlast that commit.
-fn may_be_absorbed(
-    history: &History,
-    rows: &Snapshot,
-    row: &RowId,
-    delta: &RowDelta,
-) -> Result<bool> {
-    let read_row = || rows.get_row(history.get_nodes(), row.table, &row.key);
-    let (RowDelta::Update(cells), Some(table)) = (delta, rows.schema.get_table(row.table)) else {
-        return Ok(matches!(delta, RowDelta::Delete(_)) && read_row()?.is_none());
-    };
-    for cell in cells {
-        if let Some(index) = table.get_column_index(cell.column)
-            && matches!(table.columns[index].merge_rule, Some(MergeRule::Max | MergeRule::Min))
-            && read_row()?.is_some_and(|current| current[index] != cell.before)
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Merges `commits` into the head of the clean `update`. Returns them, followed by the separating

@@ -87,8 +87,9 @@ impl RowTracer {
         while let Some((version, row)) = pending.pop() {
             if self.rows.insert((version, row.clone())) {
                 let history = self.workspace.get_history();
-                let sources = history.list_source_rows(&self.branch, version, &row)?;
-                pending.extend(sources.into_iter().map(|row| (SchemaVersion(version.0 - 1), row)));
+                let sources = history.list_sources(&self.branch, version, &row)?;
+                pending
+                    .extend(sources.into_iter().map(|it| (SchemaVersion(version.0 - 1), it.row)));
             }
         }
         Ok(())

@@ -355,9 +355,11 @@ impl Connection {
                     self.engine.set_bulk_context(workspace.get_history().get_context().clone());
                     *self.engine_workspace.lock() = Arc::clone(workspace);
                 }
+                let before = is_write(statement).then(|| transaction.rows.snapshot.clone());
                 let result =
                     self.engine.execute(&mut transaction.rows, statement, parameters, sink);
                 transaction.finish_statement();
+                before.map_or(Ok(()), |before| transaction.finish_write(before))?;
                 return result.map_err(explain_error);
             }
             _ => {}

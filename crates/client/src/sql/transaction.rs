@@ -1,5 +1,6 @@
 //! One SQL transaction over a workspace.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
@@ -9,8 +10,8 @@ use anabranch_table::{ChainHash, RowChange, SchemaVersion, Snapshot, Violation, 
 use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
 
-use crate::counter_reset::carry_deletes;
 use crate::storage::{Update, Workspace};
+use crate::uncommitted::{CounterResets, cancel_undone_writes, carry_earlier_deletes};
 use crate::{CommitId, Error, Repository, Result, SyncReport, VersionError};
 
 /// The number of changed rows that are checked or applied together.
@@ -27,6 +28,7 @@ pub(crate) struct OpenTransaction {
     /// Large statements write chunks before the transaction ends.
     guards: Vec<WriteGuard>,
     savepoints: Vec<Savepoint>,
+    counter_resets: CounterResets,
     /// Whether a statement has read or written `rows`.
     pub is_used: bool,
     /// Whether any write of another transaction conflicts with a write of this one.
@@ -38,6 +40,7 @@ struct Savepoint {
     start: Arc<Workspace>,
     snapshot: Snapshot,
     reads: ReadLog,
+    counter_resets: Range<usize>,
 }
 
 impl OpenTransaction {
@@ -57,6 +60,7 @@ impl OpenTransaction {
             update: None,
             guards: Vec::new(),
             savepoints: Vec::new(),
+            counter_resets: CounterResets::default(),
             is_used: false,
             is_serializable: false,
         }
@@ -105,6 +109,13 @@ impl OpenTransaction {
         Ok(())
     }
 
+    /// Must follow each statement that writes, with the rows `before` it. A failure undoes the statement.
+    pub fn finish_write(&mut self, before: Snapshot) -> Result<()> {
+        let result =
+            self.counter_resets.record_statement(&self.start, &before, &self.rows.snapshot);
+        result.inspect_err(|_| self.rows.snapshot = before)
+    }
+
     /// Must follow each statement. Rows that are only in memory need no guard, so a transaction
     /// that its client leaves open does not hold up garbage collection.
     pub fn finish_statement(&mut self) {
@@ -124,6 +135,7 @@ impl OpenTransaction {
         let result = change(&mut workspace)?;
         (self.rows.snapshot, self.rows.reads) = (workspace.get_snapshot()?, ReadLog::default());
         self.start = Arc::new(workspace);
+        self.counter_resets.mark_applied();
         Ok(result)
     }
 
@@ -152,8 +164,10 @@ impl OpenTransaction {
         }
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
-            carry_deletes(&self.repository, &mut workspace, &self.rows.snapshot)?;
+            carry_earlier_deletes(&self.repository, &mut workspace, &self.rows.snapshot)?;
             workspace.set_snapshot(&self.rows.snapshot, &self.rows.reads)?;
+            cancel_undone_writes(&self.repository, &mut workspace, &self.start.get_snapshot()?)?;
+            self.counter_resets.carry_deletes(&self.repository, &mut workspace)?;
         }
         Ok(workspace)
     }
@@ -185,6 +199,8 @@ impl OpenTransaction {
         // those that the transaction read.
         self.is_serializable = true;
         self.savepoints.clear();
+        // A claim is one commit, so it can record only its net change.
+        self.counter_resets = CounterResets::default();
         self.lock()?;
         self.require_claimable()?;
         let read_set = self.rows.read_set.take().ok_or(Error::ReadOnlyTransaction)?;
@@ -210,7 +226,14 @@ impl OpenTransaction {
     pub fn add_savepoint(&mut self, name: &str) {
         let (start, snapshot, reads) =
             (Arc::clone(&self.start), self.rows.snapshot.clone(), self.rows.reads.clone());
-        self.savepoints.push(Savepoint { name: name.to_owned(), start, snapshot, reads });
+        let counter_resets = self.counter_resets.get_range();
+        self.savepoints.push(Savepoint {
+            name: name.to_owned(),
+            start,
+            snapshot,
+            reads,
+            counter_resets,
+        });
     }
 
     fn find_savepoint(&self, name: &str) -> Result<usize> {
@@ -227,7 +250,8 @@ impl OpenTransaction {
     pub fn roll_back_to(&mut self, name: &str) -> Result<()> {
         let index = self.find_savepoint(name)?;
         self.savepoints.truncate(index + 1);
-        let Savepoint { start, snapshot, reads, .. } = &self.savepoints[index];
+        let Savepoint { start, snapshot, reads, counter_resets, .. } = &self.savepoints[index];
+        self.counter_resets.roll_back_to(counter_resets);
         (self.start, self.rows.snapshot, self.rows.reads) =
             (Arc::clone(start), snapshot.clone(), reads.clone());
         Ok(())

@@ -26,4 +26,4 @@ pub(crate) use state::{
 };
 pub(crate) use stores::{OpenStore, Stores, get_scratch_directory};
 pub(crate) use update::{CloneLock, Update, edit_configuration};
-pub(crate) use workspace::{Carried, LocalTables, WorkingSet, Workspace};
+pub(crate) use workspace::{LocalTables, WorkingSet, Workspace};

@@ -16,8 +16,7 @@ use crate::Result;
 /// More pins than this are folded into one chunk, which keeps the state file small.
 const MAX_PIN_COUNT: usize = 16;
 
-/// Uncommitted changes that are kept as commits: those from before a migration, and some that a
-/// reset took out of the branch.
+/// Uncommitted changes that are kept as commits. The module `uncommitted` decides which they are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Carried {
     /// Oldest first. Their kind is `CommitKind::Carried`, unless another branch has them too.

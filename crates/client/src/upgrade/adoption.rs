@@ -6,9 +6,9 @@ use anabranch_protocol::Migrations;
 use anabranch_table::SchemaVersion;
 
 use super::local_tables::adopt_local_tables;
-use super::switch::carry_uncommitted_changes;
 use crate::storage::{Update, Workspace};
 use crate::sync::{MissingHistory, require_common_chain};
+use crate::uncommitted::carry_edits;
 use crate::{Error, Repository, Result};
 
 /// Returns the remote's migrations, if it answers and has published or staged the local `file`.
@@ -73,11 +73,10 @@ pub(super) fn adopt_version(
     pull_unless_refused(&mut update)?;
     let (history, time) = (update.get_history().clone(), repository.get_time());
     adopt_local_tables(&mut update, &published.branch)?;
-    let mut carried = carry_uncommitted_changes(repository, &mut update)?;
-    if let Some(carried) = &mut carried {
+    carry_edits(repository, &mut update)?;
+    if let Some(carried) = &mut update.edit_working_set().carried {
         carried.branch = history.adopt_version(&carried.branch, &published.branch, time)?;
     }
-    update.edit_working_set().carried = carried;
     let head = history.adopt_version(update.get_head(), &published.branch, time)?;
     update.set_head(head);
     update.add_pins([published.hash])?;

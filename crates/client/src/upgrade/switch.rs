@@ -1,21 +1,22 @@
 //! Moves a workspace to the next schema version.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, CommitKind, Upgrade};
+use anabranch_history::{Branch, Upgrade};
 use anabranch_migrate::{MigrationFile, MigrationRun, Plan};
 use anabranch_table::SchemaVersion;
 
 use super::RunCache;
 use super::local_tables::migrate_local_tables;
-use crate::storage::{Carried, Workspace};
+use crate::storage::Workspace;
+use crate::uncommitted::carry_edits;
 use crate::{Error, Repository, Result};
 
 impl Repository {
     /// Migrates the commits, the uncommitted changes and the local tables of `workspace`. `run` is
     /// a run of the migration on any input. Returns the run on the rows that the user saw.
     ///
-    /// Uncommitted changes stay writes of the old version, so they merge with other clones' work
-    /// exactly as if they had been committed before the migration.
+    /// If the migration reads or changes an edited table, the uncommitted changes stay writes of the old
+    /// version, so they merge with other clones' work as if they had been committed before it.
     pub(super) fn switch_version(
         &self,
         workspace: &mut Workspace,
@@ -32,11 +33,25 @@ impl Repository {
             Ok((merged.map_err(|_| Error::refuse(ErrorCode::Internal, message))?, run))
         };
         let (head, mut run) = upgrade(workspace.get_head(), run)?;
-        let mut carried = carry_uncommitted_changes(self, workspace)?;
-        if let Some(carried) = &mut carried {
+        if !workspace.get_working_set().tables.keys().all(|&table| plan.preserves_rows(table)) {
+            carry_edits(self, workspace)?;
+        }
+        let mut edited = history.get_head(workspace.get_clean_branch())?;
+        let working_set = workspace.edit_working_set();
+        if let Some(carried) = &mut working_set.carried {
             (carried.branch, run) = upgrade(&carried.branch, &run)?;
         }
-        workspace.edit_working_set().carried = carried;
+        if !working_set.tables.is_empty() {
+            // The edited rows must meet the new constraints and enter the new indexes.
+            for (&table, trees) in &working_set.tables {
+                edited.set_table_trees(table, trees.clone());
+            }
+            run = plan.propagate(history.get_context(), &run, &edited)?;
+            let output = run.get_output(&plan);
+            for (&table, trees) in &mut working_set.tables {
+                *trees = output.get_table_trees(table);
+            }
+        }
         migrate_local_tables(workspace, &plan, &run)?;
         workspace.set_head(head);
         workspace.state.stopped_merge = None;
@@ -74,21 +89,4 @@ impl Repository {
         self.switch_version(workspace, file, &cached.run)?;
         workspace.add_pins(cached.pin)
     }
-}
-
-/// Takes all uncommitted changes of synced tables out of `workspace`, as writes of its version.
-pub(super) fn carry_uncommitted_changes(
-    repository: &Repository,
-    workspace: &mut Workspace,
-) -> Result<Option<Carried>> {
-    let content = repository.describe_commit(workspace.get_head(), CommitKind::Carried, "");
-    if let Some(commit) = workspace.record_commit(content)? {
-        let (clean, edited) = (workspace.get_clean_branch(), workspace.get_snapshot()?);
-        let branch = workspace.get_history().append_commit(clean, commit.clone(), &edited)?;
-        workspace.carry(commit, branch);
-    }
-    let working_set = workspace.edit_working_set();
-    let carried = working_set.carried.take();
-    working_set.clear();
-    Ok(carried)
 }

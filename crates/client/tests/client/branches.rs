@@ -122,13 +122,14 @@ fn commit_names_the_rows_that_its_author_saw_even_across_upgrades() {
 fn diff_and_show_name_rows_and_cells() {
     let remote = Remote::start_tracker();
     let clone = remote.create_clone("clone");
+    clone.migrate_to(2);
     clone
         .run_sql("UPDATE issues SET title = 'new' WHERE id = 'a'; INSERT INTO leases VALUES ('a')");
     let differences = list_differences(&clone, None, None);
     assert_eq!(differences.len(), 1);
     assert_eq!(differences[0].key, [("id".into(), "a".into())]);
     assert_eq!(differences[0].after, Some(vec![("title".into(), "new".into())]));
-    clone.migrate_to(2);
+    clone.migrate_to(3);
     clone.commit("carried").unwrap();
     let mut shown = Vec::new();
     let mut visit = |difference| {

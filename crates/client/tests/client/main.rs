@@ -23,5 +23,6 @@ mod support;
 mod sync;
 mod system_tables;
 mod transactions;
+mod uncommitted;
 mod undo;
 mod versions;

@@ -14,6 +14,8 @@ const MIGRATIONS: [&str; 4] = [
     "ALTER TABLE notes ADD COLUMN title TEXT",
     "ALTER TABLE notes ADD COLUMN body TEXT",
 ];
+/// Makes migration 2 keep all uncommitted changes as writes of version 1.
+const EDIT_REKEYED_TABLE: &str = "UPDATE users SET state = 'edited'";
 const SELECT_NOTES: &str = "SELECT id FROM notes";
 
 fn start_remote() -> (Remote, TestClone) {
@@ -46,6 +48,8 @@ fn old_work_of_an_upgraded_clone_blocks_retirement_until_it_is_delivered() {
         late.run_sql("INSERT INTO notes VALUES ('old')");
         if should_commit {
             late.commit("Old").unwrap();
+        } else {
+            late.run_sql(EDIT_REKEYED_TABLE);
         }
         publish_version(&admin, 2);
         late.migrate_from_remote();
@@ -158,6 +162,8 @@ fn live_commit_is_delivered_behind_one_of_a_retired_version() {
     mixed.run_sql("INSERT INTO notes VALUES ('retired')");
     commit_note(&committed, "old");
     dirty.run_sql("INSERT INTO notes VALUES ('uncommitted')");
+    mixed.run_sql(EDIT_REKEYED_TABLE);
+    dirty.run_sql(EDIT_REKEYED_TABLE);
     publish_version(&admin, 2);
     committed.migrate_from_remote();
     commit_note(&committed, "new");

@@ -1,0 +1,238 @@
+//! Retracts the carried writes that a later edit undoes, so that neither meets other clones' writes.
+//!
+//! The rows that the user sees never change here.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anabranch_history::{
+    Amendment, AmendmentKind, BULK_ROW_COUNT, Branch, Changeset, Commit, CommitContent, CommitId,
+    CommitKind, History, RowDelta, RowWrite,
+};
+use anabranch_table::{ColumnId, RowChange, RowId, SchemaVersion, Snapshot};
+use itertools::{Itertools, izip};
+
+use crate::storage::Workspace;
+use crate::sync::{MissingHistory, find_tips};
+use crate::{Repository, Result};
+
+/// The carried change of one row that an edit has undone.
+enum UndoneChange {
+    Insert,
+    Delete,
+    Update(Vec<ColumnId>),
+}
+
+/// The writes to retract, by their version and commit.
+type Retractions = BTreeMap<(SchemaVersion, CommitId), BTreeMap<RowId, RowWrite>>;
+
+/// Retracts the carried writes of `workspace` that its edits since the rows `previous` have undone.
+pub(crate) fn cancel_undone_writes(
+    repository: &Repository,
+    workspace: &mut Workspace,
+    previous: &Snapshot,
+) -> Result<()> {
+    let Some(carried) = &workspace.get_working_set().carried else { return Ok(()) };
+    let (history, edited) = (workspace.get_history(), workspace.get_snapshot()?);
+    let mut retractions = Retractions::new();
+    for (row, change) in list_undone_changes(workspace, previous, &edited)? {
+        add_retractions(workspace, workspace.get_version(), &row, &change, &mut retractions)?;
+    }
+    if retractions.is_empty() {
+        return Ok(());
+    }
+    let amendments = retractions.into_iter().map(|((version, target), writes)| {
+        Amendment::new(target, AmendmentKind::Retract, &Changeset::from_rows(version, &writes))
+    });
+    let mut content = CommitContent {
+        parents: [workspace.state.branch.list_parents(), find_tips(&carried.commits)].concat(),
+        amendments: amendments.collect(),
+        ..repository.describe_commit(workspace.get_head(), CommitKind::Carried, "")
+    };
+    history.compact_amendments(&carried.branch, &mut content.amendments)?;
+    let commits = [Commit::new(content)];
+    // Without the retraction the edit stays a second write. A transaction fetches no history for it.
+    let branch = match repository.merge_commits(history, &carried.branch, &commits, &[]) {
+        Ok(Ok(branch)) => branch,
+        Ok(Err(_)) => return Ok(()),
+        Err(error) => return MissingHistory::default().add(error),
+    };
+    let (before, after) = (history.get_head(&carried.branch)?, history.get_head(&branch)?);
+    if contains_changes(history, &edited, &before, &after)? {
+        let [commit] = commits;
+        workspace.carry(commit, branch);
+        drop_retracted_commits(workspace)?;
+        workspace.set_synced_rows(&edited)?;
+    }
+    Ok(())
+}
+
+/// Returns the carried changes that the edit from `previous` to `edited` restores to the committed
+/// values, or nothing if there are more than [`BULK_ROW_COUNT`].
+fn list_undone_changes(
+    workspace: &Workspace,
+    previous: &Snapshot,
+    edited: &Snapshot,
+) -> Result<Vec<(RowId, UndoneChange)>> {
+    let (history, nodes) = (workspace.get_history(), workspace.stores.get_nodes());
+    let committed = history.get_head(workspace.get_head())?;
+    let clean = history.get_head(workspace.get_clean_branch())?;
+    let mut undone = Vec::new();
+    let tables = edited.schema.tables.values();
+    for table in tables.filter(|it| committed.get_rows_tree(it.id) != clean.get_rows_tree(it.id)) {
+        for change in previous.diff_table(nodes, table, edited) {
+            let RowChange { key, before, after } = change?;
+            let original = committed.get_row(nodes, table.id, &key)?;
+            let change = match (original, clean.get_row(nodes, table.id, &key)?, after) {
+                (None, Some(_), None) => UndoneChange::Insert,
+                (Some(original), None, Some(after)) if before.is_none() && original == after => {
+                    UndoneChange::Delete
+                }
+                (Some(original), Some(carried), Some(after)) => {
+                    let columns = izip!(&table.columns, original, carried, after)
+                        .filter(|(_, original, carried, after)| {
+                            original != carried && original == after
+                        })
+                        .map(|(column, ..)| column.id)
+                        .collect_vec();
+                    if columns.is_empty() {
+                        continue;
+                    }
+                    UndoneChange::Update(columns)
+                }
+                _ => continue,
+            };
+            if undone.len() == BULK_ROW_COUNT {
+                return Ok(Vec::new());
+            }
+            undone.push((RowId { table: table.id, key }, change));
+        }
+    }
+    Ok(undone)
+}
+
+/// Adds the carried writes that made `change` to `row` of `version` or to the rows it is a copy of.
+fn add_retractions(
+    workspace: &Workspace,
+    version: SchemaVersion,
+    row: &RowId,
+    change: &UndoneChange,
+    retractions: &mut Retractions,
+) -> Result<()> {
+    let history = workspace.get_history();
+    // Only a branch that has the row has its lineage.
+    let branch = match change {
+        UndoneChange::Delete => workspace.get_head(),
+        _ => workspace.get_clean_branch(),
+    };
+    let schema = history.get_schema(branch, version)?;
+    let Some(table) = schema.get_table(row.table) else { return Ok(()) };
+    let commits = workspace.get_working_set().get_carried_commits().iter().rev();
+    for commit in commits.filter(|commit| commit.kind == CommitKind::Carried) {
+        let changesets = commit.changesets.iter().filter(|it| it.version == version);
+        for (_, writes) in changesets.flat_map(|it| &it.tables).filter(|(id, _)| *id == row.table) {
+            let Some(mut delta) = writes.find_delta(history.get_nodes(), table, &row.key)? else {
+                continue;
+            };
+            if let UndoneChange::Update(columns) = change {
+                let RowDelta::Update(cells) = &mut delta else { return Ok(()) };
+                cells.retain(|cell| columns.contains(&cell.column));
+                if cells.is_empty() {
+                    continue;
+                }
+            }
+            let is_oldest = matches!((change, &delta), (UndoneChange::Insert, RowDelta::Insert(_)));
+            let write = RowWrite::from_delta(row.key.clone(), delta);
+            retractions.entry((version, commit.id())).or_default().insert(row.clone(), write);
+            if is_oldest {
+                return Ok(());
+            }
+        }
+    }
+    for source in history.list_sources(branch, version, row)? {
+        let source_change = match change {
+            UndoneChange::Update(columns) => {
+                let copied =
+                    source.copied_columns.iter().filter(|(target, _)| columns.contains(target));
+                &UndoneChange::Update(copied.map(|(_, source)| *source).collect())
+            }
+            _ => change,
+        };
+        add_retractions(
+            workspace,
+            SchemaVersion(version.0 - 1),
+            &source.row,
+            source_change,
+            retractions,
+        )?;
+    }
+    Ok(())
+}
+
+/// Returns whether `edited` has every change from `before` to `after`. It lacks one if, for example,
+/// a migration has counted a row that the user then deleted without correcting the count.
+fn contains_changes(
+    history: &History,
+    edited: &Snapshot,
+    before: &Snapshot,
+    after: &Snapshot,
+) -> Result<bool> {
+    for table in after.schema.tables.values() {
+        for change in before.diff_table(history.get_nodes(), table, after) {
+            let RowChange { key, before, after } = change?;
+            let is_contained =
+                match (before, after, edited.get_row(history.get_nodes(), table.id, &key)?) {
+                    (Some(before), Some(after), Some(edited)) => izip!(before, after, edited)
+                        .all(|(before, after, edited)| after == before || after == edited),
+                    (_, after, edited) => after == edited,
+                };
+            if !is_contained {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
+}
+
+/// Drops the carried commits of `workspace` if they have retracted all of their own writes and
+/// undo no others.
+pub(crate) fn drop_retracted_commits(workspace: &mut Workspace) -> Result<()> {
+    if let Some(carried) = &workspace.get_working_set().carried
+        && !has_effect(workspace.get_history(), &carried.branch, &carried.commits)?
+    {
+        workspace.edit_working_set().carried = None;
+    }
+    Ok(())
+}
+
+fn has_effect(history: &History, branch: &Branch, commits: &[Commit]) -> Result<bool> {
+    let ids: HashSet<_> = commits.iter().map(Commit::id).collect();
+    let mut newest_kinds = BTreeMap::new();
+    for commit in commits.iter().rev() {
+        let undoes_other_commit =
+            |it: &Amendment| it.kind != AmendmentKind::Confirm && !ids.contains(&it.target);
+        if !matches!(commit.kind, CommitKind::Carried | CommitKind::Graft { .. })
+            || commit.amendments.iter().any(undoes_other_commit)
+        {
+            return Ok(true);
+        }
+        let written = commit.changesets.iter().map(|it| (commit.id(), None, it));
+        let amended = commit.amendments.iter().map(|it| (it.target, Some(it.kind), &it.writes));
+        for (target, kind, Changeset { version, tables }) in written.chain(amended) {
+            let schema = history.get_schema(branch, *version)?;
+            for (id, writes) in tables {
+                let Some(table) = schema.get_table(*id) else { return Ok(true) };
+                for delta in writes.list_deltas(history.get_nodes(), table) {
+                    let (key, delta) = delta?;
+                    for column in delta.list_amendable_parts() {
+                        let part = (target, *version, *id, key.clone(), column);
+                        let newest_kind = *newest_kinds.entry(part).or_insert(kind);
+                        if kind.is_none() && newest_kind != Some(AmendmentKind::Retract) {
+                            return Ok(true);
+                        }
+                    }
+                }
+            }
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,27 @@
+//! Decides which uncommitted changes are edited rows and which are carried commits.
+//!
+//! Edited rows record only their net change, so they are the default. A change is carried if that
+//! would lose a part of its meaning.
+
+mod cancellation;
+mod counter_reset;
+mod plain_edits;
+
+pub(crate) use cancellation::{cancel_undone_writes, drop_retracted_commits};
+pub(crate) use counter_reset::{CounterResets, carry_earlier_deletes};
+pub(crate) use plain_edits::{are_plain_edits, count_carried_commits};
+
+use anabranch_history::CommitKind;
+
+use crate::storage::Workspace;
+use crate::{Repository, Result};
+
+/// Makes the edited rows of `workspace` a carried commit.
+pub(crate) fn carry_edits(repository: &Repository, workspace: &mut Workspace) -> Result<()> {
+    let content = repository.describe_commit(workspace.get_head(), CommitKind::Carried, "");
+    let Some(commit) = workspace.record_commit(content)? else { return Ok(()) };
+    let (history, rows) = (workspace.get_history(), workspace.get_snapshot()?);
+    let branch = history.append_commit(workspace.get_clean_branch(), commit.clone(), &rows)?;
+    workspace.carry(commit, branch);
+    workspace.set_synced_rows(&rows)
+}

@@ -1,0 +1,112 @@
+//! Finds the commits that mean no more than the rows that they change.
+
+use std::collections::HashSet;
+
+use anabranch_history::{Branch, Changeset, Commit, CommitKind, History, RowDelta, TableWrites};
+use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, Snapshot, TableSchema};
+
+use super::counter_reset::has_reset_in_commit;
+use crate::Result;
+
+/// Updated cells, and with `None` the inserted and deleted rows.
+type WrittenParts = HashSet<(RowId, Option<ColumnId>)>;
+
+/// Returns whether `commits`, merged into `head`, mean no more than the rows that they change.
+pub(crate) fn are_plain_edits(
+    history: &History,
+    head: &Branch,
+    commits: &[Commit],
+) -> Result<bool> {
+    Ok(count_carried_commits(history, head, commits)? == 0)
+}
+
+/// Returns the length of the shortest prefix of `commits` after which all are plain edits.
+pub(crate) fn count_carried_commits(
+    history: &History,
+    head: &Branch,
+    commits: &[Commit],
+) -> Result<usize> {
+    let rows = history.get_head(head)?;
+    let (mut count, mut plain_ids, mut written) = (0, HashSet::new(), WrittenParts::new());
+    for (index, commit) in commits.iter().enumerate() {
+        let is_plain = commit.kind == CommitKind::Carried
+            && commit.amendments.iter().all(|amendment| plain_ids.contains(&amendment.target))
+            && commit.accepted_consequences.is_empty()
+            && !has_migrated_write(history, head, commit)?
+            && (index == 0 || !has_reset_in_commit(history, &rows, commit)?)
+            && !has_absorbed_write(history, &rows, commit, &written)?;
+        for (row, write) in commit.changesets.iter().flat_map(Changeset::list_row_writes) {
+            written
+                .extend(write.delta.list_amendable_parts().into_iter().map(|it| (row.clone(), it)));
+        }
+        plain_ids.insert(commit.id());
+        if !is_plain {
+            (count, plain_ids) = (index + 1, HashSet::new());
+        }
+    }
+    Ok(count)
+}
+
+/// Returns whether a later migration of `head` reads or changes a table that `commit` writes.
+fn has_migrated_write(history: &History, head: &Branch, commit: &Commit) -> Result<bool> {
+    for changeset in commit.list_affected_changesets() {
+        for version in changeset.version.0 + 1..=head.get_version().0 {
+            let plan = history.get_plan(head, SchemaVersion(version))?;
+            if !changeset.tables.iter().all(|(table, _)| plan.preserves_rows(*table)) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Returns whether another commit in `rows` can hide a write of `commit`, as an equal write or a greater
+/// `MAX` value does. That write then changes no row, but must outlast a revert of the other commit.
+fn has_absorbed_write(
+    history: &History,
+    rows: &Snapshot,
+    commit: &Commit,
+    written: &WrittenParts,
+) -> Result<bool> {
+    for (id, writes) in commit.changesets.iter().flat_map(|changeset| &changeset.tables) {
+        let Some(table) = rows.schema.get_table(*id) else { continue };
+        if matches!(writes, TableWrites::Bulk(write) if write.before == rows.get_rows_tree(*id)) {
+            continue;
+        }
+        for delta in writes.list_deltas(history.get_nodes(), table) {
+            let (key, delta) = delta?;
+            let is_written =
+                |part| written.contains(&(RowId { table: *id, key: key.clone() }, part));
+            let current = rows.get_row(history.get_nodes(), *id, &key)?;
+            let absorbed = list_absorbed_parts(table, current.as_ref(), &delta);
+            if absorbed.into_iter().any(|part| !is_written(part) && !is_written(None)) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the parts of `delta` that the `current` row can hide.
+fn list_absorbed_parts(
+    table: &TableSchema,
+    current: Option<&Row>,
+    delta: &RowDelta,
+) -> Vec<Option<ColumnId>> {
+    match (delta, current) {
+        (RowDelta::Delete(_), None) | (RowDelta::Insert(_), Some(_)) => vec![None],
+        (RowDelta::Update(cells), Some(current)) => {
+            let absorbed = cells.iter().filter(|cell| {
+                table.get_column_index(cell.column).is_some_and(|index| {
+                    match table.columns[index].merge_rule {
+                        None => current[index] == cell.after,
+                        Some(MergeRule::Sum) => false,
+                        Some(_) => current[index] != cell.before,
+                    }
+                })
+            });
+            absorbed.map(|cell| Some(cell.column)).collect()
+        }
+        _ => Vec::new(),
+    }
+}

@@ -45,11 +45,18 @@ needs a result that is independent of their order.
 ## What the model test found
 
 At first a header carried the newest version of any remote branch. A branch that took a cleanup from `main` and pushed
-that upgrade thereby exempted its own older commits, and their rows vanished in the merge. Now only the default branch's
-upgrades exempt earlier commits, and the header of another branch has the version at which its entry was written.
+that upgrade thereby exempted its own older commits, and their rows vanished in the merge.
 Checking at the branch's upgrade was not built: it would see the branch's rows, and miss what its commits do to those of
-`main`. A clone cannot tell which branch published a migration first, so a branch's older commits are also checked
-against a cleanup of its own, as those of an unpushed branch always were.
+`main`.
+
+| Which upgrades exempt earlier commits | Outcome |
+|---|---|
+| Only those of the default branch | Replaced. A cleanup written on a branch conflicted with the very rows that it was written to remove, and so did a cleanup of `main` that was merged through another branch |
+| The one with the earliest time | Not built. It depends on clocks, and the merging clone would need the log of every branch |
+| All but those that the remote marks as copied | Chosen. At the switch, the remote knows whether another branch has the migration. A header lists the copied versions, because a branch can copy one migration and write the next |
+
+Release 0.1.0 marked no upgrade, so all of its upgrades exempt earlier commits. The commits of an unpushed branch are
+not acknowledged, and are checked also against its own cleanup.
 
 An accepted consequence named only a row, so it also dropped another clone's late write that arrived between `resolve`
 and the push. An acceptance now lapses if a concurrent commit wrote the row at any version before the migration. Storing

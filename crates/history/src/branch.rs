@@ -129,6 +129,11 @@ impl Branch {
         }
     }
 
+    /// Returns whether the branch has `version`, and its chain up to there has `chain_hash`.
+    pub fn has_version(&self, version: SchemaVersion, chain_hash: ChainHash) -> bool {
+        self.get_version_info(version).is_some_and(|info| info.chain_hash == chain_hash)
+    }
+
     /// Returns the version that was the newest after the entry with `index`.
     pub fn get_version_at(&self, index: u64) -> SchemaVersion {
         SchemaVersion(self.chain.partition_point(|info| info.entry_index <= index) as u32)

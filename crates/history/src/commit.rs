@@ -69,8 +69,8 @@ pub struct CommitContent {
     pub kind: CommitKind,
     /// The direct ancestors.
     pub parents: Vec<Parent>,
-    /// The version of the clone that wrote the commit. In an entry header it is the version up to
-    /// which the entry's commits are not late, and the ID does not cover it.
+    /// The version of the clone that wrote the commit. In an entry header it is the version that
+    /// the entry's log had reached on the remote, and the ID does not cover it.
     pub schema_version: SchemaVersion,
     /// The hash of the migration chain up to `schema_version`.
     pub chain_hash: ChainHash,
@@ -89,6 +89,9 @@ pub struct CommitContent {
     pub amendments: Vec<Amendment>,
     /// The rows that a migration may drop or rekey because of the late commits among its ancestors.
     pub accepted_consequences: Vec<(SchemaVersion, RowId)>,
+    /// In an entry header, the versions of the log's later [`crate::EntryKind::CopiedUpgrade`]s. The
+    /// ID does not cover them.
+    pub late_versions: Vec<SchemaVersion>,
 }
 
 impl CommitContent {
@@ -112,8 +115,9 @@ impl Commit {
     /// Computes the ID of `content`.
     pub fn new(content: CommitContent) -> Self {
         if matches!(content.kind, CommitKind::Entry { .. }) && content.schema_version.0 > 0 {
-            let schema_version = SchemaVersion(0);
-            let id = Self::new(CommitContent { schema_version, ..content.clone() }).id;
+            let (schema_version, late_versions) = Default::default();
+            let id =
+                Self::new(CommitContent { schema_version, late_versions, ..content.clone() }).id;
             return Self { id, content: Arc::new(content) };
         }
         let commit = Self { id: CommitId::default(), content: Arc::new(content) };
@@ -137,6 +141,11 @@ impl Commit {
     /// Returns whether this is the header of a log entry.
     pub fn is_header(&self) -> bool {
         matches!(self.kind, CommitKind::Entry { .. })
+    }
+
+    /// Returns whether this is a header whose commits are not late for the migration to `version`.
+    pub(crate) fn is_acknowledged_through(&self, version: SchemaVersion) -> bool {
+        self.is_header() && version <= self.schema_version && !self.late_versions.contains(&version)
     }
 
     /// Returns whether this is a part of a later resolving commit, whose nonce it has.

@@ -60,6 +60,20 @@ impl AcceptedCommit {
     }
 }
 
+/// What an entry records besides its commits and migrations. Format version 1 has an optional
+/// retired version here, which has the encoding of the first two variants.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// Nothing else.
+    #[default]
+    Regular,
+    /// This version and all older ones accept no further commits.
+    Retirement(SchemaVersion),
+    /// The entry's migration was written for another branch, so the earlier commits of this log are
+    /// late for it.
+    CopiedUpgrade,
+}
+
 /// One step of a branch's log.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -73,8 +87,8 @@ pub struct Entry {
     pub commits: Vec<AcceptedCommit>,
     /// The migrations that this entry applies. A remote's entry has commits or one migration.
     pub upgrades: Vec<MigrationFile>,
-    /// If set, this version and all older ones accept no further commits.
-    pub retired_version: Option<SchemaVersion>,
+    /// Whether the entry is a retirement or a copied upgrade.
+    pub kind: EntryKind,
     /// What changed at each affected version, oldest version first.
     pub(crate) effects: Vec<VersionEffect>,
 }
@@ -88,7 +102,7 @@ impl Entry {
             time,
             commits: Vec::new(),
             upgrades: Vec::new(),
-            retired_version: None,
+            kind: EntryKind::Regular,
             effects: Vec::new(),
         }
     }
@@ -108,8 +122,7 @@ impl Entry {
         let placements: Vec<_> = (self.commits.iter())
             .map(|accepted| (&accepted.ancestors, accepted.token_id, accepted.relative_sequence))
             .collect();
-        let body =
-            (self.first_position, placements, &self.upgrades, self.retired_version, &self.effects);
+        let body = (self.first_position, placements, &self.upgrades, self.kind, &self.effects);
         let commits = self.commits.iter().map(|accepted| accepted.commit.to_parent());
         Commit::new(CommitContent {
             kind: CommitKind::Entry {
@@ -123,9 +136,22 @@ impl Entry {
     }
 
     /// Like [`Self::to_commit`], and states that the entry's commits have passed through the
-    /// migrations up to `log_version`.
-    pub fn to_header(&self, log_version: SchemaVersion) -> Commit {
-        Commit::new(CommitContent { schema_version: log_version, ..(*self.to_commit()).clone() })
+    /// migrations up to `log_version`, and are late only for those of `late_versions`.
+    pub fn to_header(
+        &self,
+        log_version: SchemaVersion,
+        late_versions: Vec<SchemaVersion>,
+    ) -> Commit {
+        let content = CommitContent::clone(&self.to_commit());
+        Commit::new(CommitContent { schema_version: log_version, late_versions, ..content })
+    }
+
+    /// Returns the version that the entry retires.
+    pub fn get_retired_version(&self) -> Option<SchemaVersion> {
+        match self.kind {
+            EntryKind::Retirement(version) => Some(version),
+            EntryKind::Regular | EntryKind::CopiedUpgrade => None,
+        }
     }
 
     /// Returns the entry's index and ID.

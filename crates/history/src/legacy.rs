@@ -45,6 +45,7 @@ impl Serialize for Commit {
             changesets,
             amendments,
             accepted_consequences,
+            late_versions,
         } = content;
         let has_version_1_kind = match kind {
             CommitKind::Regular
@@ -53,7 +54,11 @@ impl Serialize for Commit {
             | CommitKind::Entry { .. } => true,
             CommitKind::Graft { .. } => false,
         };
-        if has_version_1_kind && amendments.is_empty() && accepted_consequences.is_empty() {
+        if has_version_1_kind
+            && amendments.is_empty()
+            && accepted_consequences.is_empty()
+            && late_versions.is_empty()
+        {
             (kind, parents, schema_version, chain_hash, author, time, nonce, message, changesets)
                 .serialize(serializer)
         } else {

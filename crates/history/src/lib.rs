@@ -44,7 +44,7 @@ pub use changeset::{
 pub use claim_guard::{ClaimGuard, RowGuard};
 pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent};
 pub use conflict::{Conflict, ConflictKind};
-pub use entry::{AcceptedCommit, Entry, EntryReference};
+pub use entry::{AcceptedCommit, Entry, EntryKind, EntryReference};
 pub use error::{HistoryError, Result};
 pub use history::History;
 pub use log::{PARALLEL_ENTRY_COUNT, map_entries};

@@ -18,7 +18,7 @@ use crate::history::get_table;
 use crate::log::PARALLEL_ENTRY_COUNT;
 use crate::log_records::remove_records;
 use crate::memory::drain_and_map;
-use crate::{Branch, Entry, History, HistoryError, Result, RowDelta};
+use crate::{Branch, Entry, EntryKind, History, HistoryError, Result, RowDelta};
 
 /// Fewer rows than this are read on the calling thread.
 const PARALLEL_ROW_COUNT: usize = 64;
@@ -102,7 +102,7 @@ impl History {
         }
         let mut branch = branch.clone();
         branch.append_entries(self.get_nodes(), entries)?;
-        if let Some(version) = entries.iter().filter_map(|entry| entry.retired_version).max() {
+        if let Some(version) = entries.iter().filter_map(Entry::get_retired_version).max() {
             if version >= branch.get_version() {
                 let message = format!("version {version} is not an old version");
                 return Err(HistoryError::Inconsistent(message));
@@ -166,7 +166,7 @@ impl History {
         version: SchemaVersion,
         time: i64,
     ) -> Result<(Branch, Entry)> {
-        let entry = Entry { retired_version: Some(version), ..Entry::new(branch, time) };
+        let entry = Entry { kind: EntryKind::Retirement(version), ..Entry::new(branch, time) };
         Ok((self.apply_entries(branch, std::slice::from_ref(&entry))?, entry))
     }
 

@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use anabranch_history::{Branch, Commit, Parent};
-use anabranch_protocol::DEFAULT_BRANCH;
+use anabranch_history::{Branch, Commit, EntryKind, Parent};
+use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, NodeStore};
 
 use crate::Result;
@@ -25,12 +25,18 @@ pub(crate) fn list_pending_commits(
     state: &BranchState,
     index: u64,
 ) -> Result<Vec<PendingCommit>> {
-    // A migration of the default branch was written for that branch's earlier commits. Another branch
-    // may only have copied it, so its earlier commits are still late.
-    let is_default = state.upstream.as_ref().is_some_and(|it| it.branch == DEFAULT_BRANCH);
-    let last_default_index = if is_default { state.progress.common_index } else { 0 };
+    let entries = branch.read_entries(nodes, index + 1..=u64::MAX, Direction::Forward)?;
+    let log_version = branch.get_version_at(state.published.index);
+    let mut copied_upgrades = Vec::new();
+    for (version, info) in (1..).map(SchemaVersion).zip(branch.get_chain()) {
+        if (index + 1..=state.published.index).contains(&info.entry_index)
+            && branch.get_entry(nodes, info.entry_index)?.kind == EntryKind::CopiedUpgrade
+        {
+            copied_upgrades.push((info.entry_index, version));
+        }
+    }
     let mut pending = Vec::new();
-    for entry in branch.read_entries(nodes, index + 1..=u64::MAX, Direction::Forward)? {
+    for entry in entries {
         let entry = entry?;
         branch.require_trees(&entry)?;
         let commits = entry.commits.iter().map(|accepted| accepted.commit.clone());
@@ -38,9 +44,10 @@ pub(crate) fn list_pending_commits(
         pending
             .extend(commits.map(|(commit, end_position)| PendingCommit { commit, end_position }));
         if entry.get_index() <= state.published.index {
-            let version = branch.get_version_at(entry.get_index().max(last_default_index));
+            copied_upgrades.retain(|&(upgrade_index, _)| upgrade_index > entry.get_index());
+            let late_versions = copied_upgrades.iter().map(|&(_, version)| version).collect();
             pending.push(PendingCommit {
-                commit: entry.to_header(version),
+                commit: entry.to_header(log_version, late_versions),
                 end_position: entry.get_end_position(),
             });
         }

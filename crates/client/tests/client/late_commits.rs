@@ -1,7 +1,8 @@
 //! Commits that reach the remote after a migration which drops or moves rows because of them.
 
 use anabranch_client::{
-    ConflictKind, ConflictPolicy, ErrorCode, MigrationSource, Repository, Side,
+    ConflictKind, ConflictPolicy, ErrorCode, MigrationSource, PushOptions, Repository, Side,
+    UpgradeMode,
 };
 
 use crate::support::*;
@@ -157,6 +158,81 @@ fn older_commit_of_a_branch_that_pushed_the_migration_conflicts_in_the_merge() {
         assert_converged(&remote, &[&clone]);
         assert_eq!(clone.query(SELECT_IDS), expected);
         assert_eq!(clone.query("SELECT id FROM notes"), "unrelated");
+    }
+}
+
+#[test]
+fn cleanup_that_a_branch_published_first_does_not_conflict_with_its_older_commits() {
+    for source in ["topic", "origin/topic"] {
+        for upgrades_main_first in [false, true] {
+            let add_title = "ALTER TABLE posts ADD COLUMN title TEXT";
+            let remote = Remote::start(&[SCHEMA, add_title, DELETE_CLOSED], ROWS);
+            let clone = remote.create_clone("clone");
+            clone.create_branch("topic", None, true).unwrap();
+            clone.commit_sql(&format!("{CLOSE_USER}; INSERT INTO notes VALUES ('unrelated')"));
+            clone.sync();
+            remote.upgrade_to(2);
+            clone.migrate(MigrationSource::Branch("origin/main"), None).unwrap();
+            clone.commit_sql("INSERT INTO users VALUES ('u7', 'z', 'closed')");
+            clone.migrate_to(3);
+            clone.push(SWITCH).unwrap();
+            clone.sync();
+
+            clone.switch_branch("main").unwrap();
+            clone.migrate(MigrationSource::Branch(source), None).unwrap();
+            if upgrades_main_first {
+                clone.push(SWITCH).unwrap();
+            }
+            clone.merge(source, ConflictPolicy::Stop).unwrap();
+            clone.push(SWITCH).unwrap();
+            assert_converged(&remote, &[&clone]);
+            assert_eq!(clone.query(SELECT_IDS), "u6");
+            assert_eq!(clone.query("SELECT id FROM notes"), "unrelated");
+        }
+    }
+}
+
+#[test]
+fn commit_from_before_a_cleanup_of_main_merges_through_any_branch() {
+    for source in ["main", "fork", "origin/fork"] {
+        let remote = Remote::start(&[SCHEMA, DELETE_CLOSED], ROWS);
+        let clone = remote.create_clone("clone");
+        clone.create_branch("topic", None, false).unwrap();
+        clone.commit_sql(CLOSE_USER);
+        clone.migrate_to(2);
+        clone.push(SWITCH).unwrap();
+        clone.sync();
+        clone.create_branch("fork", None, true).unwrap();
+        clone.sync();
+
+        clone.switch_branch("topic").unwrap();
+        clone.commit_sql("INSERT INTO users VALUES ('u7', 'z', 'open')");
+        clone.migrate_to(2);
+        clone.merge(source, ConflictPolicy::Stop).unwrap();
+        assert_eq!(clone.query(SELECT_IDS), "u6, u7", "{source}");
+    }
+}
+
+#[test]
+fn later_migration_of_a_branch_does_not_exempt_its_commits_from_a_copied_cleanup() {
+    for upgrade in [UpgradeMode::Stage, UpgradeMode::Switch] {
+        let remote = Remote::start(&[SCHEMA, DELETE_CLOSED, COUNT_STATES], ROWS);
+        let [topic, main] = ["topic", "main"].map(|name| remote.create_clone(name));
+        topic.create_branch("topic", None, true).unwrap();
+        topic.commit_sql(CLOSE_USER);
+        topic.sync();
+        main.migrate_to(2);
+        main.push(PushOptions { upgrade, ..SWITCH }).unwrap();
+        topic.migrate_to(3);
+        topic.push(SWITCH).unwrap();
+
+        main.migrate_to(3);
+        main.push(SWITCH).unwrap();
+        assert_fails(main.merge("origin/topic", ConflictPolicy::Stop), ErrorCode::Conflict);
+        assert_eq!(main.list_conflicts().unwrap()[0].kind, ConflictKind::Migration);
+        main.resolve(Side::Ours, None, &[]).unwrap();
+        assert_converged(&remote, &[&main]);
+        assert_eq!(main.query(SELECT_IDS), "p1, u5, u6");
     }
 }
 

@@ -51,8 +51,8 @@ use crate::timeline::{
     list_entry_records,
 };
 use crate::{
-    AcceptedCommit, Branch, ClaimGuard, Commit, Conflict, ConflictKind, Entry, History, Result,
-    Timeline,
+    AcceptedCommit, Branch, ClaimGuard, Commit, Conflict, ConflictKind, Entry, EntryKind, History,
+    Result, Timeline,
 };
 
 /// By default, a merge reports at most this many conflicts. Resolving them reveals the next ones.
@@ -79,6 +79,8 @@ pub struct MergeRequest<'a> {
     pub token_ids: &'a [Option<u64>],
     /// Migrations to append to the chain. `commits` may write to the versions that they create.
     pub upgrades: &'a [Upgrade],
+    /// Whether the entry is an [`EntryKind::CopiedUpgrade`].
+    pub is_copied_upgrade: bool,
     /// A migration that is not applied yet but must keep succeeding on the merged rows.
     pub staged: Option<&'a Upgrade>,
     /// An earlier merge of the same commits, whose work is reused where it still holds.
@@ -175,7 +177,9 @@ impl History {
             return Ok(MergeOutcome::Unchanged);
         }
         let upgrades = request.upgrades.iter().map(|upgrade| upgrade.file.clone()).collect();
-        let mut entry = Entry { commits, upgrades, ..Entry::new(branch, request.time) };
+        let kind =
+            if request.is_copied_upgrade { EntryKind::CopiedUpgrade } else { EntryKind::Regular };
+        let mut entry = Entry { commits, upgrades, kind, ..Entry::new(branch, request.time) };
         let mut output = self.refresh_selected_runs(branch, needs_runs(branch, &entry))?;
         for file in &entry.upgrades {
             self.extend_chain(&mut output, file)?;

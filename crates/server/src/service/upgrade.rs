@@ -202,11 +202,7 @@ pub(super) fn is_following_upgrade(state: &State, request: &Request) -> bool {
     *path != default_path
         && state
             .get_log(&default_path)
-            .is_ok_and(|log| has_version(&log.branch, migration.version, *chain_hash))
-}
-
-fn has_version(branch: &Branch, version: SchemaVersion, chain_hash: ChainHash) -> bool {
-    branch.get_version_info(version).is_some_and(|info| info.chain_hash == chain_hash)
+            .is_ok_and(|log| log.branch.has_version(migration.version, *chain_hash))
 }
 
 /// Fails if a branch of `database` has the migration with a result that cannot be computed again.
@@ -216,7 +212,7 @@ fn require_reproducible(
     chain_hash: ChainHash,
 ) -> Result<()> {
     for (name, log) in &database.branches {
-        if has_version(&log.branch, version, chain_hash)
+        if log.branch.has_version(version, chain_hash)
             && log.branch.list_irreproducible_versions().any(|other| other == version)
         {
             let message = format!(

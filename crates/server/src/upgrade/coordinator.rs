@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use anabranch_base::ErrorCode;
 use anabranch_history::{MergeOutcome, MergeRequest, Upgrade};
 use anabranch_migrate::{MigrationRun, Plan, RowFailure};
-use anabranch_protocol::{BranchPath, UpgradeFailure};
+use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, UpgradeFailure};
 
 use super::describe_failure;
 use crate::context::{Context, get_wall_time};
 use crate::error::{Result, ServerError};
 use crate::peer::{PeerRequest, count_quorum_peers};
 use crate::pipeline::Round;
-use crate::state::{Command, PendingUpgrade, UpgradeId};
+use crate::state::{Command, PendingUpgrade, State, UpgradeId};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -184,6 +184,20 @@ impl UpgradeTarget {
         Ok(())
     }
 
+    /// Returns whether another branch has published or staged the migration of `pending`. A migration
+    /// of the default branch always counts as written for that branch.
+    fn is_copied(&self, state: &State, pending: &PendingUpgrade) -> Result<bool> {
+        let branches = &state.get_database(&self.path.database)?.branches;
+        let mut others = branches.iter().filter(|(name, _)| **name != self.path.branch);
+        Ok(self.path.branch != DEFAULT_BRANCH
+            && others.any(|(name, log)| {
+                let path = BranchPath { branch: name.clone(), ..self.path.clone() };
+                let staged = state.find_active_upgrade(&path);
+                log.branch.has_version(pending.migration.version, pending.chain_hash)
+                    || staged.is_some_and(|staged| staged.chain_hash == pending.chain_hash)
+            }))
+    }
+
     /// Switches if that is requested, and otherwise records that the version is staged. `run`
     /// replaces this node's most recent run.
     fn complete(&self, round: &mut Round, run: Option<MigrationRun>) -> Result<()> {
@@ -194,7 +208,13 @@ impl UpgradeTarget {
         let Upgrade { file, run: recent_run } = self.get_upgrade(round)?;
         let upgrades = [Upgrade { file, run: run.unwrap_or(recent_run) }];
         let time = get_wall_time().as_micros() as i64;
-        let request = MergeRequest { upgrades: &upgrades, time, ..MergeRequest::default() };
+        let is_copied_upgrade = self.is_copied(&round.state, &pending)?;
+        let request = MergeRequest {
+            upgrades: &upgrades,
+            is_copied_upgrade,
+            time,
+            ..MergeRequest::default()
+        };
         let log = round.state.get_log(&self.path)?;
         let outcome = round.context.storage.history.merge(&log.branch, &log.index, request);
         match outcome.map_err(ServerError::from) {

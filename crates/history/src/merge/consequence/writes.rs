@@ -11,7 +11,7 @@ use crate::history::get_table;
 use crate::merge::amended::{AmendedWrite, WriteStatus};
 use crate::merge::writes::WriteReader;
 use crate::timeline::TimelineReader;
-use crate::{Branch, BulkWrite, CommitKind, Entry, Parent, Result, TableWrites};
+use crate::{Branch, BulkWrite, Entry, Parent, Result, TableWrites};
 
 /// The writes to versions before the checked migration that no remote has passed through it yet.
 pub(super) struct LateWrites<'a> {
@@ -30,10 +30,8 @@ impl<'a> LateWrites<'a> {
     ) -> Self {
         let commits = entry.commits.iter().map(|accepted| &accepted.commit);
         let amending_reader = commits.clone().any(|it| !it.amendments.is_empty()).then_some(reader);
-        let headers = commits.clone().filter(|commit| {
-            matches!(commit.kind, CommitKind::Entry { .. })
-                && commit.schema_version >= check.version
-        });
+        let headers =
+            commits.clone().filter(|commit| commit.is_acknowledged_through(check.version));
         let acknowledged: HashSet<_> =
             headers.flat_map(|header| &header.parents).map(Parent::get_id).collect();
         let changesets = commits

@@ -105,6 +105,42 @@ fn collapsed_late_duplicate_is_reported_once() {
 }
 
 #[test]
+fn theirs_retracts_a_write_that_changes_only_which_rows_collapse() {
+    let schema = "CREATE TABLE users (id TEXT PRIMARY KEY, email TEXT, state TEXT, note TEXT)";
+    let collapse = "ALTER TABLE users REKEY id ON DUPLICATE KEEP;
+        ALTER TABLE users REKEY id FROM (email) ON DUPLICATE COLLAPSE";
+    // Each update makes the collapsed row inherit the write to the state of u2.
+    for (row, sql) in [
+        ("'x', 'open', 'a'", "UPDATE users SET note = 'b' WHERE id = 'u2'"),
+        ("'y', 'open', 'b'", "UPDATE users SET email = 'x' WHERE id = 'u2'"),
+    ] {
+        for last_migrations in [&[][..], &["CREATE TABLE notes (id TEXT PRIMARY KEY)"]] {
+            let rows = format!(
+                "INSERT INTO users VALUES ('u1', 'x', 'open', 'a'), ('u2', {row}), ('u3', 'z', '', '')"
+            );
+            let migrations = [&[schema, collapse], last_migrations].concat();
+            let remote = Remote::start(&migrations, &rows);
+            let [late, other] = ["late", "other"].map(|name| remote.create_clone(name));
+            let admin = remote.upgrade_to(migrations.len() as u32);
+            admin.commit_sql("UPDATE users SET state = 'closed' WHERE email = 'x'");
+            other.commit_sql("UPDATE users SET state = 'waiting' WHERE id = 'u2'");
+            commit_late(&other, "UPDATE users SET state = 'open' WHERE id = 'u2'");
+            assert_converged(&remote, &[&other, &admin]);
+            let select_users = "SELECT * FROM users WHERE email < 'z'";
+            let expected = admin.query(select_users);
+
+            commit_late(&late, &format!("{sql}; UPDATE users SET note = 'kept' WHERE id = 'u3'"));
+            assert_fails(late.try_sync(), ErrorCode::Conflict);
+            assert_eq!(late.list_conflicts().unwrap()[0].kind, ConflictKind::Cell);
+            late.resolve(Side::Theirs, None, &[]).unwrap();
+            assert_converged(&remote, &[&late, &admin]);
+            assert_eq!(admin.query(select_users), expected);
+            assert_eq!(admin.query("SELECT note FROM users WHERE email = 'z'"), "kept");
+        }
+    }
+}
+
+#[test]
 fn commit_acknowledged_before_the_migration_merges_into_a_migrated_branch() {
     let remote = Remote::start(&[SCHEMA, DELETE_CLOSED], ROWS);
     let [topic, writer] = ["topic", "writer"].map(|name| remote.create_clone(name));

@@ -1,4 +1,5 @@
-//! Finds the changes that a migration turned into a conflict through a lookup or an aggregate.
+//! Finds the changes that a migration turned into a conflict through a lookup, an aggregate or a
+//! collapse of duplicates.
 //!
 //! The lineage traces only copied rows. So the changes are passed through the migration in groups.
 
@@ -23,6 +24,8 @@ pub(super) struct CauseSearch<'a> {
     pub merge: &'a ConflictedMerge<'a>,
     pub before: &'a Branch,
     pub after: &'a Branch,
+    /// Whether a change also affects a row by changing only which sources collapse into it.
+    pub compares_sources: bool,
 }
 
 impl CauseSearch<'_> {
@@ -39,7 +42,15 @@ impl CauseSearch<'_> {
         let changes = list_changes(history, &trial.input, &changed)?;
         let Findings { causes, rejected } = test_groups(trial, changes, |trial, group| {
             Ok(match trial.apply_changes(history, group)? {
-                Some(next) if trial.differs_in(history, &next, &targets)? => {
+                Some(next)
+                    if trial.differs_in(history, &next, &targets)?
+                        || (self.compares_sources
+                            && trial.differs_in_sources(
+                                history,
+                                &next,
+                                targets.keys().copied(),
+                            )?) =>
+                {
                     TrialOutcome::Effect(())
                 }
                 Some(next) => TrialOutcome::Kept(next),
@@ -121,6 +132,24 @@ impl Trial {
             })
         };
         Ok(list_changes(history, &self.get_output(), &other.get_output())?.iter().any(is_target))
+    }
+
+    /// Returns whether one of `targets` inherits the writes of other rows in `other`.
+    fn differs_in_sources<'a>(
+        &self,
+        history: &History,
+        other: &Self,
+        targets: impl Iterator<Item = &'a RowId>,
+    ) -> Result<bool> {
+        let (nodes, lineage_map) = (history.get_nodes(), self.plan.lineage_map());
+        for target in targets {
+            let get_sources =
+                |trial: &Self| lineage_map.get_sources(nodes, trial.run.get_lineage(), target);
+            if get_sources(self)? != get_sources(other)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -81,6 +81,8 @@ enum SearchScope {
     Cells,
     /// Only that the row has left its key.
     Key,
+    /// Also which rows have collapsed into it, since it inherits their writes.
+    Sources,
 }
 
 impl Choice<'_> {
@@ -109,6 +111,9 @@ impl Choice<'_> {
         undone.extend(self.select_moving_updates(moves)?);
         if undone.is_empty() && !untraced.is_empty() {
             undone = self.search_causes(&untraced, SearchScope::Cells)?;
+            if undone.is_empty() {
+                undone = self.search_causes(&untraced, SearchScope::Sources)?;
+            }
             if undone.is_empty() {
                 untraced.iter().try_for_each(|it| self.write_winning_rows(resolution, it))?;
             }
@@ -284,7 +289,7 @@ impl Choice<'_> {
             for conflict in conflicts {
                 targets.extend(self.list_cells(conflict)?);
                 let has_new_rows =
-                    conflict.kind == ConflictKind::Moved && scope == SearchScope::Cells;
+                    conflict.kind == ConflictKind::Moved && scope != SearchScope::Key;
                 let new_rows = conflict.rows.iter().skip(1).filter(|_| has_new_rows);
                 targets.extend(new_rows.map(|row| Cells { row: row.clone(), columns: None }));
             }
@@ -301,7 +306,8 @@ impl Choice<'_> {
             let oldest = branch.get_version_info(oldest_version).unwrap_or_default();
             (history.rewind(branch, index.max(oldest.entry_index))?, branch)
         };
-        let search = CauseSearch { merge: self.merge, before: &before, after };
+        let compares_sources = scope == SearchScope::Sources;
+        let search = CauseSearch { merge: self.merge, before: &before, after, compares_sources };
         let mut writes = Vec::new();
         while version > oldest_version && writes.is_empty() {
             if scope == SearchScope::Key {
@@ -309,7 +315,7 @@ impl Choice<'_> {
                 targets.iter_mut().for_each(|cells| _ = cells.columns.get_or_insert_default());
             }
             let mut causes = search.find_causes(version, &targets)?;
-            if causes.is_empty() {
+            if causes.is_empty() || compares_sources {
                 // Two rows can exchange their keys, which leaves the conflicting cells as they are.
                 for cells in &targets {
                     self.sides.add_sources(version, cells, &[], &mut causes)?;
@@ -318,7 +324,7 @@ impl Choice<'_> {
             targets = causes;
             version.0 -= 1;
             for cells in
-                targets.iter().filter(|it| scope == SearchScope::Cells || it.columns.is_some())
+                targets.iter().filter(|it| scope != SearchScope::Key || it.columns.is_some())
             {
                 writes.extend(self.sides.list_decisive_writes(loser, version, cells, false)?);
             }

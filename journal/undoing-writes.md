@@ -39,6 +39,13 @@ later adds only what was skipped. Retracting the copies would conflict with ever
   resolution that writes the remote's value. Both are now carried as commits.
 - *Conflicts can be judged one version at a time.* An update followed by a migration and a delete conflicted with a
   concurrent delete, although it merges without the migration. Such a conflict is now resolved without the user.
+- *A write that causes a conflict changes the conflicting cell.* Under `ON DUPLICATE COLLAPSE` it can change only which
+  rows are folded together, so that two writes of the other side meet. `theirs` then kept it and superseded one of those.
+  The search for causes now ends by comparing the lineage.
+- *The remote has all writes to a row.* A retirement releases the lineage that leads to the older ones. A revert then made
+  a `LATEST` write conflict with one that it had merged with long before, and so did a late write to another column. The
+  remote now rewinds as a clone does, but only after such a conflict, because that reads the log since the reverted commit.
+  A cell that a late commit does not affect keeps its value.
 
 ## Open
 

@@ -297,6 +297,44 @@ fn ours_does_not_duplicate_a_row_that_an_undeliverable_commit_moved() {
 }
 
 #[test]
+fn writes_that_merged_before_a_retirement_do_not_conflict_afterwards() {
+    for (sql, is_late) in [
+        ("UPDATE users SET state = 'banned'", false),
+        ("DELETE FROM users", false),
+        ("UPDATE users SET note = 'late'", true),
+    ] {
+        let schema = "CREATE TABLE notes (id TEXT PRIMARY KEY);
+            CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT, state TEXT MERGE LATEST, note TEXT)";
+        let remote = Remote::start(
+            &[schema, MIGRATIONS[1], MIGRATIONS[2]],
+            "INSERT INTO users VALUES ('1', 'ada', 'open', 'old')",
+        );
+        let late = remote.create_clone("late");
+        let admin = remote.open_clone("founder", remote.get_options());
+        publish_version(&admin, 2);
+        admin.migrate_to(3);
+        late.commit_sql("UPDATE users SET state = 'waiting'");
+        admin.commit_sql("UPDATE users SET state = 'closed'");
+        late.migrate_from_remote();
+        late.sync();
+        publish_version(&admin, 3);
+        assert!(try_retire(&remote, false));
+
+        if is_late {
+            late.commit_sql(sql);
+        } else {
+            admin.commit_sql(sql);
+            admin.sync();
+            admin.revert("HEAD").unwrap();
+        }
+        late.migrate_from_remote();
+        assert_converged(&remote, &[&admin, &late]);
+        let expected = if is_late { "closed|late" } else { "closed|old" };
+        assert_eq!(late.query("SELECT state, note FROM users"), expected);
+    }
+}
+
+#[test]
 fn reinsert_conflicts_with_an_update_from_a_retired_version() {
     for (side, expected) in [(Side::Ours, "ada|open"), (Side::Theirs, "ada|waiting")] {
         let schema = "CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT, state TEXT MERGE MAX)";

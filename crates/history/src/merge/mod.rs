@@ -45,6 +45,7 @@ pub use self::separation::SeparationOptions;
 pub use self::separation::compute_copy_identity;
 pub(crate) use self::window::visit_entries;
 pub(crate) use self::writes::WriteReader;
+use crate::base_view::LineageView;
 use crate::effect::{BaseEffect, VersionEffect};
 use crate::timeline::{
     Layer, RecordBlock, TimelineReader, list_commit_records, list_effect_records,
@@ -212,12 +213,9 @@ impl History {
             entry: &entry,
             output,
             separating_commits: Vec::new(),
+            rewinds_amended_rows: !timeline.is_complete(),
         };
-        let merged = match prepared {
-            Some(prepared) => merger.merge_prepared(prepared)?,
-            None => merger.merge_versions()?,
-        };
-        let merged = match merged {
+        let merged = match merger.merge_entry(prepared)? {
             Ok(effects) => merger.propagate_staged()?.map(|run| (effects, run)),
             Err(conflicts) => Err(conflicts),
         };
@@ -314,12 +312,39 @@ struct Merger<'a> {
     /// The result so far.
     output: Branch,
     separating_commits: Vec<Commit>,
+    /// Whether amended rows start from [`RewoundRows`] instead of from their first write.
+    rewinds_amended_rows: bool,
 }
 
 impl Merger<'_> {
     fn get_oldest_written_version(&self) -> Option<SchemaVersion> {
         let commits = self.entry.commits.iter().map(|accepted: &AcceptedCommit| &accepted.commit);
         commits.filter_map(Commit::get_oldest_written_version).min()
+    }
+
+    /// Evaluating all writes of an amended row can find a false conflict: a write may have merged
+    /// with one of a version that is now retired. Rewinding does not repeat that merge, but it reads
+    /// the log, so it is tried second.
+    fn merge_entry(
+        &mut self,
+        prepared: Option<&Merged>,
+    ) -> Result<OrConflicts<Vec<VersionEffect>>> {
+        let has_amendments =
+            || self.entry.commits.iter().any(|it| !it.commit.amendments.is_empty());
+        let start = (!self.rewinds_amended_rows && has_amendments()).then(|| self.output.clone());
+        let merged = match prepared {
+            Some(prepared) => self.merge_prepared(prepared)?,
+            None => self.merge_versions()?,
+        };
+        let (Some(start), Err(conflicts)) = (start, &merged) else { return Ok(merged) };
+        for row in conflicts.iter().flat_map(|conflict| &conflict.rows) {
+            if LineageView::new(self.history, &start).has_retired_lineage(row)? {
+                (self.output, self.rewinds_amended_rows) = (start, true);
+                self.separating_commits.clear();
+                return self.merge_entry(prepared);
+            }
+        }
+        Ok(merged)
     }
 
     fn merge_versions(&mut self) -> Result<OrConflicts<Vec<VersionEffect>>> {
@@ -402,7 +427,10 @@ impl Merger<'_> {
     ) -> Result<OrConflicts<VersionEffect>> {
         let has_older_writes = base.is_some();
         let observers = Mutex::default();
-        let rewound = RewoundRows::compute(self.history, self.reader, self.entry, version)?;
+        let rewound = match self.rewinds_amended_rows {
+            true => RewoundRows::compute(self.history, self.reader, self.entry, version)?,
+            false => None,
+        };
         let collisions = self.request.separation.map(|it| Collisions::new(it.max_collision_count));
         let rows = RowMerger {
             collisions: collisions.as_ref(),

@@ -62,6 +62,24 @@ impl RowMerger<'_> {
         Ok(table.validate_row(&row).is_ok().then_some(row))
     }
 
+    /// Returns whether the base cell at `index` was `value` before this merge too, and can stem from a
+    /// write that a retirement has released. The merge with that write cannot be repeated.
+    pub(super) fn keeps_retired_base(
+        &self,
+        table: &TableSchema,
+        row: &RowId,
+        index: usize,
+        value: &Value,
+    ) -> Result<bool> {
+        let Some(previous) = self.reader.branch.versions.get(&self.version) else {
+            return Ok(false);
+        };
+        let rows = previous.get_base_tree(table.id);
+        Ok(self.get_lineage().has_retired_lineage(row)?
+            && read_row(self.reader.nodes, table, &rows, &row.key)?
+                .is_some_and(|it| it[index] == *value))
+    }
+
     /// Returns the base row before this merge, if the row has one key in all versions and the merge
     /// neither adds it to a base nor removes it from one.
     fn find_previous_base(&self, table: &TableSchema, row: &RowId) -> Result<Option<Row>> {

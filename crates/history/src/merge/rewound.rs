@@ -2,7 +2,8 @@
 //!
 //! The current row does not tell what a retracted write had superseded. All of the row's writes do,
 //! but a clone would have to fetch the log of the whole version to find them. So it undoes the
-//! recorded effects of the last entries instead, and merges their writes to the row again.
+//! recorded effects of the last entries instead, and merges their writes to the row again. The remote does
+//! that only where a retirement has released some of the row's writes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,10 +56,7 @@ impl RewoundRows {
         let branch = reader.branch;
         let amendments = incoming.commits.iter().flat_map(|accepted| &accepted.commit.amendments);
         let mut amendments = amendments.filter(|it| it.writes.version == version).peekable();
-        if reader.timeline.is_complete()
-            || version > branch.get_version()
-            || amendments.peek().is_none()
-        {
+        if version > branch.get_version() || amendments.peek().is_none() {
             return Ok(None);
         }
         let (mut first_position, mut tables) = (branch.end_position, BTreeMap::new());

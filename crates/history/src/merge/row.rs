@@ -214,7 +214,22 @@ impl RowMerger<'_> {
                         }
                         None => Inherited::default(),
                     };
-                    heads.merge(base_cell, inherited)
+                    let is_untouched = !is_partial
+                        && inherited.is_empty()
+                        && !writes.iter().any(|it| {
+                            it.stamp.position >= end_position && it.is_writing(column.id)
+                        })
+                        && !amended.iter().any(|it| {
+                            it.is_amended_since(end_position) && it.is_writing(column.id)
+                        });
+                    match current.zip(base_cell).filter(|_| is_untouched) {
+                        Some((current, cell))
+                            if self.keeps_retired_base(table, &row_id, index, cell)? =>
+                        {
+                            Some(current[index].clone())
+                        }
+                        _ => heads.merge(base_cell, inherited),
+                    }
                 }
             };
             let is_discarded =

@@ -24,6 +24,27 @@ A graft is used only after a local branch keeps the real commit, and the command
 first version skipped this step for `merge`, since the source branch has the commit. That merge reported success, and
 deleting the source would have lost the rows.
 
+## Rows that moved
+
+The model test renamed a row at version 1, deleted it under its new content key, and then lost the rename to a forced
+retirement. The delete found no row, and merged like a second delete. The same silence followed a rename that preceded
+the upgrade or was part of a bulk commit, since the log has no relocation for either. With two rows that exchange their
+keys, a write changed the wrong row.
+
+| Option | Outcome |
+|---|---|
+| Treat the dependent commit as undeliverable too | Not built. It holds back that commit's other writes, and misses the moves by other clones |
+| Report every write whose base row has changed | Not built. Updates of two different columns would conflict |
+| Let the clone compute the relocations without the lost commit | Not built. `ours` could follow the row, but the other causes would still need a second mechanism |
+| Judge by the writes that only one side has at the old version | Chosen. The log has the unseen ones, and a graft lists the keys and columns of the lost ones |
+
+A delete that finds no row is a conflict unless those writes removed the row. Any other write is one if they changed a
+column that the key derives from. For a computed key, that is every column. The list is in the graft because a branch can
+be merged again after the user has deleted the commit. A bulk write has its own lineage, which a merge used to ignore
+after a retirement.
+
+One case stays undetected: two rows exchange their keys through a lookup in another table, with no write to either row.
+
 ## Wrong guesses
 
 - *A write to a rekeyed row must be refused once its origin is retired.* That stranded the author of the rekey. The

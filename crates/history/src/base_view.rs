@@ -29,7 +29,10 @@ impl<'a> LineageView<'a> {
             return Ok(Vec::new());
         }
         let lineage_map = &self.history.get_record(self.branch, version)?.lineage_map;
-        if version <= self.branch.first_live_version && !lineage_map.is_identity(target.table) {
+        // A bulk write keeps its lineage after a retirement.
+        let is_released =
+            version <= self.branch.first_live_version && !self.lineage.contains_key(&version);
+        if is_released && !lineage_map.is_identity(target.table) {
             return Ok(Vec::new());
         }
         let empty = Lineage::new();
@@ -37,10 +40,12 @@ impl<'a> LineageView<'a> {
         Ok(lineage_map.get_sources(self.history.get_nodes(), lineage, target)?)
     }
 
-    /// Returns whether a live migration up to `version` can give rows of `row`'s table other keys.
+    /// Returns whether the lineage up to `version` can give rows of `row`'s table other keys.
     pub fn is_traced(&self, version: SchemaVersion, row: &RowId) -> Result<bool> {
         let record = self.history.get_record(self.branch, version)?;
-        Ok(version > self.branch.first_live_version && record.traced_tables.contains(&row.table))
+        let has_lineage = version > self.branch.first_live_version
+            || self.lineage.range(..=version).next().is_some();
+        Ok(has_lineage && record.traced_tables.contains(&row.table))
     }
 
     /// Returns whether a retirement has released lineage of `row`'s table.

@@ -8,7 +8,7 @@ use anabranch_table::{ChainHash, RowId, SchemaVersion};
 use anabranch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amendment, Changeset, EntryReference, TableWrites};
+use crate::{Amendment, Changeset, EntryReference, OmittedWrite, TableWrites};
 
 define_hash_type! {
     /// The hash of a commit's content. A log entry is a merge commit and has one too.
@@ -92,6 +92,9 @@ pub struct CommitContent {
     /// In an entry header, the versions of the log's later [`crate::EntryKind::CopiedUpgrade`]s. The
     /// ID does not cover them.
     pub late_versions: Vec<SchemaVersion>,
+    /// In the graft of an undeliverable commit, what that commit wrote. [`Commit`] encodes it.
+    #[serde(skip)]
+    pub omitted_writes: Vec<OmittedWrite>,
 }
 
 impl CommitContent {

@@ -27,15 +27,22 @@ pub enum ConflictKind {
     StaleRead,
     /// Different rows have one content key. Users never see it, because a merge separates them.
     KeyCollision,
+    /// Like `Moved`, but the migration can no longer tell whether or where the row has moved.
+    UntracedMove,
 }
 
 impl ConflictKind {
+    /// Returns whether the writes to one row conflict, so that it has no merged state.
+    pub fn is_write_conflict(self) -> bool {
+        matches!(self, Self::Cell | Self::Existence | Self::Moved | Self::UntracedMove)
+    }
+
     /// Returns the value of `kind` in JSON output.
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Cell => "cell",
             Self::Existence => "existence",
-            Self::Moved => "moved",
+            Self::Moved | Self::UntracedMove => "moved",
             Self::Unique => "unique",
             Self::ForeignKey => "foreign_key",
             Self::Check => "check",

@@ -11,7 +11,7 @@ use anabranch_table::{ChainHash, ColumnId, SchemaVersion};
 use anabranch_tree::Tree;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{BulkWrite, Changeset, Commit, CommitContent, CommitKind, Parent};
+use crate::{BulkWrite, Changeset, Commit, CommitContent, CommitKind, OmittedWrite, Parent};
 
 /// The fields of a version 1 commit after its kind.
 type CommitFields =
@@ -25,9 +25,11 @@ enum EncodedCommit {
     Carried(CommitFields),
     Entry(u64, [u8; HASH_LENGTH], CommitFields),
     Version2(CommitContent),
+    WithOmittedWrites(CommitContent, Vec<OmittedWrite>),
 }
 
 const COMMIT_VERSION_2_TAG: u8 = 4;
+const OMITTED_WRITES_TAG: u8 = 5;
 
 /// A commit is encoded in version 1 whenever that has room for it, so it has one encoding.
 impl Serialize for Commit {
@@ -46,7 +48,11 @@ impl Serialize for Commit {
             amendments,
             accepted_consequences,
             late_versions,
+            omitted_writes,
         } = content;
+        if !omitted_writes.is_empty() {
+            return (OMITTED_WRITES_TAG, content, omitted_writes).serialize(serializer);
+        }
         let has_version_1_kind = match kind {
             CommitKind::Regular
             | CommitKind::Claim
@@ -77,6 +83,9 @@ impl<'de> Deserialize<'de> for Commit {
                 (CommitKind::Entry { index, body_hash }, fields)
             }
             EncodedCommit::Version2(content) => return Ok(Self::new(content)),
+            EncodedCommit::WithOmittedWrites(content, omitted_writes) => {
+                return Ok(Self::new(CommitContent { omitted_writes, ..content }));
+            }
         };
         let (parents, schema_version, chain_hash, author, time, nonce, message, changesets) =
             fields;

@@ -26,6 +26,7 @@ mod log;
 mod log_records;
 mod memory;
 mod merge;
+mod omitted_write;
 mod push;
 mod record;
 mod replay;
@@ -52,6 +53,7 @@ pub use merge::{
     Conflicted, MAX_CONFLICT_COUNT, MergeOutcome, MergeRequest, Merged, PreparedMerge,
     SeparationOptions, Upgrade, add_difference, compute_copy_identity, run_both,
 };
+pub use omitted_write::OmittedWrite;
 pub use push::{BatchOutcome, Push, Verdict};
 pub use record::BULK_ROW_COUNT;
 pub use resolution::{ConflictedMerge, Resolution, ResolvingWrites, Side};

@@ -233,6 +233,54 @@ impl LineageMap {
         })
     }
 
+    /// Returns whether every output row of `table` is a copy of an input row.
+    pub fn has_only_copied_rows(&self, table: TableId) -> bool {
+        let mut tables: BTreeMap<_, _> = self.input_columns.keys().map(|&it| (it, true)).collect();
+        for transition in &self.transitions {
+            if let Transition::Regroup { table: target, producers, .. } = transition {
+                let is_copied = |copying: &Copying| tables.get(&copying.table) == Some(&true);
+                let are_copied = producers.iter().all(|it| it.as_ref().is_some_and(is_copied));
+                *tables.entry(*target).or_insert(true) &= are_copied;
+            }
+        }
+        tables.get(&table) == Some(&true)
+    }
+
+    /// Returns the columns of the input table `source` that `columns` of the output `table` are copies
+    /// of, or `None` if a step computes one of them. Assignments to `mapped_columns` count as copies.
+    pub fn find_source_columns(
+        &self,
+        table: TableId,
+        columns: &[ColumnId],
+        mapped_columns: &[ColumnId],
+        source: TableId,
+    ) -> Option<Vec<ColumnId>> {
+        let mut cells: BTreeSet<_> =
+            columns.iter().map(|it| (table, *it, mapped_columns.contains(it))).collect();
+        for transition in self.transitions.iter().rev() {
+            for cell @ (table, column, is_mapped) in std::mem::take(&mut cells) {
+                match transition {
+                    Transition::Compute { table: target, columns }
+                        if *target == table && columns.contains(&column) && !is_mapped =>
+                    {
+                        return None;
+                    }
+                    Transition::Regroup { table: target, unmoved, producers, .. }
+                        if *target == table =>
+                    {
+                        for copying in producers.iter().flatten() {
+                            let copy = copying.columns.iter().find(|copy| copy.0 == column)?;
+                            cells.insert((copying.table, copy.1, is_mapped));
+                        }
+                        cells.extend((*unmoved == Unmoved::Existing).then_some(cell));
+                    }
+                    _ => _ = cells.insert(cell),
+                }
+            }
+        }
+        Some(cells.into_iter().filter(|cell| cell.0 == source).map(|cell| cell.1).collect())
+    }
+
     /// Returns the input rows that the output row `target` is a copy of, in order.
     ///
     /// That is the row with the same ID if no step moved it, and all members of a COLLAPSE or KEEP

@@ -16,7 +16,7 @@ use crate::{Error, Result};
 fn needs_whole_row(conflict: &Conflict, table: &TableSchema) -> bool {
     let is_counter = |index: usize| table.columns[index].merge_rule == Some(MergeRule::Sum);
     match conflict.kind {
-        ConflictKind::Existence | ConflictKind::Moved => true,
+        ConflictKind::Existence | ConflictKind::Moved | ConflictKind::UntracedMove => true,
         ConflictKind::Cell => list_columns(conflict, table).into_iter().any(is_counter),
         _ => false,
     }
@@ -58,7 +58,7 @@ impl Merging<'_> {
         let (mut resolved_count, mut rejected_deletes) = (0, BTreeMap::new());
         for conflict in &stop.conflicts {
             let is_changed = conflict.rows.iter().any(|row| changes.contains_key(row));
-            let is_write_conflict = conflict.kind <= ConflictKind::Moved;
+            let is_write_conflict = conflict.kind.is_write_conflict();
             let Some(row) = conflict.rows.first().filter(|_| is_write_conflict) else {
                 resolved_count += usize::from(is_changed);
                 continue;
@@ -124,7 +124,7 @@ impl Merging<'_> {
         let merge = stop.to_merge(history);
         let mut other = merged.clone();
         let write_conflicts =
-            stop.conflicts.iter().filter(|conflict| conflict.kind <= ConflictKind::Moved);
+            stop.conflicts.iter().filter(|conflict| conflict.kind.is_write_conflict());
         for (kind, row) in write_conflicts.filter_map(|it| Some((it.kind, it.rows.first()?))) {
             let before = other.get_row(history.get_nodes(), row.table, &row.key)?;
             let mut after = merge.find_side_row(stop.incoming_side, version, row)?.flatten();

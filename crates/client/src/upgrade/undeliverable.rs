@@ -6,9 +6,7 @@
 
 use std::collections::HashSet;
 
-use anabranch_history::{
-    Branch, Commit, CommitContent, CommitId, CommitKind, HistoryError, LogTimeline,
-};
+use anabranch_history::{Branch, Commit, CommitId, HistoryError, LogTimeline};
 
 use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::list_pending_commits;
@@ -147,11 +145,7 @@ pub(crate) fn list_deliverable_commits(
     }
     let substitute = |commit: &Commit| match ids.contains(&commit.id()) {
         false => commit.clone(),
-        true => Commit::new(CommitContent {
-            kind: CommitKind::Graft { missing: commit.id() },
-            parents: commit.parents.clone(),
-            ..CommitContent::default()
-        }),
+        true => commit.to_graft(),
     };
     let commits: Vec<_> = commits.iter().map(substitute).collect();
     Ok(history.list_missing_commits(target, timeline, &commits)?)

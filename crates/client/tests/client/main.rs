@@ -25,4 +25,5 @@ mod system_tables;
 mod transactions;
 mod uncommitted;
 mod undo;
+mod untraced_moves;
 mod versions;

@@ -22,6 +22,7 @@ mod reinsert;
 mod rewound;
 mod row;
 mod separation;
+mod untraced_moves;
 mod update;
 mod validate;
 mod window;

@@ -190,7 +190,7 @@ fn has_unseen_delete_of_sources(
 }
 
 /// Returns the rows of the previous version that the author of `write` saw underneath `row`.
-fn list_observed_sources(
+pub(super) fn list_observed_sources(
     rows: &RowMerger,
     write: &DecodedWrite,
     version: SchemaVersion,

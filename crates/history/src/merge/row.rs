@@ -22,6 +22,7 @@ use super::reinsert::{
 };
 use super::rewound::RewoundRows;
 use super::separation::Collisions;
+use super::untraced_moves::has_untraced_move;
 use super::update::merge_updates;
 use super::writes::WriteReader;
 use crate::base_view::{BaseView, LineageView};
@@ -79,7 +80,9 @@ impl RowMerger<'_> {
         if let Some(current) = current.filter(|_| !amended.iter().any(is_affecting)) {
             if !is_rebased
                 && let Some(row) = merge_updates(table, current, base_entry.as_ref(), &incoming)
-                && self.find_move(&row_id, &find_heads(incoming.iter(), |w| &w.stamp))?.is_none()
+                && let heads = find_heads(incoming.iter(), |write| &write.stamp)
+                && self.find_move(&row_id, &heads)?.is_none()
+                && !has_untraced_move(self, &row_id, &heads, base_entry.as_ref().map(|it| it.1))?
                 && !has_update_of_deleted_row(self, table, &row_id, &incoming)?
             {
                 return Ok(RowOutcome { row: Some(row), conflict: None });
@@ -144,6 +147,9 @@ impl RowMerger<'_> {
         if let Some(targets) = self.find_move(&row_id, &heads)? {
             let rows = [row_id].into_iter().chain(targets).collect();
             return report_conflict(ConflictKind::Moved, rows, MOVED_REASON);
+        }
+        if has_untraced_move(self, &row_id, &heads, base_digest)? {
+            return report_conflict(ConflictKind::UntracedMove, vec![row_id], UNTRACED_MOVE_REASON);
         }
         let get_digest = |head: &DecodedWrite| head.write.observed_base.as_ref().map(|b| b.digest);
         let is_base_seen = heads.iter().any(|head| get_digest(head) == base_digest);
@@ -328,3 +334,5 @@ const EXISTENCE_REASON: &str = "was deleted on one side and written on the other
 const REINSERT_REASON: &str =
     "was deleted and inserted again on one side, and updated on the other";
 const MOVED_REASON: &str = "was written or deleted while an older schema version changed its key";
+const UNTRACED_MOVE_REASON: &str = "was written or deleted, but may have another key because of an \
+    older schema version that can no longer be traced";

@@ -265,14 +265,9 @@ impl Validator<'_> {
         for (step, tree) in lineage {
             tree.validate(nodes, &known.get(step).cloned().unwrap_or_default()).map_err(reject)?;
         }
-        // No merge reads the lineage of a migration whose input version is retired.
-        if version > self.branch.first_live_version {
-            let lineage_map = &self.history.get_record(self.branch, version)?.lineage_map;
-            for source in
-                lineage_map.list_remapped_sources(nodes, &known, lineage).map_err(reject)?
-            {
-                self.validate_origin_row(SchemaVersion(version.0 - 1), &source)?;
-            }
+        let lineage_map = &self.history.get_record(self.branch, version)?.lineage_map;
+        for source in lineage_map.stream_remapped_sources(nodes, &known, lineage) {
+            self.validate_origin_row(SchemaVersion(version.0 - 1), &source.map_err(reject)?)?;
         }
         Ok(())
     }

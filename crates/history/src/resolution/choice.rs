@@ -137,6 +137,13 @@ impl Choice<'_> {
             return Ok(Decision::AcceptConsequences);
         }
         let mut losing = self.list_conflicting_writes(self.winner.to_opposite(), conflict)?;
+        // The incoming write cannot follow its row, so it stands only if the move can be undone.
+        if conflict.kind == ConflictKind::UntracedMove
+            && self.winner == self.merge.incoming_side
+            && losing.first().is_none_or(|newest| newest.version == self.version)
+        {
+            return Ok(Decision::Unresolved);
+        }
         if self.winner == Side::Ours && conflict.kind == ConflictKind::Cell {
             let winning = self.list_conflicting_writes(self.winner, conflict)?;
             let lengths = winning.iter().map(|write| encode(&(&write.row, &write.delta)).len());
@@ -417,7 +424,8 @@ impl Choice<'_> {
     /// the lineage of a retired version would tell. Writing `row` again would then duplicate it.
     fn may_have_untraced_move(&self, row: &RowId) -> Result<bool> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
-        let is_untraced = LineageView::new(history, merged).has_retired_lineage(row)?;
+        let is_untraced = LineageView::new(history, merged).has_retired_lineage(row)?
+            || merged.list_irreproducible_versions().next().is_some();
         let winning = self.merge.get_side_branch(self.winner).filter(|_| is_untraced);
         let Some(Ok(winning)) = winning.map(|branch| branch.get_state(self.version)) else {
             return Ok(false);

@@ -10,11 +10,12 @@ use super::copies::CopiedRanges;
 use super::records::{
     BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, RowAmendment, encode_amendment_subject,
     encode_bulk_subject, encode_commit_subject, encode_copy_subject, encode_delete_subject,
-    encode_observer_subject, encode_relocation_subject, encode_sequence_subject,
-    encode_unlisted_subject, encode_write_subject,
+    encode_observer_subject, encode_omission_subject, encode_relocation_subject,
+    encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
 };
 use super::{Layer, Lookup, SkippedCopies, Timeline, scan_layers};
 use crate::memory::MemoryBudget;
+use crate::omitted_write::WriteSummary;
 use crate::stamp::{Sequence, Stamp};
 use crate::{Ancestors, Branch, BulkWrite, CommitId, History, Result, RowWrite};
 
@@ -245,6 +246,22 @@ impl<'a> TimelineReader<'a> {
 
     pub fn has_grafts(&self, first_position: u64) -> Result<bool> {
         Ok(!self.scan_except::<()>(GRAFT_SUBJECT, first_position, &SkippedCopies::All)?.is_empty())
+    }
+
+    /// Returns the grafts whose missing commits may have written `row`, each with those writes.
+    pub fn list_omitted_writes(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        first_position: u64,
+    ) -> Result<Vec<(Stamp, Vec<WriteSummary>)>> {
+        let mut writes = Vec::<(Stamp, _)>::new();
+        for key in [None, Some(&row.key)] {
+            let subject = encode_omission_subject(version, row.table, key);
+            writes.extend(self.scan_except(&subject, first_position, &SkippedCopies::All)?);
+        }
+        writes.sort_by_key(|(stamp, _)| stamp.position);
+        Ok(writes)
     }
 
     /// Returns whether a later commit belongs to the sequence of `stamp`.

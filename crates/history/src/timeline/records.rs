@@ -8,6 +8,7 @@
 //! | `B` version table             | The stamp and the bulk write of a commit           |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
 //! | `G`                           | None: the commit at this position is a graft       |
+//! | `M` version table digest      | A graft's stamp and its omitted writes of that key |
 //! | `N`                           | A source, and the range of its commits from here   |
 //! | `A` version table key         | The stamp and a commit's amendments of that row    |
 //! | `D` version table             | The same for its amendments of whole bulk writes   |
@@ -22,6 +23,7 @@
 
 use std::collections::BTreeMap;
 
+use anabranch_base::{compute_hash, encode};
 use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId};
 use anabranch_tree::Tree;
 
@@ -78,6 +80,15 @@ pub(super) fn encode_amendment_subject(
     }
 }
 
+/// Without `key`, the subject is that of bulk writes. No schema has validated `key`, so it is hashed.
+pub(super) fn encode_omission_subject(
+    version: SchemaVersion,
+    table: TableId,
+    key: Option<&Key>,
+) -> Vec<u8> {
+    encode_subject(b'M', version, table, &compute_hash(&encode(&key)))
+}
+
 pub(super) fn encode_copy_subject(version: SchemaVersion, identity: &[u8; 16]) -> Vec<u8> {
     [&b"K"[..], &version.0.to_be_bytes(), identity].concat()
 }
@@ -116,6 +127,7 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
     if let CommitKind::Graft { missing } = &commit.kind {
         records.add_record(&encode_commit_subject(missing), position, stamp);
         records.add_record(GRAFT_SUBJECT, position, &());
+        list_omission_records(stamp, commit, records);
     }
     if stamp.sequence.first != position {
         records.add_record(&encode_sequence_subject(stamp.sequence.first), position, &());
@@ -167,6 +179,17 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
     }
     observers.iter().for_each(|(subject, rows)| records.add_record(subject, position, rows));
     copies.iter().for_each(|(subject, row)| records.add_record(subject, position, &(stamp, row)));
+}
+
+fn list_omission_records(stamp: &Stamp, graft: &Commit, records: &mut RecordBlock) {
+    let mut summaries: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for write in &graft.omitted_writes {
+        let subject = encode_omission_subject(write.version, write.table, write.key.as_ref());
+        summaries.entry(subject).or_default().push(&write.summary);
+    }
+    for (subject, summaries) in summaries {
+        records.add_record(&subject, stamp.position, &(stamp, summaries));
+    }
 }
 
 fn list_amendment_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBlock) {

@@ -1,0 +1,70 @@
+//! What a graft records about the undeliverable commit that it replaces.
+//!
+//! The descendants of that commit wrote rows under keys that a migration derived from its writes. A
+//! merge needs to know which rows and columns those were, but not their values.
+
+use anabranch_table::{ColumnId, Key, SchemaVersion, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Commit, CommitContent, CommitKind, RowDelta, TableWrites};
+
+/// One write of the commit that a graft replaces.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OmittedWrite {
+    pub(crate) version: SchemaVersion,
+    pub(crate) table: TableId,
+    /// `None` for a bulk write, which may have written any row.
+    pub(crate) key: Option<Key>,
+    pub(crate) summary: WriteSummary,
+}
+
+/// A write without its values. The variant order is part of the format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum WriteSummary {
+    Insert,
+    Update(Vec<ColumnId>),
+    /// Any other change, which may affect every column.
+    Other,
+}
+
+impl WriteSummary {
+    pub fn from_delta(delta: &RowDelta) -> Self {
+        match delta {
+            RowDelta::Insert(_) => Self::Insert,
+            RowDelta::Update(cells) => Self::Update(cells.iter().map(|it| it.column).collect()),
+            RowDelta::Delete(_) => Self::Other,
+        }
+    }
+}
+
+impl Commit {
+    /// Returns the graft that replaces this commit on a branch that can never accept it.
+    pub fn to_graft(&self) -> Self {
+        let mut omitted_writes = Vec::new();
+        for (index, changeset) in self.list_affected_changesets().enumerate() {
+            let (version, is_amendment) = (changeset.version, index >= self.changesets.len());
+            for &(table, ref writes) in &changeset.tables {
+                let mut add_write = |key, summary| {
+                    omitted_writes.push(OmittedWrite { version, table, key, summary })
+                };
+                let TableWrites::Rows(writes) = writes else {
+                    add_write(None, WriteSummary::Other);
+                    continue;
+                };
+                for write in writes {
+                    let summary = match WriteSummary::from_delta(&write.delta) {
+                        WriteSummary::Insert if is_amendment => WriteSummary::Other,
+                        summary => summary,
+                    };
+                    add_write(Some(write.key.clone()), summary);
+                }
+            }
+        }
+        Self::new(CommitContent {
+            kind: CommitKind::Graft { missing: self.id() },
+            parents: self.parents.clone(),
+            omitted_writes,
+            ..CommitContent::default()
+        })
+    }
+}

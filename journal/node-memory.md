@@ -48,8 +48,22 @@ the leader also asks the others.
 The first rule against retries applied to every unanswered attempt. On a loaded machine a node missed its keepalives
 for 400 ms, and a test failed. A node that runs out of memory closes its connections, so only that ends the call now.
 
+## A follower that stays slow
+
+Such a follower delays each large push by only 5 s. Three things then grew, and the third was on the leader.
+
+| What grew | Bound | Option that was rejected on paper |
+|---|---|---|
+| The follower's unwritten trees and index records | `apply` writes them itself at four times `checkpoint_mib` | Waiting in `apply` for a checkpoint can deadlock, because openraft starts one from the same queue |
+| The follower's Raft log, which is in memory | It refuses appends at 256 MiB of committed entries after its checkpoint | Counting uncommitted entries too can deadlock: a new leader commits them only by appending another |
+| The leader's Raft log, because openraft purges no entry that it is still replicating | The leader fails the replication stream once 256 MiB are due to be purged, and openraft sends a checkpoint | Slowing the leader to the follower's rate lets one bad disk stop the cluster |
+
+## Restores and migrations
+
+A restore decodes the backup's root object with the counting deserializer, under the reservation of the largest request.
+`GetMigrations` returns pages of about 4 MiB, two at a time, and the client joins them.
+
 ## Not bounded
 
-A follower that stays slower than the leader delays each large push by only 5 s, and then accumulates unwritten data.
-A restore decodes the backup's root object without the counting deserializer, and `GetMigrations` returns all requested
-migrations in one reply. Only an admin can make either large.
+A node caches the text and the compiled plan of every migration that it has read, and evicts none. Only an admin can
+publish a migration.

@@ -43,6 +43,10 @@ pub struct Config {
     /// The total length of applied payloads after which the node creates a checkpoint. The log is
     /// held in memory back to the checkpoint before the last.
     pub checkpoint_bytes: u64,
+    /// Bounds the payloads that a slow follower keeps in memory. It refuses entries while it has more
+    /// than this committed after its checkpoint. The leader keeps at most this much for it before the
+    /// checkpoint before the last, and then sends it a checkpoint.
+    pub max_backlog_bytes: usize,
     /// The preallocated length of a log segment.
     pub segment_length: u64,
 }
@@ -121,6 +125,7 @@ impl Config {
             timeouts: Timeouts::default(),
             checkpoint_entry_count: 10_000,
             checkpoint_bytes: 32 << 20,
+            max_backlog_bytes: 256 << 20,
             segment_length: 8 << 20,
         }
     }

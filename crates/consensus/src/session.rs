@@ -2,11 +2,12 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Instant as _, ServerState};
+use openraft::{Instant as _, LogIdOptionExt, ServerState};
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::applier::Applier;
@@ -26,6 +27,8 @@ pub(crate) struct Session {
     applier: Applier,
     read_requests: mpsc::UnboundedSender<ReadRequest>,
     pub checkpoint_request: Notify,
+    /// See [`NetworkFactory::purge_end_index`].
+    purge_end_index: Arc<AtomicU64>,
     /// Serializes the leader's membership changes.
     pub membership_lock: tokio::sync::Mutex<()>,
     /// The last leader whose log was found to continue this node's history.
@@ -43,7 +46,12 @@ impl Session {
         let enable_elect = log.get_floor().is_none();
         let config =
             Arc::new(openraft::Config { enable_elect, ..context.config.to_raft_config()? });
-        let network = NetworkFactory { context: context.clone(), log: log.clone() };
+        let purge_end_index = Arc::<AtomicU64>::default();
+        let network = NetworkFactory {
+            context: context.clone(),
+            log: log.clone(),
+            purge_end_index: purge_end_index.clone(),
+        };
         let raft =
             Raft::new(log.get_node_id(), config, network, log.clone(), applier.clone()).await;
         let (read_requests, read_receiver) = mpsc::unbounded_channel();
@@ -54,6 +62,7 @@ impl Session {
             applier: applier.clone(),
             read_requests,
             checkpoint_request: Notify::new(),
+            purge_end_index,
             membership_lock: tokio::sync::Mutex::new(()),
             admitted_leader: parking_lot::Mutex::default(),
         });
@@ -132,6 +141,21 @@ impl Session {
 
     pub fn get_committed_index(&self) -> Option<u64> {
         self.read_metrics(|metrics| metrics.local_committed.map(|log_id| log_id.index))
+    }
+
+    /// Fails while this node has to apply and checkpoint its entries before it takes more. Only those
+    /// that openraft knows to be committed count, so the backlog shrinks without any further message.
+    pub fn check_backlog(&self) -> Result<(), ConsensusError> {
+        let max_length = self.context.config.max_backlog_bytes;
+        let indexes = self.read_metrics(|metrics| {
+            metrics.snapshot.next_index()..metrics.local_committed.next_index()
+        });
+        if !self.log.exceeds_length(indexes, max_length) {
+            return Ok(());
+        }
+        self.checkpoint_request.notify_one();
+        let message = format!("more than {max_length} bytes of entries await a checkpoint");
+        Err(ConsensusError::Unavailable(message))
     }
 
     /// Evaluates `condition` on each change of role or vote, and periodically for the timeouts.
@@ -248,6 +272,7 @@ impl Session {
                 self.read_metrics(|metrics| (metrics.snapshot, metrics.last_applied));
             if checkpoint != previous_checkpoint {
                 if let Some(log_id) = previous_checkpoint {
+                    self.purge_end_index.store(log_id.index + 1, Ordering::Relaxed);
                     let _ = self.raft.trigger().purge_log(log_id.index).await;
                 }
                 previous_checkpoint = checkpoint;

@@ -35,7 +35,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A node that runs on threads of this process. Dropping it shuts it down.
 pub struct RunningNode {
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     monitoring_address: Option<SocketAddr>,
     server: Option<Server>,
     pipeline_thread: Option<JoinHandle<()>>,

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use anabranch_base::{Record, decode_prefix};
@@ -27,6 +28,8 @@ use crate::storage::CopyScope;
 
 /// A shorter batch of proposals is applied on the calling thread, which saves two thread switches.
 const POOLED_PAYLOAD_LENGTH: usize = 8 << 10;
+/// A follower applies no more while this many times `checkpoint_mib` are unwritten.
+const MAX_REPLAY_BACKLOG: u64 = 4;
 
 pub(crate) struct Replica {
     initial_token_hash: TokenHash,
@@ -149,9 +152,16 @@ impl Context {
         proposed.clear();
         let start_time = Instant::now();
         let mut state = State::clone(&self.replica.get_state());
-        let mut replay = || self.replay_proposals(&mut state, proposals);
         let byte_count: usize = proposals.iter().map(|(_, payload)| payload.len()).sum();
         let is_pooled = byte_count >= POOLED_PAYLOAD_LENGTH;
+        // Measuring visits every tree of the state, which a short batch does not repay.
+        if (is_pooled || self.pipeline.is_memory_exhausted.load(Ordering::Relaxed))
+            && state.get_unpersisted_bytes()
+                > MAX_REPLAY_BACKLOG * (self.config.limits.checkpoint_mib << 20)
+        {
+            self.merge_threads.install(|| self.storage.spill_state(&mut state))?;
+        }
+        let mut replay = || self.replay_proposals(&mut state, proposals);
         let proposal_count = if is_pooled { self.merge_threads.install(replay) } else { replay() }?;
         self.publish_state(Arc::new(state));
         self.replica.notify_watchers();

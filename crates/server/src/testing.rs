@@ -1,11 +1,13 @@
 //! A real cluster inside the calling process, for tests. Every function panics on failure.
 
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_protocol::transport::TransportError;
 use anabranch_protocol::{ClientOptions, Credentials, NodeRole, RemoteClient, RemoteUrl};
 use tempfile::TempDir;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::cluster::ports::Reservation;
 use crate::cluster::{ClusterReport, InitOptions, initialize_cluster};
@@ -83,6 +85,15 @@ impl TestCluster {
                 result => break Some(result.expect("cannot start a node")),
             }
         };
+    }
+
+    /// Keeps the node with `index` from writing checkpoints until the result is dropped.
+    pub fn block_checkpoints(&self, index: usize) -> OwnedMutexGuard<()> {
+        let gate = Arc::new(Mutex::new(()));
+        let guard = Arc::clone(&gate).blocking_lock_owned();
+        let threads = &self.get_node(index).context.checkpoint_threads;
+        threads.spawn_broadcast(move |_| drop(gate.blocking_lock()));
+        guard
     }
 
     /// Shuts the node with `index` down gracefully.

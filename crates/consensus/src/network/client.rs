@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
@@ -20,12 +20,12 @@ use tokio::time::Instant;
 
 use super::messages::{AppendResponse, RaftMessage};
 use super::{Lane, Request};
-use crate::ConsensusError;
 use crate::context::Context;
 use crate::storage::Log;
 use crate::types::{
     Checkpoint, Member, NodeId, RaftTypes, Snapshot, SnapshotData, Vote, get_dependent_payload,
 };
+use crate::{Config, ConsensusError};
 
 // The transport detects a dead or unreachable node much sooner. These bound a call to a node that
 // is alive but does not finish.
@@ -41,11 +41,15 @@ type RpcResult<T> = Result<T, RPCError<RaftTypes>>;
 pub(crate) struct NetworkFactory {
     pub context: Arc<Context>,
     pub log: Log,
+    /// The entries below this index are due to be purged. openraft postpones that for as long as it
+    /// replicates any of them.
+    pub purge_end_index: Arc<AtomicU64>,
 }
 
 pub(crate) struct Client {
     context: Arc<Context>,
     log: Log,
+    purge_end_index: Arc<AtomicU64>,
     target: NodeId,
     address: String,
     append_lane: Lane,
@@ -57,11 +61,12 @@ impl RaftNetworkFactory<RaftTypes> for NetworkFactory {
     type Network = Client;
 
     async fn new_client(&mut self, target: NodeId, member: &Member) -> Client {
-        let Self { context, log } = self.clone();
+        let Self { context, log, purge_end_index } = self.clone();
         let address = member.address.clone();
         Client {
             context,
             log,
+            purge_end_index,
             target,
             address,
             append_lane: Lane::Replication,
@@ -98,8 +103,34 @@ impl Client {
         let needs_fetch =
             request.entries.iter().any(|entry| get_dependent_payload(entry).is_some());
         let timeout = if needs_fetch { FETCH_TIMEOUT } else { SYNC_TIMEOUT };
+        let first_index = request.entries.first().map(|entry| entry.log_id.index);
+        let overdue = OptionFuture::from(first_index.map(|index| self.wait_until_overdue(index)));
         let response = self.send_message(self.append_lane, RaftMessage::Append(request), timeout);
-        response.map_ok(|response: AppendResponse| response.into()).boxed()
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                // After an error openraft purges the log, and sends a checkpoint to the target.
+                Some(()) = overdue => {
+                    Err(to_rpc_error(ConsensusError::unavailable("the follower lags too far")))
+                }
+                response = response => response.map(|response: AppendResponse| response.into()),
+            }
+        })
+    }
+
+    /// Completes when the entry at `index` postpones the purge of more than `max_backlog_bytes`.
+    fn wait_until_overdue(&self, index: u64) -> impl Future<Output = ()> + Send + use<> {
+        let (log, purge_end_index) = (self.log.clone(), self.purge_end_index.clone());
+        let Config { max_backlog_bytes, timeouts, .. } = self.context.config;
+        async move {
+            loop {
+                let due = 0..purge_end_index.load(Ordering::Relaxed);
+                if due.contains(&index) && log.exceeds_length(due, max_backlog_bytes) {
+                    return;
+                }
+                tokio::time::sleep(timeouts.heartbeat_interval).await;
+            }
+        }
     }
 
     async fn request_vote(

@@ -204,6 +204,7 @@ impl NodeService {
         }
         if !request.entries.is_empty() {
             check_log_is_writable(session)?;
+            session.check_backlog()?;
         }
         let new_payloads: Vec<Bytes> = request
             .entries

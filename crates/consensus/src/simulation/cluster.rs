@@ -61,6 +61,7 @@ impl Cluster {
             let config = Config {
                 witness: options.witness.clone(),
                 checkpoint_entry_count: options.checkpoint_entry_count,
+                max_backlog_bytes: options.checkpoint_entry_count as usize,
                 segment_length: 2048,
                 ..Config::new("id".into(), format_address(index), voters, directory, "key".into())
             };

@@ -1,6 +1,7 @@
 //! The records of the log, and the state in memory that results from them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -8,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::summary::LogSummary;
 use crate::types::{
-    Checkpoint, Entry, LeaderId, LogId, NodeId, StoredMembership, Vote, is_sole_voter,
+    Checkpoint, Entry, LeaderId, LogId, NodeId, StoredMembership, Vote, get_payload_length,
+    is_sole_voter,
 };
 
 /// The payload of a batch is a list of records. The variant order is part of the format.
@@ -99,6 +101,8 @@ impl Position {
 pub(super) struct LogImage {
     pub metadata: Metadata,
     pub entries: BTreeMap<u64, Entry>,
+    /// The total length of the payloads of `entries`.
+    pub payload_length: usize,
     /// The membership of the checkpoint and every later one, by log index.
     pub memberships: BTreeMap<u64, StoredMembership>,
 }
@@ -117,10 +121,12 @@ impl LogImage {
                     let stored = StoredMembership::new(Some(entry.log_id), membership.clone());
                     self.memberships.insert(entry.log_id.index, stored);
                 }
-                self.entries.insert(entry.log_id.index, entry.clone());
+                let replaced = self.entries.insert(entry.log_id.index, entry.clone());
+                self.payload_length += get_payload_length(entry);
+                self.payload_length -= sum_payload_lengths(&replaced);
             }
             LogRecord::TruncateFrom(index) => {
-                self.entries.split_off(index);
+                self.payload_length -= sum_payload_lengths(self.entries.split_off(index).values());
                 self.memberships.split_off(index);
                 self.metadata.committed = self.metadata.committed.min(self.get_last_log_id());
             }
@@ -149,6 +155,14 @@ impl LogImage {
 
     pub fn contains_entry(&self, log_id: LogId) -> bool {
         self.entries.get(&log_id.index).is_some_and(|entry| entry.log_id == log_id)
+    }
+
+    /// Returns whether the payloads at `indexes` have more than `max_length` bytes in total. It
+    /// takes constant time unless the whole log has.
+    pub fn exceeds_length(&self, indexes: Range<u64>, max_length: usize) -> bool {
+        self.payload_length > max_length
+            && !indexes.is_empty()
+            && sum_payload_lengths(self.entries.range(indexes).map(|(_, entry)| entry)) > max_length
     }
 
     pub fn get_committed(&self) -> Option<LogId> {
@@ -221,7 +235,10 @@ impl LogImage {
     }
 
     fn remove_purged_entries(&mut self) {
-        self.entries = self.entries.split_off(&self.metadata.last_purged.next_index());
+        let kept = self.entries.split_off(&self.metadata.last_purged.next_index());
+        self.payload_length -= sum_payload_lengths(self.entries.values());
+        self.entries = kept;
+        debug_assert_eq!(self.payload_length, sum_payload_lengths(self.entries.values()));
     }
 
     fn remove_superseded_memberships(&mut self) {
@@ -232,4 +249,8 @@ impl LogImage {
             self.memberships.insert(log_id.index, membership.clone());
         }
     }
+}
+
+fn sum_payload_lengths<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> usize {
+    entries.into_iter().map(get_payload_length).sum()
 }

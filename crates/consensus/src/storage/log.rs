@@ -5,7 +5,7 @@
 
 use std::fmt::Debug;
 use std::io;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -119,6 +119,11 @@ impl Log {
 
     pub fn contains_entry(&self, log_id: LogId) -> bool {
         self.lock_state().image.contains_entry(log_id)
+    }
+
+    /// Returns whether the payloads at `indexes` have more than `max_length` bytes in total.
+    pub fn exceeds_length(&self, indexes: Range<u64>, max_length: usize) -> bool {
+        self.lock_state().image.exceeds_length(indexes, max_length)
     }
 
     /// Returns whether this node could have committed `log_id` without any other node.

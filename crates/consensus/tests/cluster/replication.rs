@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_consensus::{ConsensusError, MemberRole, Role};
+use anabranch_consensus::{Config, ConsensusError, MemberRole, Role};
 use futures_util::future::{join_all, try_join_all};
 
 use crate::application::{BLOB_FLAG, encode_value};
@@ -162,6 +162,44 @@ async fn lagging_follower_receives_a_checkpoint_and_segments_are_removed() {
     cluster
         .wait_for_status(follower, |status| status.counters.installed_checkpoint_count > 0)
         .await;
+    assert_eq!(cluster.get_status(follower).counters.join_count, 0);
+}
+
+fn limit_backlog(config: &mut Config) {
+    lengthen_timeouts(config);
+    (config.checkpoint_entry_count, config.max_backlog_bytes) = (100, 500);
+}
+
+#[tokio::test]
+async fn follower_that_cannot_apply_stops_taking_entries_and_catches_up_later() {
+    let cluster = Cluster::start_with(3, 0, limit_backlog).await;
+    let [_, follower, _] = cluster.wait_for_roles().await;
+    let guard = cluster.get_process(follower).application.apply_gate.clone().write_owned().await;
+    for first in (0..4000).step_by(100) {
+        cluster.write_values(first..first + 100).await;
+    }
+    let status = cluster.get_status(follower);
+    drop(guard);
+    assert!(status.last_log_index < 2000, "{status:?}");
+    cluster.assert_values(0..3, 0..4000).await;
+    assert_eq!(cluster.get_status(follower).counters.join_count, 0);
+}
+
+#[tokio::test]
+async fn slow_follower_does_not_keep_the_leader_from_purging_its_log() {
+    let cluster = Cluster::start_with(3, 0, limit_backlog).await;
+    let [leader, follower, _] = cluster.wait_for_roles().await;
+    let guard = cluster.get_process(follower).application.fetch_gate.clone().write_owned().await;
+    let first_segment = cluster.list_segments(leader).remove(0);
+    cluster.write_values([BLOB_FLAG]).await;
+    let mut value_count = 0;
+    while first_segment.exists() {
+        assert!(value_count < 100_000, "the first segment was never removed");
+        cluster.write_values(value_count..value_count + 200).await;
+        value_count += 200;
+    }
+    drop(guard);
+    cluster.assert_values(0..3, [BLOB_FLAG].into_iter().chain(0..value_count)).await;
     assert_eq!(cluster.get_status(follower).counters.join_count, 0);
 }
 

@@ -77,6 +77,27 @@ impl RemoteClient {
 
     /// Returns the published migrations above version `after`, and the staged one.
     pub fn get_migrations(&self, branch: &str, after: SchemaVersion) -> Result<Migrations> {
+        let mut migrations = self.get_migration_page(branch, after)?;
+        loop {
+            let last = after.0.saturating_add(migrations.published.len() as u32);
+            if last as usize >= migrations.chain.len() {
+                return Ok(migrations);
+            }
+            let mut page = self.get_migration_page(branch, SchemaVersion(last))?;
+            if page.published.is_empty() || !page.chain.starts_with(&migrations.chain) {
+                let message = format!("the remote's branch {branch:?} has just been replaced");
+                return Err(RemoteError::new(ErrorCode::Unavailable, message));
+            }
+            page.published.splice(..0, migrations.published);
+            page.irreproducible_versions.extend(migrations.irreproducible_versions);
+            page.irreproducible_versions.sort();
+            page.irreproducible_versions.dedup();
+            migrations = page;
+        }
+    }
+
+    /// Like [`Self::get_migrations`], but ends after a few megabytes. The chain is always complete.
+    pub fn get_migration_page(&self, branch: &str, after: SchemaVersion) -> Result<Migrations> {
         self.call_any_node(&Request::GetMigrations { path: self.create_path(branch)?, after })
     }
 

@@ -29,7 +29,7 @@ const PUSH_MEMORY_FACTOR: usize = 10;
 const MIGRATION_MEMORY_FACTOR: usize = 64;
 /// An upload is in memory as its chunks, as the store's records, and as one write.
 const UPLOAD_MEMORY_FACTOR: usize = 3;
-/// The number of long chunks or entries that are read at one time.
+/// The number of long chunks or entries that are read at one time, and of pages of migrations.
 const MAX_LONG_READ_COUNT: usize = 2;
 
 /// The memory of one request. It must live as long as anything that was decoded from the request.
@@ -45,6 +45,7 @@ pub(crate) struct Admission {
     /// Held from the decoding of a large request until it has its reservation.
     decoder: Arc<Semaphore>,
     long_reads: Arc<Semaphore>,
+    migration_reads: Arc<Semaphore>,
 }
 
 impl Admission {
@@ -57,6 +58,7 @@ impl Admission {
             large_budget,
             decoder: create_semaphore(1),
             long_reads: create_semaphore(MAX_LONG_READ_COUNT),
+            migration_reads: create_semaphore(MAX_LONG_READ_COUNT),
         }
     }
 
@@ -84,6 +86,12 @@ impl Admission {
         Ok((request, Reservation { decoded_size, _permit: Some(permit) }))
     }
 
+    /// Reserves the memory of the largest request, for decoding an object that a client has uploaded.
+    pub async fn reserve_max_size(&self) -> Reservation {
+        let permit = acquire_permits(&self.large_kib, convert_to_kib(self.large_budget)).await;
+        Reservation { decoded_size: self.large_budget / PUSH_MEMORY_FACTOR, _permit: Some(permit) }
+    }
+
     /// Returns `None` if the request turns out to be large.
     async fn admit_small_request(&self, encoded: &[u8]) -> Result<Option<(Request, Reservation)>> {
         let max_size = encoded.len().max(MAX_UNRESERVED_LENGTH) * MAX_SMALL_EXPANSION;
@@ -104,6 +112,11 @@ impl Admission {
     /// Waits for the turn to read a chunk or an entry that is too long for an ordinary page.
     pub async fn admit_long_read(&self) -> OwnedSemaphorePermit {
         acquire_permits(&self.long_reads, 1).await
+    }
+
+    /// Waits for the turn to read a page of migrations, which may have to be compiled.
+    pub async fn admit_migration_read(&self) -> OwnedSemaphorePermit {
+        acquire_permits(&self.migration_reads, 1).await
     }
 }
 

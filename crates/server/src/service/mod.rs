@@ -27,7 +27,7 @@ use serde::Serialize;
 pub(crate) use self::admission::{Admission, Reservation};
 pub(crate) use self::contacts::Contacts;
 pub(crate) use self::entry_cache::EntryCache;
-use self::pages::{ChunkRequest, EntryRequest, reply_with_page};
+use self::pages::{ChunkRequest, EntryRequest, read_migration_page, reply_with_page};
 use crate::context::{Context, get_wall_time};
 use crate::error::{Result, ServerError};
 use crate::state::State;
@@ -163,13 +163,20 @@ impl Context {
                     .await
             }
             R::RestoreDatabase { database, root } => {
+                // The restore reserves the whole budget, of which this may be a part.
+                drop(reservation);
                 reply(tokio::spawn(Arc::clone(self).restore_database(database, root)).await?)
             }
             R::SettleCommits { path, clone, push_epoch, commits } => {
                 reply(self.settle_commits(path, clone, push_epoch, commits).await)
             }
             R::GetMigrations { path, after } => {
-                self.reply_blocking(move |c| c.get_migrations(&state, &path, after)).await
+                let permit = self.admission.admit_migration_read().await;
+                self.run_blocking(move |context| {
+                    let _permit = permit;
+                    reply(read_migration_page(&context.storage.history, &state, &path, after))
+                })
+                .await
             }
             R::StartUpgrade { path, migration, chain_hash, should_switch } => {
                 reply(self.start_upgrade(state, path, migration, chain_hash, should_switch).await)

@@ -1,4 +1,4 @@
-//! The requests for a page of entries or of chunks.
+//! The requests for a page of entries, of chunks or of migrations.
 //!
 //! A page has a few megabytes, so any number of clients may read at once. One entry or chunk can be
 //! much longer. A page ends before it, and the request that starts with it waits for its turn.
@@ -6,8 +6,10 @@
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_protocol::{BranchPath, EntryBlock, LeaseId, MAX_HASH_COUNT};
+use anabranch_history::History;
+use anabranch_protocol::{BranchPath, EntryBlock, LeaseId, MAX_HASH_COUNT, Migrations};
 use anabranch_store::{ChunkHash, PackedChunks, StoreError};
+use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 use bytes::Bytes;
 use serde::Serialize;
@@ -20,6 +22,8 @@ use crate::storage::Storage;
 
 /// The uncompressed size at which a page of chunks ends. It also ends before a chunk of this size.
 const CHUNK_PAGE_BYTES: usize = 4 << 20;
+/// The length of SQL text at which a page of migrations ends.
+const MIGRATION_PAGE_BYTES: usize = 4 << 20;
 
 pub(super) trait PageRequest: Send + 'static {
     type Page: Serialize;
@@ -129,4 +133,32 @@ impl PageRequest for ChunkRequest {
             }
         })
     }
+}
+
+/// Returns the first published migrations above version `after`. Only the last page has the staged one.
+pub(super) fn read_migration_page(
+    history: &History,
+    state: &State,
+    path: &BranchPath,
+    after: SchemaVersion,
+) -> Result<Migrations> {
+    let branch = &state.get_log(path)?.branch;
+    let mut numbers = after.0..branch.get_version().0;
+    let (mut published, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MIGRATION_PAGE_BYTES
+        && let Some(number) = numbers.next()
+    {
+        let file = history.get_migration(branch, SchemaVersion(number + 1))?;
+        byte_count += file.name.len() + file.text.len();
+        published.push(file);
+    }
+    let versions = published.iter().map(|file| file.version);
+    let upgrade = state.find_active_upgrade(path).filter(|_| numbers.is_empty());
+    Ok(Migrations {
+        chain: branch.get_chain().to_vec(),
+        first_live_version: branch.get_first_live_version(),
+        irreproducible_versions: history.list_copied_versions(branch, versions)?,
+        published,
+        staged: upgrade.map(|upgrade| upgrade.migration.clone()),
+    })
 }

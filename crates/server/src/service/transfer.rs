@@ -135,29 +135,29 @@ impl Context {
         validate_database_name(&database)?;
         self.cluster.get_leadership()?;
         let _guard = self.storage.get_disk().begin_write()?;
+        self.run_blocking(move |context| {
+            context.storage.adopt_upload(vec![root], CopyScope::AllChunks)
+        })
+        .await?;
+        let reservation = self.admission.reserve_max_size().await;
+        let max_size = reservation.decoded_size;
         let load = move |context: &Context| {
-            context.storage.adopt_upload(vec![root], CopyScope::AllChunks)?;
-            Database::load_backup(context.storage.get_nodes(), &root)
+            Database::load_backup(context.storage.get_nodes(), &root, max_size)
         };
-        let restored = self.run_blocking(load).await?;
+        let identify = |database: &Database| -> (_, Vec<_>) {
+            (database.id, database.branches.values().map(|log| log.branch.get_tip()).collect())
+        };
+        let restored = identify(&self.run_blocking(load).await?);
+        drop(reservation);
         self.distribute_chunks(vec![root], CopyScope::AllChunks).await?;
-        let change = move |round: &mut Round| {
-            let list_tips = |database: &Database| -> Vec<_> {
-                database.branches.values().map(|log| log.branch.get_tip()).collect()
-            };
-            match round.state.find_database(&database)? {
-                None => round.execute(Command::RestoreDatabase { database, root }),
-                Some(other)
-                    if other.id == restored.id && list_tips(other) == list_tips(&restored) =>
-                {
-                    Ok(())
-                }
-                Some(_) => {
-                    let message = format!(
-                        "database {database:?} exists; use another name or `remote delete-database`"
-                    );
-                    Err(ServerError::refuse(ErrorCode::Usage, message))
-                }
+        let change = move |round: &mut Round| match round.state.find_database(&database)? {
+            None => round.execute(Command::RestoreDatabase { database, root }),
+            Some(other) if identify(other) == restored => Ok(()),
+            Some(_) => {
+                let message = format!(
+                    "database {database:?} exists; use another name or `remote delete-database`"
+                );
+                Err(ServerError::refuse(ErrorCode::Usage, message))
             }
         };
         self.pipeline.submit_change(change).await

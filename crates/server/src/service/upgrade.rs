@@ -1,4 +1,4 @@
-//! The requests that read or change a branch's schema versions.
+//! The requests that change a branch's schema versions.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
-use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, Migrations, Request, UpgradeState};
+use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, Request, UpgradeState};
 use anabranch_table::{ChainHash, SchemaVersion};
 
 use crate::context::{Context, get_wall_time};
@@ -19,26 +19,6 @@ use crate::upgrade::require_no_pending_work;
 const POLL_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl Context {
-    pub(super) fn get_migrations(
-        &self,
-        state: &State,
-        path: &BranchPath,
-        after: SchemaVersion,
-    ) -> Result<Migrations> {
-        let branch = &state.get_log(path)?.branch;
-        let versions = (after.0..branch.get_version().0).map(|number| SchemaVersion(number + 1));
-        let irreproducible_versions =
-            self.storage.history.list_copied_versions(branch, versions.clone())?;
-        let published = versions.map(|version| self.storage.history.get_migration(branch, version));
-        Ok(Migrations {
-            chain: branch.get_chain().to_vec(),
-            first_live_version: branch.get_first_live_version(),
-            irreproducible_versions,
-            published: published.collect::<Result<_, _>>()?,
-            staged: state.find_active_upgrade(path).map(|upgrade| upgrade.migration.clone()),
-        })
-    }
-
     pub(super) async fn start_upgrade(
         self: &Arc<Self>,
         state: Arc<State>,

@@ -90,14 +90,25 @@ impl Database {
     }
 
     pub fn load(nodes: &NodeStore, root: &ChunkHash) -> Result<Self> {
-        let StoredDatabase { id, is_frozen, branches, clones } = nodes.get_object(root)?;
-        let create_log = |(name, (branch, index))| (name, Arc::new(BranchLog::new(branch, index)));
-        Ok(Self { id, is_frozen, branches: branches.into_iter().map(create_log).collect(), clones })
+        Ok(Self::from_stored(nodes.get_object(root)?))
     }
 
-    /// Loads an uploaded object, and checks that its chunk refers to every tree that it names.
-    pub fn load_backup(nodes: &NodeStore, root: &ChunkHash) -> Result<Self> {
-        let database = Self::load(nodes, root).ok();
+    fn from_stored(StoredDatabase { id, is_frozen, branches, clones }: StoredDatabase) -> Self {
+        let create_log = |(name, (branch, index))| (name, Arc::new(BranchLog::new(branch, index)));
+        Self { id, is_frozen, branches: branches.into_iter().map(create_log).collect(), clones }
+    }
+
+    /// Loads an uploaded object that decodes to at most `max_size` bytes, and checks that its chunk
+    /// refers to every tree that it names.
+    pub fn load_backup(nodes: &NodeStore, root: &ChunkHash, max_size: usize) -> Result<Self> {
+        let chunk = nodes.get_chunk_store().get_chunk(root)?;
+        let database = match StoredDatabase::from_record_within(chunk.payload(), max_size) {
+            Err(error @ DecodeError::TooLarge { .. }) => {
+                let message = format!("{error}; raise `limits.request_memory_mib` on the nodes");
+                return Err(ServerError::refuse(ErrorCode::Limit, message));
+            }
+            result => result.ok().map(|(stored, _)| Self::from_stored(stored)),
+        };
         let persist = |database: &Self| database.persist(nodes, &mut Vec::new());
         let rewritten_root = database.as_ref().map(persist).transpose()?;
         database.filter(|_| rewritten_root == Some(*root)).ok_or_else(|| {

@@ -122,6 +122,18 @@ impl Storage {
         Ok(roots)
     }
 
+    /// Writes the data that `state` holds only in memory, without a sync, so that it can be freed.
+    /// A failure is transient, because this reads only write indexes, which are rebuilt if damaged.
+    pub fn spill_state(&self, state: &mut State) -> Result<()> {
+        let mut flushed = Vec::new();
+        let result = state.persist(self.get_nodes(), &mut flushed);
+        result.map_err(|error| ServerError::create_unavailable(error.to_string()))?;
+        for (id, index) in &flushed {
+            state.amend_log(*id, &|log| log.index.adopt_flushed(index));
+        }
+        Ok(())
+    }
+
     /// Makes the written chunks durable and lists their files, before the Raft log refers to them.
     pub fn sync_chunks(&self) -> Result<()> {
         let disk = self.get_disk();

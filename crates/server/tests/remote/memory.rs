@@ -3,16 +3,20 @@
 use std::io::Read;
 use std::net::TcpListener;
 
-use anabranch_base::ErrorCode;
-use anabranch_history::{Changeset, Commit, CommitContent, TableWrites};
-use anabranch_protocol::{ClientOptions, PushVerdict, RemoteClient, RemoteUrl, SyncRequest};
+use anabranch_base::{ErrorCode, encode};
+use anabranch_history::{Branch, Changeset, Commit, CommitContent, StoredWriteIndex, TableWrites};
+use anabranch_protocol::{
+    ClientOptions, DatabaseId, PushVerdict, RemoteClient, RemoteUrl, SyncRequest,
+};
 use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
+use anabranch_store::{Chunk, ChunkStore, MemoryStore};
 use anabranch_table::{SchemaVersion, TableId};
 
 use crate::clone::TestClone;
 use crate::damage::read_metric;
-use crate::{DATABASE, clone_tracker, create_tracker};
+use crate::faults::assert_node_has_head;
+use crate::{DATABASE, clone_tracker, create_tracker, wait_until};
 
 fn start_cluster() -> TestCluster {
     let limits = Limits { request_memory_mib: 128, cache_mib: 64, ..Limits::default() };
@@ -83,6 +87,57 @@ fn large_pushes_do_not_outrun_the_checkpoints() {
         assert!(read_metric(&cluster, 0, "unpersisted_bytes") < 4 << 20);
     }
     assert_eq!(clone_tracker(&cluster).query_integer("SELECT count(*) FROM issues"), 8);
+}
+
+#[test]
+fn follower_whose_checkpoint_is_stuck_accumulates_no_unwritten_data() {
+    let limits = Limits { checkpoint_mib: 1, cache_mib: 64, ..Limits::default() };
+    let cluster = TestCluster::start_with(3, false, limits);
+    let clone = create_tracker(&cluster);
+    let follower = (cluster.wait_until_serving() + 1) % 3;
+    let _blocked = cluster.block_checkpoints(follower);
+    for id in 0..24 {
+        let request = clone.create_request(&[create_long_commit(&clone, id, 512 << 10)]);
+        clone.send(SyncRequest { pull: None, ..request }).unwrap();
+        let get_index = |index| cluster.get_node(index).get_status().applied_index;
+        let last_index = (0..3).map(get_index).max().unwrap();
+        wait_until("the follower has applied the push", || get_index(follower) >= last_index);
+        let byte_count = read_metric(&cluster, follower, "unpersisted_bytes");
+        assert!(byte_count < 6 << 20, "{byte_count} bytes are unwritten after push {id}");
+    }
+    let reader = clone_tracker(&cluster);
+    assert_eq!(reader.query_integer("SELECT count(*) FROM issues"), 24);
+    assert_node_has_head(&cluster, follower, &reader);
+}
+
+#[test]
+fn backup_whose_root_decodes_to_many_times_its_length_is_refused() {
+    let cluster = start_cluster();
+    let branch = ("main", Branch::default(), StoredWriteIndex::default());
+    let record = encode(&(1_u8, DatabaseId::default(), false, vec![&branch; 100_000]));
+    let (root, store) = (Chunk::new(&[], &record), MemoryStore::default());
+    store.put_chunks(std::slice::from_ref(&root)).unwrap();
+    let error = cluster.create_client(DATABASE).restore_database(root.hash(), &store).unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::Limit, "{error}");
+    assert!(error.to_string().contains("exceeds the limit of 13421772 bytes"), "{error}");
+    assert_eq!(create_tracker(&cluster).query_integer("SELECT count(*) FROM issues"), 0);
+}
+
+#[test]
+fn long_migrations_are_returned_in_pages() {
+    let cluster = start_cluster();
+    let mut clone = create_tracker(&cluster);
+    let comment = "x".repeat(2 << 20);
+    let texts = ["a", "b", "c", "d"]
+        .map(|column| format!("ALTER TABLE issues ADD COLUMN {column} TEXT; -- {comment}"));
+    texts[..3].iter().for_each(|text| clone.upgrade(text));
+    clone.request_upgrade(&texts[3], false).unwrap();
+
+    let page = clone.client.get_migration_page("main", SchemaVersion(1)).unwrap();
+    assert_eq!((page.chain.len(), page.published.len(), page.staged.is_some()), (4, 2, false));
+    let migrations = clone.client.get_migrations("main", SchemaVersion(1)).unwrap();
+    let files = migrations.published.iter().chain(&migrations.staged);
+    assert!(files.map(|file| &file.text).eq(&texts));
 }
 
 #[test]

@@ -49,9 +49,10 @@ pub use entry::{AcceptedCommit, Entry, EntryKind, EntryReference};
 pub use error::{HistoryError, Result};
 pub use history::History;
 pub use log::{PARALLEL_ENTRY_COUNT, map_entries};
+pub(crate) use merge::add_difference;
 pub use merge::{
     Conflicted, MAX_CONFLICT_COUNT, MergeOutcome, MergeRequest, Merged, PreparedMerge,
-    SeparationOptions, Upgrade, add_difference, compute_copy_identity, run_both,
+    SeparationOptions, Upgrade, compute_copy_identity, merge_rows, run_both,
 };
 pub use omitted_write::OmittedWrite;
 pub use push::{BatchOutcome, Push, Verdict};

@@ -187,7 +187,8 @@ impl Workspace {
     }
 
     /// Drops the local tables of schemas that no branch has. Those of the versions before an
-    /// unpublished migration stay, because `migrate abort` returns to them.
+    /// unpublished migration stay, because `migrate abort` returns to them. So do those between two
+    /// branches' versions, which the older branch's changes must still be merged through.
     pub fn release_unused_local_tables(&mut self) -> Result<()> {
         let published_version = self.state.branch.published_version;
         let chain =
@@ -197,8 +198,15 @@ impl Workspace {
         if local_tables.keys().chain(local_bases.keys().flatten()).all(|hash| used.contains(hash)) {
             return Ok(());
         }
+        let mut heads = vec![self.head.clone()];
         for branch in self.read_saved_branches()?.0.values() {
-            used.push(self.stores.get_nodes().get_object::<Branch>(&branch.head)?.get_chain_hash());
+            heads.push(self.stores.get_nodes().get_object(&branch.head)?);
+        }
+        used.extend(heads.iter().map(Branch::get_chain_hash));
+        for head in &heads {
+            let chain = head.get_chain().iter().map(|info| info.chain_hash);
+            let later: Vec<_> = chain.skip_while(|hash| !used.contains(hash)).collect();
+            used.extend(later);
         }
         let WorkingSet { local_tables, local_bases, .. } = self.edit_working_set();
         local_tables.retain(|chain_hash, _| used.contains(chain_hash));

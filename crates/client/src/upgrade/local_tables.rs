@@ -6,13 +6,12 @@
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::Branch;
+use anabranch_history::{BULK_ROW_COUNT, Branch, merge_rows};
 use anabranch_migrate::{MigrationRun, Plan};
-use anabranch_table::{Schema, SchemaVersion, Snapshot};
+use anabranch_table::{RowChange, Schema, SchemaVersion, Snapshot, diff_rows};
 use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
-use super::local_deltas::{apply_deltas, compute_row_deltas};
 use crate::storage::{LocalTables, Workspace};
 use crate::{Error, Result};
 
@@ -109,12 +108,28 @@ fn merge_tables(
     let mut merged = existing.clone();
     for table in schema.tables.values().filter(|table| table.is_local) {
         let [before, after] = [&base, &changed].map(|side| side.get_rows_tree(table.id));
-        let deltas = compute_row_deltas(nodes, table, &before, &after);
-        match apply_deltas(nodes, &mut merged, table, deltas) {
-            Err(error) if error.get_code() == ErrorCode::Conflict => {
-                return Err(create_error(error.to_string()));
+        for batch in &diff_rows(nodes, table, &before, &after).chunks(BULK_ROW_COUNT) {
+            let mut changes = Vec::new();
+            for change in batch {
+                let RowChange { key, before, after } = change?;
+                let create_row_error = |reason: &str| {
+                    create_error(format!(
+                        "row {} of {} {reason}",
+                        table.format_key(&key),
+                        table.name
+                    ))
+                };
+                let current = existing.get_row(nodes, table.id, &key)?;
+                let row = merge_rows(table, before.as_ref(), [after.as_ref(), current.as_ref()])
+                    .ok_or_else(|| create_row_error("has changed since"))?;
+                if let Some(Err(error)) = row.as_ref().map(|row| table.validate_row(row)) {
+                    return Err(create_row_error(&format!("is invalid after the merge: {error}")));
+                }
+                if row != current {
+                    changes.push(RowChange { key, before: current, after: row });
+                }
             }
-            result => result?,
+            merged.apply_changes(nodes, &[(table.id, changes)])?;
         }
     }
     match crate::sql::find_first_violation(nodes, &existing, &merged)? {

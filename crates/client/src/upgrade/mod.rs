@@ -8,7 +8,6 @@ mod abort;
 mod adoption;
 mod apply;
 mod check;
-mod local_deltas;
 mod local_tables;
 mod replay;
 mod run_cache;

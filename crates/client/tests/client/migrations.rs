@@ -482,6 +482,56 @@ fn migration_of_an_older_branch_merges_its_local_rows_with_those_of_the_newer_ve
 }
 
 #[test]
+fn local_rows_of_two_versions_merge_by_the_rules_of_their_columns() {
+    let migrations = [
+        "CREATE TABLE t (id INTEGER PRIMARY KEY);
+         CREATE LOCAL TABLE stats (id INTEGER PRIMARY KEY, high INTEGER MERGE MAX, low INTEGER MERGE MIN,
+             total INTEGER NOT NULL DEFAULT 0 MERGE SUM, state TEXT MERGE LATEST)",
+        "CREATE TABLE unrelated (id INTEGER PRIMARY KEY)",
+    ];
+    let remote = Remote::start(&migrations, "INSERT INTO t VALUES (1)");
+    let clone = remote.create_clone("clone");
+    clone.run_sql("INSERT INTO stats VALUES (1, 5, 5, 5, 'base')");
+    clone.create_branch("older", None, false).unwrap();
+    clone.migrate_to(2);
+    let insert = "INSERT INTO stats (id, total) VALUES (2, 1)";
+    clone.run_sql(&format!(
+        "UPDATE stats SET high = 9, low = 1, total = 6, state = 'newer'; {insert}"
+    ));
+    clone.switch_branch("older").unwrap();
+    clone.run_sql(&format!(
+        "UPDATE stats SET high = 7, low = 3, total = 7, state = 'older'; {insert}"
+    ));
+    let files = create_migrations(&migrations);
+    assert_fails(clone.migrate(MigrationSource::Files(&files), None), ErrorCode::Conflict);
+    clone.run_sql("UPDATE stats SET state = 'base' WHERE id = 1");
+    clone.migrate_to(2);
+    assert_eq!(clone.query("SELECT * FROM stats"), "1|9|1|8|newer, 2|NULL|NULL|2|NULL");
+}
+
+#[test]
+fn branch_that_is_two_published_versions_behind_adds_only_its_own_local_writes() {
+    let migrations = [
+        "CREATE TABLE t (id INTEGER PRIMARY KEY);
+         CREATE LOCAL TABLE stats (id INTEGER PRIMARY KEY, total INTEGER NOT NULL DEFAULT 0 MERGE SUM)",
+        "CREATE TABLE second (id INTEGER PRIMARY KEY)",
+        "CREATE TABLE third (id INTEGER PRIMARY KEY)",
+    ];
+    let remote = Remote::start(&migrations, "INSERT INTO t VALUES (1)");
+    let clone = remote.create_clone("clone");
+    clone.run_sql("INSERT INTO stats VALUES (1, 1), (2, 2)");
+    clone.create_branch("older", None, false).unwrap();
+    clone.migrate_to(3);
+    clone.push(SWITCH).unwrap();
+    clone.sync();
+    clone.run_sql("DELETE FROM stats WHERE id = 1");
+    clone.switch_branch("older").unwrap();
+    clone.run_sql("INSERT INTO stats VALUES (3, 3)");
+    clone.migrate_to(3);
+    assert_eq!(clone.query("SELECT * FROM stats"), "2|2, 3|3");
+}
+
+#[test]
 fn abort_stops_a_running_migration_and_leaves_the_clone_as_it_was() {
     let remote = start_with_many_events(&TRACKER_MIGRATIONS);
     let clone = remote.create_clone("clone");

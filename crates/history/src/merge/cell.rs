@@ -187,6 +187,17 @@ impl<'a> CellHeads<'a> {
     }
 }
 
+/// Merges two concurrent `values` that have no commit. Returns `None` for a conflict.
+pub(super) fn select_untimed_value(values: [&Value; 2], rule: Option<MergeRule>) -> Option<Value> {
+    let create_candidate = |value: &Value| Candidate {
+        stamp: None,
+        is_update: true,
+        value: value.clone(),
+        is_relative: false,
+    };
+    select_value(&values.map(create_candidate), rule)
+}
+
 fn select_value(candidates: &[Candidate], rule: Option<MergeRule>) -> Option<Value> {
     let values = candidates.iter().map(|candidate| &candidate.value);
     let non_null_values = values.clone().filter(|value| **value != Value::Null);

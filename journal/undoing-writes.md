@@ -28,6 +28,39 @@ The engine must then recompute a row without the retracted write.
 `migrate abort` copies commits to the older version. The branch that it keeps retracts the originals, so merging it
 later adds only what was skipped. Retracting the copies would conflict with every later write that builds on them.
 
+## Which commits may be copied
+
+`reset` and `migrate abort` copy commits, so they must know which ones a remote has. They first inferred that from the
+branch's push progress and its entry headers. The model test found one history that lost this evidence, and reading
+the code found eight more, such as `merge origin/main~1`, or a push from a branch that is then deleted.
+
+| Option | Outcome |
+|---|---|
+| Ask the remote | Rejected. `reset` must work offline, and any branch of any remote may have the commit |
+| Never copy a commit that two branches once had | Rejected. A merged and deleted topic branch could not be squashed |
+| Record the tips of the pushed commits in the state file | Rejected. It holds 32 KiB, and each push of an entry is a tip |
+| Record in one object the pushed commits that a branch has without their entry | Chosen |
+
+A push must add to that record if another branch has its commits. It reads the other branches only until it finds that
+they share no unpushed commit, and again after they change. A push by a copy of the clone's directory leaves no trace
+in the original, which can see it only in a mirror.
+
+## Aborting the version above a resolution
+
+A clone updates a row, migrates and deletes it. It then resolves a conflict of the update, which writes the row at the
+older version. That write lies beneath the delete, but once an abort puts both on one version it follows the delete.
+The abort then skipped the delete as conflicting.
+
+| Option | Outcome |
+|---|---|
+| Make the resolution a delete from the start | Rejected. The older version's row is still read by its clones and by migrations |
+| Take the rows of the aborted head | Rejected. They include skipped commits |
+| Merge the replayed ancestors' writes into the copy of the resolution | Chosen |
+
+The first attempt applied those writes in sequence. That was wrong for a reinsert and under `LATEST`, because the
+resolution had merged with them as a concurrent write. It also missed a delete that is reverted after the resolution.
+A test of 120 combinations, which compares the rows before and after the abort, found all three.
+
 ## Wrong guesses
 
 - *A resolution is small.* Resolving 100,000 conflicting rows of 1 kB took 101.5 MB, more than one message holds.

@@ -4,18 +4,19 @@ use std::collections::BTreeMap;
 
 use anabranch_migrate::LineageMap;
 use anabranch_table::{
-    Column, ColumnId, Key, Row, RowChange, RowId, SchemaVersion, TableSchema, Value, diff_rows,
+    Column, ColumnId, Key, MergeRule, Row, RowChange, RowId, SchemaVersion, Snapshot, TableId,
+    TableSchema, Value, diff_rows,
 };
 use anabranch_tree::{NodeStore, Tree, persist_trees};
 use itertools::Itertools;
 
 use crate::base_view::BaseView;
 use crate::changeset::{edit_rows, read_row};
-use crate::history::get_table;
+use crate::history::{VersionRecord, get_table};
 use crate::record::record_bulk_write;
 use crate::{
     BULK_ROW_COUNT, Branch, BulkWrite, Changeset, History, HistoryError, Result, RowDelta,
-    RowWrite, TableWrites,
+    RowWrite, TableWrites, add_difference,
 };
 
 impl History {
@@ -31,16 +32,8 @@ impl History {
             (self.get_record(branch, changeset.version)?, self.get_head_at(branch, version)?);
         let mut tables = Vec::new();
         for &(id, ref writes) in &changeset.tables {
-            let target = older.schema.get_table(id).filter(|_| record.lineage_map.is_identity(id));
-            let Some(target) = target else { return Ok(None) };
-            let converter = TableConverter {
-                nodes: self.get_nodes(),
-                lineage_map: &record.lineage_map,
-                source: get_table(&record.schema, id)?,
-                target: BaseView::new(self, branch, version, target)?,
-                input_rows: older.get_rows_tree(id),
-                output_rows: branch.get_state(changeset.version)?.get_base_tree(id),
-            };
+            let converter = TableConverter::new(self, branch, &record, &older, id)?;
+            let Some(converter) = converter else { return Ok(None) };
             let converted = match writes {
                 TableWrites::Rows(writes) => {
                     let writes = writes.iter().map(|write| converter.convert_write(write));
@@ -96,8 +89,13 @@ fn join_deltas(
     Ok(match (first, second) {
         (RowDelta::Update(mut cells), RowDelta::Update(later_cells)) => {
             for later in later_cells {
+                let rule = table.get_column(later.column).and_then(|column| column.merge_rule);
                 match cells.iter_mut().find(|cell| cell.column == later.column) {
-                    Some(cell) => cell.after = later.after,
+                    Some(cell) => {
+                        let sum = add_difference(&cell.after, &later.before, &later.after);
+                        cell.after =
+                            sum.filter(|_| rule == Some(MergeRule::Sum)).unwrap_or(later.after);
+                    }
                     None => cells.push(later),
                 }
             }
@@ -112,19 +110,41 @@ fn join_deltas(
 }
 
 /// Converts the writes to one table whose rows keep their keys in the migration.
-struct TableConverter<'a> {
+pub(crate) struct TableConverter<'a> {
     nodes: &'a NodeStore,
     lineage_map: &'a LineageMap,
     /// The table after the migration.
-    source: &'a TableSchema,
+    pub source: &'a TableSchema,
     /// The table before it.
-    target: BaseView<'a>,
+    pub target: BaseView<'a>,
     /// The table's rows in the migration's input and output.
     input_rows: Tree,
     output_rows: Tree,
 }
 
-impl TableConverter<'_> {
+impl<'a> TableConverter<'a> {
+    /// Returns `None` unless the migration of `record` keeps the keys of the table `id` of `older`.
+    pub fn new(
+        history: &'a History,
+        branch: &'a Branch,
+        record: &'a VersionRecord,
+        older: &'a Snapshot,
+        id: TableId,
+    ) -> Result<Option<Self>> {
+        let target = older.schema.get_table(id).filter(|_| record.lineage_map.is_identity(id));
+        let Some((source, target)) = record.schema.get_table(id).zip(target) else {
+            return Ok(None);
+        };
+        Ok(Some(Self {
+            nodes: history.get_nodes(),
+            lineage_map: &record.lineage_map,
+            source,
+            target: BaseView::new(history, branch, older.schema.version, target)?,
+            input_rows: older.get_rows_tree(id),
+            output_rows: branch.get_state(record.schema.version)?.get_base_tree(id),
+        }))
+    }
+
     fn has_column(&self, id: ColumnId) -> bool {
         let tables = [self.source, self.target.table];
         tables.iter().map(|table| table.get_column(id).map(|it| it.column_type)).all_equal()
@@ -179,7 +199,7 @@ impl TableConverter<'_> {
         columns.iter().copied().filter(|&id| self.has_column(id)).collect()
     }
 
-    fn convert_write(&self, write: &RowWrite) -> Result<Option<RowWrite>> {
+    pub fn convert_write(&self, write: &RowWrite) -> Result<Option<RowWrite>> {
         if !self.is_convertible(&write.key, &write.delta)? {
             return Ok(None);
         }

@@ -30,8 +30,8 @@ pub(crate) struct CommitRewriter {
 
 impl CommitRewriter {
     /// Returns the content of `commit` with its parents and the targets of its amendments replaced.
-    pub fn relink_commit(&self, commit: &Commit) -> CommitContent {
-        let mut content = CommitContent::clone(commit);
+    pub fn relink_commit(&self, commit: &CommitContent) -> CommitContent {
+        let mut content = commit.clone();
         let replace_parent = |parent: &Parent| {
             self.parents.get(&parent.get_id()).cloned().unwrap_or_else(|| vec![*parent])
         };
@@ -69,6 +69,11 @@ impl CommitRewriter {
             }
         }
         copy
+    }
+
+    /// Returns whether a copy has the writes of the commit `original`.
+    pub fn has_copy(&self, original: CommitId) -> bool {
+        self.targets.get(&original).is_some_and(Option::is_some)
     }
 
     /// Drops the writes of the commit or entry `original`. Its descendants take `parents` instead.

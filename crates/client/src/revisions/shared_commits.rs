@@ -9,11 +9,13 @@ use std::collections::{BTreeSet, HashSet};
 
 use anabranch_base::Record;
 use anabranch_history::{Branch, Commit, CommitId, Parent};
+use anabranch_store::ChunkHash;
 use anabranch_tree::{Direction, NodeStore, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::storage::{BranchState, Workspace};
+use crate::sync::list_mirror_hashes;
 
 /// Pending commits of local branches that a remote has, or may have.
 #[derive(Default, Serialize, Deserialize)]
@@ -143,11 +145,13 @@ pub(crate) fn list_shared_commits(
         Parent::Commit(_) => None,
     });
     let Some(parent_index) = indexes.min() else { return Ok(shared) };
-    for state in workspace.read_saved_branches()?.0.values() {
-        let branch: Branch = nodes.get_object(&state.head)?;
-        // One merge puts any number of entries into one, so a commit can lie below `parent_index`.
-        let first_index = parent_index.min(state.published.index) + 1;
-        let indexes = first_index.max(branch.find_first_held_index(nodes)?)..=u64::MAX;
+    // A local merge puts any number of entries into one, so a commit can lie below `parent_index`.
+    let saved = workspace.read_saved_branches()?.0.into_values();
+    let saved = saved.map(|state| (state.head, parent_index.min(state.published.index)));
+    let fetched = list_upstream_mirrors(workspace)?.into_iter().map(|hash| (hash, parent_index));
+    for (hash, index) in saved.chain(fetched) {
+        let branch: Branch = nodes.get_object(&hash)?;
+        let indexes = (index + 1).max(branch.find_first_held_index(nodes)?)..=u64::MAX;
         for entry in branch.read_entries(nodes, indexes, Direction::Forward)? {
             shared.extend(
                 entry?.commits.iter().map(|it| it.commit.id()).filter(|id| ids.contains(id)),
@@ -155,4 +159,13 @@ pub(crate) fn list_shared_commits(
         }
     }
     Ok(shared)
+}
+
+/// Only these show what a copy of the clone has pushed.
+fn list_upstream_mirrors(workspace: &Workspace) -> Result<Vec<ChunkHash>> {
+    let Some(upstream) = &workspace.state.branch.upstream else { return Ok(Vec::new()) };
+    match workspace.state.remotes.get(&upstream.remote).and_then(|remote| remote.database_id) {
+        Some(database_id) => list_mirror_hashes(&workspace.stores, database_id, &upstream.branch),
+        None => Ok(Vec::new()),
+    }
 }

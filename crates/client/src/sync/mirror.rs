@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anabranch_base::{ErrorCode, Hasher, format_hash};
 use anabranch_history::{Branch, Entry, EntryReference, History, HistoryError};
-use anabranch_protocol::{EntryBlock, PullRequest, Pulled, SyncReply};
+use anabranch_protocol::{DatabaseId, EntryBlock, PullRequest, Pulled, SyncReply};
 use anabranch_store::{ChunkHash, ChunkStore};
 use anabranch_table::SchemaVersion;
 use itertools::Itertools;
@@ -124,11 +124,25 @@ pub(crate) fn list_mirrors(stores: &Stores) -> Result<Vec<(String, VersionRange)
         .collect())
 }
 
+/// Returns the hashes of the mirrors of the remote branch `name`, without contacting the remote.
+pub(crate) fn list_mirror_hashes(
+    stores: &Stores,
+    database_id: DatabaseId,
+    name: &str,
+) -> Result<Vec<ChunkHash>> {
+    let references = stores.shared.list_references(&format_reference_prefix(database_id, name))?;
+    Ok(references.into_iter().map(|(_, hash)| hash).collect())
+}
+
+fn format_reference_prefix(database_id: DatabaseId, branch_name: &str) -> String {
+    let mut hasher = Hasher::with_domain("mirror");
+    hasher.update(&database_id.0).update(branch_name.as_bytes());
+    format!("{REFERENCE_PREFIX}{:.24}-", format_hash(&hasher.finalize()))
+}
+
 impl Mirrors {
     pub fn open(stores: &Stores, options: &Options, remote: &mut RemoteBranch) -> Result<Self> {
-        let mut hasher = Hasher::with_domain("mirror");
-        hasher.update(&remote.get_database_id()?.0).update(remote.get_name().as_bytes());
-        let prefix = format!("{REFERENCE_PREFIX}{:.24}-", format_hash(&hasher.finalize()));
+        let prefix = format_reference_prefix(remote.get_database_id()?, remote.get_name());
         Ok(Self {
             stores: stores.clone(),
             options: options.clone(),

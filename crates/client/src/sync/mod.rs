@@ -31,7 +31,9 @@ pub(crate) use batches::count_batch_commits;
 pub use clone::CloneRequest;
 pub(crate) use clone::fetch_version;
 pub(crate) use download::Downloader;
-pub(crate) use mirror::{Mirror, Mirrors, MissingHistory, VersionRange, list_mirrors};
+pub(crate) use mirror::{
+    Mirror, Mirrors, MissingHistory, VersionRange, list_mirror_hashes, list_mirrors,
+};
 pub(crate) use pending::{PendingCommit, find_tips, list_pending_commits};
 pub use push::{PushOptions, UpgradeMode};
 pub use remote::DEFAULT_REMOTE;

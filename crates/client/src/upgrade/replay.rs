@@ -133,12 +133,15 @@ impl<'a> Replay<'a> {
     pub fn add_group(&mut self, branch: &Branch, group: &mut CommitGroup) -> Result<()> {
         let mut converted = Vec::new();
         for commit in group.commits.iter().take_while(|_| !group.is_skipped) {
-            converted.push(self.convert_changesets(branch, &commit.changesets)?);
+            let is_replayed = |id| self.rewriter.has_copy(id);
+            let content = self.history.include_newer_writes(branch, commit, is_replayed)?;
+            let changesets = self.convert_changesets(branch, &content.changesets)?;
+            converted.push(changesets.map(|changesets| CommitContent { changesets, ..content }));
         }
         match converted.into_iter().collect::<Option<Vec<_>>>().filter(|_| !group.is_skipped) {
             Some(converted) => {
                 let mut commits = group.commits.iter().zip(converted);
-                commits.try_for_each(|(commit, changesets)| {
+                commits.try_for_each(|(commit, content)| {
                     if group.omits_separations
                         && commit.schema_version == branch.get_version()
                         && commit.moves_rows()
@@ -146,7 +149,7 @@ impl<'a> Replay<'a> {
                         self.omit_separation(commit);
                         return Ok(());
                     }
-                    self.copy_commit(branch, commit, changesets)
+                    self.copy_commit(branch, commit, &content)
                 })
             }
             None => {
@@ -190,15 +193,9 @@ impl<'a> Replay<'a> {
         Ok(Some(converted))
     }
 
-    /// Returns the content of the copy of `commit` that has `changesets`.
-    fn describe_copy(
-        &self,
-        branch: &Branch,
-        commit: &Commit,
-        mut changesets: Vec<Changeset>,
-    ) -> Result<CommitContent> {
-        self.rewriter.relink_copies(&mut changesets);
-        let mut content = self.rewriter.relink_commit(commit);
+    /// Returns the content of a copy. `converted` is that of its original, with the copy's changesets.
+    fn describe_copy(&self, branch: &Branch, converted: &CommitContent) -> Result<CommitContent> {
+        let mut content = self.rewriter.relink_commit(converted);
         for amendment in std::mem::take(&mut content.amendments) {
             let writes = self.convert_changeset(branch, &amendment.writes)?;
             content.amendments.extend(writes.map(|writes| Amendment { writes, ..amendment }));
@@ -207,14 +204,14 @@ impl<'a> Replay<'a> {
         let schema_version = SchemaVersion(branch.get_version().0 - 1);
         let chain_hash = branch.get_version_info(schema_version).unwrap_or_default().chain_hash;
         let nonce = content.nonce ^ self.nonce;
-        Ok(CommitContent { schema_version, chain_hash, nonce, changesets, ..content })
+        Ok(CommitContent { schema_version, chain_hash, nonce, ..content })
     }
 
     fn copy_commit(
         &mut self,
         branch: &Branch,
         commit: &Commit,
-        changesets: Vec<Changeset>,
+        converted: &CommitContent,
     ) -> Result<()> {
         let is_header = !commit.is_visible() && commit.kind != CommitKind::Carried;
         if is_header || commit.schema_version < branch.get_version() {
@@ -233,7 +230,7 @@ impl<'a> Replay<'a> {
                 return Ok(());
             }
         }
-        let content = self.describe_copy(branch, commit, changesets)?;
+        let content = self.describe_copy(branch, converted)?;
         // The copy of a row must not outlive its skipped insert.
         if commit.moves_rows() && content.amendments.len() < commit.amendments.len() {
             self.omit_separation(commit);
@@ -257,7 +254,8 @@ impl<'a> Replay<'a> {
                 && changeset.tables.iter().all(is_resolution)
         };
         let changesets = commit.changesets.iter().filter(is_kept).cloned().collect();
-        let content = self.describe_copy(branch, commit, changesets)?;
+        let content = self
+            .describe_copy(branch, &CommitContent { changesets, ..CommitContent::clone(commit) })?;
         if !commit.is_visible() || content.list_affected_changesets().next().is_none() {
             self.rewriter.remove_commit(commit.id(), content.parents);
             return Ok(());

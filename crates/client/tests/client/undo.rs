@@ -1,9 +1,9 @@
 //! `revert`, `reset` and `migrate abort` lose no write and apply none twice.
 
-use anabranch_client::{ErrorCode, RowDifference};
+use anabranch_client::{ConflictPolicy, ErrorCode, ResetMode, RowDifference, Side};
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
-use crate::support::{Remote, assert_fails};
+use crate::support::{Remote, assert_fails, copy_directory};
 
 const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, peak INTEGER MERGE MAX,
     state TEXT MERGE LATEST, total INTEGER NOT NULL DEFAULT 0 MERGE SUM)";
@@ -294,6 +294,20 @@ fn reset_commit_that_a_branch_with_a_shorter_log_has_merged_applies_once() {
 }
 
 #[test]
+fn fetched_commit_that_a_copy_of_the_clone_pushed_applies_once() {
+    let remote = Remote::start(&[SCHEMA], ROW);
+    let original = remote.create_clone("original");
+    original.commit_sql("UPDATE t SET total = total + 5");
+    copy_directory(original.get_directory(), &remote.get_path("copy"));
+    remote.open_clone("copy", remote.get_options()).sync();
+    original.fetch(None).unwrap();
+    original.reset("HEAD~1", ResetMode::KeepChanges).unwrap();
+    original.commit("again").unwrap();
+    original.sync();
+    assert_eq!(remote.create_clone("new").query("SELECT total FROM t"), "5");
+}
+
+#[test]
 fn reset_removes_a_commit_of_a_deleted_branch_that_the_remote_refused() {
     let script = "
         a commit UPDATE t SET title = 'a'
@@ -416,6 +430,107 @@ fn abort_keeps_the_resolutions_of_both_versions() {
         );
         run_scenario(SCHEMA, ROW, &script);
     }
+}
+
+#[test]
+fn abort_keeps_a_delete_of_a_row_whose_older_conflict_was_resolved() {
+    for delete in
+        ["commit DELETE FROM t", &format!("commit {INSERT_MANY}\n a commit DELETE FROM t")]
+    {
+        for resolution in [
+            "pull ours",
+            "merge origin/main ours",
+            "pull => conflict\n a resolve UPDATE t SET title = 'a'",
+        ] {
+            let script = format!(
+                "a commit UPDATE t SET title = 'a'
+                 b push UPDATE t SET title = 'b'
+                 a apply CREATE TABLE aborted (id TEXT PRIMARY KEY)
+                 a {delete}
+                 a {resolution}
+                 a SELECT count(*) FROM t => 0
+                 a abort
+                 a sync
+                 remote SELECT count(*) FROM t => 0"
+            );
+            run_scenario(SCHEMA, ROW, &script);
+        }
+    }
+}
+
+/// Every combination of an older conflict, its resolution, and newer writes before and after it.
+#[test]
+fn abort_of_an_unrelated_migration_changes_no_row_after_a_resolution() {
+    const QUERY: &str = "SELECT title, peak, state, total FROM t";
+    let newer_writes: [&[&str]; 4] = [
+        &["DELETE FROM t"],
+        &["DELETE FROM t", "INSERT INTO t VALUES (1, 'again', 1, 'again', 1, NULL)"],
+        &["UPDATE t SET total = total + 1, peak = 7", "UPDATE t SET total = total + 2"],
+        &["UPDATE t SET title = 'newer', state = 'newer'"],
+    ];
+    let resolutions = [
+        "ours",
+        "theirs",
+        "INSERT INTO t (id, title, peak, state, total) VALUES (1, 'a', 4, 'open', 3)
+         ON CONFLICT (id) DO UPDATE SET title = 'a'",
+        "INSERT INTO t (id, title, peak, state, total) VALUES (1, 'both', 5, 'both', 10)
+         ON CONFLICT (id) DO UPDATE SET title = 'both', peak = 5, total = total + 10",
+        "INSERT INTO t (id) VALUES (1) ON CONFLICT DO NOTHING; DELETE FROM t",
+    ];
+    let their_writes = ["UPDATE t SET title = 'b'", "DELETE FROM t"];
+    let migrations = [SCHEMA, "ALTER TABLE t ADD extra TEXT"];
+    let endings = ["none", "revert", "uncommitted"];
+    let cases = itertools::iproduct!(newer_writes, their_writes, resolutions, endings);
+    for case @ (newer_writes, their_write, resolution, ending) in cases {
+        let remote = Remote::start(&migrations, "INSERT INTO t VALUES (1, 'first', 4, 'open', 3)");
+        let (clone, other) = (remote.create_clone("clone"), remote.create_clone("other"));
+        other.commit_sql(their_write);
+        other.sync();
+        let write = |sql: &str| match ending {
+            "uncommitted" => clone.run_sql(sql),
+            _ => drop(clone.commit_sql(sql)),
+        };
+        write("UPDATE t SET title = 'a'");
+        clone.migrate_to(2);
+        newer_writes.iter().for_each(|sql| write(sql));
+        let last_id = clone.read_log(None).unwrap().next().unwrap().unwrap().id;
+        if clone.pull(None, ConflictPolicy::Stop).is_err() && resolution.contains(' ') {
+            clone.resolve_with_sql(resolution).unwrap();
+        }
+        let side = if resolution == "theirs" { Side::Theirs } else { Side::Ours };
+        while !clone.list_conflicts().unwrap().is_empty() {
+            clone.resolve(side, None, &[]).unwrap();
+        }
+        if ending == "revert" && clone.revert(&last_id.to_string()).is_err() {
+            clone.abort_merge().unwrap();
+        }
+        let expected = clone.query(QUERY);
+        let report = clone.abort_migration().unwrap();
+        assert!(report.skipped_commits.is_empty() && !report.has_skipped_changes, "{case:?}");
+        assert_eq!(clone.query(QUERY), expected, "{case:?}");
+        clone.commit("edits").unwrap();
+        clone.sync();
+        other.sync();
+        assert_eq!(other.query(QUERY), expected, "{case:?}");
+    }
+}
+
+#[test]
+fn abort_counts_an_increment_once_between_two_resolutions_of_its_cell() {
+    let remote = Remote::start(&[SCHEMA, "ALTER TABLE t ADD extra TEXT"], ROW);
+    let (clone, other) = (remote.create_clone("clone"), remote.create_clone("other"));
+    other.commit_sql("UPDATE t SET title = 'b'");
+    other.sync();
+    clone.commit_sql("UPDATE t SET title = 'older'");
+    clone.migrate_to(2);
+    clone.commit_sql("UPDATE t SET title = 'newer', total = total + 1");
+    assert_fails(clone.pull(None, ConflictPolicy::Stop), ErrorCode::Conflict);
+    for _version in [1, 2] {
+        clone.resolve_with_sql("UPDATE t SET title = 'both', total = total + 10").unwrap();
+    }
+    assert_eq!(clone.query("SELECT total FROM t"), "21");
+    clone.abort_migration().unwrap();
+    assert_eq!(clone.query("SELECT total FROM t"), "21");
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod cascades;
 mod causes;
 mod choice;
 mod compaction;
+mod flatten;
 mod obsolete;
 mod sides;
 mod writes;

@@ -39,11 +39,13 @@ keys, a write changed the wrong row.
 | Judge by the writes that only one side has at the old version | Chosen. The log has the unseen ones, and a graft lists the keys and columns of the lost ones |
 
 A delete that finds no row is a conflict unless those writes removed the row. Any other write is one if they changed a
-column that the key derives from. For a computed key, that is every column. The list is in the graft because a branch can
+column that the key derives from. A computed key can depend on any row, so there every change of the base row counts.
+The list is in the graft because a branch can
 be merged again after the user has deleted the commit. A bulk write has its own lineage, which a merge used to ignore
 after a retirement.
 
-One case stays undetected: two rows exchange their keys through a lookup in another table, with no write to either row.
+The first version treated a reference to a rekeyed parent as a copy. When two parents exchanged their keys, a write then
+changed the other parent's child. That stays undetected only if the two children are equal in every other cell.
 
 ## Wrong guesses
 

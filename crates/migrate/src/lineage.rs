@@ -247,21 +247,19 @@ impl LineageMap {
     }
 
     /// Returns the columns of the input table `source` that `columns` of the output `table` are copies
-    /// of, or `None` if a step computes one of them. Assignments to `mapped_columns` count as copies.
+    /// of, or `None` if a step computes one of them.
     pub fn find_source_columns(
         &self,
         table: TableId,
         columns: &[ColumnId],
-        mapped_columns: &[ColumnId],
         source: TableId,
     ) -> Option<Vec<ColumnId>> {
-        let mut cells: BTreeSet<_> =
-            columns.iter().map(|it| (table, *it, mapped_columns.contains(it))).collect();
+        let mut cells: BTreeSet<_> = columns.iter().map(|it| (table, *it)).collect();
         for transition in self.transitions.iter().rev() {
-            for cell @ (table, column, is_mapped) in std::mem::take(&mut cells) {
+            for cell @ (table, column) in std::mem::take(&mut cells) {
                 match transition {
                     Transition::Compute { table: target, columns }
-                        if *target == table && columns.contains(&column) && !is_mapped =>
+                        if *target == table && columns.contains(&column) =>
                     {
                         return None;
                     }
@@ -270,7 +268,7 @@ impl LineageMap {
                     {
                         for copying in producers.iter().flatten() {
                             let copy = copying.columns.iter().find(|copy| copy.0 == column)?;
-                            cells.insert((copying.table, copy.1, is_mapped));
+                            cells.insert((copying.table, copy.1));
                         }
                         cells.extend((*unmoved == Unmoved::Existing).then_some(cell));
                     }

@@ -36,9 +36,8 @@ fn retire_version(remote: &Remote, version: u32) {
     client.retire_version(DEFAULT_BRANCH, SchemaVersion(version), true).unwrap();
 }
 
-/// Returns a remote and a clone at `version`, of which only one has run `old_sql` at version 1.
-fn diverge_at_version_1(cause: Cause, old_sql: &str, version: u32) -> (Remote, TestClone) {
-    let remote = Remote::start(&MIGRATIONS, INSERT_USERS);
+/// Returns a clone at `version`. Either it or `remote` has run `old_sql` at version 1.
+fn diverge_at_version_1(remote: &Remote, cause: Cause, old_sql: &str, version: u32) -> TestClone {
     let [writer, other] = ["writer", "other"].map(|name| remote.create_clone(name));
     (if cause == Cause::UndeliverableCommit { &writer } else { &other }).commit_sql(old_sql);
     if cause == Cause::UnseenCommitBeforeUpgrade {
@@ -51,7 +50,7 @@ fn diverge_at_version_1(cause: Cause, old_sql: &str, version: u32) -> (Remote, T
         other.migrate_from_remote();
         other.sync();
     }
-    (remote, writer)
+    writer
 }
 
 fn retire_and_keep_commits(remote: &Remote, writer: &TestClone, cause: Cause, version: u32) {
@@ -85,7 +84,8 @@ fn write_to_a_row_that_a_retired_version_may_have_moved_is_a_conflict() {
             [(2, 1, true, true), (3, 1, false, true), (3, 2, true, false)]
         {
             println!("{cause:?}, {old_sql}, {sql}, versions {retired_version} and {version}");
-            let (remote, writer) = diverge_at_version_1(cause, old_sql, version);
+            let remote = Remote::start(&MIGRATIONS, INSERT_USERS);
+            let writer = diverge_at_version_1(&remote, cause, old_sql, version);
             writer.run_sql(sql);
             if should_commit {
                 writer.commit("Write").unwrap();
@@ -120,7 +120,8 @@ fn write_to_a_row_that_a_retired_version_cannot_have_moved_is_delivered() {
     let (demote, close) = ("UPDATE users SET role = 'none'", "UPDATE users SET state = 'closed'");
     cases.extend(FORCED_CAUSES.map(|cause| (cause, demote, close, "ada|closed, bob|closed")));
     for (cause, old_sql, sql, expected) in cases {
-        let (remote, writer) = diverge_at_version_1(cause, old_sql, 3);
+        let remote = Remote::start(&MIGRATIONS, INSERT_USERS);
+        let writer = diverge_at_version_1(&remote, cause, old_sql, 3);
         writer.commit_sql(sql);
         retire_and_keep_commits(&remote, &writer, cause, 1);
         assert_converged(&remote, &[&writer]);
@@ -134,10 +135,7 @@ fn delete_of_an_identical_row_conflicts_if_the_insert_of_the_other_is_undelivera
     let insert = "INSERT INTO users VALUES ('3', 'ada', 'admin', 'open')";
     let rekey = "ALTER TABLE users REKEY id FROM (name, role, state) ON DUPLICATE KEEP";
     let remote = Remote::start(&[MIGRATIONS[0], rekey], INSERT_USERS);
-    let writer = remote.create_clone("writer");
-    writer.commit_sql(insert);
-    remote.upgrade_to(2);
-    writer.migrate_from_remote();
+    let writer = diverge_at_version_1(&remote, cause, insert, 2);
     writer
         .commit_sql("DELETE FROM users WHERE id = (SELECT min(id) FROM users WHERE name = 'ada')");
     retire_and_keep_commits(&remote, &writer, cause, 1);
@@ -191,5 +189,24 @@ fn delete_of_a_moved_row_conflicts_between_branches_of_which_one_has_retired_the
         assert_eq!(clone.resolve_with_sql(DELETE_ADMIN).unwrap().remaining_count, 0);
         clone.push(SWITCH).unwrap();
         assert_eq!(clone.query(SELECT_USERS), "guest|open");
+    }
+}
+
+#[test]
+fn write_to_a_child_conflicts_if_a_retired_version_exchanged_the_keys_of_the_parents() {
+    let tasks = "CREATE TABLE tasks (user_id TEXT PRIMARY KEY REFERENCES users (id), title TEXT, state TEXT)";
+    let schema = format!("{}; {tasks}", MIGRATIONS[0]);
+    let insert_tasks = "INSERT INTO tasks VALUES ('1', 'first', 'open'), ('2', 'second', 'open')";
+    let sql = "UPDATE tasks SET state = 'closed' WHERE title = 'first'";
+    for cause in FORCED_CAUSES {
+        let remote =
+            Remote::start(&[&schema, MIGRATIONS[1]], &format!("{INSERT_USERS}; {insert_tasks}"));
+        let writer = diverge_at_version_1(&remote, cause, SWAP_NAMES, 2);
+        writer.commit_sql(sql);
+        retire_and_keep_commits(&remote, &writer, cause, 1);
+        assert_fails(writer.try_sync(), ErrorCode::Conflict);
+        assert_eq!(writer.resolve_with_sql(sql).unwrap().remaining_count, 0);
+        assert_converged(&remote, &[&writer]);
+        assert_eq!(writer.query("SELECT state FROM tasks ORDER BY title"), "closed, open");
     }
 }

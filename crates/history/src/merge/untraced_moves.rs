@@ -124,12 +124,12 @@ impl Trace<'_> {
                 continue;
             }
             let mut source_inputs = (inputs.as_ref())
-                .and_then(|it| lineage_map.find_source_columns(row.table, it, &[], source.table));
+                .and_then(|it| lineage_map.find_source_columns(row.table, it, source.table));
             if is_untraced {
                 let pair = source_inputs.zip(self.find_key_inputs(version, row, source)?);
                 source_inputs = pair.map(|(newer, own)| [newer, own].concat());
             }
-            if (is_untraced && is_absent)
+            if (is_untraced && (is_absent || self.may_follow_other_row(version, row, source)?))
                 || differences.is_writing(&source_inputs)
                 || (self.may_have_moved(previous, source, &source_inputs, is_absent)?
                     && !self.rows.is_independent_row(self.head, previous, source)?)
@@ -159,6 +159,7 @@ impl Trace<'_> {
     }
 
     /// Returns the columns of `source` from which the migration to `version` derives the key of `row`.
+    /// A key that has a computed input may depend on all of them, and on other rows.
     fn find_key_inputs(
         &self,
         version: SchemaVersion,
@@ -167,14 +168,28 @@ impl Trace<'_> {
     ) -> Result<KeyInputs> {
         let record = self.rows.history.get_record(self.rows.branch, version)?;
         let table = get_table(&record.schema, row.table)?;
-        // The rekey of a parent maps each reference to a new one.
-        let references: Vec<_> =
-            table.foreign_keys.iter().flat_map(|key| key.columns.iter().copied()).collect();
         let find_columns = |columns: &[ColumnId]| {
-            record.lineage_map.find_source_columns(row.table, columns, &references, source.table)
+            record.lineage_map.find_source_columns(row.table, columns, source.table)
         };
         Ok(find_columns(&table.primary_key)
             .or_else(|| find_columns(&table.content_key.as_ref()?.source_columns)))
+    }
+
+    /// Returns whether a write to another row, such as its parent, may have moved `source` unrecorded.
+    fn may_follow_other_row(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        source: &RowId,
+    ) -> Result<bool> {
+        let (reader, prefix) = (self.rows.reader, self.head.stamp.ancestors.get_prefix());
+        let upgrade_position = self.rows.branch.get_first_position(version);
+        Ok(self.is_base_changed
+            && self.lacks_run(version)
+            && self.find_key_inputs(version, row, source)?.is_none()
+            && (prefix < upgrade_position
+                || reader.has_unlisted_relocations(version, prefix)?
+                || reader.has_grafts(upgrade_position)?))
     }
 
     fn list_differences(

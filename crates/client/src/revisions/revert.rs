@@ -11,6 +11,7 @@ use super::rewrite::merge_separated;
 use crate::merging::widen_branch;
 use crate::storage::Update;
 use crate::sync::{MissingHistory, find_tips};
+use crate::upgrade::{finish_merge, list_work_versions};
 use crate::{Error, Repository, Result};
 
 impl Repository {
@@ -19,6 +20,7 @@ impl Repository {
     pub fn revert(&self, revision: &str) -> Result<Option<CommitId>> {
         let mut update = Update::begin(self)?;
         update.require_clean("a revert")?;
+        let work_versions = list_work_versions(&update)?;
         let found = self.find_commit(&update, revision)?;
         let reverted = found.get_commit().clone();
         let info = update.get_head().get_version_info(reverted.schema_version);
@@ -57,7 +59,7 @@ impl Repository {
         }
         update.set_head(head);
         update.state.branch.tips = find_tips(&commits);
-        update.finish().map(|()| Some(commit.id()))
+        finish_merge(update, &work_versions).map(|()| Some(commit.id()))
     }
 }
 

@@ -44,8 +44,8 @@ pub(crate) fn list_work_versions(workspace: &Workspace) -> Result<BTreeSet<Schem
     Ok(versions)
 }
 
-/// Saves the clone after a merge. If that has brought in commits of a version that `earlier_versions`
-/// lacks, this tells the remote, because the branch that they came from may be deleted next.
+/// Saves the clone after a merge or a revert. If that has added work at a version that
+/// `earlier_versions` lacks, this tells the remote, which may know of no other work at that version.
 pub(crate) fn finish_merge(
     update: Update,
     earlier_versions: &BTreeSet<SchemaVersion>,

@@ -94,6 +94,18 @@ fn version_that_a_clone_took_from_a_branch_blocks_retirement() {
 }
 
 #[test]
+fn revert_of_an_old_commit_blocks_retirement_until_it_is_delivered() {
+    let (remote, admin) = start_remote();
+    let commit = admin.commit_sql("INSERT INTO notes VALUES ('old')");
+    publish_version(&admin, 2);
+    admin.revert(&commit.to_string()).unwrap();
+    assert!(!try_retire(&remote, false));
+    assert_converged(&remote, &[&admin]);
+    assert!(try_retire(&remote, false));
+    assert_eq!(admin.query(SELECT_NOTES), "");
+}
+
+#[test]
 fn pushed_branch_blocks_retirement() {
     let (remote, admin) = start_remote();
     admin.create_branch("topic", None, true).unwrap();

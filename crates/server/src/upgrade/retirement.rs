@@ -39,7 +39,7 @@ pub(crate) fn require_no_pending_work(
         (
             clone_names,
             "known clone(s)",
-            "run `migrate`, `commit` and `sync` in each, and merge or delete its old branches",
+            "run `migrate`, `commit` and `sync` in each, and merge and then delete its old branches",
         ),
         (branch_names, "branch(es) of the remote", "merge or delete each"),
     ];

@@ -239,6 +239,7 @@ pub fn revert_commit(user: &mut User, selector: usize) -> Result<(), String> {
     for id in before.receipts.difference(&user.read_contents()?.receipts) {
         user.record.ledger.withdrawn.insert(*id);
         user.record.decided.insert(*id);
+        user.record.reverted.insert(*id);
     }
     Ok(())
 }

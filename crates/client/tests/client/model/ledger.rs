@@ -43,6 +43,8 @@ pub struct Ledger {
     pub overruled: BTreeSet<WriteId>,
     /// The transactions that a user reverted or reset, or was told to repeat.
     pub withdrawn: BTreeSet<WriteId>,
+    /// The reverted writes whose revert lost a resolution. They count again, without their receipts.
+    pub restored: BTreeSet<WriteId>,
     /// The deletes of issues that also deleted a row of `notes`. No foreign key relates the two
     /// rows, so a resolution that restores the issue does not restore its note.
     pub note_deletions: BTreeSet<WriteId>,
@@ -122,7 +124,8 @@ impl Ledger {
         let write = &self.writes[&id];
         let mut later = (self.writes.iter())
             .filter(|(other_id, other)| {
-                contents.receipts.contains(other_id) && other.seen.contains(&id)
+                (contents.receipts.contains(other_id) || self.restored.contains(other_id))
+                    && other.seen.contains(&id)
             })
             .map(|(_, other)| other);
         let overwrites = |other: &Write| other.row == write.row && other.effect == write.effect;

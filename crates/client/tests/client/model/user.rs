@@ -24,6 +24,8 @@ pub struct Record {
     pub names_by_key: BTreeMap<String, String>,
     /// The writes that a resolution or a revert has decided about. An opposite decision conflicts.
     pub decided: BTreeSet<WriteId>,
+    /// Those of them that a revert has undone in some clone.
+    pub reverted: BTreeSet<WriteId>,
     /// The number of the current action, without an inserted migration.
     pub action_number: i64,
     /// Each action that had conflicts, with the issues that they concerned.
@@ -220,7 +222,10 @@ impl User<'_> {
         their_writes: &BTreeSet<WriteId>,
     ) -> Result<(), String> {
         let our_writes = self.read_contents()?.receipts;
-        let winning_writes = if winner == Side::Ours { &our_writes } else { their_writes };
+        let (winning_writes, losing_writes) = match winner {
+            Side::Ours => (&our_writes, their_writes),
+            Side::Theirs => (their_writes, &our_writes),
+        };
         let record = &mut *self.record;
         let previously_decided = record.decided.clone();
         for conflict in conflicts {
@@ -263,6 +268,13 @@ impl User<'_> {
                         && write.get_column().is_some()
                         && is_deleted;
                 if rows.iter().any(is_named) {
+                    // The loser lacks a write that it has reverted, so that revert is what loses.
+                    if winning_writes.contains(id)
+                        && !losing_writes.contains(id)
+                        && record.reverted.contains(id)
+                    {
+                        record.ledger.restored.insert(*id);
+                    }
                     record.decided.insert(*id);
                     record
                         .ledger

@@ -79,6 +79,13 @@ A test of 120 combinations, which compares the rows before and after the abort, 
   a `LATEST` write conflict with one that it had merged with long before, and so did a late write to another column. The
   remote now rewinds as a clone does, but only after such a conflict, because that reads the log since the reverted commit.
   A cell that a late commit does not affect keeps its value.
+- *That automatic resolution can be an ordinary delete.* It outlived the deletes that justified it, so a child stayed
+  deleted when its parent returned. Retracting the older update or delete instead would lose that write after a revert.
+  The write is now *provisional*: it is retracted with the newer delete, which its commit confirms, so that a concurrent
+  revert conflicts.
+- *Without a losing write to undo, the winner's rows can be written again.* For a moved row, that is a delete and an
+  insert without lineage. A concurrent delete then missed the row, and retracting the delete duplicated it. The winner's
+  writes now follow the row to its new key, and a side without such writes is refused.
 
 ## Open
 

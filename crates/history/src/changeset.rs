@@ -131,13 +131,16 @@ pub enum WriteKind {
     /// An insert of a row that had to leave its content key. The digest identifies the original
     /// insert, so that two copies of one row count once.
     Copy([u8; 16]),
+    /// A resolution that no user chose, because a newer version deletes the row. Its commit confirms
+    /// those deletes, and whoever retracts one of them retracts this write too.
+    Provisional,
 }
 
 impl WriteKind {
     /// Returns whether the write resolves a conflict. A resolving insert repeats earlier increments
     /// of `MERGE SUM` columns, so it is never added to a concurrent insert.
     pub fn is_resolution(self) -> bool {
-        matches!(self, Self::LegacyResolution | Self::Resolution)
+        matches!(self, Self::LegacyResolution | Self::Resolution | Self::Provisional)
     }
 
     /// Returns whether release 0.1.0 made the write. Its writes merge with each other by its rules,

@@ -1,6 +1,6 @@
 //! Finds the amendments that revert a commit.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anabranch_table::RowId;
 
@@ -23,7 +23,11 @@ impl History {
     ) -> Result<Result<Vec<Amendment>, Conflict>> {
         let reader = TimelineReader::new(self, branch, timeline);
         let mut amendments = invert_commits(commits);
-        match retract_copies(self, &reader, commits)? {
+        let automatic = list_automatic_commits(&reader, commits)?;
+        for resolving in automatic.iter().filter(|it| !commits.contains(it)) {
+            amendments.extend(retract_provisional_writes(self, branch, resolving, commits)?);
+        }
+        match retract_copies(self, branch, &automatic, commits)? {
             Ok(retractions) => amendments.extend(retractions),
             Err(conflict) => return Ok(Err(conflict)),
         }
@@ -90,20 +94,52 @@ fn remove_settled_writes(
     Ok(())
 }
 
-/// Returns the retractions of the copies that separating commits have made of the rows which
+/// Returns the commits since `commits` that have copies or provisional writes.
+fn list_automatic_commits(reader: &TimelineReader, commits: &[Commit]) -> Result<Vec<Commit>> {
+    let first = commits.first().map(|first| reader.find_commit_near(&first.id(), u64::MAX));
+    let first_position = first.transpose()?.flatten().map_or(u64::MAX, |stamp| stamp.position);
+    let is_automatic = |commit: &&Commit| {
+        let mut writes = commit.changesets.iter().flat_map(Changeset::list_row_writes);
+        writes.any(|(_, it)| matches!(it.kind, WriteKind::Copy(_) | WriteKind::Provisional))
+    };
+    let mut automatic = Vec::new();
+    visit_entries(reader.nodes, reader.branch, first_position, |entry| {
+        automatic.extend(entry.commits.iter().map(|it| &it.commit).filter(is_automatic).cloned());
+    })?;
+    Ok(automatic)
+}
+
+/// Returns the retractions of the provisional writes of `resolving` that rely on deletes of `commits`.
+fn retract_provisional_writes(
+    history: &History,
+    branch: &Branch,
+    resolving: &Commit,
+    commits: &[Commit],
+) -> Result<Vec<Amendment>> {
+    let is_reverted = |it: &&Amendment| {
+        it.kind == AmendmentKind::Confirm && commits.iter().any(|commit| commit.id() == it.target)
+    };
+    let mut rows = BTreeSet::new();
+    for Amendment { writes: changeset, .. } in resolving.amendments.iter().filter(is_reverted) {
+        let schema = history.get_schema(branch, changeset.version)?;
+        for &(table, ref writes) in &changeset.tables {
+            for delta in writes.list_deltas(history.get_nodes(), get_table(&schema, table)?) {
+                rows.insert(RowId { table, key: delta?.0 });
+            }
+        }
+    }
+    Ok(retract_writes(resolving, |row, kind| kind == WriteKind::Provisional && rows.contains(row)))
+}
+
+/// Returns the retractions of the copies that `automatic` commits have made of the rows which
 /// `commits` inserted. A copy that includes other commits' writes is a conflict.
 fn retract_copies(
     history: &History,
-    reader: &TimelineReader,
+    branch: &Branch,
+    automatic: &[Commit],
     commits: &[Commit],
 ) -> Result<Result<Vec<Amendment>, Conflict>> {
-    let first = commits.first().map(|first| reader.find_commit_near(&first.id(), u64::MAX));
-    let first_position = first.transpose()?.flatten().map_or(u64::MAX, |stamp| stamp.position);
-    let mut separating = Vec::new();
-    visit_entries(reader.nodes, reader.branch, first_position, |entry| {
-        let commits = entry.commits.iter().map(|accepted| &accepted.commit);
-        separating.extend(commits.filter(|it| !select_copies(it, |_| true).is_empty()).cloned());
-    })?;
+    let separating: Vec<_> = automatic.iter().filter(|commit| commit.moves_rows()).collect();
     let mut identities = HashSet::new();
     for commit in &separating {
         let mut moved_rows: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -115,7 +151,7 @@ fn retract_copies(
         moved_rows.retain(|_, writers| commits.iter().any(|it| writers.contains(&it.id())));
         for ((version, row), writers) in moved_rows {
             let [insert] = writers[..] else {
-                let schema = history.get_schema(reader.branch, version)?;
+                let schema = history.get_schema(branch, version)?;
                 let table = get_table(&schema, row.table)?;
                 let message = format!(
                     "row {} of {} was edited and then given another key",
@@ -135,19 +171,20 @@ fn retract_copies(
             identities.insert(compute_copy_identity(&row, insert));
         }
     }
-    let retract = |commit| select_copies(commit, |identity| identities.contains(identity));
-    Ok(Ok(separating.iter().flat_map(retract).collect()))
+    let is_copy = |_: &RowId, kind| matches!(kind, WriteKind::Copy(it) if identities.contains(&it));
+    Ok(Ok(separating.iter().flat_map(|commit| retract_writes(commit, is_copy)).collect()))
 }
 
-/// Returns the retractions of those copies in `commit` whose identity `is_selected` accepts.
-fn select_copies(commit: &Commit, is_selected: impl Fn(&[u8; 16]) -> bool) -> Vec<Amendment> {
+/// Returns the retractions of the listed writes of `commit` that `is_selected` accepts.
+fn retract_writes(
+    commit: &Commit,
+    is_selected: impl Fn(&RowId, WriteKind) -> bool,
+) -> Vec<Amendment> {
     let retract = |changeset: &Changeset| {
-        let copies = (changeset.list_row_writes()).filter(
-            |(_, it)| matches!(&it.kind, WriteKind::Copy(identity) if is_selected(identity)),
-        );
-        let copies: BTreeMap<RowId, _> = copies.map(|(row, write)| (row, write.clone())).collect();
-        let writes = Changeset::from_rows(changeset.version, &copies);
-        (!copies.is_empty()).then(|| Amendment::new(commit.id(), AmendmentKind::Retract, &writes))
+        let selected = changeset.list_row_writes().filter(|(row, it)| is_selected(row, it.kind));
+        let selected: BTreeMap<_, _> = selected.map(|(row, write)| (row, write.clone())).collect();
+        let writes = Changeset::from_rows(changeset.version, &selected);
+        (!selected.is_empty()).then(|| Amendment::new(commit.id(), AmendmentKind::Retract, &writes))
     };
     commit.changesets.iter().filter_map(retract).collect()
 }

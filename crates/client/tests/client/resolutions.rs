@@ -1,6 +1,6 @@
 //! Choosing a side changes the conflicting writes and no others, at every schema version.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, ScriptOptions, Side};
+use anabranch_client::{ConflictPolicy, ErrorCode, SchemaVersion, ScriptOptions, Side};
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
 use crate::support::{Remote, assert_converged, assert_fails};
@@ -67,6 +67,45 @@ fn two_deletes_merge_whatever_either_side_did_before() {
         c sync
         remote SELECT count(*) FROM issues => 0";
     run_scenario_with_migrations(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn automatic_resolution_is_undone_with_the_delete_that_made_its_conflict_obsolete() {
+    let schema = "CREATE TABLE parents (id INTEGER PRIMARY KEY, title TEXT, note TEXT);
+        CREATE TABLE children (id INTEGER PRIMARY KEY REFERENCES parents ON DELETE CASCADE, body TEXT)";
+    let rows = "INSERT INTO parents (id) VALUES (1); INSERT INTO children VALUES (1, 'old')";
+    for undo in [
+        "a sync\na revert deletion => conflict\nb revert deletion\nb sync\na sync\na revert deletion\na sync",
+        "c commit UPDATE parents SET title = 'c'\nc choose ours",
+        "a revert deletion\na sync => conflict\na choose ours",
+    ] {
+        let script = format!(
+            "b commit DELETE FROM parents; INSERT INTO parents (id) VALUES (2)
+             b branch deletion
+             a commit UPDATE children SET body = 'a'
+             all migrate
+             a commit DELETE FROM parents
+             a branch deletion
+             a sync
+             b sync
+             {undo}
+             remote SELECT body FROM children => a"
+        );
+        run_scenario(schema, rows, &script);
+        run_scenario(schema, rows, &script.replace("all migrate", "c sync"));
+    }
+    // The merge stops at the split parent, and resolves the conflict of its child.
+    let script = "
+        b commit DELETE FROM parents
+        a push UPDATE children SET body = 'a'; UPDATE parents SET title = 'a'
+        a publish CREATE TABLE notes (id INTEGER PRIMARY KEY, note TEXT); INSERT INTO notes SELECT id, note FROM parents
+        a push DELETE FROM parents
+        b migrate
+        b choose theirs
+        a revert HEAD
+        a choose ours
+        remote SELECT body FROM children => a";
+    run_scenario(schema, rows, script);
 }
 
 #[test]
@@ -207,6 +246,88 @@ fn rejected_move_keeps_the_updates_that_do_not_affect_the_key() {
             run_scenario(ISSUES, ISSUE, &script);
         }
     }
+}
+
+#[test]
+fn update_follows_its_row_after_an_earlier_choice_rejected_the_move() {
+    for is_confirmed in [false, true] {
+        let remote = Remote::start(&[ISSUES, "ALTER TABLE issues REKEY id FROM (title)"], ISSUE);
+        let late = remote.create_clone("late");
+        let other = remote.upgrade_to(2);
+        let deleter = remote.create_clone("deleter");
+        late.commit_sql("UPDATE issues SET title = 'moved'");
+        late.migrate_from_remote();
+        if is_confirmed {
+            other.commit_sql("UPDATE issues SET total = total + 1");
+            other.sync();
+            late.merge("origin/main", ConflictPolicy::Choose(Side::Ours)).unwrap();
+        }
+        other.commit_sql("INSERT INTO comments SELECT 'c', id FROM issues");
+        other.sync();
+        late.commit_sql("UPDATE issues SET body = 'late'");
+        assert_fails(late.try_sync(), ErrorCode::Conflict);
+        // `ours` is impossible while the comment refers to the old key.
+        while let Some(conflict) = late.list_conflicts().unwrap().first() {
+            let resolve = |side| late.resolve(side, Some(&conflict.table), &[]);
+            resolve(Side::Ours).or_else(|_| resolve(Side::Theirs)).unwrap();
+        }
+        assert_converged(&remote, &[&late, &other]);
+        let select = "SELECT title, body, total FROM issues JOIN comments ON issue_id = issues.id";
+        assert_eq!(other.query(select), format!("old|late|{}", 1 + u8::from(is_confirmed)));
+        deleter.commit_sql("DELETE FROM issues");
+        assert_fails(deleter.try_sync(), ErrorCode::Conflict);
+    }
+}
+
+#[test]
+fn update_that_wins_against_a_delete_follows_the_row_that_an_undeliverable_commit_moved() {
+    let (unrelated, rekey) =
+        ("CREATE TABLE t (id TEXT PRIMARY KEY)", "ALTER TABLE issues REKEY id FROM (title)");
+    for is_branch_merge in [false, true] {
+        let remote = Remote::start(&[ISSUES, unrelated, rekey], ISSUE);
+        let late = remote.create_clone("late");
+        late.commit_sql("UPDATE issues SET title = 'moved'");
+        let deleter = remote.upgrade_to(3);
+        let third = remote.create_clone("third");
+        let client = remote.cluster.create_client("tracker");
+        client.retire_version("main", SchemaVersion(1), true).unwrap();
+        if is_branch_merge {
+            late.create_branch("topic", None, true).unwrap();
+        }
+        late.migrate_from_remote();
+        late.commit_sql("UPDATE issues SET body = 'late'");
+        third.commit_sql("UPDATE issues SET total = total + 1");
+        deleter.commit_sql("DELETE FROM issues");
+        deleter.sync();
+        late.switch_branch("main").unwrap();
+        late.migrate_from_remote();
+        assert_fails(late.try_sync(), ErrorCode::SchemaVersion);
+        if is_branch_merge {
+            late.sync();
+            assert_fails(late.merge("topic", ConflictPolicy::Stop), ErrorCode::SchemaVersion);
+            late.merge("topic", ConflictPolicy::Choose(Side::Theirs)).unwrap();
+        }
+        for clone in [&late, &third] {
+            clone.repository.sync(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+        }
+        assert_converged(&remote, &[&late, &third, &deleter]);
+        assert_eq!(deleter.query("SELECT title, body, total FROM issues"), "old|late|2");
+    }
+}
+
+#[test]
+fn theirs_restores_a_reverted_write_whose_revert_moved_the_row() {
+    let script = "
+        b push UPDATE issues SET title = 'first'
+        b push UPDATE issues SET title = 'second', body = 'second'
+        a sync
+        a publish ALTER TABLE issues REKEY id FROM (title)
+        a push UPDATE issues SET state = 'a'
+        b revert HEAD
+        b migrate
+        b choose theirs
+        remote SELECT title, body, state FROM issues => second|text|a";
+    run_scenario(ISSUES, ISSUE, script);
 }
 
 #[test]

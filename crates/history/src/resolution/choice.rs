@@ -9,20 +9,17 @@ use std::collections::BTreeSet;
 
 use anabranch_base::encode;
 use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
-use itertools::Itertools;
 
 use super::cascades::list_cascaded_cells;
 use super::causes::CauseSearch;
+use super::permanent_moves::PermanentMoves;
 use super::sides::{Cells, SideWrite, Sides};
 use super::{ConflictedMerge, Resolution, Side};
-use crate::base_view::LineageView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{index_commits, visit_entries};
 use crate::record::BULK_BYTE_COUNT;
-use crate::{
-    AmendmentKind, CellChange, CommitKind, Conflict, ConflictKind, Result, RowDelta, add_difference,
-};
+use crate::{AmendmentKind, CommitKind, Conflict, ConflictKind, Result};
 
 /// Adds to `resolution` what makes `winner` win `conflicts`, as far as that is possible.
 pub(super) fn choose_side(
@@ -94,7 +91,9 @@ impl Choice<'_> {
                 Decision::Undo(writes) => {
                     // An update that an earlier round made must not outlive the row beneath it.
                     if !writes.iter().all(SideWrite::is_update) {
-                        resolution.writes.remove_updates(self.version, &conflict.rows);
+                        for row in &conflict.rows {
+                            resolution.writes.take_update(self.version, row);
+                        }
                     }
                     undone.extend(writes);
                 }
@@ -115,13 +114,20 @@ impl Choice<'_> {
                 undone = self.search_causes(&untraced, SearchScope::Sources)?;
             }
             if undone.is_empty() {
-                untraced.iter().try_for_each(|it| self.write_winning_rows(resolution, it))?;
+                for conflict in untraced {
+                    undone.extend(self.write_winning_rows(resolution, conflict)?);
+                }
             }
         }
         for (id, version, cells) in list_cascaded_cells(self.merge, &undone)? {
             let writes = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
-            undone
-                .extend(writes.into_iter().filter(|it| (it.stamp.id, it.version) == (id, version)));
+            undone.extend(writes.into_iter().filter(|it| match it.version == version {
+                true => it.stamp.id == id,
+                false => it.is_provisional,
+            }));
+        }
+        for write in undone.iter().filter(|write| write.is_removal()) {
+            resolution.writes.remove_provisional(write.version, &write.row);
         }
         // A write records the base underneath it, which an amendment of an older version changes.
         if undone.iter().all(|write| write.version == self.version) {
@@ -386,67 +392,25 @@ impl Choice<'_> {
         Ok(())
     }
 
-    /// Moves the winner's updates and deletes to the one row of its table that their row has become.
-    /// Returns whether that was possible.
-    fn follow_move(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<bool> {
+    /// Resolves a write conflict whose losing write cannot be undone. Returns other writes to undo.
+    fn write_winning_rows(
+        &self,
+        resolution: &mut Resolution,
+        conflict: &Conflict,
+    ) -> Result<Vec<SideWrite>> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
-        let row = &conflict.rows[0];
-        let targets = conflict.rows[1..].iter().filter(|target| target.table == row.table);
-        let Ok(target) = targets.exactly_one() else { return Ok(false) };
-        let writes = self.list_conflicting_writes(self.winner, conflict)?;
-        let is_movable = |it: &SideWrite| {
-            it.is_own && it.version == self.version && !matches!(it.delta, RowDelta::Insert(_))
+        let moves = PermanentMoves {
+            merge: self.merge,
+            sides: &self.sides,
+            merged_rows: &self.merged_rows,
+            winner: self.winner,
         };
-        let current = self.merged_rows.get_row(history.get_nodes(), target.table, &target.key)?;
-        let Some(mut chosen) =
-            current.filter(|_| !writes.is_empty() && writes.iter().all(is_movable))
-        else {
-            return Ok(false);
-        };
-        let (table, mut indexes) = (get_table(&self.merged_rows.schema, row.table)?, Vec::new());
-        for write in &writes {
-            let RowDelta::Update(cells) = &write.delta else { continue };
-            for CellChange { column, before, after } in cells {
-                let index = get_column_index(table, *column)?;
-                let is_counter = table.columns[index].merge_rule == Some(MergeRule::Sum);
-                let sum = add_difference(&chosen[index], before, after).filter(|_| is_counter);
-                chosen[index] = sum.unwrap_or_else(|| after.clone());
-                indexes.push(index);
-            }
+        if let Some(undone) = moves.follow_move(&mut resolution.writes, conflict)? {
+            return Ok(undone);
         }
-        let chosen = (!writes.iter().any(SideWrite::is_removal)).then_some(&chosen);
-        resolution.writes.set_row(history, merged, self.version, target, chosen, Some(&indexes))?;
-        writes.into_iter().for_each(|write| resolution.amend_write(write.undo, write));
-        Ok(true)
-    }
-
-    /// Returns whether the merged rows may have the winner's migrated `row` under another key, which
-    /// the lineage of a retired version would tell. Writing `row` again would then duplicate it.
-    fn may_have_untraced_move(&self, row: &RowId) -> Result<bool> {
-        let ConflictedMerge { history, merged, .. } = *self.merge;
-        let is_untraced = LineageView::new(history, merged).has_retired_lineage(row)?
-            || merged.list_irreproducible_versions().next().is_some();
-        let winning = self.merge.get_side_branch(self.winner).filter(|_| is_untraced);
-        let Some(Ok(winning)) = winning.map(|branch| branch.get_state(self.version)) else {
-            return Ok(false);
-        };
-        let [old_base, base] =
-            [winning, merged.get_state(self.version)?].map(|it| it.get_base_tree(row.table));
-        let nodes = history.get_nodes();
-        if !old_base.contains_key(nodes, &row.key)? || base.contains_key(nodes, &row.key)? {
-            return Ok(false);
-        }
-        let differences = old_base.diff(nodes, &base);
-        Ok(differences.process_results(|mut all| all.any(|it| it.before.is_none()))?)
-    }
-
-    /// Resolves a write conflict whose losing write cannot be undone.
-    fn write_winning_rows(&self, resolution: &mut Resolution, conflict: &Conflict) -> Result<()> {
-        let ConflictedMerge { history, merged, .. } = *self.merge;
         match conflict.kind {
-            ConflictKind::Cell => self.supersede_writes(resolution, conflict),
-            ConflictKind::Moved if self.follow_move(resolution, conflict)? => Ok(()),
-            ConflictKind::Existence if self.may_have_untraced_move(&conflict.rows[0])? => Ok(()),
+            ConflictKind::Cell => self.supersede_writes(resolution, conflict)?,
+            ConflictKind::Existence if moves.may_have_untraced_move(&conflict.rows[0])? => {}
             ConflictKind::Existence | ConflictKind::Moved => {
                 for row in &conflict.rows {
                     let Some(chosen) = self.merge.find_side_row(self.winner, self.version, row)?
@@ -462,9 +426,9 @@ impl Choice<'_> {
                         None,
                     )?;
                 }
-                Ok(())
             }
-            _ => Ok(()),
+            _ => {}
         }
+        Ok(Vec::new())
     }
 }

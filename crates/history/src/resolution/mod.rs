@@ -11,6 +11,7 @@ mod choice;
 mod compaction;
 mod flatten;
 mod obsolete;
+mod permanent_moves;
 mod sides;
 mod writes;
 

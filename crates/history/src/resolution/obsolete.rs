@@ -3,14 +3,16 @@
 //! One side updates a row, migrates and deletes it, while the other side deletes it. Without the
 //! migration the two deletes merge. With it, the old version has an update and a delete. It needs a
 //! row all the same, and since both sides have deleted that row, no user has to choose it.
+//!
+//! That choice is a [`crate::WriteKind::Provisional`] write, which must not outlive the deletes.
 
 use anabranch_table::{RowId, SchemaVersion};
 
-use super::sides::{Cells, Sides};
+use super::sides::{Cells, SideWrite, Sides};
 use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
 use crate::merge::index_commits;
-use crate::{Conflict, ConflictKind, Result};
+use crate::{AmendmentKind, Conflict, ConflictKind, Result};
 
 impl Resolution {
     /// Resolves those of `conflicts` whose rows every writing side has since deleted. Returns whether
@@ -37,7 +39,8 @@ impl Resolution {
                 _ => continue,
             };
             for row in rows {
-                if !is_deleted_after(merge, &sides, version, row)? {
+                let deletes = list_newer_deletes(merge, &sides, version, row)?;
+                if deletes.is_empty() {
                     continue;
                 }
                 // Where both sides have the row, it stays, because migrations may derive others from it.
@@ -60,19 +63,24 @@ impl Resolution {
                     kept.as_ref(),
                     Some(&indexes),
                 )?;
+                self.writes.mark_provisional(version, row);
+                // A concurrent retraction cannot name the provisional write, so it must conflict.
+                for delete in deletes.into_iter().filter(|it| it.undo == AmendmentKind::Retract) {
+                    self.amend_write(AmendmentKind::Confirm, delete);
+                }
             }
         }
         Ok(self.writes != previous)
     }
 }
 
-/// Returns whether a side deletes `row` after `version`, and no side that wrote it keeps it.
-fn is_deleted_after(
+/// Returns the sides' removals of `row` after `version`, or none if a side that wrote it keeps it.
+fn list_newer_deletes(
     merge: &ConflictedMerge,
     sides: &Sides,
     version: SchemaVersion,
     row: &RowId,
-) -> Result<bool> {
+) -> Result<Vec<SideWrite>> {
     let mut newest = version;
     while newest < merge.merged.get_version() {
         let next = merge.history.get_record(merge.merged, SchemaVersion(newest.0 + 1))?;
@@ -91,6 +99,7 @@ fn is_deleted_after(
                 .max_by_key(|it| (it.version, it.stamp.position)),
         );
     }
-    Ok(last_writes.iter().all(|write| write.is_removal())
-        && last_writes.iter().any(|write| write.version > version))
+    let is_removed = last_writes.iter().all(SideWrite::is_removal);
+    last_writes.retain(|write| is_removed && write.version > version);
+    Ok(last_writes)
 }

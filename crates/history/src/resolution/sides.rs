@@ -10,7 +10,7 @@ use crate::history::get_table;
 use crate::merge::{WriteReader, WriteStatus, list_amended_writes};
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{TimelineReader, WriteFilter};
-use crate::{AmendmentKind, Commit, CommitId, Entry, Origin, Result, RowDelta};
+use crate::{AmendmentKind, Commit, CommitId, Entry, Origin, Result, RowDelta, WriteKind};
 
 /// Some cells of one row.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +28,8 @@ pub(super) struct SideWrite {
     pub delta: RowDelta,
     /// Whether its statements read one of the requested cells.
     pub is_relative: bool,
+    /// See [`WriteKind::Provisional`].
+    pub is_provisional: bool,
     /// Whether the side made the write. Otherwise it amended a write that both sides have.
     pub is_own: bool,
     /// The amendment that undoes what the side did.
@@ -189,6 +191,7 @@ impl<'a> Sides<'a> {
                         stamp: write.stamp.clone(),
                         delta,
                         is_relative: write.write.relative_columns.iter().copied().any(is_requested),
+                        is_provisional: write.write.kind == WriteKind::Provisional,
                         is_own: is_own(&write.stamp),
                         undo,
                     });

@@ -28,14 +28,34 @@ impl ResolvingWrites {
         self.writes.get(&version).is_some_and(|writes| writes.contains_key(row))
     }
 
-    pub(super) fn remove_updates(&mut self, version: SchemaVersion, rows: &[RowId]) {
-        let Some(writes) = self.writes.get_mut(&version) else { return };
-        for row in rows {
-            if writes.get(row).is_some_and(|write| matches!(write.delta, RowDelta::Update(_))) {
-                writes.remove(row);
-            }
+    /// Removes and returns the write to `row`, if it is an update.
+    pub(super) fn take_update(&mut self, version: SchemaVersion, row: &RowId) -> Option<RowWrite> {
+        self.take_if(version, row, |write| matches!(write.delta, RowDelta::Update(_)))
+    }
+
+    pub(super) fn mark_provisional(&mut self, version: SchemaVersion, row: &RowId) {
+        let write = self.writes.get_mut(&version).and_then(|writes| writes.get_mut(row));
+        write.expect("the row has been set").kind = WriteKind::Provisional;
+    }
+
+    /// Removes the provisional writes that rely on a delete of `row` at `version`.
+    pub(super) fn remove_provisional(&mut self, version: SchemaVersion, row: &RowId) {
+        for older in self.writes.range(..version).map(|(older, _)| *older).collect_vec() {
+            self.take_if(older, row, |write| write.kind == WriteKind::Provisional);
         }
+    }
+
+    fn take_if(
+        &mut self,
+        version: SchemaVersion,
+        row: &RowId,
+        is_taken: impl Fn(&RowWrite) -> bool,
+    ) -> Option<RowWrite> {
+        let writes =
+            self.writes.get_mut(&version).filter(|it| it.get(row).is_some_and(&is_taken))?;
+        let write = writes.remove(row);
         self.writes.retain(|_, writes| !writes.is_empty());
+        write
     }
 
     /// Records that `row` of `version` becomes `chosen`. `conflicted` is

@@ -1,0 +1,108 @@
+//! Resolves conflicts with a change of key that cannot be undone.
+//!
+//! Its cause is at a retired version, is undeliverable, or is an earlier choice in the same merge.
+//! The winner's writes then follow the row. Writing the row back under its old key would separate it
+//! from its lineage: a concurrent delete would miss it, and a retraction could duplicate it.
+
+use anabranch_table::{MergeRule, RowId, SchemaVersion, Snapshot};
+use itertools::Itertools;
+
+use super::sides::{Cells, SideWrite, Sides};
+use super::{ConflictedMerge, ResolvingWrites, Side};
+use crate::base_view::LineageView;
+use crate::changeset::get_column_index;
+use crate::history::get_table;
+use crate::{AmendmentKind, CellChange, Conflict, ConflictKind, Result, RowDelta, add_difference};
+
+pub(super) struct PermanentMoves<'a> {
+    pub merge: &'a ConflictedMerge<'a>,
+    pub sides: &'a Sides<'a>,
+    /// The rows at the version of the conflicts.
+    pub merged_rows: &'a Snapshot,
+    pub winner: Side,
+}
+
+impl PermanentMoves<'_> {
+    /// Repeats the winner's updates and deletes on the one row of its table that their row has
+    /// become, and returns the writes to undo. Returns `None` if `conflict` names no such row, or if
+    /// the winner has replaced its row by a new one.
+    pub fn follow_move(
+        &self,
+        resolving: &mut ResolvingWrites,
+        conflict: &Conflict,
+    ) -> Result<Option<Vec<SideWrite>>> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let (version, row) = (conflict.version, conflict.rows.first());
+        let Some(row) = row.filter(|_| conflict.kind == ConflictKind::Moved) else {
+            return Ok(None);
+        };
+        let targets = conflict.rows[1..].iter().filter(|target| target.table == row.table);
+        let Ok(target) = targets.exactly_one() else { return Ok(None) };
+        let list_writes = |side, row: &RowId| {
+            let cells = Cells { row: row.clone(), columns: None };
+            self.sides.list_decisive_writes(side, version, &cells, false)
+        };
+        let mut writes = list_writes(self.winner, row)?;
+        writes.retain(|it| it.version == version && it.undo == AmendmentKind::Retract);
+        if writes.last().is_some_and(|write| matches!(write.delta, RowDelta::Insert(_))) {
+            return Ok(None);
+        }
+        if writes.iter().any(SideWrite::is_removal) {
+            resolving.set_row(history, merged, version, target, None, None)?;
+            return Ok(Some(writes));
+        }
+        if writes.is_empty() && !resolving.contains(version, row) {
+            return Ok(Some(writes));
+        }
+        let current = self.merged_rows.get_row(history.get_nodes(), target.table, &target.key)?;
+        let Some(mut chosen) = current else {
+            // The updates follow in the next round, once the row is back.
+            return list_writes(self.winner.to_opposite(), target).map(Some);
+        };
+        let earlier = resolving.take_update(version, row).map(|write| write.delta);
+        let (table, mut indexes) = (get_table(&self.merged_rows.schema, row.table)?, Vec::new());
+        for delta in writes.iter().map(|write| &write.delta).chain(&earlier) {
+            let RowDelta::Update(cells) = delta else { continue };
+            for CellChange { column, before, after } in cells {
+                let index = get_column_index(table, *column)?;
+                let is_counter = table.columns[index].merge_rule == Some(MergeRule::Sum);
+                let sum = add_difference(&chosen[index], before, after).filter(|_| is_counter);
+                chosen[index] = sum.unwrap_or_else(|| after.clone());
+                indexes.push(index);
+            }
+        }
+        if !indexes.is_empty() {
+            resolving.set_row(history, merged, version, target, Some(&chosen), Some(&indexes))?;
+        }
+        Ok(Some(writes))
+    }
+
+    /// Returns whether the merged rows may have the winner's migrated `row` under another key, which
+    /// the lineage of a retired version would tell. Writing `row` again would then duplicate it.
+    pub fn may_have_untraced_move(&self, row: &RowId) -> Result<bool> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let (version, lineage) =
+            (self.merged_rows.schema.version, LineageView::new(history, merged));
+        // The log has no relocation for an undeliverable write. Only a merge that holds the older
+        // version finds that move.
+        for previous in 1..version.0 {
+            if lineage.is_traced(SchemaVersion(previous + 1), row)? {
+                merged.require_held_unless_retired(SchemaVersion(previous))?;
+            }
+        }
+        let is_untraced = lineage.has_retired_lineage(row)?
+            || merged.list_irreproducible_versions().next().is_some();
+        let winning = self.merge.get_side_branch(self.winner).filter(|_| is_untraced);
+        let Some(Ok(winning)) = winning.map(|branch| branch.get_state(version)) else {
+            return Ok(false);
+        };
+        let [old_base, base] =
+            [winning, merged.get_state(version)?].map(|it| it.get_base_tree(row.table));
+        let nodes = history.get_nodes();
+        if !old_base.contains_key(nodes, &row.key)? || base.contains_key(nodes, &row.key)? {
+            return Ok(false);
+        }
+        let differences = old_base.diff(nodes, &base);
+        Ok(differences.process_results(|mut all| all.any(|it| it.before.is_none()))?)
+    }
+}

@@ -4,12 +4,12 @@
 //! to that record and repeats the merge, and the clone moves once the merge succeeds.
 
 mod attempt;
-mod partial_resolutions;
 mod report;
 mod resolve;
-mod source_log;
+mod stages;
 mod statements;
 mod stop;
+mod widening;
 
 use anabranch_base::ErrorCode;
 pub use anabranch_history::Side;
@@ -20,12 +20,13 @@ use anabranch_history::{
 use anabranch_store::ChunkHash;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::attempt::widen_branch;
-use self::attempt::{Attempt, STAGE_COUNT};
+use self::attempt::Attempt;
 pub use self::report::{ConflictReport, NamedRow};
 pub(crate) use self::report::{name_key, name_row};
 pub use self::resolve::ResolveReport;
+use self::stages::STAGE_COUNT;
 use self::stop::{Signature, Stop, StoppedMerge};
+pub(crate) use self::widening::widen_branch;
 use crate::storage::{BranchState, Update};
 use crate::upgrade::{finish_merge, list_work_versions};
 use crate::{Error, Repository, Result};

@@ -10,7 +10,7 @@ use anabranch_table::{RowId, SchemaVersion};
 use anabranch_tree::{Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
-use super::attempt::STAGE_COUNT;
+use super::stages::STAGE_COUNT;
 use super::{ConflictReport, MergeSource, Side};
 use crate::Result;
 use crate::storage::{BranchState, Update, Workspace};

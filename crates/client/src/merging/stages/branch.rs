@@ -1,0 +1,112 @@
+//! The first stage of a branch merge.
+
+use std::collections::HashSet;
+
+use anabranch_history::{Branch, CommitKind, Parent, Side};
+use anabranch_protocol::DEFAULT_BRANCH;
+use anabranch_table::SchemaVersion;
+use anabranch_tree::{Direction, Tree};
+
+use super::source_log::SourceLog;
+use super::{OrStop, Stage, StageMerger, StageResult};
+use crate::storage::{BranchState, Update, Workspace};
+use crate::sync::{
+    Downloader, MissingHistory, find_tips, list_pending_commits, require_common_chain,
+};
+use crate::upgrade::require_deliverable_source;
+use crate::{Result, VersionError};
+
+/// Merges the commits of the branch `name` into the current branch of `new`.
+pub(super) fn merge_branch(
+    merger: &StageMerger,
+    new: &mut Workspace,
+    name: &str,
+    source_state: &BranchState,
+) -> Result<OrStop<StageResult>> {
+    let old: &Workspace = merger.update;
+    let (history, head) = (old.get_history(), old.get_head());
+    let source: Branch = history.get_nodes().get_object(&source_state.head)?;
+    require_common_chain(head, source.get_chain(), name)?;
+    if source.get_version() > head.get_version() {
+        let (local, source_version) = (head.get_version(), source.get_version());
+        return Err(VersionError::OlderThanSource {
+            local,
+            source_name: name.to_owned(),
+            source_version,
+        }
+        .into());
+    }
+    let extend_log = |branch: &Branch, index| {
+        let remote = merger.update.repository.connect_to_origin(&old.state, source_state)?;
+        let options = merger.update.repository.get_options();
+        let downloader = Downloader { stores: &old.stores, options, remote: &remote };
+        downloader.extend_log(history, branch, index, &source_state.pins)
+    };
+    let nodes = history.get_nodes();
+    let mut log = SourceLog { nodes, branch: source, extend_log: &extend_log };
+    let index = log.find_merge_base(head)?;
+    let pending = log.read_log(|log| list_pending_commits(nodes, log, source_state, index))?;
+    let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+    require_deliverable_source(old, source_state, &commits)?;
+    let source = log.branch;
+    let stage = Stage {
+        index: 0,
+        start: head,
+        start_parents: old.state.branch.list_parents(),
+        commits: &commits,
+        upgrades: &[],
+        incoming: (Side::Theirs, &source),
+        // Most clones have the rows of the default branch, local or remote.
+        keeps_incoming_keys: name.rsplit('/').next() == Some(DEFAULT_BRANCH),
+        refusals: &[],
+        kind: CommitKind::Regular,
+        message: format!("Merge {name}"),
+        needs_commit: index < head.get_tip().index,
+    };
+    let result = match merger.merge_stage(&stage)? {
+        Ok(result) if !result.commits.is_empty() => result,
+        Err(mut stop) if stop.get_version() < source.get_oldest_held_version() => {
+            stop.incoming_branch =
+                load_older_version(merger.update, &source, source_state, stop.get_version())?;
+            return Ok(Err(stop));
+        }
+        other => return Ok(other),
+    };
+    let parents: HashSet<_> =
+        result.commits.iter().flat_map(|c| &c.parents).map(Parent::get_id).collect();
+    new.state.branch.tips.retain(|tip| !parents.contains(&tip.get_id()));
+    new.state.branch.tips.extend(find_tips(&result.commits));
+    if result.commits.iter().any(|commit| !commit.list_trees().is_empty()) {
+        // A pin must be complete in the shared store, which the trees of own commits are not.
+        let (mut pins, indexes) =
+            (source_state.pins.clone(), index + 1..=source_state.published.index);
+        for entry in source.read_entries(history.get_nodes(), indexes, Direction::Forward)? {
+            pins.extend(entry?.list_trees().iter().filter_map(Tree::root_hash));
+        }
+        new.add_pins(pins)?;
+    }
+    new.set_head(result.branch.clone());
+    Ok(Ok(result))
+}
+
+/// Returns `branch`, which `state` describes, with the rows of the older `version`.
+fn load_older_version(
+    update: &Update,
+    branch: &Branch,
+    state: &BranchState,
+    version: SchemaVersion,
+) -> Result<Branch> {
+    let mirrors = update.repository.open_origin_mirrors(&update.stores, &update.state, state)?;
+    let pending =
+        list_pending_commits(update.stores.get_nodes(), branch, state, state.published.index)?;
+    let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+    let mut missing = MissingHistory { oldest_version: Some(version), first_index: None };
+    loop {
+        let start = mirrors.load_state(state.published, state.published_version, missing)?.branch;
+        let newest = branch.get_version();
+        match update.repository.merge_selection(update, &start, branch, &commits, newest) {
+            Ok((merged, _)) => return Ok(merged),
+            Err(error) => missing.add(error)?,
+        }
+    }
+}

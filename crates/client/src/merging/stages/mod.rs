@@ -1,0 +1,220 @@
+//! The three stages of a merge: the commits, the changes carried through migrations, and the other
+//! uncommitted changes. Each stage has its own resolution, so resolving a conflict of uncommitted
+//! changes commits nothing.
+
+mod branch;
+mod partial_resolutions;
+mod remote;
+mod source_log;
+mod uncommitted;
+
+use anabranch_history::{
+    Branch, Commit, CommitContent, CommitKind, Conflict, LogTimeline, MergeOutcome, MergeRequest,
+    Parent, Resolution, SeparationOptions, Upgrade,
+};
+
+use self::branch::merge_branch;
+use self::partial_resolutions::{append_separating_commits, insert_partial_resolutions};
+use self::remote::merge_into_mirror;
+use self::uncommitted::merge_uncommitted;
+use super::stop::{Signature, Stop};
+use super::{MergeReport, MergeSource, Side};
+use crate::Result;
+use crate::storage::{Update, Workspace};
+use crate::sync::{count_batch_commits, find_tips};
+use crate::uncommitted::drop_retracted_commits;
+use crate::upgrade::list_deliverable_commits;
+
+pub(super) const STAGE_COUNT: usize = 3;
+
+/// The commits of one stage, and the branch that they are merged into.
+struct Stage<'a> {
+    index: usize,
+    start: &'a Branch,
+    /// The parents of a commit that descends from all of `start`.
+    start_parents: Vec<Parent>,
+    commits: &'a [Commit],
+    upgrades: &'a [Upgrade],
+    /// The side that `commits` belong to, and its branch.
+    incoming: (Side, &'a Branch),
+    /// Whether the rows of that side keep their content keys in a collision.
+    keeps_incoming_keys: bool,
+    /// Conflicts that only the remote can find.
+    refusals: &'a [Conflict],
+    /// The kind and the message of the commit that holds the stage's resolution.
+    kind: CommitKind,
+    message: String,
+    /// Whether that commit is made even without a resolution.
+    needs_commit: bool,
+}
+
+/// A merged stage.
+struct StageResult {
+    branch: Branch,
+    /// The commits that `start` lacked, and then those that the stage made.
+    commits: Vec<Commit>,
+    /// The number of users' commits that `start` lacked.
+    merged_commit_count: u64,
+    own_commit: Option<Commit>,
+}
+
+type OrStop<T> = std::result::Result<T, Box<Stop>>;
+
+/// Merges the stages with fixed resolutions, without changing the workspace.
+pub(super) struct StageMerger<'a> {
+    pub update: &'a Update,
+    pub resolutions: &'a [Resolution; STAGE_COUNT],
+    pub signature: &'a Signature,
+    pub lists_all_conflicts: bool,
+}
+
+impl StageMerger<'_> {
+    /// Returns the workspace with `source` merged.
+    pub fn merge_stages(&self, source: &MergeSource) -> Result<OrStop<(Workspace, MergeReport)>> {
+        let old: &Workspace = self.update;
+        let mut new = old.clone();
+        let committed = match source {
+            MergeSource::Remote { mirror, refusals } => {
+                merge_into_mirror(self, &mut new, *mirror, refusals)?
+            }
+            MergeSource::Branch { name, state } => merge_branch(self, &mut new, name, state)?,
+        };
+        let committed = match committed {
+            Ok(committed) => committed,
+            Err(stop) => return Ok(Err(stop)),
+        };
+        let report = MergeReport {
+            merged_commit_count: committed.merged_commit_count,
+            resolved_conflict_count: 0,
+            commit: committed.own_commit.as_ref().map(Commit::id),
+        };
+        let result = merge_uncommitted(self, &mut new)?;
+        if result.is_ok() {
+            drop_retracted_commits(&mut new)?;
+        }
+        Ok(result.map(|()| (new, report)))
+    }
+
+    /// Adds to `commits` their descendant that holds the resolution of `stage`, and returns it.
+    fn add_own_commit(&self, stage: &Stage, commits: &mut Vec<Commit>) -> Result<Commit> {
+        let head = self.update.get_head();
+        let header = self.signature.describe_commit(head, stage.kind, &stage.message);
+        let mut content = self.resolutions[stage.index].to_commit_content(header);
+        self.update.get_history().compact_amendments(head, &mut content.amendments)?;
+        // A resolution below the clone's unpublished migrations must be pushable before them.
+        let written = content.list_affected_changesets().map(|changeset| changeset.version);
+        let versions = commits.iter().map(Commit::get_required_version).chain(written);
+        let schema_version = versions.fold(stage.start.get_version(), Ord::max);
+        let mut content = CommitContent {
+            parents: [stage.start_parents.clone(), find_tips(commits)].concat(),
+            schema_version,
+            chain_hash: head.get_version_info(schema_version).unwrap_or_default().chain_hash,
+            ..content
+        };
+        if stage.kind == CommitKind::Regular {
+            let history = self.update.get_history();
+            insert_partial_resolutions(history, head, commits, &mut content, &stage.start_parents)?;
+        }
+        Ok(commits.push_mut(Commit::new(content)).clone())
+    }
+
+    fn affects_content_keys(&self, resolution: &Resolution) -> Result<bool> {
+        for changeset in
+            resolution.to_commit_content(CommitContent::default()).list_affected_changesets()
+        {
+            let schema =
+                self.update.get_history().get_schema(self.update.get_head(), changeset.version)?;
+            let mut tables = changeset.tables.iter().filter_map(|(id, _)| schema.get_table(*id));
+            if tables.any(|table| table.content_key.is_some()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn merge_stage(&self, stage: &Stage) -> Result<OrStop<StageResult>> {
+        let history = self.update.get_history();
+        let timeline = LogTimeline::default();
+        let mut commits = list_deliverable_commits(
+            self.update,
+            stage.start,
+            &timeline,
+            stage.commits,
+            stage.incoming.0 == Side::Theirs,
+        )?;
+        let merged_commit_count = commits.iter().filter(|it| it.is_visible()).count() as u64;
+        let resolution = &self.resolutions[stage.index];
+        let has_input = !commits.is_empty() || !stage.upgrades.is_empty();
+        let needs_commit = has_input && (stage.needs_commit || !resolution.is_empty());
+        let separation = SeparationOptions {
+            branch_parents: stage.start_parents.clone(),
+            kind: stage.kind,
+            keeps_incoming_keys: stage.keeps_incoming_keys,
+            max_collision_count: usize::MAX,
+        };
+        let merge_commits = |commits: &[Commit]| {
+            let request = MergeRequest {
+                commits,
+                upgrades: stage.upgrades,
+                time: self.update.repository.get_time(),
+                separation: Some(&separation),
+                checks_late_commits: true,
+                keeps_conflicted_rows: true,
+                lists_all_conflicts: self.lists_all_conflicts,
+                ..MergeRequest::default()
+            };
+            history.merge_and_separate(stage.start, &timeline, request)
+        };
+        // Separating commits precede the stage's own commit, which can amend them. That takes
+        // another merge, so it is done only if there can be any.
+        let mut separates_first = self.affects_content_keys(resolution)?;
+        let mut separating_ids = Vec::new();
+        let (outcome, own_commit) = loop {
+            if separates_first {
+                let (head, added) = (self.update.get_head(), merge_commits(&commits)?.1);
+                let parents = &stage.start_parents;
+                separating_ids =
+                    append_separating_commits(history, head, &mut commits, &added, parents)?;
+            }
+            let mut extended = commits.clone();
+            let own_commit =
+                needs_commit.then(|| self.add_own_commit(stage, &mut extended)).transpose()?;
+            let (outcome, added) = merge_commits(&extended)?;
+            let is_one_batch = || count_batch_commits(&commits) == commits.len();
+            if added.is_empty() || separates_first || (!needs_commit && is_one_batch()) {
+                separating_ids.extend(added.iter().map(Commit::id));
+                commits = [extended, added].concat();
+                break (outcome, own_commit);
+            }
+            separates_first = true;
+        };
+        let (branch, mut conflicts) = match outcome {
+            MergeOutcome::Merged(merged) => (Some(merged.branch), Vec::new()),
+            MergeOutcome::Unchanged => (None, Vec::new()),
+            MergeOutcome::Conflicted(conflicted) => (conflicted.branch, conflicted.conflicts),
+        };
+        let branch = branch.unwrap_or_else(|| stage.start.clone());
+        if conflicts.is_empty() && !commits.is_empty() {
+            let is_open =
+                |it: &&Conflict| !it.rows.iter().any(|row| resolution.contains(it.version, row));
+            conflicts.extend(stage.refusals.iter().filter(is_open).cloned());
+        }
+        if conflicts.is_empty() {
+            return Ok(Ok(StageResult { branch, commits, merged_commit_count, own_commit }));
+        }
+        let resolving_commit = own_commit.as_ref().map(Commit::id);
+        Ok(Err(Box::new(Stop {
+            stage: stage.index,
+            conflicts,
+            start: stage.start.clone(),
+            timeline,
+            separating_commits: separating_ids,
+            commits,
+            upgrades: stage.upgrades.to_vec(),
+            resolving_commit,
+            conflicted: branch,
+            incoming_side: stage.incoming.0,
+            incoming_branch: stage.incoming.1.clone(),
+        })))
+    }
+}

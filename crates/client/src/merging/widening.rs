@@ -1,0 +1,44 @@
+//! Fetches the older versions and entries that a merge turns out to need.
+
+use anabranch_history::Branch;
+
+use super::{MergeSource, Merging};
+use crate::storage::Update;
+use crate::sync::{Mirrors, MissingHistory};
+use crate::{ConflictPolicy, Result};
+
+/// Makes the branch that a merge with `source` starts from hold what `missing` lists.
+pub(super) fn widen_merge_target(
+    update: &mut Update,
+    source: &mut MergeSource,
+    missing: MissingHistory,
+) -> Result<()> {
+    let MergeSource::Remote { mirror, .. } = source else { return widen_branch(update, missing) };
+    let target: Branch = update.stores.get_nodes().get_object(mirror)?;
+    let missing = add_held_versions(missing, &target);
+    *mirror =
+        open_mirrors(update)?.load_state(target.get_tip(), target.get_version(), missing)?.hash;
+    Ok(())
+}
+
+/// Rebuilds the current branch so that it holds what `missing` lists. Its rows do not change.
+pub(crate) fn widen_branch(update: &mut Update, missing: MissingHistory) -> Result<()> {
+    let (state, missing) = (&update.state.branch, add_held_versions(missing, update.get_head()));
+    let mirror =
+        open_mirrors(update)?.load_state(state.published, state.published_version, missing)?;
+    let stopped_merge = update.state.stopped_merge.clone();
+    let source = MergeSource::Remote { mirror: mirror.hash, refusals: Vec::new() };
+    Merging::new(update, source).run(ConflictPolicy::Stop)?;
+    update.state.stopped_merge = stopped_merge;
+    Ok(())
+}
+
+fn open_mirrors(update: &Update) -> Result<Mirrors> {
+    update.repository.open_origin_mirrors(&update.stores, &update.state, &update.state.branch)
+}
+
+fn add_held_versions(missing: MissingHistory, branch: &Branch) -> MissingHistory {
+    let oldest_version =
+        missing.oldest_version.into_iter().fold(branch.get_oldest_held_version(), Ord::min);
+    MissingHistory { oldest_version: Some(oldest_version), ..missing }
+}

@@ -39,4 +39,4 @@ records such keys after each statement, and its edits are carried with those row
 between the statements was rejected: a loop over 10,000 rows would make 10,000 commits.
 
 `INSERT OR REPLACE` stays an update. Programs use it to save a row that they have read, and two clones that each saved
-6 over 5 would get 12 from two inserts, not 7. A claim is one commit, so it too records only the net change.
+6 over 5 would get 12 from two inserts, not 7.

@@ -44,12 +44,12 @@ pub(crate) fn compute_cell_digest(value: &Value) -> [u8; 16] {
 }
 
 impl ClaimGuard {
-    /// Returns the guard of `claim`, which was written on `branch` by a transaction that read
-    /// `read_set` and matched the rows of `matches`. Local tables are not guarded.
+    /// Returns the guard of a claim whose `commits` were written on `branch` by a transaction
+    /// that read `read_set` and matched the rows of `matches`. Local tables are not guarded.
     pub fn new(
         history: &History,
         branch: &Branch,
-        claim: &Commit,
+        commits: &[Commit],
         matches: &ReadLog,
         read_set: ReadSet,
     ) -> Result<Self> {
@@ -61,7 +61,8 @@ impl ClaimGuard {
             !matches!(write.delta, RowDelta::Insert(_))
                 || content_key.is_none_or(|it| it.on_duplicate != DuplicateRule::Keep)
         };
-        let written_rows = list_row_writes(claim).filter(is_exclusive).map(|(row, _)| row);
+        let written_rows =
+            commits.iter().flat_map(list_row_writes).filter(is_exclusive).map(|(row, _)| row);
         for row in matches.list_rows().chain(written_rows) {
             let (table, read) = (get_table(&schema, row.table)?, matches.get_read_columns(&row));
             // A merge rule declares that others write the column without taking the row.
@@ -85,8 +86,8 @@ impl ClaimGuard {
             }
         }
         guard.rows.retain(|row, _| schema.get_table(row.table).is_some_and(|it| !it.is_local));
-        guard.has_matched_rows =
-            !claim.changesets.is_empty() || guard.rows.values().any(|it| it.is_matched);
+        guard.has_matched_rows = commits.iter().any(|it| !it.changesets.is_empty())
+            || guard.rows.values().any(|it| it.is_matched);
         for (row, row_guard) in &mut guard.rows {
             let Some(base_row) = history.get_base_row(branch, version, row)? else { continue };
             let (table, cells) =

@@ -199,8 +199,6 @@ impl OpenTransaction {
         // those that the transaction read.
         self.is_serializable = true;
         self.savepoints.clear();
-        // A claim is one commit, so it can record only its net change.
-        self.counter_resets = CounterResets::default();
         self.lock()?;
         self.require_claimable()?;
         let read_set = self.rows.read_set.take().ok_or(Error::ReadOnlyTransaction)?;

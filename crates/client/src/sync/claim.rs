@@ -20,10 +20,19 @@ use crate::{Error, Result, SyncReport};
 /// A claim whose outcome is unknown.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Claim {
+    /// The deletes of rows that the claim inserts again. They are accepted only with `commit`.
+    carried: Vec<Commit>,
     pub commit: Commit,
     pub guard: ClaimGuard,
     /// The local tables before and after the claim's statements.
     local_tables: [LocalTables; 2],
+}
+
+impl Claim {
+    /// Returns the commits to send, oldest first.
+    pub fn list_commits(&self) -> impl Iterator<Item = &Commit> {
+        self.carried.iter().chain([&self.commit])
+    }
 }
 
 impl Record for Claim {
@@ -32,7 +41,12 @@ impl Record for Claim {
 
     fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
         let (commit, local_tables) = decode(Self::NAME, body)?;
-        Ok(Self { guard: ClaimGuard::from_guarded_columns(&commit), commit, local_tables })
+        Ok(Self {
+            guard: ClaimGuard::from_guarded_columns(&commit),
+            carried: Vec::new(),
+            commit,
+            local_tables,
+        })
     }
 }
 
@@ -78,7 +92,9 @@ impl Update {
         let content =
             self.repository.describe_commit(edited.get_head(), CommitKind::Claim, message);
         let commit = edited.create_commit(content)?;
-        if !commit.list_trees().is_empty() {
+        let carried = edited.get_working_set().get_carried_commits().to_vec();
+        let commits = [&carried, std::slice::from_ref(&commit)].concat();
+        if commits.iter().any(|commit| !commit.list_trees().is_empty()) {
             let message = format!(
                 "a claim changes at most {} rows of a table",
                 anabranch_history::BULK_ROW_COUNT
@@ -86,8 +102,9 @@ impl Update {
             return Err(Error::refuse(ErrorCode::Limit, message));
         }
         let guard =
-            ClaimGuard::new(self.get_history(), self.get_head(), &commit, matches, read_set)?;
+            ClaimGuard::new(self.get_history(), self.get_head(), &commits, matches, read_set)?;
         let claim = Claim {
+            carried,
             commit,
             guard,
             local_tables: [self.get_local_tables(), edited.get_local_tables()],

@@ -178,7 +178,10 @@ impl Exchange<'_> {
         claim: Option<&Claim>,
         pull: Option<PullRequest>,
     ) -> Result<SyncReply> {
-        let commits = batch.iter().map(|pending| &pending.commit).chain(claim.map(|it| &it.commit));
+        let commits = batch
+            .iter()
+            .map(|pending| &pending.commit)
+            .chain(claim.into_iter().flat_map(Claim::list_commits));
         let commits: Vec<Commit> = commits.cloned().collect();
         let progress = &mut self.update.state.branch.progress;
         let earlier_progress = progress.clone();

@@ -1,9 +1,11 @@
 //! Uncommitted changes keep their meaning through migrations, pulls and resets.
 
+use anabranch_client::{Error, MigrationSource, ResultSet, ScriptOptions};
 use itertools::iproduct;
 
 use crate::crashes::checker::map_in_parallel;
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::support::{Remote, TestClone, assert_converged};
 
 const SCHEMA: &str = "
     CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, title TEXT, n INTEGER DEFAULT 0 MERGE SUM, top INTEGER MERGE MAX);
@@ -181,4 +183,96 @@ fn increment_conflicts_with_a_reinsert_in_the_transaction_of_its_delete() {
         );
         run_scenario_with_migrations(SCHEMA, ROWS, &script);
     });
+}
+
+#[test]
+fn cancelled_write_stays_cancelled_after_a_reset_a_revert_or_an_abort() {
+    let cases = [
+        ("a commit\n a reset HEAD~1\n a commit\n a publish", "one|1"),
+        ("a commit\n a revert HEAD\n a publish", "one|0"),
+        ("a commit\n a revert HEAD\n a revert HEAD\n a publish", "one|1"),
+        ("a abort\n a commit", "one|1"),
+    ];
+    map_in_parallel(&cases, |(commands, rows)| {
+        let script = format!(
+            "a edit UPDATE t SET n = n + 1; INSERT INTO t (id, name) VALUES ('2', 'two')
+             a apply {REKEY}
+             a edit DELETE FROM t WHERE name = 'two'
+             {commands}
+             a sync
+             fresh SELECT name, n FROM t => {rows}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    });
+}
+
+#[test]
+fn bulk_write_can_be_hidden_and_partly_cancelled() {
+    let insert = "INSERT INTO t (id, name) WITH RECURSIVE series (n) AS \
+        (SELECT 2 UNION ALL SELECT n + 1 FROM series WHERE n < 10005) SELECT 'k' || n, 'k' || n FROM series";
+    let hidden = format!(
+        "a edit {insert}
+         b push {insert}
+         a pull
+         b revert HEAD
+         b sync
+         a commit
+         a sync
+         fresh SELECT count(*) FROM t => 10005"
+    );
+    let cancelled = format!(
+        "a edit {insert}
+         c publish {REKEY}
+         a migrate
+         a push DELETE FROM t WHERE name = 'k2'
+         b commit INSERT INTO t (id, name) VALUES ('k2', 'other')
+         b migrate
+         b sync
+         fresh SELECT count(*), sum(name = 'other') FROM t => 10005|1"
+    );
+    map_in_parallel(&[hidden, cancelled], |script| run_scenario(SCHEMA, ROWS, script));
+}
+
+#[test]
+fn uncommitted_rows_must_meet_a_new_constraint() {
+    let remote = Remote::start(&[SCHEMA, "CREATE UNIQUE INDEX by_name ON t (name)"], ROWS);
+    let clone = remote.create_clone("clone");
+    clone.run_sql("INSERT INTO t (id, name) VALUES ('2', 'one')");
+    let error = clone.migrate(MigrationSource::Files(&clone.migrations), None).unwrap_err();
+    assert!(error.to_string().contains("UNIQUE"), "{error}");
+
+    clone.run_sql("UPDATE t SET name = 'two' WHERE id = '2'");
+    clone.migrate_to(2);
+    clone.collect_garbage(false).unwrap();
+    assert_eq!(clone.query("SELECT id FROM t WHERE name = 'two'"), "2");
+    clone.verify().unwrap();
+}
+
+#[test]
+fn reinsert_in_a_claim_is_no_decrement() {
+    for (children_sql, child_count) in [("", 0), ("INSERT INTO children VALUES ('new', '1')", 1)] {
+        let remote = Remote::start(&[SCHEMA], ROWS);
+        let [reverter, winner, loser] =
+            ["reverter", "winner", "loser"].map(|name| remote.create_clone(name));
+        let increment = reverter.commit_sql("UPDATE t SET n = n + 1");
+        assert_converged(&remote, &[&reverter, &winner, &loser]);
+        let run_claim = |clone: &TestClone| {
+            let options = ScriptOptions {
+                commit_message: Some("Reset"),
+                is_claim: true,
+                expected_row_count: None,
+            };
+            let sql = format!("DELETE FROM t WHERE id = '1'; {ROWS}; {children_sql}");
+            clone.connect_sql()?.execute_script(&sql, options, &mut ResultSet::default()).map(drop)
+        };
+        run_claim(&winner).unwrap();
+        assert_eq!(winner.count_unpushed(), 0);
+        assert!(matches!(run_claim(&loser), Err(Error::ClaimLost(_))));
+        assert_eq!(loser.query("SELECT n, dirty FROM t, anabranch_status"), "1|false");
+
+        reverter.revert(&increment.to_string()).unwrap().unwrap();
+        assert_converged(&remote, &[&reverter, &winner, &loser]);
+        let rows = loser.query("SELECT n, (SELECT count(*) FROM children) FROM t");
+        assert_eq!(rows, format!("0|{child_count}"));
+    }
 }

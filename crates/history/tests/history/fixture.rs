@@ -100,8 +100,13 @@ impl Database {
     pub fn create_claim(&self, sql: &str) -> Push {
         let (commit, Transaction { reads, read_set, .. }) =
             self.create_commit(sql, CommitKind::Claim);
-        let guard =
-            ClaimGuard::new(&self.history, &self.branch, &commit, &reads, read_set.unwrap());
+        let guard = ClaimGuard::new(
+            &self.history,
+            &self.branch,
+            std::slice::from_ref(&commit),
+            &reads,
+            read_set.unwrap(),
+        );
         Push { commits: vec![commit], claim_guard: Some(guard.unwrap()), ..Push::default() }
     }
 

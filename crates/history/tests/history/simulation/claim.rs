@@ -74,8 +74,13 @@ impl Claim {
             let columns = columns.filter(|column| !table.key.contains(column)).collect();
             matched_rows.insert(checker.get_row_name(version, &row), columns);
         }
-        let guard =
-            ClaimGuard::new(&checker.history, branch, commit, reads, read_set.clone().unwrap());
+        let guard = ClaimGuard::new(
+            &checker.history,
+            branch,
+            std::slice::from_ref(commit),
+            reads,
+            read_set.clone().unwrap(),
+        );
         Self { guard: guard.unwrap(), number, version, matched_rows, executions }
     }
 

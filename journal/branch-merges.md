@@ -40,7 +40,7 @@ all of those are earlier copies. That made each batch of a push, and each repeat
 Each merge still reads the branch's own commits since the fork, about 350 bytes for each earlier merge in that test.
 
 Pushing a branch first creates it at the fork, which rewinds the write index. Removing records one batch at a time
-rewrites most leaves for each batch. When more than a sixteenth of the log goes, the remaining records are copied
+rewrites most leaves for each batch. When more than a sixteenth of a partition goes, the remaining records are copied
 instead. That was not measured apart either.
 
 ## Results
@@ -50,15 +50,43 @@ the [throttle](node-memory.md), gave these CPU seconds for 30,000, 120,000 and 4
 merge, 12, 89 and 450 for the push on the nodes, and 2.7, 12 and 58 for merging back. The load average was 60 to 180 on
 32 cores during both series. Two connections sent the syncs, so there were 206,000 entries for 240,000 syncs.
 
-The nodes' CPU time for each pushed commit is not flat: 0.52, 0.67 and 0.85 ms for the three sizes. The counts of records
-and bytes in the tests are. A profile of the largest push has no function of the merge above 1%; the time goes to comparing,
-compressing and hashing tree nodes. The likely cause is that the trees and the index, whose keys are random, grow during the
-push, so that a batch rewrites more leaves. That was not confirmed.
+## Partitions of the write index
 
-With every commit writing one row, a merge of 16,000 commits took 2.5 to 3.8 times the CPU time of 4,000. That held with a
-bulk commit to the same table, with a rekey and a late commit, and with a conflict resolved for either side.
+The nodes' CPU time for each pushed commit was not flat: 0.52, 0.67 and 0.85 ms for the three sizes. A profile has no
+function of the merge above 1%; the time goes to comparing, compressing and hashing tree nodes. These are the microseconds
+for each commit by thread, from one run each with a load average above 300:
+
+| Commits | Creating the branch, preparing pushes, background work | Replay on followers | Checkpoints | Raft | Pipeline |
+|---|---|---|---|---|---|
+| 30,000 | 265 | 126 | 56 | 58 | 32 |
+| 120,000 | 272 | 136 | 74 | 60 | 37 |
+
+Checkpoints grew most. The write index was one tree with random keys, so each checkpoint rewrote most of its leaves. That
+is quadratic until the tree has more leaves than a checkpoint has records. Only the last option was built.
+
+| Option | Result |
+|---|---|
+| Longer intervals between checkpoints | Memory grows with the push instead |
+| Trees of a fixed size, by position, never merged | A lookup from position 0 reads thousands of trees after a year |
+| Merges of ever larger trees | A checkpoint eventually waits for a copy of the whole index |
+| **Trees of 131,072 records, merged at 8 and at 64 times that** | A full partition's records are copied at most twice more |
+
+A lookup skips the partitions before its first position, and those that hold only copies that it has seen. Creating a
+branch keeps the partitions before the fork and drops those after it unread. A test with partitions of 256 records
+counts the bytes that checkpoints write for the index:
+
+| Commits | One tree | Partitions |
+|---|---|---|
+| About 400 | 815,081 | 261,723 |
+| 1,600 | 6,377,142 | 1,290,032 |
+
+The cost is that settling a commit in doubt, which looks back to position 0, reads one tree for each 8 million records
+and up to 15 smaller ones.
 
 ## What remains
+
+The tables also grow during a push, so a batch rewrites more of their leaves, up to one for each written row and index.
+That part was not measured apart.
 
 A clone needs about 8 kB for each commit of one merge. After a late commit, lookups at older versions do not skip copies, so
 a repeated merge on a clone reads the earlier copies again.

@@ -59,4 +59,6 @@ pub use push::{BatchOutcome, Push, Verdict};
 pub use record::BULK_ROW_COUNT;
 pub use resolution::{ConflictedMerge, Resolution, ResolvingWrites, Side};
 pub use stamp::Ancestors;
-pub use timeline::{LogTimeline, Lookup, RecordVisitor, StoredWriteIndex, Timeline, WriteIndex};
+pub use timeline::{
+    IndexPartition, LogTimeline, Lookup, RecordVisitor, StoredWriteIndex, Timeline, WriteIndex,
+};

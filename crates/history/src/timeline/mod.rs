@@ -7,6 +7,7 @@
 mod copies;
 mod layer;
 mod log_timeline;
+mod partition;
 mod reader;
 mod records;
 mod write_index;
@@ -15,6 +16,7 @@ pub(crate) use copies::{Excerpt, SkippedCopies};
 use layer::scan_layers;
 pub(crate) use layer::{Layer, RecordBlock};
 pub use log_timeline::LogTimeline;
+pub use partition::IndexPartition;
 pub(crate) use reader::{TimelineReader, WriteFilter};
 pub(crate) use records::{list_commit_records, list_effect_records, list_entry_records};
 pub use write_index::{StoredWriteIndex, WriteIndex};

@@ -1,18 +1,18 @@
 //! The remote's persistent timeline.
 //!
-//! New records collect in memory, in hashed layers of growing size, and reach the tree in
+//! New records collect in memory, in hashed layers of growing size, and reach a tree in
 //! one batch for each checkpoint. Adding an entry therefore writes no tree node.
 
-use std::ops::Bound;
 use std::sync::Arc;
 
-use anabranch_base::Record;
-use anabranch_tree::{Direction, Edit, NodeStore, Tree, TreeBuilder, VisitTrees, persist_trees};
+use anabranch_base::{DecodeError, Record, decode};
+use anabranch_tree::{Direction, Edit, NodeStore, Tree, VisitTrees, persist_trees};
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::layer::{RecordBlock, decode_record_key, encode_record_key};
+use super::layer::RecordBlock;
+use super::partition::{IndexPartition, merge_partitions};
 use super::{Layer, Lookup, RecordVisitor, Timeline, list_entry_records, scan_layers};
 use crate::memory::MAX_UNPERSISTED_SIZE;
 use crate::{Branch, Entry, Result};
@@ -21,6 +21,8 @@ use crate::{Branch, Entry, Result};
 const REMOVAL_COST: u64 = 16;
 /// A layer with more records is not merged again, because every push would wait for that.
 const MAX_MERGED_RECORD_COUNT: usize = 32_768;
+/// A partition with this many records takes no more.
+const FULL_PARTITION_RECORD_COUNT: u64 = 131_072;
 
 /// An index of every entry of one branch. Cloning is cheap, and clones are independent.
 #[derive(Clone, Default)]
@@ -33,9 +35,25 @@ pub struct WriteIndex {
 /// The persistent form of a [`WriteIndex`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StoredWriteIndex {
-    tree: Tree,
-    /// The tree holds exactly the records below this position.
-    end_position: u64,
+    /// Oldest first. Together they hold exactly the records below the end position of the last.
+    partitions: Arc<Vec<IndexPartition>>,
+}
+
+impl StoredWriteIndex {
+    fn get_end_position(&self) -> u64 {
+        self.partitions.last().map_or(0, |partition| partition.end_position)
+    }
+
+    /// Returns the position at which the partition with `index` starts.
+    fn get_start_position(&self, index: usize) -> u64 {
+        self.partitions[..index].last().map_or(0, |previous| previous.end_position)
+    }
+}
+
+impl From<IndexPartition> for StoredWriteIndex {
+    fn from(partition: IndexPartition) -> Self {
+        Self { partitions: Arc::new(vec![partition]) }
+    }
 }
 
 impl From<StoredWriteIndex> for WriteIndex {
@@ -62,33 +80,48 @@ impl WriteIndex {
         self.layers.push(Arc::new(layer));
     }
 
-    /// Returns the memory of the records that [`WriteIndex::flush`] would add to the tree, in bytes.
+    /// Returns the memory of the records that [`WriteIndex::flush`] would add to a tree, in bytes.
     pub fn get_unflushed_size(&self) -> usize {
         self.layers.iter().map(|layer| layer.get_size()).sum()
     }
 
-    /// Returns the whole index as a tree, which the caller persists.
+    /// Returns the whole index as trees, which the caller persists. Some nodes are already written.
     pub fn flush(&self, nodes: &NodeStore) -> Result<StoredWriteIndex> {
+        self.flush_with_partition_size(nodes, FULL_PARTITION_RECORD_COUNT)
+    }
+
+    /// Like [`WriteIndex::flush`], where a partition with `full_record_count` records takes no more.
+    pub fn flush_with_partition_size(
+        &self,
+        nodes: &NodeStore,
+        full_record_count: u64,
+    ) -> Result<StoredWriteIndex> {
         let Some(newest) = self.layers.last() else { return Ok(self.stored.clone()) };
         let edits = list_insertions(self.layers.iter().flat_map(|layer| layer.list_records()));
-        let tree = self.stored.tree.apply(nodes, &edits)?;
-        Ok(StoredWriteIndex { tree, end_position: newest.get_end_position() })
+        let mut partitions = self.stored.partitions.to_vec();
+        let open = partitions.pop_if(|last| last.tree.len() < full_record_count);
+        let tree = open.unwrap_or_default().tree.apply(nodes, &edits)?;
+        partitions.push(IndexPartition { tree, end_position: newest.get_end_position() });
+        merge_partitions(nodes, &mut partitions, full_record_count)?;
+        debug_assert!(partitions.is_sorted_by_key(|partition| partition.end_position));
+        Ok(StoredWriteIndex { partitions: partitions.into() })
     }
 
     /// Replaces the in-memory records that `flushed` holds. `flushed` must be the result of
     /// [`WriteIndex::flush`] on an index of this log or of a prefix of it.
     pub fn adopt_flushed(&mut self, flushed: &StoredWriteIndex) {
-        if flushed.end_position < self.stored.end_position {
+        let end_position = flushed.get_end_position();
+        if end_position < self.stored.get_end_position() {
             return;
         }
-        self.layers.retain(|layer| layer.get_end_position() > flushed.end_position);
+        self.layers.retain(|layer| layer.get_end_position() > end_position);
         if let Some(oldest) = self.layers.first_mut() {
-            *oldest = Arc::new(oldest.remove_below(flushed.end_position));
+            *oldest = Arc::new(oldest.remove_below(end_position));
         }
         self.stored = flushed.clone();
     }
 
-    /// Returns the part of the index that is a tree.
+    /// Returns the part of the index that is in trees.
     pub fn get_stored(&self) -> &StoredWriteIndex {
         &self.stored
     }
@@ -99,45 +132,56 @@ impl WriteIndex {
         for batch in branch.read_entry_batches(nodes, 1..=u64::MAX, Direction::Forward)? {
             batch?.iter().for_each(|entry| index.add_entry(entry));
             index = index.flush(nodes)?.into();
-            persist_trees(nodes, [&index.stored.tree])?;
-            index.stored.tree = index.stored.tree.to_stored();
+            for partition in Arc::make_mut(&mut index.stored.partitions) {
+                persist_trees(nodes, [&partition.tree])?;
+                partition.tree = partition.tree.to_stored();
+            }
         }
         Ok(index.stored)
     }
 
     /// Returns the index of `branch` as it was at the entry with `index`.
     pub fn rewind(&self, nodes: &NodeStore, branch: &Branch, index: u64) -> Result<Self> {
-        let mut stored = self.flush(nodes)?;
+        let stored = self.flush(nodes)?;
         let removed_count = branch.count_commits_after(nodes, index)?;
-        stored.end_position = branch.end_position - removed_count;
-        if removed_count * REMOVAL_COST > branch.end_position {
-            stored.tree = copy_records_below(nodes, &stored.tree, stored.end_position)?;
-            return Ok(stored.into());
-        }
-        for batch in branch.read_entry_batches(nodes, index + 1..=u64::MAX, Direction::Backward)? {
-            let mut records = RecordBlock::default();
-            batch?.iter().for_each(|entry| list_entry_records(entry, &mut records));
-            let mut edits = list_insertions(Layer::new(records, u64::MAX).list_records());
-            edits.iter_mut().for_each(|edit| edit.value = None);
-            stored.tree = stored.tree.apply(nodes, &edits)?;
-            if stored.tree.get_unpersisted_bytes() > MAX_UNPERSISTED_SIZE {
-                persist_trees(nodes, [&stored.tree])?;
-                stored.tree = stored.tree.to_stored();
+        let end_position = branch.end_position - removed_count;
+        let kept_count = stored.partitions.partition_point(|it| it.end_position < end_position);
+        let mut partitions = stored.partitions[..kept_count].to_vec();
+        for (partition_index, partition) in stored.partitions.iter().enumerate().skip(kept_count) {
+            let commit_count = partition.end_position - stored.get_start_position(partition_index);
+            let tree = match removed_count * REMOVAL_COST > commit_count {
+                true => partition.copy_records_below(nodes, end_position)?,
+                false => remove_records_after(nodes, partition.tree.clone(), branch, index)?,
+            };
+            partitions.push(IndexPartition { tree, end_position });
+            // At an equal position, the next partition can start with an entry without commits.
+            if partition.end_position > end_position {
+                break;
             }
         }
-        Ok(stored.into())
+        Ok(StoredWriteIndex { partitions: partitions.into() }.into())
     }
 }
 
-/// Returns a tree of the records of `tree` below `end_position`, written without a sync.
-fn copy_records_below(nodes: &NodeStore, tree: &Tree, end_position: u64) -> Result<Tree> {
-    let (mut cursor, mut builder) = (tree.scan(nodes), TreeBuilder::new(nodes));
-    while let Some((key, value)) = cursor.next()? {
-        if decode_record_key(key).1 < end_position {
-            builder.push(key, value)?;
+/// Returns `tree` without the records of the entries of `branch` after `index`.
+fn remove_records_after(
+    nodes: &NodeStore,
+    mut tree: Tree,
+    branch: &Branch,
+    index: u64,
+) -> Result<Tree> {
+    for batch in branch.read_entry_batches(nodes, index + 1..=u64::MAX, Direction::Backward)? {
+        let mut records = RecordBlock::default();
+        batch?.iter().for_each(|entry| list_entry_records(entry, &mut records));
+        let mut edits = list_insertions(Layer::new(records, u64::MAX).list_records());
+        edits.iter_mut().for_each(|edit| edit.value = None);
+        tree = tree.apply(nodes, &edits)?;
+        if tree.get_unpersisted_bytes() > MAX_UNPERSISTED_SIZE {
+            persist_trees(nodes, [&tree])?;
+            tree = tree.to_stored();
         }
     }
-    Ok(builder.finish()?)
+    Ok(tree)
 }
 
 impl Timeline for WriteIndex {
@@ -152,19 +196,13 @@ impl Timeline for WriteIndex {
         lookup: &Lookup,
         visit: RecordVisitor,
     ) -> Result<()> {
-        let &Lookup { subject, first_position, skipped } = lookup;
-        if first_position < self.stored.end_position {
-            let first = encode_record_key(subject, first_position);
-            let last = encode_record_key(subject, u64::MAX);
-            let (start, end) = (Bound::Included(&first[..]), Bound::Included(&last[..]));
-            let mut cursor = self.stored.tree.range(nodes, start, end, Direction::Forward);
-            while let Some((key, value)) = cursor.next()? {
-                let Some(position) = skipped.find_range_end(decode_record_key(key).1) else {
-                    visit(value)?;
-                    continue;
-                };
-                let next = encode_record_key(subject, position);
-                cursor.seek(Bound::Included(&next), end, Direction::Forward);
+        let (&Lookup { first_position, skipped, .. }, partitions) =
+            (lookup, &self.stored.partitions);
+        let first_index = partitions.partition_point(|it| it.end_position <= first_position);
+        for (index, partition) in partitions.iter().enumerate().skip(first_index) {
+            let position = first_position.max(self.stored.get_start_position(index));
+            if skipped.find_range_end(position) < Some(partition.end_position) {
+                partition.scan_records(nodes, lookup, visit)?;
             }
         }
         scan_layers(self.layers.iter().map(|layer| &**layer), lookup, visit)
@@ -179,11 +217,15 @@ fn list_insertions(records: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<Edit> {
 
 impl Record for StoredWriteIndex {
     const NAME: &'static str = "write index";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        decode::<IndexPartition>(Self::NAME, body).map(Self::from)
+    }
 }
 
 impl VisitTrees for StoredWriteIndex {
     fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
-        visit(&self.tree);
+        self.partitions.iter().for_each(|partition| partition.visit_trees(visit));
     }
 }

@@ -1,5 +1,6 @@
 //! The work of merging a fleet's log into a branch and back, counted in records and bytes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_base::Record;
@@ -8,7 +9,8 @@ use anabranch_history::{
     Timeline, WriteIndex,
 };
 use anabranch_store::MemoryStore;
-use anabranch_tree::{BulkContext, Direction, NodeStore};
+use anabranch_tree::{BulkContext, Direction, NodeStore, VisitTrees};
+use bytes::Bytes;
 
 use crate::cost::CountingTimeline;
 use crate::fixture::{Database, describe_commit, merge};
@@ -167,5 +169,65 @@ fn rewinding_gives_the_same_index_by_removing_and_by_copying_records() {
         let rewound = index.rewind(nodes, &topic.branch, entry_index).unwrap();
         let rebuilt = WriteIndex::rebuild(nodes, &expected).unwrap();
         assert_eq!(rewound.get_stored().to_record(), rebuilt.to_record());
+    }
+}
+
+/// Indexes the log of `source` in a new store, with a checkpoint after every ten entries. Returns the
+/// index, its store, and the bytes that had been written after each checkpoint.
+fn write_index(source: &Database, partition_size: u64) -> (WriteIndex, NodeStore, Vec<usize>) {
+    let store = Arc::new(MemoryStore::default());
+    let (nodes, mut index, mut byte_counts) =
+        (NodeStore::new(store.clone()), WriteIndex::default(), Vec::new());
+    let entries =
+        source.branch.read_entries(source.history.get_nodes(), 1..=u64::MAX, Direction::Forward);
+    for batch in Vec::from_iter(entries.unwrap().map(Result::unwrap)).chunks(10) {
+        batch.iter().for_each(|entry| index.add_entry(entry));
+        let flushed = index.flush_with_partition_size(&nodes, partition_size).unwrap();
+        nodes.put_object(&flushed, &[]).unwrap();
+        index.adopt_flushed(&flushed);
+        byte_counts.push(store.list_chunks().iter().map(|chunk| chunk.bytes().len()).sum());
+    }
+    (index, nodes, byte_counts)
+}
+
+fn list_index_records(nodes: &NodeStore, index: &WriteIndex) -> BTreeSet<(Bytes, Bytes)> {
+    let mut records = BTreeSet::new();
+    index.get_stored().visit_trees(&mut |tree| {
+        tree.scan(nodes).into_entries().for_each(|record| assert!(records.insert(record.unwrap())));
+    });
+    records
+}
+
+#[test]
+fn checkpoints_write_index_bytes_in_proportion_to_the_commits() {
+    let mut fleet = Fleet::new();
+    (0..ROUND_COUNT).for_each(|_| drop(fleet.run_round()));
+    let [partitioned, single] = [256, u64::MAX].map(|partition_size| {
+        let (.., byte_counts) = write_index(&fleet.main, partition_size);
+        (byte_counts[byte_counts.len() / 4], byte_counts[byte_counts.len() - 1])
+    });
+    println!("bytes after a quarter and at the end: {partitioned:?}, and {single:?} in one tree");
+    // Four times the commits, and a merge of partitions that the first quarter has not reached.
+    let is_linear = |(quarter_bytes, all_bytes)| all_bytes < quarter_bytes * 6;
+    assert!(is_linear(partitioned), "{partitioned:?}");
+    assert!(!is_linear(single), "one tree must fail this check: {single:?}");
+}
+
+#[test]
+fn partitioned_index_has_the_records_of_one_tree_at_every_entry() {
+    let mut fleet = Fleet::new();
+    (0..3).for_each(|_| drop(fleet.run_round()));
+    let Database { history, branch } = &fleet.main;
+    let indexes = [16, 64, u64::MAX].map(|size| write_index(&fleet.main, size));
+    history.get_nodes().put_object(branch, &[]).unwrap();
+    for (_, nodes, _) in &indexes {
+        nodes.get_chunk_store().put_chunks(&fleet.store.list_chunks()).unwrap();
+    }
+    for entry_index in 1..=branch.get_tip().index {
+        let [small, large, expected] = indexes.each_ref().map(|(index, nodes, _)| {
+            list_index_records(nodes, &index.rewind(nodes, branch, entry_index).unwrap())
+        });
+        assert!(entry_index == 1 || !expected.is_empty());
+        assert!(small == expected && large == expected, "entry {entry_index}");
     }
 }

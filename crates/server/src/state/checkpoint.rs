@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_base::{DecodeError, ErrorCode, Record, decode};
-use anabranch_history::{Branch, StoredWriteIndex};
+use anabranch_history::{Branch, IndexPartition, StoredWriteIndex};
 use anabranch_protocol::DatabaseId;
-use anabranch_store::ChunkHash;
+use anabranch_store::{Chunk, ChunkHash};
 use anabranch_tree::{NodeStore, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
@@ -54,19 +54,55 @@ impl VisitTrees for StoredState {
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredDatabase {
+struct StoredDatabase<Index = StoredWriteIndex> {
     id: DatabaseId,
     is_frozen: bool,
-    branches: BTreeMap<String, (Branch, StoredWriteIndex)>,
+    branches: BTreeMap<String, (Branch, Index)>,
     clones: CloneRegistry,
 }
 
+/// Format version 1, in which a write index is one tree.
+type LegacyDatabase = StoredDatabase<IndexPartition>;
+
 impl Record for StoredDatabase {
+    const NAME: &'static str = "database";
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        decode::<LegacyDatabase>(Self::NAME, body).map(Self::from)
+    }
+}
+
+impl Record for LegacyDatabase {
     const NAME: &'static str = "database";
     const FORMAT_VERSION: u8 = 1;
 }
 
-impl VisitTrees for StoredDatabase {
+impl From<LegacyDatabase> for StoredDatabase {
+    fn from(LegacyDatabase { id, is_frozen, branches, clones }: LegacyDatabase) -> Self {
+        let convert = |(name, (branch, index))| (name, (branch, StoredWriteIndex::from(index)));
+        Self { id, is_frozen, branches: branches.into_iter().map(convert).collect(), clones }
+    }
+}
+
+/// Decodes the uploaded `root` to at most `max_size` bytes. Returns `None` if it is no record of
+/// type `T`, or does not refer to every tree that it names.
+fn decode_backup<T: Record + VisitTrees>(
+    nodes: &NodeStore,
+    root: &Chunk,
+    max_size: usize,
+) -> Result<Option<T>> {
+    match T::from_record_within(root.payload(), max_size) {
+        Ok((stored, _)) => Ok((nodes.put_object(&stored, &[])? == root.hash()).then_some(stored)),
+        Err(error @ DecodeError::TooLarge { .. }) => {
+            let message = format!("{error}; raise `limits.request_memory_mib` on the nodes");
+            Err(ServerError::refuse(ErrorCode::Limit, message))
+        }
+        Err(_) => Ok(None),
+    }
+}
+
+impl<Index: VisitTrees> VisitTrees for StoredDatabase<Index> {
     fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
         for (branch, index) in self.branches.values() {
             branch.visit_trees(visit);
@@ -102,16 +138,11 @@ impl Database {
     /// refers to every tree that it names.
     pub fn load_backup(nodes: &NodeStore, root: &ChunkHash, max_size: usize) -> Result<Self> {
         let chunk = nodes.get_chunk_store().get_chunk(root)?;
-        let database = match StoredDatabase::from_record_within(chunk.payload(), max_size) {
-            Err(error @ DecodeError::TooLarge { .. }) => {
-                let message = format!("{error}; raise `limits.request_memory_mib` on the nodes");
-                return Err(ServerError::refuse(ErrorCode::Limit, message));
-            }
-            result => result.ok().map(|(stored, _)| Self::from_stored(stored)),
+        let stored = match decode_backup::<LegacyDatabase>(nodes, &chunk, max_size)? {
+            Some(legacy) => Some(legacy.into()),
+            None => decode_backup(nodes, &chunk, max_size)?,
         };
-        let persist = |database: &Self| database.persist(nodes, &mut Vec::new());
-        let rewritten_root = database.as_ref().map(persist).transpose()?;
-        database.filter(|_| rewritten_root == Some(*root)).ok_or_else(|| {
+        stored.map(Self::from_stored).ok_or_else(|| {
             let message = format!("chunk {root} is not a backup that this release reads");
             ServerError::refuse(ErrorCode::InvalidInput, message)
         })

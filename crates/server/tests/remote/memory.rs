@@ -114,7 +114,7 @@ fn follower_whose_checkpoint_is_stuck_accumulates_no_unwritten_data() {
 fn backup_whose_root_decodes_to_many_times_its_length_is_refused() {
     let cluster = start_cluster();
     let branch = ("main", Branch::default(), StoredWriteIndex::default());
-    let record = encode(&(1_u8, DatabaseId::default(), false, vec![&branch; 100_000]));
+    let record = encode(&(2_u8, DatabaseId::default(), false, vec![&branch; 100_000]));
     let (root, store) = (Chunk::new(&[], &record), MemoryStore::default());
     store.put_chunks(std::slice::from_ref(&root)).unwrap();
     let error = cluster.create_client(DATABASE).restore_database(root.hash(), &store).unwrap_err();

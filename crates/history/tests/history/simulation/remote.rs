@@ -289,7 +289,8 @@ impl Remote {
         let (earlier, current) = (self.states[earlier_index].clone(), self.get_state().clone());
         match random.random_range(0..4) {
             0 => {
-                let flushed = reload(checker, &earlier.index.flush(history.get_nodes()).unwrap());
+                let flushed = earlier.index.flush_with_partition_size(history.get_nodes(), 8);
+                let flushed = reload(checker, &flushed.unwrap());
                 self.states[last_index].index.adopt_flushed(&flushed);
             }
             1 => {

@@ -158,7 +158,7 @@ pub fn write_row(
     let committed = user.read_committed_receipts()?;
     run_script(user.clone, &sql, options)
         .map_err(|error| format!("unexpected error: {sql}: {error}"))?;
-    user.excuse_reinserts(&committed)
+    user.record_net_changes(&committed)
 }
 
 /// Claims an issue with what the clone has, and once more after a sync if that fails.
@@ -259,7 +259,7 @@ pub fn reset_branch(user: &mut User, selector: usize, is_hard: bool) -> Result<(
     }
     user.record.ledger.withdrawn.extend(before.receipts.difference(&after.receipts));
     let committed = user.read_committed_receipts()?;
-    user.excuse_reinserts(&committed)
+    user.record_net_changes(&committed)
 }
 
 pub fn start_experiment(user: &mut User) -> Result<(), String> {

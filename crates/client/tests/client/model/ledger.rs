@@ -24,9 +24,16 @@ pub struct Write {
     /// The writes that its clone had.
     pub seen: BTreeSet<WriteId>,
     pub version: u32,
+    /// Whether it deletes a row that only an uncommitted insert made, so that neither is committed.
+    pub cancels_insert: bool,
 }
 
 impl Write {
+    /// Returns whether this delete cannot concern the row that a concurrent `insert` made.
+    fn is_independent_of(&self, insert: &Self) -> bool {
+        self.cancels_insert || insert.version > self.version
+    }
+
     pub fn get_column(&self) -> Option<&'static str> {
         match self.effect {
             Effect::Set(column) => Some(column),
@@ -106,9 +113,8 @@ impl Ledger {
         let cell = write.get_column().and_then(|column| contents.rows.get(&write.row)?.get(column));
         let is_concurrent_delete = |other_id: &WriteId| {
             let other = &self.writes[other_id];
-            // A delete cannot concern a row that a newer version inserted.
             let is_newer_insert = |it: &Write| {
-                (it.effect, &it.row) == (Effect::Insert, &write.row) && it.version > other.version
+                (it.effect, &it.row) == (Effect::Insert, &write.row) && other.is_independent_of(it)
             };
             (other.effect, &other.row) == (Effect::Delete, &write.row)
                 && !write.seen.iter().map(|id| &self.writes[id]).any(is_newer_insert)
@@ -132,7 +138,7 @@ impl Ledger {
         let is_reinserted = |delete: &Write| {
             let mut unseen = contents.receipts.difference(&delete.seen).map(|id| &self.writes[id]);
             unseen.any(|it| {
-                (it.effect, &it.row) == (Effect::Insert, &write.row) && it.version > delete.version
+                (it.effect, &it.row) == (Effect::Insert, &write.row) && delete.is_independent_of(it)
             })
         };
         let removes_row = |other: &Write| {

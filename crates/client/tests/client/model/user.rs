@@ -61,9 +61,9 @@ impl User<'_> {
         Ok(Contents::read(connection, &mut self.record.names_by_key)?.receipts)
     }
 
-    /// Excuses each delete and later insert of one row that are both missing from `committed`. They
-    /// share a commit, which records only the net change.
-    pub fn excuse_reinserts(&mut self, committed: &BTreeSet<WriteId>) -> Result<(), String> {
+    /// Records each delete and insert of one row that are both missing from `committed`. They share
+    /// a commit, which records only the net change.
+    pub fn record_net_changes(&mut self, committed: &BTreeSet<WriteId>) -> Result<(), String> {
         let (uncommitted, ledger) =
             (&self.read_contents()?.receipts - committed, &mut self.record.ledger);
         for pair in uncommitted.iter().copied().array_combinations::<2>() {
@@ -73,6 +73,11 @@ impl User<'_> {
             {
                 ledger.overruled.extend(pair);
             }
+        }
+        let mut first_effects = BTreeMap::new();
+        for (_, write) in ledger.writes.iter_mut().filter(|(id, _)| uncommitted.contains(id)) {
+            let first_effect = *first_effects.entry(write.row.clone()).or_insert(write.effect);
+            write.cancels_insert = (first_effect, write.effect) == (Effect::Insert, Effect::Delete);
         }
         Ok(())
     }
@@ -294,7 +299,10 @@ impl User<'_> {
         if version <= self.record.forcibly_retired_version {
             self.record.ledger.withdrawn.insert(id);
         }
-        self.record.ledger.writes.insert(id, Write { row: row.to_owned(), effect, seen, version });
+        self.record.ledger.writes.insert(
+            id,
+            Write { row: row.to_owned(), effect, seen, version, cancels_insert: false },
+        );
         let event = get_event_table(id).map(|table| {
             let key = format_key(&mut self.clone.connect_sql().unwrap(), table, &id.to_string());
             format!("; INSERT INTO {table} VALUES ({key}, 'identical')")

@@ -34,6 +34,8 @@ The engine's check was written first, and the oracle's version afterwards from t
 - The search compared only the rows that a write adds to the affected ones. It needs the symmetric difference, and
   it must count a subset of the writes that makes the migration fail.
 - A retracted write still counted as written, so `theirs` met the same conflict for ever.
+- After the delete of one of two identical rows, the check and the search named the other row at different versions. The
+  search then found no cause and blamed every late write. It now follows an affected row to its sources.
 
 ## Borderline cases
 

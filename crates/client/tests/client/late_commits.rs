@@ -141,6 +141,27 @@ fn theirs_retracts_a_write_that_changes_only_which_rows_collapse() {
 }
 
 #[test]
+fn theirs_keeps_the_delete_of_a_row_whose_identical_copy_a_cleanup_would_drop() {
+    let number_duplicates = "ALTER TABLE users REKEY id ON DUPLICATE KEEP";
+    let rows = "INSERT INTO users VALUES ('u1', 'x', 'open'), ('u2', 'x', 'open')";
+    for (side, expected) in [(Side::Ours, ""), (Side::Theirs, "x")] {
+        let remote = Remote::start(&[SCHEMA, number_duplicates, DELETE_CLOSED], rows);
+        let late = remote.create_clone("late");
+        remote.upgrade_to(3);
+        late.commit_sql(
+            "DELETE FROM users WHERE id = 'u2'; INSERT INTO notes VALUES ('unrelated')",
+        );
+        late.migrate_to(2);
+        commit_late(&late, "UPDATE users SET state = 'closed'");
+        assert_fails(late.try_sync(), ErrorCode::Conflict);
+        late.resolve(side, None, &[]).unwrap();
+        assert_converged(&remote, &[&late]);
+        assert_eq!(late.query(SELECT_EMAILS), expected);
+        assert_eq!(late.query("SELECT id FROM notes"), "unrelated");
+    }
+}
+
+#[test]
 fn commit_acknowledged_before_the_migration_merges_into_a_migrated_branch() {
     let remote = Remote::start(&[SCHEMA, DELETE_CLOSED], ROWS);
     let [topic, writer] = ["topic", "writer"].map(|name| remote.create_clone(name));

@@ -74,10 +74,20 @@ impl CauseFinder<'_> {
         rows: &BTreeSet<VersionedRow>,
     ) -> Result<BTreeSet<VersionedRow>> {
         let bystanders = Bystanders(ConsequenceCheck { before, after, ..self.0 });
-        let mut selected = BTreeSet::new();
+        let (mut selected, mut visited) = (BTreeSet::new(), BTreeSet::new());
         bystanders.visit_candidates(&mut |row| {
-            if rows.contains(&row) && bystanders.is_affected(&row)? {
-                selected.insert(row);
+            // `rows` names a source instead if the merge has also removed another copy of it.
+            let mut pending = vec![row];
+            while let Some(row) = pending.pop() {
+                if row.0 > before.get_oldest_held_version() {
+                    let sources = self.0.create_tracer(before).list_sources(&row)?;
+                    let sources =
+                        sources.into_iter().map(|it| (SchemaVersion(row.0.0 - 1), it.row));
+                    pending.extend(sources.filter(|source| visited.insert(source.clone())));
+                }
+                if rows.contains(&row) && bystanders.is_affected(&row)? {
+                    selected.insert(row);
+                }
             }
             Ok(ControlFlow::Continue(()))
         })?;

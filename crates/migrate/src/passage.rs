@@ -73,11 +73,16 @@ impl Passage<'_> {
                 continue;
             }
             let create_executor = || StepExecutor::new(self.context, step, &tables, &[]);
-            let derived_rows = match scope {
+            let mut derived_rows = match scope {
                 Scope::Lineage | Scope::Copies => BTreeSet::new(),
                 _ => derive_rows(&create_executor(), step, &rows, scope)?,
             };
             if let Operation::Regroup(regroup @ Regroup { is_traced: true, .. }) = &step.operation {
+                if !derived_rows.is_empty() {
+                    // A row that lost a collision is not represented by the row that won it.
+                    let targets = create_executor().follow_rows(regroup, state, rows.clone())?;
+                    derived_rows.retain(|row| !targets.contains(row));
+                }
                 rows = match scope {
                     Scope::Lineage => create_executor().follow_rows(regroup, state, rows)?,
                     _ => create_executor().follow_surviving_rows(regroup, state, rows)?,

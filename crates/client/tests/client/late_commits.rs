@@ -62,6 +62,27 @@ fn late_commit_that_loses_rows_in_a_migration_conflicts() {
 }
 
 #[test]
+fn late_row_that_collides_with_a_different_row_in_a_copy_conflicts() {
+    for (verb, state) in [("INSERT OR IGNORE", "state"), ("REPLACE", "upper(state)")] {
+        let migration = format!(
+            "CREATE TABLE accounts (email TEXT PRIMARY KEY, state TEXT);
+             {verb} INTO accounts SELECT email, {state} FROM users; DROP TABLE posts; DROP TABLE users"
+        );
+        // The late row wins the collision, loses it, or equals the existing row.
+        for late_state in ["busy", "shut", "open"] {
+            let (remote, [late, _]) = start_upgraded_remote(&migration);
+            commit_late(&late, &format!("INSERT INTO users VALUES ('u1', 'x', '{late_state}')"));
+            if late_state != "open" {
+                assert_fails(late.try_sync(), ErrorCode::Conflict);
+                late.resolve(Side::Theirs, None, &[]).unwrap();
+            }
+            assert_converged(&remote, &[&late]);
+            assert_eq!(late.query("SELECT lower(state) FROM accounts"), "open, open");
+        }
+    }
+}
+
+#[test]
 fn late_commit_with_only_intended_effects_is_delivered() {
     let change_email = "UPDATE users SET email = 'z' WHERE id = 'u5'";
     let copy_emails = "CREATE TABLE emails (email TEXT PRIMARY KEY);

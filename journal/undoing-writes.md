@@ -61,6 +61,19 @@ The first attempt applied those writes in sequence. That was wrong for a reinser
 resolution had merged with them as a concurrent write. It also missed a delete that is reverted after the resolution.
 A test of 120 combinations, which compares the rows before and after the abort, found all three.
 
+## Updates of keys
+
+A commit stores an update of a primary key as a delete and an insert. Retracting only the conflicting half duplicated
+the row or lost it, and its children kept the values that `ON UPDATE` had given them.
+
+| Option | Outcome |
+|---|---|
+| Pair any delete with an insert of equal cells | Not built. It would retract an unrelated insert that has default values |
+| Store the former key in each write | Not built. It is exact, but a bulk write lists no rows, and the working set would need a new format |
+| Log the assigned key columns as read, and pair only such inserts | Chosen. It passes through `reset` and bulk writes unchanged |
+
+Pairing equal rows in key order was wrong for children under `SET id = -id`, so they follow their parent's pair.
+
 ## Wrong guesses
 
 - *A resolution is small.* Resolving 100,000 conflicting rows of 1 kB took 101.5 MB, more than one message holds.

@@ -134,6 +134,9 @@ pub enum WriteKind {
     /// A resolution that no user chose, because a newer version deletes the row. Its commit confirms
     /// those deletes, and whoever retracts one of them retracts this write too.
     Provisional,
+    /// An insert of a row whose primary key a statement updated. The assigned key columns are among
+    /// its [`RowWrite::relative_columns`].
+    KeyUpdate,
 }
 
 impl WriteKind {

@@ -60,11 +60,13 @@ pub(crate) fn record_write(
 ) -> Result<Option<RowWrite>> {
     let (before, after) = (change.before.as_ref(), change.after.as_ref());
     let Some(delta) = RowDelta::compute(base.table, before, after) else { return Ok(None) };
+    let relative_columns = delta.select_written_columns(read_columns);
+    let is_key_update = relative_columns.iter().any(|it| base.table.primary_key.contains(it));
 
     Ok(Some(RowWrite {
         key: change.key.clone(),
-        kind: WriteKind::Edit,
-        relative_columns: delta.select_written_columns(read_columns),
+        kind: if is_key_update { WriteKind::KeyUpdate } else { WriteKind::Edit },
+        relative_columns,
         observed_base: base.observe(&change.key, &delta)?,
         guarded_columns: Vec::new(),
         delta,
@@ -117,7 +119,7 @@ impl History {
             let writes = match list_row_changes(self, table, &before, &after)? {
                 Some(changes) => TableWrites::Rows(record_writes(&base, &changes, reads)?),
                 None => {
-                    let read_columns = list_columns(&reads.get_table_columns(table.id));
+                    let read_columns = list_columns(table, &reads.get_table_columns(table.id));
                     TableWrites::Bulk(record_bulk_write(&base, before, after, read_columns)?)
                 }
             };
@@ -174,11 +176,13 @@ fn record_writes(base: &BaseView, changes: &[RowChange], reads: &ReadLog) -> Res
     for change in changes {
         let row = RowId { table: base.table.id, key: change.key.clone() };
         let read = reads.get_read_columns(&row);
-        writes.extend(record_write(base, change, &list_columns(&read))?);
+        writes.extend(record_write(base, change, &list_columns(base.table, &read))?);
     }
     Ok(writes)
 }
 
-fn list_columns(read: &ReadColumns) -> Vec<ColumnId> {
-    read.filter.iter().chain(&read.assignment).copied().sorted().dedup().collect()
+/// Returns the columns of `read`. A primary key column among them was assigned.
+fn list_columns(table: &TableSchema, read: &ReadColumns) -> Vec<ColumnId> {
+    let filter = read.filter.iter().filter(|column| !table.primary_key.contains(column));
+    filter.chain(&read.assignment).copied().sorted().dedup().collect()
 }

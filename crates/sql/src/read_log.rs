@@ -17,7 +17,8 @@ pub struct ReadColumns {
     /// The columns read to select the row: in `WHERE`, `FROM`, `ORDER BY` or a conflict target.
     pub filter: BTreeSet<ColumnId>,
     /// The columns read to compute the new values, and the changed ones that an earlier statement
-    /// of the transaction had read.
+    /// of the transaction had read. A primary key column is here only if an update of it moved the
+    /// row to this key.
     pub assignment: BTreeSet<ColumnId>,
 }
 

@@ -9,6 +9,7 @@ mod copies;
 mod crashes;
 mod duplicates;
 mod garbage;
+mod key_updates;
 mod keys;
 mod late_commits;
 mod migration_shapes;

@@ -4,6 +4,7 @@ use anabranch_table::{ColumnId, Value};
 
 use super::cell::{ColumnReference, DecodedWrite};
 use crate::stamp::find_heads;
+use crate::{RowWrite, WriteKind};
 
 /// Returns `current + after - before`, or `None` unless all are integers and the result is one.
 pub fn add_difference(current: &Value, before: &Value, after: &Value) -> Option<Value> {
@@ -34,7 +35,13 @@ pub(crate) fn merge_counter(
 ) -> Option<Value> {
     let resets = find_heads(writes.iter().filter(|write| !write.is_update()), |write| &write.stamp);
     let inserts: Vec<_> = resets.iter().filter(|reset| !reset.is_delete()).collect();
-    if inserts.len() > 1 && inserts.iter().any(|insert| insert.write.kind.is_resolution()) {
+    let repeats_increments = |kind: WriteKind| kind.is_resolution() || kind == WriteKind::KeyUpdate;
+    if inserts.len() > 1 && inserts.iter().any(|insert| repeats_increments(insert.write.kind)) {
+        return None;
+    }
+    let is_move_to_free_key =
+        |write: &RowWrite| write.kind == WriteKind::KeyUpdate && write.observed_base.is_none();
+    if base.is_some() && inserts.iter().any(|insert| is_move_to_free_key(&insert.write)) {
         return None;
     }
     let inserted: i128 =

@@ -19,7 +19,7 @@ fn is_counted_delete(write: &DecodedWrite) -> bool {
 
 fn is_reinsert(write: &DecodedWrite) -> bool {
     write.get_inserted_row().is_some()
-        && write.write.kind == WriteKind::Edit
+        && matches!(write.write.kind, WriteKind::Edit | WriteKind::KeyUpdate)
         && write.write.observed_base.is_some()
 }
 

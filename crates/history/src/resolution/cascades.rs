@@ -1,164 +1,314 @@
-//! Finds the writes that the `ON DELETE` actions of a delete made, so that they are undone with it.
+//! Finds the writes that are undone together: the delete and the insert of a primary key update,
+//! and what the foreign key actions of a delete or an update wrote.
 //!
 //! A commit does not record which statement wrote a row. Any write of the same commit that such an
-//! action would have made is therefore taken as a part of the delete.
+//! action would have made is therefore taken as its effect.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
-    ColumnId, ForeignKey, ForeignKeyAction, Row, RowId, SchemaVersion, Snapshot, TableId,
+    ColumnId, ForeignKey, ForeignKeyAction, Key, Row, RowId, SchemaVersion, Snapshot, TableId,
     TableSchema, Value,
 };
+use anabranch_tree::NodeStore;
+use itertools::Itertools;
 
 use super::ConflictedMerge;
+use super::key_updates::find_key_updates;
 use super::sides::{Cells, SideWrite};
-use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::visit_entries;
-use crate::{AmendmentKind, Changeset, Commit, CommitId, History, Result, RowDelta};
+use crate::{AmendmentKind, Changeset, Commit, CommitId, Result, RowDelta, TableWrites};
 
-/// Returns the cells that were written because of the deletes which `undone` retracts.
+/// Returns the further cells that were written by the statements whose writes `undone` retracts.
 pub(super) fn list_cascaded_cells(
     merge: &ConflictedMerge,
     undone: &[SideWrite],
 ) -> Result<Vec<(CommitId, SchemaVersion, Cells)>> {
     let ConflictedMerge { history, branch, merged, request, .. } = *merge;
-    let (mut deletes, mut first_position) = (BTreeMap::<_, Vec<_>>::new(), u64::MAX);
+    let (mut retracted, mut first_position) = (BTreeMap::<_, BTreeSet<_>>::new(), u64::MAX);
     for write in undone.iter().filter(|write| write.undo == AmendmentKind::Retract) {
-        let RowDelta::Delete(encoded) = &write.delta else { continue };
+        let columns: Option<Vec<_>> = write.delta.list_amendable_parts().into_iter().collect();
         let schema = history.get_schema(merged, write.version)?;
-        if schema.list_references_to(write.row.table).any(|(_, key)| has_action(key)) {
-            let row = get_table(&schema, write.row.table)?.decode_row(&write.row.key, encoded)?;
-            deletes
-                .entry((write.stamp.id, write.version))
-                .or_default()
-                .push((write.row.clone(), row));
+        let has_update_action = |column| {
+            let mut references = schema.list_references_to(write.row.table);
+            references.any(|(_, it)| is_writing(it.on_update) && it.parent_columns.contains(column))
+        };
+        if columns.as_ref().is_none_or(|columns| columns.iter().any(has_update_action)) {
+            let cells = Cells { row: write.row.clone(), columns };
+            retracted.entry((write.stamp.id, write.version)).or_default().insert(cells);
             first_position = first_position.min(write.stamp.position);
         }
     }
-    let ids: BTreeSet<_> = deletes.keys().map(|(id, _)| *id).collect();
-    let is_deleting = |commit: &&Commit| ids.contains(&commit.id());
-    let mut commits: Vec<_> = request.commits.iter().filter(is_deleting).cloned().collect();
+    let ids: BTreeSet<_> = retracted.keys().map(|(id, _)| *id).collect();
+    let is_amended = |commit: &&Commit| ids.contains(&commit.id());
+    let mut commits: Vec<_> = request.commits.iter().filter(is_amended).cloned().collect();
     visit_entries(history.get_nodes(), branch, first_position, |entry| {
-        commits.extend(entry.commits.iter().map(|it| &it.commit).filter(is_deleting).cloned());
+        commits.extend(entry.commits.iter().map(|it| &it.commit).filter(is_amended).cloned());
     })?;
-    let mut cascaded = Vec::new();
+    let (mut cascaded, mut absent_rows) = (Vec::new(), list_absent_rows(request.commits, undone));
     for commit in &commits {
         for changeset in &commit.changesets {
-            let Some(parents) = deletes.remove(&(commit.id(), changeset.version)) else { continue };
-            let rows = history.get_head_at(merged, changeset.version)?;
-            let cells = follow_actions(history, &rows, changeset, parents)?;
-            cascaded.extend(cells.into_iter().map(|cells| (commit.id(), changeset.version, cells)));
+            let (id, version) = (commit.id(), changeset.version);
+            let Some(mut causes) = retracted.remove(&(id, version)) else { continue };
+            let rows = history.get_head_at(merged, version)?;
+            let index = ChangeIndex::new(history.get_nodes(), &rows, changeset, &causes)?;
+            // A row cannot return to a key whose insert is retracted too, so it keeps its new key.
+            for (old_row, new_row) in index.changes.iter().filter_map(Change::get_moved_rows) {
+                if absent_rows.contains(&old_row) {
+                    causes.remove(&Cells { row: old_row, columns: None });
+                } else {
+                    absent_rows.remove(&new_row);
+                }
+            }
+            let effects = index.follow_actions(&causes)?;
+            cascaded.extend(effects.difference(&causes).map(|it| (id, version, it.clone())));
         }
     }
     Ok(cascaded)
 }
 
-fn has_action(key: &ForeignKey) -> bool {
-    !matches!(key.on_delete, ForeignKeyAction::NoAction | ForeignKeyAction::Restrict)
+/// Returns the rows whose insert `commits` retract, or whose first write in `undone` is an insert.
+fn list_absent_rows(commits: &[Commit], undone: &[SideWrite]) -> BTreeSet<RowId> {
+    let mut writes = Vec::from_iter(undone.iter().filter(|it| it.undo == AmendmentKind::Retract));
+    writes.sort_by_key(|write| (&write.row, write.stamp.position));
+    writes.dedup_by_key(|write| &write.row);
+    let amendments = commits.iter().flat_map(|commit| &commit.amendments);
+    amendments
+        .filter(|amendment| amendment.kind == AmendmentKind::Retract)
+        .flat_map(|amendment| amendment.writes.list_row_writes())
+        .map(|(row, write)| (row, &write.delta))
+        .chain(writes.into_iter().map(|write| (write.row.clone(), &write.delta)))
+        .filter_map(|(row, delta)| matches!(delta, RowDelta::Insert(_)).then_some(row))
+        .collect()
 }
 
-fn select_values(table: &TableSchema, row: &Row, columns: &[ColumnId]) -> Result<Vec<Value>> {
-    columns.iter().map(|&column| Ok(row[get_column_index(table, column)?].clone())).collect()
+fn is_writing(action: ForeignKeyAction) -> bool {
+    !matches!(action, ForeignKeyAction::NoAction | ForeignKeyAction::Restrict)
+}
+
+fn has_action(key: &ForeignKey) -> bool {
+    is_writing(key.on_delete) || is_writing(key.on_update)
+}
+
+fn list_cascading_keys(table: &TableSchema) -> impl Iterator<Item = &ForeignKey> {
+    table.foreign_keys.iter().filter(|key| key.on_update == ForeignKeyAction::Cascade)
+}
+
+/// A delete or an update of one row.
+struct Change<'a> {
+    table: &'a TableSchema,
+    before: Row,
+    after: Option<Row>,
+}
+
+impl Change<'_> {
+    /// Returns the values of `columns` before and after the change.
+    fn select_values(&self, columns: &[ColumnId]) -> (Vec<Value>, Option<Vec<Value>>) {
+        let select_cells =
+            |row: &Row| self.table.get_column_indexes(columns).map(|it| row[it].clone()).collect();
+        (select_cells(&self.before), self.after.as_ref().map(select_cells))
+    }
+
+    /// Returns the row under its key before the change, and after it.
+    fn list_rows(&self) -> impl Iterator<Item = RowId> {
+        let rows = [&self.before].into_iter().chain(&self.after);
+        rows.map(|row| RowId { table: self.table.id, key: self.table.encode_key(row) })
+    }
+
+    /// Returns both of [`Self::list_rows`] if they differ.
+    fn get_moved_rows(&self) -> Option<(RowId, RowId)> {
+        self.list_rows().dedup().collect_tuple()
+    }
+
+    /// Returns the cells to retract so that `columns` have their former values.
+    fn list_cells(&self, columns: Vec<ColumnId>) -> Vec<Cells> {
+        let columns = (self.after.is_some() && self.get_moved_rows().is_none()).then_some(columns);
+        self.list_rows().map(|row| Cells { row, columns: columns.clone() }).collect()
+    }
+
+    /// Returns whether an action of `key` makes this change of a child. `parent_values` are the new
+    /// values of the referenced columns, or `None` if the parent was deleted.
+    fn is_action_of(&self, key: &ForeignKey, parent_values: Option<&[Value]>) -> bool {
+        let (before, after) = self.select_values(&key.columns);
+        match if parent_values.is_some() { key.on_update } else { key.on_delete } {
+            ForeignKeyAction::NoAction | ForeignKeyAction::Restrict => false,
+            ForeignKeyAction::Cascade => after.as_deref() == parent_values,
+            ForeignKeyAction::SetNull => after.is_some_and(|it| it.iter().all(Value::is_null)),
+            ForeignKeyAction::SetDefault => after.is_some_and(|after| after != before),
+        }
+    }
 }
 
 /// A parent table, its referenced columns and their values.
 type Reference<'a> = (TableId, &'a [ColumnId], Vec<Value>);
 
-/// The written cells of a child, and the child if it was deleted.
-type ChildWrite = (Cells, Option<Row>);
-
-/// Returns the writes of `changeset` that removed a reference as its `ON DELETE` action does.
-fn index_child_writes<'a>(
-    history: &History,
+/// The changes of one changeset. The maps hold indexes of `changes`.
+struct ChangeIndex<'a> {
+    nodes: &'a NodeStore,
     merged: &'a Snapshot,
-    changeset: &Changeset,
-) -> Result<BTreeMap<Reference<'a>, Vec<ChildWrite>>> {
-    let mut index: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    for &(id, ref writes) in &changeset.tables {
-        let table = get_table(&merged.schema, id)?;
-        for foreign_key in table.foreign_keys.iter().filter(|key| has_action(key)) {
-            let ForeignKey { columns, parent_table, parent_columns, on_delete, .. } = foreign_key;
-            for item in writes.list_deltas(history.get_nodes(), table) {
-                let (key, delta) = item?;
-                let (values, columns, deleted) =
-                    match (delta, *on_delete == ForeignKeyAction::Cascade) {
-                        (RowDelta::Delete(encoded), true) => {
-                            let row = table.decode_row(&key, &encoded)?;
-                            (select_values(table, &row, columns)?, None, Some(row))
-                        }
-                        (RowDelta::Update(cells), false) => {
-                            let cells = columns
-                                .iter()
-                                .filter_map(|id| cells.iter().find(|it| it.column == *id));
-                            if *on_delete == ForeignKeyAction::SetNull
-                                && cells.clone().any(|it| !it.after.is_null())
-                            {
-                                continue;
-                            }
-                            (
-                                cells.map(|cell| cell.before.clone()).collect(),
-                                Some(columns.clone()),
-                                None,
-                            )
-                        }
-                        _ => continue,
-                    };
-                let cells = Cells { row: RowId { table: id, key }, columns };
-                index
-                    .entry((*parent_table, &parent_columns[..], values))
-                    .or_default()
-                    .push((cells, deleted));
-            }
-        }
-    }
-    Ok(index)
+    changes: Vec<Change<'a>>,
+    by_row: BTreeMap<RowId, usize>,
+    by_former_parent: BTreeMap<Reference<'a>, Vec<(&'a ForeignKey, usize)>>,
+    /// The new values of referenced columns that were updated.
+    updated_references: BTreeMap<Reference<'a>, Vec<Value>>,
 }
 
-/// Returns the writes of `changeset` that follow from its deletes of `parents`. A child returns only
-/// once all of its parents have.
-fn follow_actions(
-    history: &History,
-    merged: &Snapshot,
-    changeset: &Changeset,
-    mut parents: Vec<(RowId, Row)>,
-) -> Result<BTreeSet<Cells>> {
-    let (schema, mut index) = (&merged.schema, index_child_writes(history, merged, changeset)?);
-    let (mut restored, mut cascaded) = (BTreeSet::<Reference>::new(), BTreeSet::new());
-    while let Some((parent, row)) = parents.pop() {
-        for (_, key) in schema.list_references_to(parent.table) {
-            let values =
-                select_values(get_table(schema, parent.table)?, &row, &key.parent_columns)?;
-            let reference = (parent.table, &key.parent_columns[..], values);
-            let children = index.remove(&reference).unwrap_or_default();
-            restored.insert(reference);
-            for (cells, deleted) in children {
-                let (table, mut has_parents) = (get_table(schema, cells.row.table)?, true);
-                for (child, key) in deleted
-                    .iter()
-                    .flat_map(|it| table.foreign_keys.iter().map(move |key| (it, key)))
-                {
-                    let (parent, values) = (
-                        get_table(schema, key.parent_table)?,
-                        select_values(table, child, &key.columns)?,
-                    );
-                    has_parents &= values.iter().any(Value::is_null)
-                        || !merged
-                            .find_keys(
-                                history.get_nodes(),
-                                parent,
-                                &key.parent_columns,
-                                &values,
-                                1,
-                            )?
-                            .is_empty()
-                        || restored.contains(&(parent.id, &key.parent_columns[..], values));
-                }
-                if has_parents && cascaded.insert(cells.clone()) {
-                    parents.extend(deleted.map(|child| (cells.row, child)));
+impl<'a> ChangeIndex<'a> {
+    /// Indexes the tables that actions can reach from `causes`, and those whose updates reach them.
+    fn new(
+        nodes: &'a NodeStore,
+        merged: &'a Snapshot,
+        changeset: &Changeset,
+        causes: &BTreeSet<Cells>,
+    ) -> Result<Self> {
+        let (changes, by_row, by_former_parent, updated_references) = Default::default();
+        let mut index =
+            Self { nodes, merged, changes, by_row, by_former_parent, updated_references };
+        let mut pending = Vec::from_iter(causes.iter().map(|cells| cells.row.table));
+        let (mut reached, mut connected) = (BTreeSet::new(), BTreeSet::new());
+        while let Some(id) = pending.pop() {
+            if reached.insert(id) {
+                let keys = list_cascading_keys(get_table(&merged.schema, id)?);
+                pending.extend(keys.map(|key| key.parent_table));
+                let references = merged.schema.list_references_to(id);
+                for (child, _) in references.filter(|(_, key)| has_action(key)) {
+                    connected.extend([id, child.id]);
+                    pending.push(child.id);
                 }
             }
         }
+        for (id, writes) in changeset.tables.iter().filter(|(id, _)| reached.contains(id)) {
+            let table = get_table(&merged.schema, *id)?;
+            let key_updates =
+                find_key_updates(nodes, table, writes, |row| index.get_cascaded_key(table, row))?;
+            if connected.contains(id) || !key_updates.is_empty() {
+                index.add_table(table, writes, key_updates)?;
+            }
+        }
+        Ok(index)
     }
-    Ok(cascaded)
+
+    /// Returns the primary key of `row` once the updates indexed so far have cascaded to it.
+    fn get_cascaded_key(&self, table: &'a TableSchema, row: &Row) -> Key {
+        let mut updated = row.clone();
+        for key in list_cascading_keys(table) {
+            let list_indexes = || table.get_column_indexes(&key.columns);
+            let values = list_indexes().map(|index| row[index].clone()).collect();
+            let reference = (key.parent_table, &key.parent_columns[..], values);
+            let new_values = self.updated_references.get(&reference).into_iter().flatten();
+            list_indexes().zip(new_values).for_each(|(index, it)| updated[index] = it.clone());
+        }
+        table.encode_key(&updated)
+    }
+
+    fn add_table(
+        &mut self,
+        table: &'a TableSchema,
+        writes: &TableWrites,
+        key_updates: Vec<(Key, Key)>,
+    ) -> Result<()> {
+        let mut old_keys: BTreeMap<_, _> =
+            key_updates.into_iter().map(|(old, new)| (new, old)).collect();
+        let (mut deleted, mut moved) = (Vec::new(), BTreeMap::new());
+        for item in writes.list_deltas(self.nodes, table) {
+            match item? {
+                (key, RowDelta::Delete(row)) => deleted.push((table.decode_row(&key, &row)?, key)),
+                (key, RowDelta::Insert(row)) => {
+                    if let Some(old_key) = old_keys.remove(&key) {
+                        moved.insert(old_key, table.decode_row(&key, &row)?);
+                    }
+                }
+                (key, delta) => {
+                    // An update omits its unchanged cells, so the merged row supplies them.
+                    let Some(row) = self.merged.get_row(self.nodes, table.id, &key)? else {
+                        continue;
+                    };
+                    let after = delta.apply(table, &key, Some(row))?;
+                    if let Some(before) = delta.invert().apply(table, &key, after.clone())? {
+                        self.add_change(Change { table, before, after });
+                    }
+                }
+            }
+        }
+        for (before, key) in deleted {
+            self.add_change(Change { table, before, after: moved.remove(&key) });
+        }
+        Ok(())
+    }
+
+    fn add_change(&mut self, change: Change<'a>) {
+        let index = self.changes.len();
+        self.by_row.extend(change.list_rows().map(|row| (row, index)));
+        for key in change.table.foreign_keys.iter().filter(|key| has_action(key)) {
+            let (values, _) = change.select_values(&key.columns);
+            if !values.iter().any(Value::is_null) {
+                let reference = (key.parent_table, &key.parent_columns[..], values);
+                self.by_former_parent.entry(reference).or_default().push((key, index));
+            }
+        }
+        for (_, key) in self.merged.schema.list_references_to(change.table.id) {
+            if let (before, Some(after)) = change.select_values(&key.parent_columns)
+                && before != after
+            {
+                let reference = (key.parent_table, &key.parent_columns[..], before);
+                self.updated_references.insert(reference, after);
+            }
+        }
+        self.changes.push(change);
+    }
+
+    /// Returns the writes that follow from `causes`, and perhaps some of `causes`.
+    fn follow_actions(&self, causes: &BTreeSet<Cells>) -> Result<BTreeSet<Cells>> {
+        let (mut restored, mut visited) = (BTreeSet::new(), BTreeSet::new());
+        let mut pending = Vec::from_iter(causes.iter().cloned());
+        while let Some(cells) = pending.pop() {
+            let Some(&index) = self.by_row.get(&cells.row) else { continue };
+            if !visited.insert(cells.clone()) {
+                continue;
+            }
+            let parent = &self.changes[index];
+            if cells.columns.is_none() {
+                pending.extend(parent.list_rows().map(|row| Cells { row, columns: None }));
+            }
+            let is_retracted = |id: &_| cells.columns.as_ref().is_none_or(|all| all.contains(id));
+            let keys = self.merged.schema.list_references_to(parent.table.id);
+            for columns in BTreeSet::from_iter(keys.map(|(_, key)| &key.parent_columns[..])) {
+                let (before, after) = parent.select_values(columns);
+                if after.as_ref() == Some(&before) || !columns.iter().any(is_retracted) {
+                    continue;
+                }
+                let reference = (parent.table.id, columns, before);
+                restored.insert(reference.clone());
+                for &(key, index) in self.by_former_parent.get(&reference).into_iter().flatten() {
+                    let child = &self.changes[index];
+                    if child.is_action_of(key, after.as_deref())
+                        && (child.after.is_some() || self.has_parents(child, &restored)?)
+                    {
+                        let is_copied = key.on_update == ForeignKeyAction::Cascade;
+                        let pairs = key.columns.iter().zip(columns);
+                        let pairs = pairs.filter(|(_, source)| !is_copied || is_retracted(source));
+                        pending.extend(child.list_cells(pairs.map(|(id, _)| *id).collect()));
+                    }
+                }
+            }
+        }
+        Ok(visited)
+    }
+
+    /// Returns whether each parent of the deleted `child` is in the merged rows or in `restored`.
+    fn has_parents(&self, child: &Change<'a>, restored: &BTreeSet<Reference<'a>>) -> Result<bool> {
+        for key in &child.table.foreign_keys {
+            let parent = get_table(&self.merged.schema, key.parent_table)?;
+            let (columns, (values, _)) =
+                (&key.parent_columns[..], child.select_values(&key.columns));
+            if !values.iter().any(Value::is_null)
+                && self.merged.find_keys(self.nodes, parent, columns, &values, 1)?.is_empty()
+                && !restored.contains(&(parent.id, columns, values))
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
 }

@@ -10,7 +10,9 @@ mod causes;
 mod choice;
 mod compaction;
 mod flatten;
+mod key_updates;
 mod obsolete;
+mod parents;
 mod permanent_moves;
 mod sides;
 mod writes;
@@ -180,6 +182,8 @@ impl Resolution {
         conflicts: &[Conflict],
         winner: Side,
     ) -> Result<bool> {
+        let conflicts = conflicts.iter().map(|conflict| parents::add_parent_row(merge, conflict));
+        let conflicts = &conflicts.collect::<Result<Vec<_>>>()?;
         let mut next = self.clone();
         choice::choose_side(&mut next, merge, conflicts, winner)?;
         if next == *self {

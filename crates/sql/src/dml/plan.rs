@@ -98,6 +98,7 @@ impl DmlPlan {
             return BTreeSet::new();
         }
         let source_reads = self.selection.info.reads.get(&self.table.id).into_iter().flatten();
+        let source_reads = source_reads.filter(|column| !self.table.primary_key.contains(column));
         source_reads.chain(updates.flat_map(|update| &update.reads.assignment)).copied().collect()
     }
 }
@@ -133,10 +134,9 @@ fn remove_repeated_matches(select: &mut Select) {
 
 fn find_target_reads(table: &TableSchema, query: &frontend::Query) -> ReadColumns {
     let take_columns = |mut reads: ColumnReads| reads.remove(&table.id).unwrap_or_default();
-    ReadColumns {
-        filter: take_columns(find_clause_reads(query, Clauses::Selection)),
-        assignment: take_columns(find_clause_reads(query, Clauses::Results)),
-    }
+    let mut assignment = take_columns(find_clause_reads(query, Clauses::Results));
+    assignment.retain(|column| !table.primary_key.contains(column));
+    ReadColumns { filter: take_columns(find_clause_reads(query, Clauses::Selection)), assignment }
 }
 
 fn compile_upsert(

@@ -59,6 +59,19 @@ impl<'a> ReadTracker<'a> {
         }
     }
 
+    /// Records that an update from `before` to `after` moves a row to `new_key`.
+    pub(super) fn record_key_update(
+        &mut self,
+        table: &TableSchema,
+        new_key: &Key,
+        before: &Row,
+        after: &Row,
+    ) {
+        let is_changed = |id: &ColumnId| table.has_changed_cells(&[*id], Some(before), Some(after));
+        let assignment = table.primary_key.iter().copied().filter(is_changed).collect();
+        self.log.record_read(table.id, new_key, &ReadColumns { assignment, ..Default::default() });
+    }
+
     /// Records that the row `key` changes from `before` to `after`.
     pub(super) fn record_write(
         &mut self,

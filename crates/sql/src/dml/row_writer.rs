@@ -281,6 +281,9 @@ impl<'a> RowWriter<'a> {
             _ => {}
         }
         self.references.record_change(self.connection.schema(), table, Some(&before), Some(&after));
+        if is_moved {
+            self.reads.record_key_update(table, &new_key, &before, &after);
+        }
         if policy == ConflictPolicy::Abort && !conflicts.is_empty() {
             self.write_row(table, key, Some(before), None)?;
             self.waiting_rows.push((table.clone(), after.clone()));

@@ -1,0 +1,80 @@
+//! Pairs the delete and the insert that an update of a primary key is stored as.
+//!
+//! A commit records which key columns were assigned, but not the former key. An insert whose
+//! origin is ambiguous stays unpaired, because retracting it with another row's delete loses a row.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_table::{ColumnId, Key, Row, TableSchema};
+use anabranch_tree::NodeStore;
+
+use crate::{Result, RowDelta, TableWrites, WriteKind};
+
+/// Returns the old and the new key of each row whose primary key `writes` updated.
+/// `get_cascaded_key` returns the key that `ON UPDATE CASCADE` gives to a row.
+pub(super) fn find_key_updates(
+    nodes: &NodeStore,
+    table: &TableSchema,
+    writes: &TableWrites,
+    get_cascaded_key: impl Fn(&Row) -> Key,
+) -> Result<Vec<(Key, Key)>> {
+    let (mut assigned_columns, new_keys): (BTreeSet<ColumnId>, Option<BTreeSet<_>>) = match writes {
+        TableWrites::Bulk(write) if write.is_legacy => return Ok(Vec::new()),
+        TableWrites::Bulk(write) => (write.read_columns.iter().copied().collect(), None),
+        TableWrites::Rows(writes) => {
+            let inserts = writes.iter().filter(|write| write.kind == WriteKind::KeyUpdate);
+            let columns = inserts.clone().flat_map(|write| &write.relative_columns);
+            (columns.copied().collect(), Some(inserts.map(|write| &write.key).collect()))
+        }
+    };
+    assigned_columns.retain(|column| table.primary_key.contains(column));
+    if assigned_columns.is_empty() {
+        return Ok(Vec::new());
+    }
+
+    let (mut old_rows, mut new_rows, mut has_update) = (BTreeMap::new(), BTreeMap::new(), false);
+    for item in writes.list_deltas(nodes, table) {
+        let (key, delta) = item?;
+        let (rows, encoded) = match delta {
+            RowDelta::Delete(row) => (&mut old_rows, row),
+            RowDelta::Insert(row) if new_keys.as_ref().is_none_or(|it| it.contains(&key)) => {
+                (&mut new_rows, row)
+            }
+            _ => {
+                has_update |= matches!(delta, RowDelta::Update(_));
+                continue;
+            }
+        };
+        rows.insert(key.clone(), table.decode_row(&key, &encoded)?);
+    }
+    let mut pairs = Vec::new();
+    old_rows.retain(|old_key, row| {
+        let Some((new_key, _)) = new_rows.remove_entry(&get_cascaded_key(row)) else { return true };
+        pairs.push((old_key.clone(), new_key));
+        false
+    });
+
+    // The old and the new keys of the rows that are equal in all other columns.
+    let mut groups = BTreeMap::<Row, [Vec<Key>; 2]>::new();
+    for (index, rows) in [old_rows, new_rows].into_iter().enumerate() {
+        for (key, row) in rows {
+            let cells = table.columns.iter().zip(row);
+            let cells = cells.filter(|(column, _)| !assigned_columns.contains(&column.id));
+            groups.entry(cells.map(|(_, value)| value).collect()).or_default()[index].push(key);
+        }
+    }
+    let (mut deleted, mut inserted) = (Vec::new(), Vec::new());
+    for [old_keys, new_keys] in groups.into_values() {
+        if old_keys.len() == new_keys.len() {
+            pairs.extend(old_keys.into_iter().zip(new_keys));
+        } else {
+            deleted.extend(old_keys);
+            inserted.extend(new_keys);
+        }
+    }
+    // Other cells of the row changed too. After `SET id = id + 1`, an updated key can be its origin.
+    if deleted.len() == 1 && inserted.len() == 1 && !has_update {
+        pairs.extend(deleted.into_iter().zip(inserted));
+    }
+    Ok(pairs)
+}

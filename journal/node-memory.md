@@ -62,8 +62,4 @@ Such a follower delays each large push by only 5 s. Three things then grew, and 
 
 A restore decodes the backup's root object with the counting deserializer, under the reservation of the largest request.
 `GetMigrations` returns pages of about 4 MiB, two at a time, and the client joins them.
-
-## Not bounded
-
-A node caches the text and the compiled plan of every migration that it has read, and evicts none. Only an admin can
-publish a migration.
+Reading them also filled the cache of version records and plans, which never evicted. It is now cleared at 128 MiB of text.

@@ -39,6 +39,24 @@ impl Record for VersionRecord {
 struct VersionCache {
     records: Mutex<HashMap<RecordKey, Arc<VersionRecord>>>,
     plans: Mutex<HashMap<ChainHash, Vec<CachedPlan>>>,
+    /// The total length of the encoded records and of the plans' migrations.
+    byte_count: Mutex<usize>,
+}
+
+impl VersionCache {
+    /// Far more than the live versions need, which are read again after the cache has been cleared.
+    const MAX_BYTE_COUNT: usize = 128 << 20;
+
+    /// Accounts for a new item of `length` bytes, and clears the cache first if it does not fit.
+    fn reserve(&self, length: usize) {
+        let mut byte_count = self.byte_count.lock();
+        if *byte_count + length > Self::MAX_BYTE_COUNT {
+            self.records.lock().clear();
+            self.plans.lock().clear();
+            *byte_count = 0;
+        }
+        *byte_count += length;
+    }
 }
 
 /// The root hash of the tree that holds a record, and its version.
@@ -236,6 +254,7 @@ impl History {
         }
         let plan = Arc::new(Plan::compile_applied(&previous, file)?);
         let cached = CachedPlan { file: file.clone(), plan: Arc::clone(&plan) };
+        self.cache.reserve(file.name.len() + file.text.len());
         self.cache.plans.lock().entry(chain_hash).or_default().push(cached);
         Ok(plan)
     }
@@ -249,7 +268,9 @@ impl History {
         if let Some(record) = self.cache.records.lock().get(&key) {
             return Ok(Arc::clone(record));
         }
-        let record = Arc::new(VersionRecord::from_record(&self.read_record(branch, version)?)?);
+        let encoded = self.read_record(branch, version)?;
+        let record = Arc::new(VersionRecord::from_record(&encoded)?);
+        self.cache.reserve(encoded.len());
         self.cache.records.lock().insert(key, Arc::clone(&record));
         Ok(record)
     }

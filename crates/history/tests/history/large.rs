@@ -1,5 +1,7 @@
 //! Merges that are large enough to run in parallel and in several batches.
 
+use std::sync::Arc;
+
 use anabranch_history::{Commit, ConflictKind};
 
 use crate::fixture::Database;
@@ -38,4 +40,20 @@ fn listed_and_bulk_writes_give_the_root_of_serial_execution() {
         let duplicate = new.commit("UPDATE t SET n = n + 1, b = iif(a = 30, 8999, NULL)");
         assert_eq!(merged.list_conflict_kinds(&[duplicate]), [ConflictKind::Unique]);
     }
+}
+
+#[test]
+fn long_migrations_do_not_stay_cached() {
+    let mut database = Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY)");
+    let first_version = database.branch.get_version();
+    let get_first_plan = |it: &Database| it.history.get_plan(&it.branch, first_version).unwrap();
+    let first_plan = Arc::downgrade(&get_first_plan(&database));
+    assert!(first_plan.upgrade().is_some(), "the plan was not cached");
+    let comment = "x".repeat(15 << 20);
+    for number in 0..5 {
+        database =
+            database.migrate(&format!("ALTER TABLE t ADD COLUMN c{number} TEXT; -- {comment}"));
+    }
+    assert!(first_plan.upgrade().is_none(), "the plan is still cached");
+    assert_eq!(get_first_plan(&database).schema().version, first_version);
 }

@@ -93,9 +93,9 @@ fn undoing_a_carried_write_keeps_what_a_migration_derived_from_it() {
 #[test]
 fn only_the_last_uncommitted_value_meets_a_concurrent_write() {
     let script = "
+        b commit UPDATE t SET title = 'final'
         a edit UPDATE t SET title = 'draft'
         a edit UPDATE t SET title = 'final'
-        b commit UPDATE t SET title = 'final'
         a commit
         b sync
         a sync

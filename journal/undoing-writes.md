@@ -99,6 +99,8 @@ Pairing equal rows in key order was wrong for children under `SET id = -id`, so 
 - *Without a losing write to undo, the winner's rows can be written again.* For a moved row, that is a delete and an
   insert without lineage. A concurrent delete then missed the row, and retracting the delete duplicated it. The winner's
   writes now follow the row to its new key, and a side without such writes is refused.
+- *Without a write of its own, `ours` has the base value.* It can also rely on a write that both sides have and that an
+  earlier round restored. `ours` then wrote the loser's value. It now retracts the losing write.
 
 ## Open
 

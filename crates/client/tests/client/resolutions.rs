@@ -1,9 +1,11 @@
 //! Choosing a side changes the conflicting writes and no others, at every schema version.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, SchemaVersion, ScriptOptions, Side};
+use anabranch_client::{
+    ConflictKind, ConflictPolicy, ErrorCode, SchemaVersion, ScriptOptions, Side,
+};
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
-use crate::support::{Remote, assert_converged, assert_fails};
+use crate::support::{Remote, SWITCH, assert_converged, assert_fails};
 
 const ISSUES: &str = "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, body TEXT,
     state TEXT MERGE LATEST, priority INTEGER MERGE MAX, total INTEGER NOT NULL MERGE SUM);
@@ -312,6 +314,35 @@ fn update_that_wins_against_a_delete_follows_the_row_that_an_undeliverable_commi
         }
         assert_converged(&remote, &[&late, &third, &deleter]);
         assert_eq!(deleter.query("SELECT title, body, total FROM issues"), "old|late|2");
+    }
+}
+
+#[test]
+fn ours_restores_the_writes_that_another_resolution_retracted_beneath_our_update() {
+    let split =
+        "CREATE TABLE titles (id TEXT PRIMARY KEY); INSERT INTO titles SELECT id FROM issues";
+    for (cell_winner, expected) in [(Side::Ours, "ours|ours|2"), (Side::Theirs, "theirs|ours|2")] {
+        let remote =
+            Remote::start(&[ISSUES, split, "ALTER TABLE issues REKEY id FROM (title)"], ISSUE);
+        let late = remote.create_clone("late");
+        late.commit_sql("UPDATE issues SET title = 'theirs'");
+        let clone = remote.upgrade_to(2);
+        clone.commit_sql("UPDATE issues SET title = 'ours'");
+        clone.migrate_to(3);
+        clone.commit_sql("UPDATE issues SET total = total + 1");
+        clone.push(SWITCH).unwrap();
+        clone.sync();
+        clone.commit_sql("UPDATE issues SET body = 'ours'");
+        late.migrate_from_remote();
+        late.merge("origin/main", ConflictPolicy::Choose(Side::Ours)).unwrap();
+        late.sync();
+        assert_fails(clone.try_sync(), ErrorCode::Conflict);
+        while let Some(conflict) = clone.list_conflicts().unwrap().first() {
+            let side = if conflict.kind == ConflictKind::Cell { cell_winner } else { Side::Ours };
+            clone.resolve(side, Some(&conflict.table), &[]).unwrap();
+        }
+        assert_converged(&remote, &[&clone, &late]);
+        assert_eq!(late.query("SELECT title, body, total FROM issues"), expected);
     }
 }
 

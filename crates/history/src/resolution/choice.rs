@@ -114,8 +114,15 @@ impl Choice<'_> {
                 undone = self.search_causes(&untraced, SearchScope::Sources)?;
             }
             if undone.is_empty() {
+                let moves = PermanentMoves::new(
+                    self.merge,
+                    &self.sides,
+                    &self.merged_rows,
+                    self.winner,
+                    resolution,
+                );
                 for conflict in untraced {
-                    undone.extend(self.write_winning_rows(resolution, conflict)?);
+                    undone.extend(self.write_winning_rows(resolution, &moves, conflict)?);
                 }
             }
         }
@@ -154,7 +161,9 @@ impl Choice<'_> {
             let winning = self.list_conflicting_writes(self.winner, conflict)?;
             let lengths = winning.iter().map(|write| encode(&(&write.row, &write.delta)).len());
             *byte_budget = byte_budget.saturating_sub(lengths.sum());
-            let prefers_write = self.is_private && (*byte_budget > 0 || losing.is_empty());
+            // The winner has no write to repeat if an earlier round restored one that both sides have.
+            let can_repeat = *byte_budget > 0 && !winning.is_empty();
+            let prefers_write = self.is_private && (can_repeat || losing.is_empty());
             if (prefers_write || self.has_other_cells(conflict, &losing, &winning)?)
                 && winning.iter().all(|write| write.is_own)
                 && !self.has_counter(conflict)?
@@ -396,16 +405,11 @@ impl Choice<'_> {
     fn write_winning_rows(
         &self,
         resolution: &mut Resolution,
+        moves: &PermanentMoves,
         conflict: &Conflict,
     ) -> Result<Vec<SideWrite>> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
-        let moves = PermanentMoves {
-            merge: self.merge,
-            sides: &self.sides,
-            merged_rows: &self.merged_rows,
-            winner: self.winner,
-        };
-        if let Some(undone) = moves.follow_move(&mut resolution.writes, conflict)? {
+        if let Some(undone) = moves.follow_move(resolution, conflict)? {
             return Ok(undone);
         }
         match conflict.kind {

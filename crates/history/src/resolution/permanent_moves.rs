@@ -4,34 +4,60 @@
 //! The winner's writes then follow the row. Writing the row back under its old key would separate it
 //! from its lineage: a concurrent delete would miss it, and a retraction could duplicate it.
 
+use std::collections::BTreeMap;
+
 use anabranch_table::{MergeRule, RowId, SchemaVersion, Snapshot};
 use itertools::Itertools;
 
 use super::sides::{Cells, SideWrite, Sides};
-use super::{ConflictedMerge, ResolvingWrites, Side};
+use super::{AmendedPart, ConflictedMerge, Resolution, Side};
 use crate::base_view::LineageView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::{AmendmentKind, CellChange, Conflict, ConflictKind, Result, RowDelta, add_difference};
 
 pub(super) struct PermanentMoves<'a> {
-    pub merge: &'a ConflictedMerge<'a>,
-    pub sides: &'a Sides<'a>,
+    merge: &'a ConflictedMerge<'a>,
+    sides: &'a Sides<'a>,
     /// The rows at the version of the conflicts.
-    pub merged_rows: &'a Snapshot,
-    pub winner: Side,
+    merged_rows: &'a Snapshot,
+    winner: Side,
+    /// The updates of that version which earlier rounds restored. They belong to neither side.
+    restored_updates: BTreeMap<RowId, Vec<(AmendedPart, RowDelta)>>,
 }
 
-impl PermanentMoves<'_> {
+impl<'a> PermanentMoves<'a> {
+    pub fn new(
+        merge: &'a ConflictedMerge,
+        sides: &'a Sides,
+        merged_rows: &'a Snapshot,
+        winner: Side,
+        resolution: &Resolution,
+    ) -> Self {
+        let mut restored_updates: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (part @ (version, _, row, column), (kind, delta)) in &resolution.amendments {
+            if (*version, *kind) == (merged_rows.schema.version, AmendmentKind::Restore)
+                && column.is_some()
+            {
+                restored_updates
+                    .entry(row.clone())
+                    .or_default()
+                    .push((part.clone(), delta.clone()));
+            }
+        }
+        Self { merge, sides, merged_rows, winner, restored_updates }
+    }
+
     /// Repeats the winner's updates and deletes on the one row of its table that their row has
     /// become, and returns the writes to undo. Returns `None` if `conflict` names no such row, or if
     /// the winner has replaced its row by a new one.
     pub fn follow_move(
         &self,
-        resolving: &mut ResolvingWrites,
+        resolution: &mut Resolution,
         conflict: &Conflict,
     ) -> Result<Option<Vec<SideWrite>>> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
+        let Resolution { writes: resolving, amendments, .. } = resolution;
         let (version, row) = (conflict.version, conflict.rows.first());
         let Some(row) = row.filter(|_| conflict.kind == ConflictKind::Moved) else {
             return Ok(None);
@@ -51,7 +77,9 @@ impl PermanentMoves<'_> {
             resolving.set_row(history, merged, version, target, None, None)?;
             return Ok(Some(writes));
         }
-        if writes.is_empty() && !resolving.contains(version, row) {
+        let winning_row = self.merge.find_side_row(self.winner, version, row)?.flatten();
+        let restored = self.restored_updates.get(row).filter(|_| winning_row.is_some());
+        if writes.is_empty() && restored.is_none() && !resolving.contains(version, row) {
             return Ok(Some(writes));
         }
         let current = self.merged_rows.get_row(history.get_nodes(), target.table, &target.key)?;
@@ -61,13 +89,21 @@ impl PermanentMoves<'_> {
         };
         let earlier = resolving.take_update(version, row).map(|write| write.delta);
         let (table, mut indexes) = (get_table(&self.merged_rows.schema, row.table)?, Vec::new());
-        for delta in writes.iter().map(|write| &write.delta).chain(&earlier) {
+        let mut deltas = Vec::new();
+        for (part, delta) in restored.into_iter().flatten() {
+            amendments.insert(part.clone(), (AmendmentKind::Retract, delta.clone()));
+            // These are not in commit order, so the winner's row supplies the last values.
+            deltas.push((delta, winning_row.as_ref()));
+        }
+        deltas.extend(writes.iter().map(|write| &write.delta).chain(&earlier).map(|it| (it, None)));
+        for (delta, values) in deltas {
             let RowDelta::Update(cells) = delta else { continue };
             for CellChange { column, before, after } in cells {
                 let index = get_column_index(table, *column)?;
                 let is_counter = table.columns[index].merge_rule == Some(MergeRule::Sum);
                 let sum = add_difference(&chosen[index], before, after).filter(|_| is_counter);
-                chosen[index] = sum.unwrap_or_else(|| after.clone());
+                chosen[index] =
+                    sum.unwrap_or_else(|| values.map_or(after, |row| &row[index]).clone());
                 indexes.push(index);
             }
         }

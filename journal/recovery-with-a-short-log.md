@@ -29,9 +29,22 @@ can arrive after its child, and a property test found the child in the log twice
 for commits that looked copied, and the second used the commit's own prefix; the test failed with both. The search now
 starts at the last parent's prefix whenever the log has a graft there, which one lookup for each merge decides.
 
+## Columns with a rule
+
+While a graft separates the two parts, they merge as concurrent, although the lost history had ordered them. Under
+`MERGE MAX`, a value that the newer part had lowered from 100 to 5 therefore returned silently.
+
+| Option | Outcome |
+|---|---|
+| Let an incoming commit become an ancestor of one in the log | Not built. Stored ancestors are immutable, and the link is unknown while commits between the parts are lost |
+| Report all different values across a graft | Not built. Every timestamp that only rises would conflict |
+| Report a winning value if a write after the graft moved the cell from it, or past it, against the rule | Chosen. It applies in either order of recovery |
+
+The test for it found a second fault. The fast path for `MAX` infers an unseen write if the current value exceeds the
+one that the author saw. When the lowering commit was lost, it kept the backup's 100 against a later write of 6. A merge
+whose commits span a graft now takes the full evaluation, which one more lookup for each merge decides.
+
 ## What remains
 
-If the older clone recovers second, its writes conflict with the later writes of the same cells, although the lost
-history had ordered them. `resolve --theirs` keeps the later values. Under `MERGE MAX` or `MIN` there is no conflict,
-so a value that a later commit had deliberately moved the other way returns. An exact repair needs a merge in which an
-incoming commit can be an ancestor of one in the log.
+Cells without a rule conflict if both parts wrote them. `resolve --theirs` in the older clone keeps the later values.
+A value that only a lost commit had lowered stays high until a clone recovers that commit.

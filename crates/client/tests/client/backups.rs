@@ -182,6 +182,49 @@ fn grafted_commits_supersede_the_backup_and_conflict_with_writes_after_the_resto
 }
 
 #[test]
+fn lowered_maximum_does_not_return_when_a_short_log_is_recovered() {
+    let schema =
+        "CREATE TABLE jobs (id TEXT PRIMARY KEY, priority INTEGER MERGE MAX, step INTEGER)";
+    let rows_sql = "INSERT INTO jobs VALUES ('a', 0, 0), ('b', 100, 0), ('c', 0, 0)";
+    for is_recent_first in [true, false] {
+        let mut remote = Remote::start(&[schema], rows_sql);
+        let client = remote.cluster.create_client("tracker");
+        back_up_database(&client, &remote.get_path("backup"), &|_| {}).unwrap();
+        let push_priority = |clone: &TestClone, id: &str, priority: u32| {
+            clone.commit_sql(&format!("UPDATE jobs SET priority = {priority} WHERE id = '{id}'"));
+            clone.sync();
+        };
+        let mut old = remote.create_clone("old");
+        for (id, priority) in [("a", 100), ("b", 5), ("c", 1)] {
+            push_priority(&old, id, priority);
+        }
+        let lost = remote.create_clone("lost");
+        for step in 1..=300 {
+            lost.commit_sql(&format!("UPDATE jobs SET step = {step} WHERE id = 'c'"));
+            lost.sync();
+        }
+        remote.shares_store = false;
+        let mut recent = remote.create_clone("recent");
+        for (id, priority) in [("a", 5), ("b", 6), ("c", 2)] {
+            push_priority(&recent, id, priority);
+        }
+        restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+
+        let (first, second, newer_side, expected) = match is_recent_first {
+            true => (&recent, &old, Side::Theirs, "5, 6, 2"),
+            false => (&old, &recent, Side::Ours, "100, 5, 1"),
+        };
+        first.push(RECOVER).unwrap();
+        assert_eq!(remote.create_clone("observer").query("SELECT priority FROM jobs"), expected);
+        assert_fails(second.push(RECOVER), ErrorCode::Conflict);
+        assert_eq!(second.list_conflicts().unwrap().len(), 1);
+        second.resolve(newer_side, None, &[]).unwrap();
+        assert_converged(&remote, &[&old, &recent]);
+        assert_eq!(old.query("SELECT priority FROM jobs"), "5, 6, 2");
+    }
+}
+
+#[test]
 fn clone_recovers_its_commit_without_the_trees_of_a_lost_bulk_commit() {
     let mut remote = Remote::start_tracker();
     let client = remote.cluster.create_client("tracker");

@@ -82,7 +82,7 @@ pub(crate) struct Candidate {
     pub stamp: Option<Stamp>,
     /// Whether an update wrote the value.
     pub is_update: bool,
-    value: Value,
+    pub value: Value,
     is_relative: bool,
 }
 

@@ -18,6 +18,7 @@ mod placement;
 mod pool;
 mod rebase;
 mod rebased_row;
+mod recovery;
 mod reinsert;
 mod rewound;
 mod row;
@@ -208,6 +209,7 @@ impl History {
             map_batch(&stamped, stamped.len(), PARALLEL_ROW_COUNT, index_commit);
         let records = RecordBlock::concatenate(&records?);
         reader.incoming = Layer::new(records, entry.get_end_position());
+        reader.load_recovery_grafts(&entry)?;
         validate::validate_amendment_targets(&reader, &stamped)?;
 
         let mut merger = Merger {

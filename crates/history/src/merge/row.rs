@@ -16,6 +16,7 @@ use super::amended::{
 };
 use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::counter::{add_increments, merge_counter};
+use super::recovery::list_possibly_replaced_values;
 use super::reinsert::{
     find_replaced_counter, has_delete_of_reinserted_base, has_reinsert_over_updated_base,
     has_update_of_deleted_row, may_delete_older_row,
@@ -77,7 +78,10 @@ impl RowMerger<'_> {
         let is_affecting = |write: &AmendedWrite| {
             write.is_amended_since(end_position) || incoming.iter().any(|it| write.is_stale_for(it))
         };
-        if let Some(current) = current.filter(|_| !amended.iter().any(is_affecting)) {
+        let grafts = &self.reader.recovery_grafts;
+        if let Some(current) =
+            current.filter(|_| grafts.is_empty() && !amended.iter().any(is_affecting))
+        {
             if !is_rebased
                 && let Some(row) = merge_updates(table, current, base_entry.as_ref(), &incoming)
                 && let heads = find_heads(incoming.iter(), |write| &write.stamp)
@@ -234,7 +238,11 @@ impl RowMerger<'_> {
                         {
                             Some(current[index].clone())
                         }
-                        _ => heads.merge(base_cell, inherited),
+                        _ => {
+                            let replaced =
+                                list_possibly_replaced_values(grafts, &writes, at, &inherited);
+                            heads.merge(base_cell, inherited).filter(|it| !replaced.contains(it))
+                        }
                     }
                 }
             };

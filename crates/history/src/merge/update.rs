@@ -21,7 +21,7 @@ pub(super) fn merge_updates(
     incoming: &[DecodedWrite],
 ) -> Option<Row> {
     let mut row = current.clone();
-    for DecodedWrite { write, is_bulk, .. } in incoming {
+    for DecodedWrite { stamp, write, is_bulk, .. } in incoming {
         let RowDelta::Update(cells) = &write.delta else { return None };
         let observed_digest = write.observed_base.as_ref().map(|base| &base.digest);
         if *is_bulk
@@ -35,6 +35,12 @@ pub(super) fn merge_updates(
             let base_cell = base.map(|(base_row, _)| &base_row[index]);
             row[index] = match table.columns[index].merge_rule? {
                 MergeRule::Sum => add_difference(&row[index], &cell.before, &cell.after),
+                // After a restore, `cell.before` can be from a lost commit and so prove nothing.
+                MergeRule::Max | MergeRule::Min
+                    if stamp.ancestors.get_prefix() == stamp.position =>
+                {
+                    Some(cell.after.clone())
+                }
                 MergeRule::Max => merge_extremum(&row[index], cell, base_cell, Ordering::Greater),
                 MergeRule::Min => merge_extremum(&row[index], cell, base_cell, Ordering::Less),
                 MergeRule::Latest => None,

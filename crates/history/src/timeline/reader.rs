@@ -8,16 +8,17 @@ use serde::de::DeserializeOwned;
 
 use super::copies::CopiedRanges;
 use super::records::{
-    BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, RowAmendment, encode_amendment_subject,
-    encode_bulk_subject, encode_commit_subject, encode_copy_subject, encode_delete_subject,
-    encode_observer_subject, encode_omission_subject, encode_relocation_subject,
-    encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
+    BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, RECOVERY_GRAFT_SUBJECT, RowAmendment,
+    encode_amendment_subject, encode_bulk_subject, encode_commit_subject, encode_copy_subject,
+    encode_delete_subject, encode_observer_subject, encode_omission_subject,
+    encode_relocation_subject, encode_sequence_subject, encode_unlisted_subject,
+    encode_write_subject,
 };
 use super::{Layer, Lookup, SkippedCopies, Timeline, scan_layers};
 use crate::memory::MemoryBudget;
 use crate::omitted_write::WriteSummary;
 use crate::stamp::{Sequence, Stamp};
-use crate::{Ancestors, Branch, BulkWrite, CommitId, History, Result, RowWrite};
+use crate::{Ancestors, Branch, BulkWrite, CommitId, Entry, History, Result, RowWrite};
 
 const RECORD_NAME: &str = "history record";
 
@@ -54,6 +55,8 @@ pub(crate) struct TimelineReader<'a> {
     pub timeline: &'a dyn Timeline,
     /// The records of the incoming commits.
     pub incoming: Layer,
+    /// The grafts of lost commits that one of the incoming commits may not have seen.
+    pub recovery_grafts: Vec<Stamp>,
     /// The budget of the merge that the lookups belong to.
     pub budget: MemoryBudget,
     copied_ranges: RwLock<CopiedRanges>,
@@ -66,6 +69,7 @@ impl<'a> TimelineReader<'a> {
             branch,
             timeline,
             incoming: Layer::default(),
+            recovery_grafts: Vec::new(),
             budget: MemoryBudget::new(history.max_merge_size),
             copied_ranges: RwLock::new(CopiedRanges::new(branch.end_position, Vec::new())),
         }
@@ -246,6 +250,15 @@ impl<'a> TimelineReader<'a> {
 
     pub fn has_grafts(&self, first_position: u64) -> Result<bool> {
         Ok(!self.scan_except::<()>(GRAFT_SUBJECT, first_position, &SkippedCopies::All)?.is_empty())
+    }
+
+    /// Sets [`Self::recovery_grafts`] for the incoming commits, which are those of `entry`.
+    pub fn load_recovery_grafts(&mut self, entry: &Entry) -> Result<()> {
+        if let Some(prefix) = entry.commits.iter().map(|it| it.ancestors.get_prefix()).min() {
+            self.recovery_grafts =
+                self.scan_except(RECOVERY_GRAFT_SUBJECT, prefix, &SkippedCopies::All)?;
+        }
+        Ok(())
     }
 
     /// Returns the grafts whose missing commits may have written `row`, each with those writes.

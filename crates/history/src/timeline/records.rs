@@ -8,6 +8,7 @@
 //! | `B` version table             | The stamp and the bulk write of a commit           |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
 //! | `G`                           | None: the commit at this position is a graft       |
+//! | `L`                           | The stamp of that graft, if its commit is lost     |
 //! | `M` version table digest      | A graft's stamp and its omitted writes of that key |
 //! | `N`                           | A source, and the range of its commits from here   |
 //! | `A` version table key         | The stamp and a commit's amendments of that row    |
@@ -45,6 +46,7 @@ pub(super) type BulkAmendment = (CommitId, AmendmentKind, Tree, Tree);
 type ObserverLists = BTreeMap<Vec<u8>, Vec<(SchemaVersion, RowId)>>;
 
 pub(super) const GRAFT_SUBJECT: &[u8] = b"G";
+pub(super) const RECOVERY_GRAFT_SUBJECT: &[u8] = b"L";
 pub(super) const COPIED_RANGE_SUBJECT: &[u8] = b"N";
 
 fn encode_subject(tag: u8, version: SchemaVersion, table: TableId, key: &[u8]) -> Vec<u8> {
@@ -127,6 +129,9 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
     if let CommitKind::Graft { missing } = &commit.kind {
         records.add_record(&encode_commit_subject(missing), position, stamp);
         records.add_record(GRAFT_SUBJECT, position, &());
+        if commit.omitted_writes.is_empty() {
+            records.add_record(RECOVERY_GRAFT_SUBJECT, position, stamp);
+        }
         list_omission_records(stamp, commit, records);
     }
     if stamp.sequence.first != position {

@@ -1,0 +1,47 @@
+//! Detects writes that are concurrent only because a restored log has lost the commits between them.
+//!
+//! A write that descends from the graft of a lost entry has lost ancestors, which another clone may
+//! recover. If it had replaced the value of one, a `MERGE` rule would restore that value. Nothing
+//! tells a lost ancestor from a concurrent commit, so such a result is a conflict.
+
+use anabranch_table::{MergeRule, Value};
+
+use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
+use crate::CellChange;
+use crate::stamp::Stamp;
+
+/// Returns the values of the cell `at` whose every write one of `writes` may have replaced before the
+/// loss that one of `grafts` stands for.
+pub(super) fn list_possibly_replaced_values(
+    grafts: &[Stamp],
+    writes: &[DecodedWrite],
+    at: ColumnReference,
+    inherited: &Inherited,
+) -> Vec<Value> {
+    let Some(rule) = at.column.merge_rule.filter(|_| !grafts.is_empty()) else { return Vec::new() };
+    let (written, unseen) =
+        CellHeads::find(writes, at).list_candidates(inherited.candidates.clone());
+    let (replaced, others): (Vec<_>, Vec<_>) =
+        written.into_iter().chain(unseen).partition(|candidate| {
+            let has_seen = |stamp| candidate.stamp.as_ref().is_some_and(|it| it.includes(stamp));
+            writes.iter().any(|write| {
+                let change = write.find_cell_change(at.column.id);
+                change.is_some_and(|change| may_replace(rule, change, &candidate.value))
+                    && grafts
+                        .iter()
+                        .any(|graft| write.stamp.descends_from(graft) && !has_seen(graft))
+            })
+        });
+    let values = replaced.into_iter().map(|candidate| candidate.value);
+    values.filter(|value| others.iter().all(|other| other.value != *value)).collect()
+}
+
+/// Returns whether `change` moved its cell away from `value`, or past it, against `rule`.
+fn may_replace(rule: MergeRule, change: &CellChange, value: &Value) -> bool {
+    let is_losing = |other: &Value| match rule {
+        MergeRule::Max => *other == Value::Null || other < value,
+        MergeRule::Min => *other == Value::Null || other > value,
+        MergeRule::Latest | MergeRule::Sum => other != value,
+    };
+    is_losing(&change.after) && !is_losing(&change.before)
+}

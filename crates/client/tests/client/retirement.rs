@@ -392,3 +392,20 @@ fn ours_follows_a_split_row_that_a_retired_version_moved() {
     assert_eq!(late.query("SELECT name, state FROM users"), "grace|closed");
     assert_eq!(late.query("SELECT name FROM names"), "grace");
 }
+
+#[test]
+fn abort_reports_and_keeps_a_commit_that_follows_an_undeliverable_one() {
+    let (remote, admin) = start_remote();
+    let late = remote.create_clone("late");
+    commit_note(&late, "old");
+    publish_version(&admin, 2);
+    assert!(try_retire(&remote, true));
+    late.migrate_to(3);
+    let commit = late.commit_sql("INSERT INTO notes (id) VALUES ('new')");
+    assert_fails(late.try_pull(), ErrorCode::SchemaVersion);
+    let report = late.abort_migration().unwrap();
+    assert_eq!(report.skipped_commits, [commit]);
+    assert_converged(&remote, &[&late, &admin]);
+    assert_eq!(late.query_at(&report.kept_branch.unwrap(), SELECT_NOTES), "new");
+    assert_eq!(late.query_at("retired-version-1", SELECT_NOTES), "new, old");
+}

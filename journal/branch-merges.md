@@ -80,6 +80,9 @@ counts the bytes that checkpoints write for the index:
 | About 400 | 815,081 | 261,723 |
 | 1,600 | 6,377,142 | 1,290,032 |
 
+At 120,000 commits the gain is small. Development builds without and with partitions, run once side by side on a loaded
+machine, took 93 and 88 CPU seconds on the nodes, with 83 and 74 microseconds of checkpoints for each commit.
+
 The cost is that settling a commit in doubt, which looks back to position 0, reads one tree for each 8 million records
 and up to 15 smaller ones.
 

@@ -37,6 +37,7 @@ lookup: it inspects the writes that the row's evaluation has already read.
   It now leaves such a commit out whole and separates the rows again. The model test found these last three cases.
 - `--ours` found no opposing write when the copy violated a UNIQUE constraint, because the separating commit descends from
   both sides. It is now left out when the sides are told apart.
+- A claim was refused because of the separating commit that its own push caused. Only earlier amendments now count against it.
 
 Children are not moved with a row: their keys can contain the parent's, which would make the move recursive. Where the two
 parents differ, the rows are left to the ordinary merge.

@@ -66,6 +66,10 @@ impl AmendedWrite {
         self.is_stale_in_view(|stamp| write.stamp.includes(stamp))
     }
 
+    pub fn remove_amendments_after(&mut self, position: u64) {
+        self.amendments.retain(|(stamp, _)| stamp.position <= position);
+    }
+
     pub fn is_amended_since(&self, position: u64) -> bool {
         self.amendments.last().is_some_and(|(stamp, _)| stamp.position >= position)
     }

@@ -1,7 +1,7 @@
 //! Minimal histories in which an old-version commit changes the key of a row.
 
 use anabranch_history::ConflictKind::Moved;
-use anabranch_history::{Commit, CommitContent, HistoryError, LogTimeline, MergeRequest};
+use anabranch_history::{Commit, CommitContent, HistoryError, LogTimeline, MergeRequest, Verdict};
 
 use anabranch_table::SchemaVersion;
 
@@ -32,6 +32,29 @@ fn removing_one_of_identical_rows_moves_them_all() {
     let new = old.migrate("ALTER TABLE t REKEY id ON DUPLICATE KEEP");
     let edit = new.commit("UPDATE t SET b = 5 WHERE id = (SELECT min(id) FROM t)");
     assert_eq!(new.list_conflict_kinds(&[edit, old.commit("DELETE FROM t WHERE id = 1")]), [Moved]);
+}
+
+#[test]
+fn claim_is_not_lost_to_the_separating_commit_that_follows_it() {
+    let old = create_database();
+    let new = old.migrate("ALTER TABLE t REKEY id ON DUPLICATE KEEP");
+    let inserts = [
+        old.commit("INSERT INTO t VALUES (2, 2, 0)"),
+        new.commit("INSERT INTO t (a, b) VALUES (2, 0)"),
+    ];
+    let fused = inserts.iter().fold(new.clone(), |database, commit| database.merge(commit.clone()));
+    let mut push = fused.create_claim("UPDATE t SET b = 0 WHERE a = 2; UPDATE u SET a = 2");
+    let parents = inserts.iter().map(Commit::to_parent).collect();
+    let claim = Commit::new(CommitContent { parents, ..CommitContent::clone(&push.commits[0]) });
+    push.commits = [&inserts[..], &[claim]].concat();
+
+    let (history, index) = (&new.history, new.build_write_index());
+    let outcome = history.merge_pushes(&new.branch, &index, &[push], None, 0);
+    assert!(matches!(outcome.verdicts[..], [Verdict::Accepted { .. }]), "{:?}", outcome.verdicts);
+    let expected = new.execute("INSERT INTO t (a, b) VALUES (2, 0), (2, 0); UPDATE u SET a = 2");
+    let [actual, expected] =
+        [outcome.branch, expected.branch].map(|it| history.get_head(&it).unwrap().tables);
+    assert_eq!(actual, expected);
 }
 
 #[test]

@@ -190,15 +190,15 @@ impl User<'_> {
             self.record_choice(&conflicts, side, their_writes)?;
             // Without a table, `resolve` would also decide the conflicts that it reveals.
             let table = Some(conflicts[0].table.as_str());
-            let script: Option<String> =
-                conflicts.iter().map(|it| format_resolution(it, side)).collect();
-            let mut result = match script.filter(|_| matches!(self.resolution, Resolution::Sql(_)))
-            {
-                Some(script) => {
+            // The method must not depend on which other conflicts are listed with those of cells.
+            let script: String =
+                conflicts.iter().filter_map(|it| format_resolution(it, side)).collect();
+            let mut result = match self.resolution {
+                Resolution::Sql(_) if !script.is_empty() => {
                     self.record.add_event("resolve --sql", &script);
                     self.clone.resolve_with_sql(&script)
                 }
-                None => self.clone.resolve(side, table, &[]),
+                _ => self.clone.resolve(side, table, &[]),
             };
             // A side can be impossible, as when it violates a constraint. The hint names the other.
             if let Err(error) = &result

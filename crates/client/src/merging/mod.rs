@@ -11,6 +11,8 @@ mod statements;
 mod stop;
 mod widening;
 
+use std::collections::HashSet;
+
 use anabranch_base::ErrorCode;
 pub use anabranch_history::Side;
 use anabranch_history::{
@@ -134,6 +136,15 @@ impl<'a> Merging<'a> {
     }
 
     fn record_stop(&mut self, stop: &Stop) -> Result<()> {
+        // A refusal stays open until its own rows are resolved, even if another resolution removes
+        // its cause. So the clone's merge alone decides about those that it has reproduced.
+        if let MergeSource::Remote { refusals, .. } = &mut self.source
+            && !stop.is_refusal
+        {
+            let reproduced: HashSet<_> =
+                stop.conflicts.iter().map(|it| (it.version, &it.rows)).collect();
+            refusals.retain(|it| !reproduced.contains(&(it.version, &it.rows)));
+        }
         self.update.store_objects()?;
         let (references, pins) = match &self.source {
             MergeSource::Remote { mirror, .. } => (Vec::new(), vec![*mirror]),

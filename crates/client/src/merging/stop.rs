@@ -19,6 +19,8 @@ use crate::storage::{BranchState, Update, Workspace};
 pub(super) struct Stop {
     pub stage: usize,
     pub conflicts: Vec<Conflict>,
+    /// Whether only the remote has found `conflicts`.
+    pub is_refusal: bool,
     pub start: Branch,
     pub timeline: LogTimeline,
     pub commits: Vec<Commit>,

@@ -232,3 +232,27 @@ fn commit_that_breaks_a_migration_is_a_conflict_before_and_after_the_switch() {
         assert_eq!(admin.query("SELECT kind FROM events WHERE id > 'w'"), "closed, reopened");
     }
 }
+
+#[test]
+fn refusal_is_not_listed_after_another_resolution_has_removed_its_cause() {
+    let migrations = [
+        "CREATE TABLE t (id TEXT PRIMARY KEY, note TEXT, n INTEGER DEFAULT 0 MERGE SUM)",
+        "CREATE TABLE notes (id TEXT PRIMARY KEY, note TEXT);
+         INSERT INTO notes SELECT id, note FROM t;
+         ALTER TABLE t DROP COLUMN note",
+    ];
+    let remote = Remote::start(&migrations, "INSERT INTO t (id) VALUES ('a')");
+    let late = remote.create_clone("late");
+    late.commit_sql("UPDATE t SET n = n + 1");
+    late.commit_sql("DELETE FROM t");
+    let admin = remote.upgrade_to(2);
+    admin.commit_sql("UPDATE t SET n = n + 4; UPDATE notes SET note = 'new'");
+    admin.sync();
+    late.migrate_from_remote();
+    assert_fails(late.try_sync(), ErrorCode::Conflict);
+    assert_eq!(late.list_conflicts().unwrap().len(), 2);
+
+    assert_eq!(late.resolve(Side::Theirs, Some("t"), &[]).unwrap().remaining_count, 0);
+    assert_converged(&remote, &[&late, &admin]);
+    assert_eq!(admin.query("SELECT n, note FROM t, notes"), "5|new");
+}

@@ -194,7 +194,8 @@ impl StageMerger<'_> {
             MergeOutcome::Conflicted(conflicted) => (conflicted.branch, conflicted.conflicts),
         };
         let branch = branch.unwrap_or_else(|| stage.start.clone());
-        if conflicts.is_empty() && !commits.is_empty() {
+        let is_refusal = conflicts.is_empty() && !commits.is_empty();
+        if is_refusal {
             let is_open =
                 |it: &&Conflict| !it.rows.iter().any(|row| resolution.contains(it.version, row));
             conflicts.extend(stage.refusals.iter().filter(is_open).cloned());
@@ -206,6 +207,7 @@ impl StageMerger<'_> {
         Ok(Err(Box::new(Stop {
             stage: stage.index,
             conflicts,
+            is_refusal,
             start: stage.start.clone(),
             timeline,
             separating_commits: separating_ids,

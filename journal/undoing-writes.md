@@ -61,6 +61,9 @@ The first attempt applied those writes in sequence. That was wrong for a reinser
 resolution had merged with them as a concurrent write. It also missed a delete that is reverted after the resolution.
 A test of 120 combinations, which compares the rows before and after the abort, found all three.
 
+One failing seed had another cause. The newer delete had merged with a concurrent older update that wrote the value
+which the deleted row already had. On one version they conflict, so the abort now adds a commit that confirms the delete.
+
 ## Updates of keys
 
 A commit stores an update of a primary key as a delete and an insert. Retracting only the conflicting half duplicated

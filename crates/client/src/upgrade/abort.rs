@@ -2,8 +2,9 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Amendment, Branch, Commit, CommitContent, CommitId, CommitKind, HistoryError, LogTimeline,
-    MergeOutcome, MergeRequest, SeparationOptions, Side,
+    Amendment, Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, ConflictKind,
+    Conflicted, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Resolution,
+    SeparationOptions, Side,
 };
 use anabranch_table::SchemaVersion;
 
@@ -186,19 +187,31 @@ fn replay_groups<'a>(
     let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
     let (upgrades, pins) = find_upgrades(&old.stores, start, head, SchemaVersion(version.0 - 1))?;
     let parents = replace_head(old, start.clone())?.state.branch.list_parents();
-    let separation = Some(&SeparationOptions::for_clone(parents));
+    let separation = Some(&SeparationOptions::for_clone(parents.clone()));
+    let merge_commits = |commits: &[Commit]| -> Result<MergeOutcome> {
+        let request = MergeRequest {
+            commits,
+            upgrades: &upgrades,
+            separation,
+            time: header.time,
+            keeps_conflicted_rows: true,
+            lists_all_conflicts: true,
+            ..MergeRequest::default()
+        };
+        Ok(history.merge_and_separate(start, &LogTimeline::default(), request)?.0)
+    };
     loop {
         let mut replay = Replay::new(history, header.nonce);
         groups.iter_mut().try_for_each(|group| replay.add_group(head, group))?;
-        let (commits, upgrades) = (&replay.commits, &upgrades);
-        let request = MergeRequest {
-            commits,
-            upgrades,
-            separation,
-            time: header.time,
-            ..MergeRequest::default()
-        };
-        let branch = match history.merge_and_separate(start, &LogTimeline::default(), request)?.0 {
+        let mut outcome = merge_commits(&replay.commits)?;
+        if let MergeOutcome::Conflicted(conflicted) = &outcome
+            && let Some(mut content) = confirm_deletes(old, groups, conflicted, header)?
+        {
+            content.parents = [parents.clone(), find_tips(&replay.commits)].concat();
+            replay.commits.push(Commit::new(content));
+            outcome = merge_commits(&replay.commits)?;
+        }
+        let branch = match outcome {
             MergeOutcome::Merged(merged) => merged.branch,
             MergeOutcome::Unchanged => start.clone(),
             MergeOutcome::Conflicted(conflicted) => {
@@ -216,6 +229,36 @@ fn replay_groups<'a>(
         let mut new = replace_head(old, branch)?;
         return new.add_pins(pins).map(|()| (new, replay));
     }
+}
+
+/// Returns a resolution, without parents, of the conflicts of replayed deletes that `old` has merged.
+/// An older update that leaves a row as a delete found it conflicts only once they share a version.
+fn confirm_deletes(
+    old: &Workspace,
+    groups: &[CommitGroup],
+    conflicted: &Conflicted,
+    header: &CommitContent,
+) -> Result<Option<CommitContent>> {
+    let Some(branch) = &conflicted.branch else { return Ok(None) };
+    let (history, version) = (old.get_history(), SchemaVersion(old.get_version().0 - 1));
+    let is_selected = |it: &&Conflict| it.kind == ConflictKind::Existence && it.version == version;
+    let rows = conflicted.conflicts.iter().filter(is_selected).flat_map(|it| &it.rows).collect();
+    let (old_rows, mut resolution) = (history.get_head(old.get_head())?, Resolution::default());
+    for group in groups.iter().filter(|it| !it.is_skipped && it.has_version(old.get_version())) {
+        for row in group.select_written_rows(history, &rows)? {
+            if !old_rows.get_rows_tree(row.table).contains_key(history.get_nodes(), &row.key)? {
+                resolution.writes.set_row(history, branch, version, &row, None, None)?;
+            }
+        }
+    }
+    let header = CommitContent {
+        kind: CommitKind::Regular,
+        message: "Confirm the replayed deletes".to_owned(),
+        schema_version: version,
+        chain_hash: old.get_head().get_version_info(version).unwrap_or_default().chain_hash,
+        ..header.clone()
+    };
+    Ok((!resolution.is_empty()).then(|| resolution.to_commit_content(header)))
 }
 
 /// Returns a branch at the aborted version that has `new`, the original `commits` and their

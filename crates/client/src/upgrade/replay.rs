@@ -43,7 +43,7 @@ impl CommitGroup {
             .map(Commit::id)
     }
 
-    fn has_version(&self, version: SchemaVersion) -> bool {
+    pub fn has_version(&self, version: SchemaVersion) -> bool {
         self.commits.iter().any(|commit| commit.schema_version == version)
     }
 
@@ -53,28 +53,31 @@ impl CommitGroup {
         self.is_skipped |= self.is_dropped;
     }
 
-    /// Copies less of the group if it writes one of `rows`. Returns whether that changed anything.
-    fn skip_if_writing(&mut self, history: &History, rows: &HashSet<&RowId>) -> Result<bool> {
-        let mut is_writing = false;
-        for &(table, ref writes) in
-            self.commits.iter().flat_map(|it| &it.changesets).flat_map(|it| &it.tables)
-        {
-            match writes {
-                TableWrites::Rows(writes) => {
-                    is_writing |= writes
-                        .iter()
-                        .any(|it| rows.contains(&RowId { table, key: it.key.clone() }));
-                }
-                TableWrites::Bulk(write) => {
-                    let nodes = history.get_nodes();
-                    for RowId { key, .. } in rows.iter().filter(|row| row.table == table) {
-                        is_writing |=
-                            write.before.get(nodes, key)? != write.after.get(nodes, key)?;
+    /// Returns those of `rows` that the group writes.
+    pub fn select_written_rows(
+        &self,
+        history: &History,
+        rows: &HashSet<&RowId>,
+    ) -> Result<Vec<RowId>> {
+        let (nodes, mut written) = (history.get_nodes(), Vec::new());
+        for changeset in self.commits.iter().flat_map(|commit| &commit.changesets) {
+            let listed = changeset.list_row_writes().map(|(row, _)| row);
+            written.extend(listed.filter(|row| rows.contains(row)));
+            for (table, writes) in &changeset.tables {
+                let TableWrites::Bulk(write) = writes else { continue };
+                for &row in rows.iter().filter(|row| row.table == *table) {
+                    if write.before.get(nodes, &row.key)? != write.after.get(nodes, &row.key)? {
+                        written.push(row.clone());
                     }
                 }
             }
         }
-        let is_changed = is_writing && !self.is_dropped;
+        Ok(written)
+    }
+
+    /// Copies less of the group if it writes one of `rows`. Returns whether that changed anything.
+    fn skip_if_writing(&mut self, history: &History, rows: &HashSet<&RowId>) -> Result<bool> {
+        let is_changed = !self.is_dropped && !self.select_written_rows(history, rows)?.is_empty();
         if is_changed {
             (self.is_dropped, self.is_skipped) = (self.is_skipped, true);
         }

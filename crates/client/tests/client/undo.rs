@@ -534,6 +534,43 @@ fn abort_counts_an_increment_once_between_two_resolutions_of_its_cell() {
 }
 
 #[test]
+fn abort_keeps_a_delete_that_merged_with_an_equal_update() {
+    for command in ["pull ours", "merge origin/main ours"] {
+        for their_title in ["a", "b"] {
+            let script = format!(
+                "a commit UPDATE t SET title = 'a', peak = 5
+                 b push UPDATE t SET title = '{their_title}', peak = 5
+                 a apply ALTER TABLE t ADD extra TEXT
+                 a commit DELETE FROM t; INSERT INTO t (id) VALUES (2)
+                 a commit INSERT INTO t (id, extra) VALUES (3, 'skipped')
+                 a {command}
+                 a abort
+                 a sync
+                 remote SELECT id FROM t => 2
+                 a publish
+                 a merge aborted-migration-2
+                 a sync
+                 remote SELECT id FROM t => 2, 3"
+            );
+            run_scenario(SCHEMA, ROW, &script);
+        }
+    }
+}
+
+#[test]
+fn merge_of_an_upgrade_alone_makes_no_commit() {
+    let script = "
+        a commit UPDATE t SET total = total + 5
+        all migrate
+        a merge origin/main
+        a SELECT count(*) FROM anabranch_log => 2
+        a reset --hard HEAD~1
+        a sync
+        remote SELECT total FROM t => 0";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
 fn abort_keeps_uncommitted_changes_of_every_version() {
     let script = "
         a edit INSERT INTO t (id) VALUES (2)
@@ -594,6 +631,7 @@ fn reset_keeps_the_ancestors_of_a_merge_that_another_branch_has() {
         a commit UPDATE t SET total = total + 5
         all migrate
         a merge origin/main
+        a commit UPDATE t SET title = 'merged'
         a branch other
         a reset HEAD~2
         a commit

@@ -145,7 +145,9 @@ impl StageMerger<'_> {
         let merged_commit_count = commits.iter().filter(|it| it.is_visible()).count() as u64;
         let resolution = &self.resolutions[stage.index];
         let has_input = !commits.is_empty() || !stage.upgrades.is_empty();
-        let needs_commit = has_input && (stage.needs_commit || !resolution.is_empty());
+        // Entries without commits, such as upgrades, are merged without a trace in the user's log.
+        let needs_merge_commit = stage.needs_commit && !commits.iter().all(Commit::is_header);
+        let needs_commit = needs_merge_commit || (has_input && !resolution.is_empty());
         let separation = SeparationOptions {
             branch_parents: stage.start_parents.clone(),
             kind: stage.kind,

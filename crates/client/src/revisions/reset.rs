@@ -14,6 +14,7 @@ use super::{CommitRewriter, list_shared_commits, record_pushed_commits, set_unco
 use crate::merging::widen_branch;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{MissingHistory, PendingCommit, find_tips, list_pending_commits};
+use crate::uncommitted::carry_earlier_deletes;
 use crate::upgrade::find_upgrades;
 use crate::{Error, Repository, Result, VersionError};
 
@@ -236,5 +237,7 @@ fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Res
         widen_branch(update, missing)?;
     }
     update.add_pins(old.state.branch.pins.iter().copied())?;
-    update.set_snapshot(&old.get_snapshot()?, &old.get_working_set().reads)
+    let rows = old.get_snapshot()?;
+    carry_earlier_deletes(&repository, update, &rows)?;
+    update.set_snapshot(&rows, &old.get_working_set().reads)
 }

@@ -276,3 +276,20 @@ fn reinsert_in_a_claim_is_no_decrement() {
         assert_eq!(rows, format!("0|{child_count}"));
     }
 }
+
+#[test]
+fn reset_keeps_a_removed_delete_apart_from_an_uncommitted_reinsert() {
+    let script = format!(
+        "b push UPDATE t SET n = n + 1
+         a sync
+         a commit DELETE FROM t
+         a edit {ROWS}
+         a reset HEAD~1
+         a commit
+         b revert HEAD
+         b sync
+         a sync
+         fresh SELECT n FROM t => 0"
+    );
+    run_scenario_with_migrations(SCHEMA, ROWS, &script);
+}

@@ -131,8 +131,8 @@ pub enum WriteKind {
     /// An insert of a row that had to leave its content key. The digest identifies the original
     /// insert, so that two copies of one row count once.
     Copy([u8; 16]),
-    /// A resolution that no user chose, because a newer version deletes the row. Its commit confirms
-    /// those deletes, and whoever retracts one of them retracts this write too.
+    /// A resolution that no user chose, because the row's newest writes agree. Its commit confirms
+    /// those writes, and whoever retracts one of them retracts this write too.
     Provisional,
     /// An insert of a row whose primary key a statement updated. The assigned key columns are among
     /// its [`RowWrite::relative_columns`].

@@ -109,7 +109,7 @@ fn list_automatic_commits(reader: &TimelineReader, commits: &[Commit]) -> Result
     Ok(automatic)
 }
 
-/// Returns the retractions of the provisional writes of `resolving` that rely on deletes of `commits`.
+/// Returns the retractions of the provisional writes of `resolving` that rely on writes of `commits`.
 fn retract_provisional_writes(
     history: &History,
     branch: &Branch,

@@ -85,8 +85,8 @@ fn merge_revert(
         Ok(amendments) => amendments,
         Err(conflict) => return Ok(Err(conflict)),
     };
-    let commit =
-        Commit::new(CommitContent { parents: update.list_parents(), amendments, ..header.clone() });
+    let content = CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
+    let commit = history.create_reverting_commit(head, &timeline, content)?;
     merge_separated(update, vec![commit], CommitKind::Regular)
 }
 

@@ -5,6 +5,7 @@ mod backups;
 mod branches;
 mod claims;
 mod conflicts;
+mod copied_rows;
 mod copies;
 mod crashes;
 mod duplicates;

@@ -72,11 +72,8 @@ fn delete_does_not_remove_a_concurrently_reinserted_row_at_any_versions() {
         commit_all(&deleter, &["DELETE FROM stock"], delete_index);
         commit_all(&inserter, &["DELETE FROM stock", INSERT], reinsert_index);
         inserter.sync();
-        // Two deletes at version 1 merge, and the row of version 2 is independent of both.
-        if (delete_index, reinsert_index) != (1, 1) {
-            assert_fails(deleter.try_sync(), ErrorCode::Conflict);
-            deleter.resolve(Side::Theirs, None, &[]).unwrap();
-        }
+        assert_fails(deleter.try_sync(), ErrorCode::Conflict);
+        deleter.resolve(Side::Theirs, None, &[]).unwrap();
         assert_converged(&remote, &[&deleter, &inserter]);
         assert_eq!(deleter.query("SELECT * FROM stock"), "1|open|5");
     });

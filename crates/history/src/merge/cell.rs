@@ -8,6 +8,7 @@ use crate::stamp::{Stamp, find_heads};
 use crate::{CellChange, Result, RowDelta, RowWrite};
 
 /// One commit's write to one row, decoded.
+#[derive(Clone)]
 pub(crate) struct DecodedWrite {
     pub stamp: Stamp,
     pub write: RowWrite,
@@ -37,6 +38,11 @@ impl DecodedWrite {
 
     pub fn is_delete(&self) -> bool {
         matches!(self.write.delta, RowDelta::Delete(_))
+    }
+
+    /// Returns whether this is a delete that release 0.1.0 did not make.
+    pub fn is_counted_delete(&self) -> bool {
+        self.is_delete() && !self.write.kind.is_legacy()
     }
 
     pub fn is_update(&self) -> bool {
@@ -86,6 +92,17 @@ pub(crate) struct Candidate {
     is_relative: bool,
 }
 
+impl Candidate {
+    /// Returns whether the value comes from a descendant of the newer `write`: from a resolution.
+    pub fn descends_from(&self, write: &DecodedWrite) -> bool {
+        self.stamp.as_ref().is_some_and(|stamp| stamp.descends_from(&write.stamp))
+    }
+
+    pub fn is_seen_by(&self, write: &DecodedWrite) -> bool {
+        self.stamp.as_ref().is_some_and(|stamp| write.stamp.includes(stamp))
+    }
+}
+
 /// What a cell inherits from the cells of older versions that it is a copy of.
 #[derive(Default)]
 pub(crate) struct Inherited {
@@ -121,8 +138,7 @@ impl<'a> CellHeads<'a> {
         &self,
         mut inherited: Vec<Candidate>,
     ) -> (Vec<Candidate>, Vec<Candidate>) {
-        let is_seen = |stamp: &Stamp| self.has_seen(stamp);
-        inherited.retain(|candidate| !candidate.stamp.as_ref().is_some_and(is_seen));
+        inherited.retain(|candidate| !self.heads.iter().any(|head| candidate.is_seen_by(head)));
         let create_candidate = |head: &&DecodedWrite| {
             Some(Candidate {
                 value: head.get_written_value(self.at)?.clone(),
@@ -139,12 +155,8 @@ impl<'a> CellHeads<'a> {
     }
 
     /// Returns whether one of the heads had the `base` cell underneath it.
-    pub fn has_observed(&self, base: &Value) -> bool {
+    fn has_observed(&self, base: &Value) -> bool {
         self.heads.iter().any(|head| head.get_observed_value(self.at) == Some(base))
-    }
-
-    pub fn has_stale_view(&self, amended: &[AmendedWrite]) -> bool {
-        amended.iter().any(|write| write.is_stale_in_view(|stamp| self.has_seen(stamp)))
     }
 
     /// Returns whether the heads build on another status of the `amended` write to this cell, and
@@ -165,11 +177,15 @@ impl<'a> CellHeads<'a> {
         if self.heads.is_empty() {
             return base.cloned();
         }
-        let is_base_amended = self.has_stale_view(&inherited.amended);
+        let (mut candidates, unseen) = self.list_candidates(inherited.candidates);
+        let has_seen = |stamp: &Stamp| {
+            self.has_seen(stamp)
+                || unseen.iter().flat_map(|it| &it.stamp).any(|it| it.includes(stamp))
+        };
+        let is_base_amended = inherited.amended.iter().any(|it| it.is_stale_in_view(has_seen));
         if is_base_amended && self.at.column.merge_rule.is_none() {
             return None;
         }
-        let (mut candidates, unseen) = self.list_candidates(inherited.candidates);
         if let Some(base) = base
             && unseen.is_empty()
             && !is_base_amended

@@ -27,11 +27,12 @@ pub(crate) fn add_increments(
 }
 
 /// Merges a `MERGE SUM` cell. An insert or a delete resets the increments that it descends from.
-/// Returns `None` for a conflict.
+/// `older_inserts`, if given, count instead of the change of `base`. Returns `None` for a conflict.
 pub(crate) fn merge_counter(
     writes: &[DecodedWrite],
     at: ColumnReference,
     base: Option<&Value>,
+    older_inserts: Option<Vec<Value>>,
 ) -> Option<Value> {
     let resets = find_heads(writes.iter().filter(|write| !write.is_update()), |write| &write.stamp);
     let inserts: Vec<_> = resets.iter().filter(|reset| !reset.is_delete()).collect();
@@ -52,7 +53,10 @@ pub(crate) fn merge_counter(
     let increments: i128 = live_writes.map(|write| get_increment(write, at.column.id)).sum();
     let base_changes =
         resets.iter().map(|reset| to_integer(base) - to_integer(reset.get_observed_value(at)));
-    let base_change = base_changes.min_by_key(|change| (change.abs(), *change));
+    let base_change = match older_inserts {
+        Some(values) => Some(values.iter().map(|value| to_integer(Some(value))).sum()),
+        None => base_changes.min_by_key(|change| (change.abs(), *change)),
+    };
     let sum = base_change.unwrap_or(to_integer(base)) + inserted + increments;
     convert_sum(sum)
 }

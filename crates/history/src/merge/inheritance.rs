@@ -1,6 +1,6 @@
 //! Finds the older-version writes that a cell inherits through the migrations that copied it.
 
-use anabranch_table::{ColumnId, Row, RowId, SchemaVersion, TableSchema};
+use anabranch_table::{ColumnId, RowId, SchemaVersion, TableSchema};
 
 use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::row::RowMerger;
@@ -43,33 +43,6 @@ impl RowMerger<'_> {
         Ok(false)
     }
 
-    /// Returns whether `base_row` differs from what the newest of `writes` saw only because writes of
-    /// older versions were amended. A delete stands against that, as it does at one version.
-    pub fn is_only_amended(
-        &self,
-        table: &TableSchema,
-        row: &RowId,
-        base_row: &Row,
-        writes: &[DecodedWrite],
-    ) -> Result<bool> {
-        let mut is_amended = false;
-        for (index, column) in
-            table.columns.iter().enumerate().filter(|it| !table.is_key_column(it.0))
-        {
-            let heads = CellHeads::find(writes, ColumnReference { column, index });
-            let inherited = self.list_inherited(row, column.id, heads.get_seen_prefix())?;
-            if !heads.has_observed(&base_row[index]) {
-                if !heads.has_stale_view(&inherited.amended)
-                    || !heads.list_candidates(inherited.candidates).1.is_empty()
-                {
-                    return Ok(false);
-                }
-                is_amended = true;
-            }
-        }
-        Ok(is_amended)
-    }
-
     fn list_inherited_at(
         &self,
         version: SchemaVersion,
@@ -87,7 +60,7 @@ impl RowMerger<'_> {
             let table = get_table(&schema, row.table)?;
             let index = get_column_index(table, column)?;
             let (writes, amended) =
-                self.get_writes().list_live(version, table, &row.key, first_position, |_| true)?;
+                self.get_writes().list_inheritable(version, table, &row.key, first_position)?;
             let at = ColumnReference { column: &table.columns[index], index };
             let mut inherited = self.list_inherited_at(version, row, column, first_position)?;
             if !inherited.is_empty() && !self.has_base_row(version, row, first_position)? {

@@ -4,18 +4,17 @@
 //! update was meant for the deleted row and must not change the new one. The deletes of release
 //! 0.1.0 do not count, because it has merged such updates.
 
-use anabranch_table::{Row, RowId, SchemaVersion, TableSchema, Value};
+use anabranch_table::{RowId, SchemaVersion, TableSchema, Value};
 
-use super::cell::{Candidate, ColumnReference, DecodedWrite};
+use super::amended::AmendedWrite;
+use super::cell::{Candidate, ColumnReference, DecodedWrite, Inherited};
+use super::existence::RowHeads;
+use super::key_writes::KeyWrites;
 use super::row::RowMerger;
 use crate::history::get_table;
-use crate::stamp::{Stamp, find_heads};
+use crate::stamp::find_heads;
 use crate::timeline::SkippedCopies;
 use crate::{Result, WriteKind};
-
-fn is_counted_delete(write: &DecodedWrite) -> bool {
-    write.is_delete() && !write.write.kind.is_legacy()
-}
 
 fn is_reinsert(write: &DecodedWrite) -> bool {
     write.get_inserted_row().is_some()
@@ -23,25 +22,30 @@ fn is_reinsert(write: &DecodedWrite) -> bool {
         && write.write.observed_base.is_some()
 }
 
-/// If the newest of `writes` to set the counter `at` is a reinsert, and the base cell has changed only
-/// by amendments, returns the cell that it saw. Undoing an increment of the deleted row must not
-/// change the new one.
-pub(super) fn find_replaced_counter<'a>(
+/// If a reinsert is among the newest of `writes` to set the counter `at`, and inherited writes explain
+/// the change of its base cell, returns the values of the older inserts that are concurrent with them.
+/// The rest of that change concerns the deleted row, and must not change the new one.
+pub(super) fn find_concurrent_counters(
     rows: &RowMerger,
     row: &RowId,
-    writes: &'a [DecodedWrite],
+    writes: &[DecodedWrite],
     at: ColumnReference,
-) -> Result<Option<&'a Value>> {
+) -> Result<Option<Vec<Value>>> {
     let resets = find_heads(writes.iter().filter(|it| !it.is_update()), |it| &it.stamp);
-    let [insert] = resets[..] else { return Ok(None) };
-    if !is_reinsert(insert) {
+    if !resets.iter().any(|it| is_reinsert(it)) {
         return Ok(None);
     }
-    let has_seen = |stamp: &Stamp| insert.stamp.includes(stamp);
-    let inherited = rows.list_inherited(row, at.column.id, get_seen_prefix(&resets))?;
-    let is_only_amended = inherited.amended.iter().any(|it| it.is_stale_in_view(has_seen))
-        && inherited.candidates.iter().flat_map(|it| &it.stamp).all(has_seen);
-    Ok(insert.get_observed_value(at).filter(|_| is_only_amended))
+    let prefix = resets.iter().map(|it| it.stamp.ancestors.get_prefix()).min().unwrap_or(0);
+    let Inherited { mut candidates, amended } = rows.list_inherited(row, at.column.id, prefix)?;
+    candidates.retain(|candidate| !resets.iter().all(|it| candidate.is_seen_by(it)));
+    let is_explained = !candidates.is_empty()
+        || amended.iter().any(|write| resets.iter().any(|it| write.is_stale_for(it)));
+    candidates.retain(|candidate| !resets.iter().any(|it| candidate.is_seen_by(it)));
+    let is_concurrent =
+        |candidate: &Candidate| !resets.iter().any(|it| candidate.descends_from(it));
+    let values =
+        candidates.into_iter().map(|it| (!it.is_update && is_concurrent(&it)).then_some(it.value));
+    Ok(values.collect::<Option<_>>().filter(|_| is_explained))
 }
 
 /// Returns whether one of `writes` updates `row` although an unseen commit has deleted it.
@@ -56,75 +60,54 @@ pub(super) fn has_update_of_deleted_row<'a>(
         return Ok(true);
     }
     for update in updates {
-        if has_unseen_delete_of_sources(rows, update, rows.version, row)? {
+        let older = KeyWrites::read_older(rows, row, update.stamp.ancestors.get_prefix())?;
+        if older.list_writes().any(|it| it.is_counted_delete() && !update.stamp.includes(&it.stamp))
+            || older.amended.iter().any(|it| it.has_existence_conflict(update))
+            || has_unseen_delete_of_sources(rows, update, rows.version, row)?
+        {
             return Ok(true);
         }
     }
     Ok(false)
 }
 
-/// Returns whether one of `writes` inserts `row` again after its base row was deleted, and none of the
-/// `heads` among them saw an update that the base row inherits from an older version. `is_base_seen`
-/// states that one of `heads` had the current base row underneath it.
-pub(super) fn has_reinsert_over_updated_base(
-    rows: &RowMerger,
-    table: &TableSchema,
-    row: &RowId,
+/// Returns whether one of `writes` is an update that `heads` had only as retracted, and that is
+/// concurrent with a delete and with every insert since.
+pub(super) fn has_restored_update_of_deleted_row(
     writes: &[DecodedWrite],
     heads: &[&DecodedWrite],
-    base_row: Option<&Row>,
-    is_base_seen: bool,
+    amended: &[AmendedWrite],
+) -> bool {
+    amended.iter().any(|update| {
+        let Some(column) = update.column else { return false };
+        let mut unseen =
+            writes.iter().filter(|it| !it.is_update() && !update.target.includes(&it.stamp));
+        writes.iter().any(|it| it.stamp.position == update.target.position && it.is_writing(column))
+            && update.is_stale_in_view(|stamp| heads.iter().any(|head| head.stamp.includes(stamp)))
+            && unseen.clone().any(DecodedWrite::is_counted_delete)
+            && !unseen.any(|it| it.stamp.includes(&update.target))
+    })
+}
+
+/// Returns whether one of `writes` inserts the row again after its base row was deleted, and none of
+/// the `heads` among them saw an update that the base row inherits from an older version.
+pub(super) fn has_reinsert_over_updated_base(
+    heads: &RowHeads,
+    writes: &[DecodedWrite],
 ) -> Result<bool> {
-    let Some(base_row) = base_row else { return Ok(false) };
     // The delete itself may precede `writes`, which start where an incoming commit left off.
-    if !writes.iter().any(is_reinsert) {
+    let reinserts = find_heads(writes.iter().filter(|it| is_reinsert(it)), |it| &it.stamp);
+    if heads.base_row.is_none() || reinserts.is_empty() {
         return Ok(false);
     }
     // Without the lineage, the changed base row is the only evidence of such an update.
-    if !is_base_seen
-        && rows.get_lineage().has_retired_lineage(row)?
-        && !rows.is_only_amended(table, row, base_row, writes)?
+    if !heads.is_base_seen
+        && heads.rows.get_lineage().has_retired_lineage(heads.row)?
+        && !(RowHeads { heads: &reinserts, ..*heads }).is_base_explained()?
     {
         return Ok(true);
     }
-    has_unseen_inherited_write(rows, table, row, heads, |candidate| candidate.is_update)
-}
-
-/// Returns whether none of the `deletes` of `row` saw an insert that its base row inherits from an
-/// older version. The inserted row can equal the one that they saw.
-pub(super) fn has_delete_of_reinserted_base(
-    rows: &RowMerger,
-    table: &TableSchema,
-    row: &RowId,
-    deletes: &[&DecodedWrite],
-) -> Result<bool> {
-    if get_seen_prefix(deletes) >= rows.older_write_end_position
-        || !deletes.iter().any(|delete| is_counted_delete(delete))
-    {
-        return Ok(false);
-    }
-    has_unseen_inherited_write(rows, table, row, deletes, |candidate| !candidate.is_update)
-}
-
-fn get_seen_prefix(heads: &[&DecodedWrite]) -> u64 {
-    heads.iter().map(|head| head.stamp.ancestors.get_prefix()).max().unwrap_or(0)
-}
-
-fn has_unseen_inherited_write(
-    rows: &RowMerger,
-    table: &TableSchema,
-    row: &RowId,
-    heads: &[&DecodedWrite],
-    is_counted: fn(&Candidate) -> bool,
-) -> Result<bool> {
-    let is_unseen = |stamp: &Stamp| !heads.iter().any(|head| head.stamp.includes(stamp));
-    for column in &table.columns {
-        let inherited = rows.list_inherited(row, column.id, get_seen_prefix(heads))?.candidates;
-        if inherited.iter().filter(|it| is_counted(it)).flat_map(|it| &it.stamp).any(is_unseen) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+    heads.has_unseen_inherited_write(|candidate| candidate.is_update)
 }
 
 /// Returns whether an incoming commit may delete the key of `row` at an older version, directly or by
@@ -160,7 +143,7 @@ fn has_unseen_delete(
     }
     let is_unseen = |stamp| updates.iter().any(|update| !update.stamp.includes(stamp));
     let writes = rows.list_writes(version, table, &row.key, prefix)?;
-    Ok(writes.iter().any(|write| is_counted_delete(write) && is_unseen(&write.stamp)))
+    Ok(writes.iter().any(|write| write.is_counted_delete() && is_unseen(&write.stamp)))
 }
 
 /// Returns whether commits that `update` did not see have deleted all rows that its author saw

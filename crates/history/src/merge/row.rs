@@ -14,11 +14,13 @@ use parking_lot::Mutex;
 use super::amended::{
     AmendedWrite, list_amended_writes, list_amended_writes_except, remove_retracted,
 };
-use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
+use super::cell::{CellHeads, ColumnReference, DecodedWrite};
 use super::counter::{add_increments, merge_counter};
+use super::existence::RowHeads;
+use super::key_writes::KeyWrites;
 use super::recovery::list_possibly_replaced_values;
 use super::reinsert::{
-    find_replaced_counter, has_delete_of_reinserted_base, has_reinsert_over_updated_base,
+    find_concurrent_counters, has_reinsert_over_updated_base, has_restored_update_of_deleted_row,
     has_update_of_deleted_row, may_delete_older_row,
 };
 use super::rewound::RewoundRows;
@@ -158,18 +160,17 @@ impl RowMerger<'_> {
         let get_digest = |head: &DecodedWrite| head.write.observed_base.as_ref().map(|b| b.digest);
         let is_base_seen = heads.iter().any(|head| get_digest(head) == base_digest);
         let exists = !heads[0].is_delete();
+        let row_heads = RowHeads {
+            rows: self,
+            table,
+            row: &row_id,
+            heads: &heads,
+            base_row: base_row.as_ref(),
+            is_base_seen,
+        };
         if heads.iter().any(|head| head.is_delete() == exists)
-            || (!is_base_seen
-                && match &base_row {
-                    None => exists,
-                    Some(base_row) => {
-                        !exists && !self.is_only_amended(table, &row_id, base_row, &writes)?
-                    }
-                })
             || amended.iter().any(|it| heads.iter().any(|head| it.has_existence_conflict(head)))
-            || (!exists
-                && base_row.is_some()
-                && has_delete_of_reinserted_base(self, table, &row_id, &heads)?)
+            || row_heads.has_conflict_with_base(start_position)?
             || (exists
                 && base_row.is_some()
                 && self.is_restored_under_insert(table, &row_id, &heads)?)
@@ -180,15 +181,8 @@ impl RowMerger<'_> {
             return Ok(RowOutcome { row: None, conflict: None });
         }
         if has_update_of_deleted_row(self, table, &row_id, heads.iter().copied())?
-            || has_reinsert_over_updated_base(
-                self,
-                table,
-                &row_id,
-                &writes,
-                &heads,
-                base_row.as_ref(),
-                is_base_seen,
-            )?
+            || has_restored_update_of_deleted_row(&writes, &heads, &amended)
+            || has_reinsert_over_updated_base(&row_heads, &writes)?
         {
             return report_conflict(ConflictKind::Existence, vec![row_id], REINSERT_REASON);
         }
@@ -212,17 +206,18 @@ impl RowMerger<'_> {
             let merged = match column.merge_rule {
                 _ if !amended.is_empty() && has_undo_conflict() => None,
                 Some(MergeRule::Sum) if is_reset => {
-                    let replaced = find_replaced_counter(self, &row_id, &writes, at)?;
-                    merge_counter(&writes, at, replaced.or(base_cell))
+                    let concurrent = find_concurrent_counters(self, &row_id, &writes, at)?;
+                    merge_counter(&writes, at, base_cell, concurrent)
                 }
                 Some(MergeRule::Sum) => add_increments(&row[index], evaluated, column.id),
                 _ => {
                     let heads = CellHeads::find(&writes, at);
+                    let prefix = heads.get_seen_prefix();
                     let inherited = match base_cell {
-                        Some(_) => {
-                            self.list_inherited(&row_id, column.id, heads.get_seen_prefix())?
+                        Some(_) => self.list_inherited(&row_id, column.id, prefix)?,
+                        None => {
+                            KeyWrites::read_older(self, &row_id, prefix)?.into_inherited(column.id)
                         }
-                        None => Inherited::default(),
                     };
                     let is_untouched = !is_partial
                         && inherited.is_empty()

@@ -133,7 +133,7 @@ impl Choice<'_> {
                 false => it.is_provisional,
             }));
         }
-        for write in undone.iter().filter(|write| write.is_removal()) {
+        for write in &undone {
             resolution.writes.remove_provisional(write.version, &write.row);
         }
         // A write records the base underneath it, which an amendment of an older version changes.

@@ -26,7 +26,7 @@ use self::sides::SideWrite;
 pub use self::writes::ResolvingWrites;
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, Conflict,
-    History, MergeOutcome, MergeRequest, Result, RowDelta, RowWrite, Timeline,
+    Conflicted, History, MergeOutcome, MergeRequest, Result, RowDelta, RowWrite, Timeline,
 };
 
 /// One side of a conflict.
@@ -72,7 +72,28 @@ pub struct ConflictedMerge<'a> {
     pub incoming_branch: Option<&'a Branch>,
 }
 
-impl ConflictedMerge<'_> {
+impl<'a> ConflictedMerge<'a> {
+    /// Describes the merge of our commits in `request` that returned `conflicted`.
+    pub fn new(
+        history: &'a History,
+        branch: &'a Branch,
+        timeline: &'a dyn Timeline,
+        request: MergeRequest<'a>,
+        conflicted: &'a Conflicted,
+    ) -> Self {
+        Self {
+            history,
+            branch,
+            timeline,
+            request,
+            resolving_commit: None,
+            separating_commits: &[],
+            merged: conflicted.branch.as_ref().unwrap_or(branch),
+            incoming_side: Side::Ours,
+            incoming_branch: None,
+        }
+    }
+
     fn get_side_branch(&self, side: Side) -> Option<&Branch> {
         if side == self.incoming_side { self.incoming_branch } else { Some(self.branch) }
     }
@@ -121,15 +142,8 @@ impl History {
             let outcome = self.merge(branch, timeline, request)?;
             let MergeOutcome::Conflicted(conflicted) = &outcome else { return Ok(outcome) };
             let merge = ConflictedMerge {
-                history: self,
-                branch,
-                timeline,
-                request,
                 resolving_commit: commit.as_ref().map(Commit::id),
-                separating_commits: &[],
-                merged: conflicted.branch.as_ref().unwrap_or(branch),
-                incoming_side: Side::Ours,
-                incoming_branch: None,
+                ..ConflictedMerge::new(self, branch, timeline, request, conflicted)
             };
             if !resolution.choose_side(&merge, &conflicted.conflicts, winner)? {
                 return Ok(outcome);

@@ -2,21 +2,62 @@
 //!
 //! One side updates a row, migrates and deletes it, while the other side deletes it. Without the
 //! migration the two deletes merge. With it, the old version has an update and a delete. It needs a
-//! row all the same, and since both sides have deleted that row, no user has to choose it.
+//! row all the same, and since the newest writes agree, no user has to choose that row.
 //!
-//! That choice is a [`crate::WriteKind::Provisional`] write, which must not outlive the deletes.
+//! The choice is a [`crate::WriteKind::Provisional`] write, which must not outlive those writes.
 
-use anabranch_table::{RowId, SchemaVersion};
+use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
+use itertools::{Itertools, izip};
 
-use super::sides::{Cells, SideWrite, Sides};
+use super::sides::{Cells, Sides};
 use super::{ConflictedMerge, Resolution, Side};
+use crate::base_view::BaseView;
 use crate::history::get_table;
-use crate::merge::index_commits;
-use crate::{AmendmentKind, Conflict, ConflictKind, Result};
+use crate::merge::{
+    AmendedWrite, DecodedWrite, KeyWrites, VersionedWrite, WriteReader, WriteStatus,
+    add_difference, index_commits, list_amended_writes,
+};
+use crate::{
+    AmendmentKind, Branch, Commit, CommitContent, Conflict, ConflictKind, History, MergeOutcome,
+    MergeRequest, Result, Timeline,
+};
+
+impl History {
+    /// Returns the commit of `content`, which descends from all of `branch`, with the resolutions of
+    /// the obsolete conflicts that its amendments cause.
+    pub fn create_reverting_commit(
+        &self,
+        branch: &Branch,
+        timeline: &dyn Timeline,
+        content: CommitContent,
+    ) -> Result<Commit> {
+        let (mut resolution, mut commit) = (Resolution::default(), Commit::new(content.clone()));
+        while commit.get_oldest_written_version().is_some_and(|it| it < branch.get_version()) {
+            let request = MergeRequest {
+                commits: std::slice::from_ref(&commit),
+                keeps_conflicted_rows: true,
+                lists_all_conflicts: true,
+                ..MergeRequest::default()
+            };
+            let MergeOutcome::Conflicted(conflicted) = self.merge(branch, timeline, request)?
+            else {
+                break;
+            };
+            let merge = ConflictedMerge::new(self, branch, timeline, request, &conflicted);
+            if !resolution.resolve_obsolete_conflicts(&merge, &conflicted.conflicts)? {
+                break;
+            }
+            let mut resolved = resolution.to_commit_content(content.clone());
+            resolved.amendments.extend_from_slice(&content.amendments);
+            commit = Commit::new(resolved);
+        }
+        Ok(commit)
+    }
+}
 
 impl Resolution {
-    /// Resolves those of `conflicts` whose rows every writing side has since deleted. Returns whether
-    /// there were any.
+    /// Resolves those of `conflicts` on whose rows the newest writes of all versions agree. Returns
+    /// whether there were any.
     pub fn resolve_obsolete_conflicts(
         &mut self,
         merge: &ConflictedMerge,
@@ -29,44 +70,39 @@ impl Resolution {
             return Ok(false);
         };
         let (reader, entry) = index_commits(history, branch, timeline, request)?;
-        let (sides, schema) =
-            (Sides::new(merge, &reader, &entry), history.get_schema(merged, version)?);
+        let search = AgreementSearch {
+            merge,
+            sides: Sides::new(merge, &reader, &entry),
+            writes: WriteReader { history, branch: merged, reader: &reader },
+        };
         let previous = self.writes.clone();
-        for Conflict { kind, rows, columns, .. } in conflicts {
+        for conflict @ Conflict { kind, rows, .. } in conflicts {
             let rows = match kind {
                 ConflictKind::Cell | ConflictKind::Existence => &rows[..],
                 ConflictKind::ForeignKey => &rows[..rows.len().saturating_sub(1)],
                 _ => continue,
             };
             for row in rows {
-                let deletes = list_newer_deletes(merge, &sides, version, row)?;
-                if deletes.is_empty() {
+                let Some(Agreement { kept, indexes, heads }) =
+                    search.find_agreement(conflict, row)?
+                else {
                     continue;
-                }
-                // Where both sides have the row, it stays, because migrations may derive others from it.
-                let kept = match kind {
-                    ConflictKind::Cell => history.get_head_at(merged, version)?.get_row(
-                        history.get_nodes(),
-                        row.table,
-                        &row.key,
-                    )?,
-                    _ => None,
                 };
-                let table = get_table(&schema, row.table)?;
-                let indexes: Vec<_> =
-                    columns.iter().filter_map(|name| table.find_column_index(name)).collect();
                 self.writes.set_row(
                     history,
                     merged,
                     version,
                     row,
                     kept.as_ref(),
-                    Some(&indexes),
+                    indexes.as_deref(),
                 )?;
                 self.writes.mark_provisional(version, row);
                 // A concurrent retraction cannot name the provisional write, so it must conflict.
-                for delete in deletes.into_iter().filter(|it| it.undo == AmendmentKind::Retract) {
-                    self.amend_write(AmendmentKind::Confirm, delete);
+                for (version, head) in heads {
+                    for (column, delta) in head.write.delta.split() {
+                        let part = (version, head.stamp.id, row.clone(), column);
+                        self.amendments.entry(part).or_insert((AmendmentKind::Confirm, delta));
+                    }
                 }
             }
         }
@@ -74,32 +110,160 @@ impl Resolution {
     }
 }
 
-/// Returns the sides' removals of `row` after `version`, or none if a side that wrote it keeps it.
-fn list_newer_deletes(
-    merge: &ConflictedMerge,
-    sides: &Sides,
-    version: SchemaVersion,
-    row: &RowId,
-) -> Result<Vec<SideWrite>> {
-    let mut newest = version;
-    while newest < merge.merged.get_version() {
-        let next = merge.history.get_record(merge.merged, SchemaVersion(newest.0 + 1))?;
-        if !next.lineage_map.is_identity(row.table) || next.schema.get_table(row.table).is_none() {
-            break;
+/// The resolution of an obsolete conflict on one row.
+struct Agreement {
+    /// The row that the version of the conflict gets.
+    kept: Option<Row>,
+    /// The cells of `kept` to write, or `None` for the whole row.
+    indexes: Option<Vec<usize>>,
+    /// The newest writes, which agree.
+    heads: Vec<VersionedWrite>,
+}
+
+struct AgreementSearch<'a> {
+    merge: &'a ConflictedMerge<'a>,
+    sides: Sides<'a>,
+    writes: WriteReader<'a>,
+}
+
+impl AgreementSearch<'_> {
+    fn find_agreement(&self, conflict: &Conflict, row: &RowId) -> Result<Option<Agreement>> {
+        let ConflictedMerge { history, merged, separating_commits, resolving_commit, .. } =
+            *self.merge;
+        let (version, rows) = (conflict.version, history.get_head_at(merged, conflict.version)?);
+        let (table, writes) =
+            (get_table(&rows.schema, row.table)?, self.read_writes(version, row)?);
+        let indexes =
+            conflict.columns.iter().filter_map(|it| table.find_column_index(it)).collect_vec();
+        // Where both sides have the row, it stays, because migrations may derive others from it.
+        let kept = rows.get_row(history.get_nodes(), row.table, &row.key)?;
+        let kept = kept.filter(|_| conflict.kind == ConflictKind::Cell);
+        let heads = writes.find_heads(|_| true).into_iter().cloned().collect_vec();
+        let agreement = if heads.iter().all(|it| it.0 == version) {
+            None
+        } else if heads.iter().all(|(_, head)| head.is_delete()) {
+            (!self.has_unseen_older_write(version, row, &heads)?).then_some(Agreement {
+                kept,
+                indexes: Some(indexes),
+                heads,
+            })
+        } else {
+            // A change of the base row is a further write, which newer versions cannot judge.
+            let base = BaseView::new(history, merged, version, table)?.get_row(&row.key)?;
+            let has_seen_base = |it: &DecodedWrite| {
+                it.write.observed_base.as_ref().map(|it| it.digest) == base.as_ref().map(|it| it.1)
+            };
+            if conflict.kind == ConflictKind::ForeignKey
+                || !writes.list_writes_at(version).all(has_seen_base)
+            {
+                return Ok(None);
+            }
+            merge_inserts(table, &writes, version).or_else(|| {
+                let find_updates =
+                    |&index: &usize| find_equal_updates(&writes, version, table.columns[index].id);
+                let heads = indexes.iter().map(find_updates).collect::<Option<Vec<_>>>()?.concat();
+                Some(Agreement { kept: Some(kept?), indexes: Some(indexes), heads })
+            })
+        };
+        // The resolving commit can confirm only the writes of its ancestors.
+        let is_automatic = |(_, head): &VersionedWrite| {
+            separating_commits.iter().chain(&resolving_commit).contains(&head.stamp.id)
+        };
+        Ok(agreement.filter(|it| !it.heads.iter().any(is_automatic)))
+    }
+
+    /// Returns whether a side has a write before `version` that keeps `row`, and no delete saw it.
+    fn has_unseen_older_write(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        deletes: &[VersionedWrite],
+    ) -> Result<bool> {
+        for side in [Side::Ours, Side::Theirs] {
+            let mut writes = self.sides.list_writes(
+                side,
+                version,
+                &Cells { row: row.clone(), columns: None },
+            )?;
+            writes.retain(|it| !deletes.iter().any(|(_, delete)| delete.stamp.includes(&it.stamp)));
+            let last = writes.iter().max_by_key(|it| (it.version, it.stamp.position));
+            if last.is_some_and(|it| it.version < version && !it.is_removal()) {
+                return Ok(true);
+            }
         }
-        newest.0 += 1;
+        Ok(false)
     }
-    let mut last_writes = Vec::new();
-    for side in [Side::Ours, Side::Theirs] {
-        let writes = sides.list_writes(side, newest, &Cells { row: row.clone(), columns: None })?;
-        last_writes.extend(
-            writes
-                .into_iter()
-                .filter(|it| it.is_own || !it.is_update())
-                .max_by_key(|it| (it.version, it.stamp.position)),
-        );
+
+    /// Reads the writes to `row` from `version` on that can be concurrent with those of a side, or can
+    /// follow a write that a side has amended.
+    fn read_writes(&self, version: SchemaVersion, row: &RowId) -> Result<KeyWrites> {
+        let WriteReader { history, branch, reader } = self.writes;
+        let first_position = self.sides.get_first_position(self.merge.incoming_side.to_opposite());
+        let (mut newest, mut position) = (version, first_position);
+        for other in (version.0..=branch.get_version().0).map(SchemaVersion) {
+            let record = history.get_record(branch, other)?;
+            let keeps_keys = other == version || record.lineage_map.is_identity(row.table);
+            let Some(table) = record.schema.get_table(row.table).filter(|_| keeps_keys) else {
+                break;
+            };
+            let amended = list_amended_writes(reader, other, table, &row.key, first_position)?;
+            position = amended.iter().map(|it| it.target.position).fold(position, u64::min);
+            newest = other;
+        }
+        KeyWrites::read(self.writes, row, version..=newest, newest, position)
     }
-    let is_removed = last_writes.iter().all(SideWrite::is_removal);
-    last_writes.retain(|write| is_removed && write.version > version);
-    Ok(last_writes)
+}
+
+/// Finds the agreement of sides that all inserted the row again, one of them after `version`. The
+/// inserts at `version` form its row, which the newer version merges with its own insert.
+fn merge_inserts(
+    table: &TableSchema,
+    writes: &KeyWrites,
+    version: SchemaVersion,
+) -> Option<Agreement> {
+    let heads = writes.find_heads(|write| !write.is_update());
+    let is_replaced =
+        |write: &DecodedWrite| heads.iter().any(|it| it.1.stamp.includes(&write.stamp));
+    let is_stale = |write: &AmendedWrite| {
+        write.get_status() == WriteStatus::Disputed
+            || heads.iter().any(|(_, head)| write.has_existence_conflict(head))
+    };
+    if heads.iter().all(|it| it.0 == version)
+        || heads.iter().any(|(_, head)| head.is_delete() || head.write.kind.is_resolution())
+        || !writes.list_writes_at(version).all(is_replaced)
+        || writes.amended.iter().any(is_stale)
+    {
+        return None;
+    }
+    let mut rows =
+        heads.iter().filter(|it| it.0 == version).filter_map(|it| it.1.get_inserted_row());
+    let mut kept = rows.next().cloned();
+    for row in rows {
+        for (column, sum, value) in izip!(&table.columns, kept.as_mut()?, row) {
+            match column.merge_rule {
+                Some(MergeRule::Sum) => *sum = add_difference(sum, &Value::Integer(0), value)?,
+                _ if sum != value => return None,
+                _ => {}
+            }
+        }
+    }
+    Some(Agreement { kept, indexes: None, heads: heads.into_iter().cloned().collect() })
+}
+
+/// Returns the newest writes to `column`, if they are updates that merge and one follows `version`.
+fn find_equal_updates(
+    writes: &KeyWrites,
+    version: SchemaVersion,
+    column: ColumnId,
+) -> Option<Vec<VersionedWrite>> {
+    let heads = writes.find_heads(|write| write.is_writing(column));
+    let cells = heads.iter().map(|(_, head)| head.find_cell_change(column).map(|it| &it.after));
+    let readers = heads.iter().filter(|(_, head)| head.write.relative_columns.contains(&column));
+    let has_seen = |stamp: &_| heads.iter().any(|(_, head)| head.stamp.includes(stamp));
+    let is_merged = writes.copied_columns.contains(&column)
+        && heads.iter().any(|it| it.0 > version)
+        && matches!(cells.clone().all_equal_value(), Ok(Some(_)))
+        && readers.count() <= 1
+        && !writes.amended.iter().any(|it| it.is_writing(column) && it.is_stale_in_view(has_seen));
+    is_merged.then(|| heads.into_iter().cloned().collect())
 }

@@ -34,6 +34,8 @@ pub(super) struct SideWrite {
     pub is_own: bool,
     /// The amendment that undoes what the side did.
     pub undo: AmendmentKind,
+    /// Whether the write follows an insert or a delete of the row that the resolution has undone.
+    follows_undone_write: bool,
 }
 
 impl SideWrite {
@@ -141,7 +143,8 @@ impl<'a> Sides<'a> {
         {
             writes.retain(|write| write.version >= key_version);
         }
-        let replacements = writes.iter().filter(|write| !write.is_update());
+        let replacements =
+            writes.iter().filter(|write| !write.is_update() || write.follows_undone_write);
         let replacements: Vec<_> = replacements.map(|write| write.stamp.clone()).collect();
         writes.retain(|write| {
             replacements.is_empty() || replacements.iter().any(|it| write.stamp.includes(it))
@@ -194,7 +197,17 @@ impl<'a> Sides<'a> {
                         is_provisional: write.write.kind == WriteKind::Provisional,
                         is_own: is_own(&write.stamp),
                         undo,
+                        follows_undone_write: false,
                     });
+                }
+                let is_merged = |stamp: &Stamp| !self.resolving_ids.contains(&stamp.id);
+                if column.is_none()
+                    && let Some(amended) =
+                        amended.filter(|it| it.get_status_in_view(is_merged) != status)
+                {
+                    for newer in found.iter_mut().filter(|it| it.version > version) {
+                        newer.follows_undone_write |= newer.stamp.includes(&amended.target);
+                    }
                 }
             }
         }

@@ -38,9 +38,9 @@ impl ResolvingWrites {
         write.expect("the row has been set").kind = WriteKind::Provisional;
     }
 
-    /// Removes the provisional writes that rely on a delete of `row` at `version`.
+    /// Removes the provisional writes that may rely on a write to `row` at `version`.
     pub(super) fn remove_provisional(&mut self, version: SchemaVersion, row: &RowId) {
-        for older in self.writes.range(..version).map(|(older, _)| *older).collect_vec() {
+        for older in self.writes.range(..=version).map(|(older, _)| *older).collect_vec() {
             self.take_if(older, row, |write| write.kind == WriteKind::Provisional);
         }
     }

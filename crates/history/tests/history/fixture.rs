@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use anabranch_history::{
-    Branch, ClaimGuard, Commit, CommitContent, CommitKind, ConflictKind, History, LogTimeline,
-    MergeOutcome, MergeRequest, Merged, Parent, Push, Upgrade, WriteIndex,
+    Branch, Changeset, ClaimGuard, Commit, CommitContent, CommitKind, ConflictKind, History,
+    LogTimeline, MergeOutcome, MergeRequest, Merged, Parent, Push, Upgrade, WriteIndex,
 };
 use anabranch_migrate::MigrationFile;
 use anabranch_sql::{Engine, ResultSet, SqlError, Transaction, parse_statements};
@@ -110,15 +110,21 @@ impl Database {
         Push { commits: vec![commit], claim_guard: Some(guard.unwrap()), ..Push::default() }
     }
 
-    fn create_commit(&self, sql: &str, kind: CommitKind) -> (Commit, Transaction) {
+    /// Runs `sql`, and returns its writes, if any.
+    pub fn record_writes(&self, sql: &str) -> (Option<Changeset>, Transaction) {
         let Self { history, branch } = self;
         let mut transaction =
             Transaction::with_start_time(history.get_head(branch).unwrap(), 0, b"");
         execute(&mut Engine::new(history.get_nodes().clone()), &mut transaction, sql).unwrap();
         let changeset = history.record_changeset(branch, &transaction.snapshot, &transaction.reads);
+        (changeset.unwrap(), transaction)
+    }
+
+    fn create_commit(&self, sql: &str, kind: CommitKind) -> (Commit, Transaction) {
+        let ((changeset, transaction), branch) = (self.record_writes(sql), &self.branch);
         let commit = Commit::new(CommitContent {
             kind,
-            changesets: vec![changeset.unwrap().expect("the statement changes a row")],
+            changesets: vec![changeset.expect("the statement changes a row")],
             ..describe_commit(branch, vec![Parent::Entry(branch.get_tip())], 0)
         });
         (commit, transaction)

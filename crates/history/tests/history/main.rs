@@ -10,4 +10,5 @@ mod legacy_writes;
 mod moves;
 mod oracle;
 mod simulation;
+mod unrelated_migration;
 mod vectors;

@@ -194,7 +194,9 @@ impl TablePlanner<'_> {
             let at = ColumnReference { column, index };
             row[index] = match column.merge_rule {
                 _ if !writes.iter().any(|write| write.is_writing(column.id)) => continue,
-                Some(MergeRule::Sum) => merge_counter(writes, at, base_row.map(|row| &row[index]))?,
+                Some(MergeRule::Sum) => {
+                    merge_counter(writes, at, base_row.map(|row| &row[index]), None)?
+                }
                 _ => CellHeads::find(writes, at).merge(None, Inherited::default())?,
             };
         }

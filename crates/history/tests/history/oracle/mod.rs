@@ -6,6 +6,7 @@
 pub mod amendment;
 pub mod claim;
 pub mod consequence;
+mod existence;
 pub mod migration;
 mod reinsert;
 mod row;
@@ -19,8 +20,9 @@ use std::rc::Rc;
 use anabranch_history::{CommitId, ConflictKind};
 
 use self::amendment::{AmendedWrite, Amendment};
+use self::existence::merge_existence;
 use self::migration::{Migrated, run_migration};
-use self::row::{AmendedRow, CellHeads, ObservedWrite, find_heads, merge_cells, merge_existence};
+use self::row::{AmendedRow, CellHeads, ObservedWrite, find_heads, merge_cells};
 use self::schema::{Cells, ColumnNumber, RowName, Rows, Schema, TableNumber, find_violations};
 use self::step::Step;
 
@@ -42,6 +44,8 @@ pub struct RowWrite {
     /// The written cells. An update of a `MERGE SUM` column has the increment.
     pub cells: Cells,
     pub relative_columns: BTreeSet<ColumnNumber>,
+    /// Whether the write only gives its version a row. Newer versions do not inherit it.
+    pub is_provisional: bool,
 }
 
 /// Writes by schema version.
@@ -212,7 +216,9 @@ impl Oracle {
             }
         }
         for (name, writes) in self.collect_writes(commits, version) {
+            let (older, older_amended) = self.collect_older_writes(commits, version, &name);
             let amended = AmendedRow {
+                older: older_amended,
                 commits: &self.commits,
                 writes: amended_rows.get(&name).cloned().unwrap_or_default(),
                 inherited: inherited_amended.get(&name).cloned().unwrap_or_default(),
@@ -236,13 +242,13 @@ impl Oracle {
             let exists = merge_existence(
                 base.as_ref(),
                 &heads,
+                &older,
                 &amended,
                 &state.base.schema[&name.0],
-                state.inherited.get(&name),
+                state.inherited.get(&name).unwrap_or(&CellHeads::new()),
             );
-            match exists.filter(|&exists| match exists {
-                true => !self.has_update_of_deleted_row(commits, &state, &name, &writes),
-                false => !reinsert::has_delete_of_reinserted_base(&state, &name, &heads),
+            match exists.filter(|exists| {
+                !exists || !self.has_update_of_deleted_row(commits, &state, &name, &writes)
             }) {
                 None => _ = state.conflicts.insert(Conflict::new(ConflictKind::Existence, [name])),
                 Some(false) => {}

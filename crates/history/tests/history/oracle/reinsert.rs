@@ -1,5 +1,6 @@
 //! An update conflicts with a concurrent delete even if the key has been inserted again.
 
+use super::existence::list_unseen_writes;
 use super::row::{ObservedWrite, find_heads};
 use super::schema::RowName;
 use super::{Commit, CommitSet, Oracle, State, WriteKind};
@@ -16,16 +17,32 @@ impl Oracle {
     ) -> bool {
         let heads = find_heads(writes.iter());
         let mut updates = heads.iter().filter(|head| head.write.kind == WriteKind::Update);
-        let inherited = state.inherited.get(name).into_iter().flat_map(|it| it.values()).flatten();
-        let mut older_updates = inherited.filter(|it| it.is_update).filter_map(|it| it.commit);
-        let is_unseen =
-            |number| heads.iter().all(|head| !head.commit.list_seen().contains(&number));
+        let inherited = state.inherited.get(name).cloned().unwrap_or_default();
+        let unseen =
+            list_unseen_writes(&self.commits, state.base.rows.get(name), &inherited, &heads);
+        let seen = heads.iter().flat_map(|head| head.commit.list_seen()).collect();
+        let amended = self.collect_amended_writes(commits, state.version).remove(name);
+        // A restored update is a newest one again, unless an insert or a delete supersedes it.
+        for restored in amended.iter().flatten().filter(|it| it.is_stale(&self.commits, &seen)) {
+            let (Some(column), update) = (restored.column, &self.commits[restored.target]) else {
+                continue;
+            };
+            let mut others = writes.iter().filter(|it| {
+                it.write.kind != WriteKind::Update && !update.ancestors.contains(&it.commit.number)
+            });
+            if writes.iter().any(|it| it.commit.number == update.number && it.is_writing(column))
+                && others.clone().any(|it| it.write.kind == WriteKind::Delete)
+                && !others.any(|it| it.commit.ancestors.contains(&update.number))
+            {
+                return true;
+            }
+        }
         updates
             .any(|update| self.has_unseen_delete(commits, update.commit, state.version, name, true))
             || writes
                 .iter()
                 .any(|it| it.write.kind == WriteKind::Insert && it.observed_base.is_some())
-                && older_updates.any(is_unseen)
+                && unseen.iter().any(|it| it.is_update)
     }
 
     /// Returns whether commits that `author` did not have deleted the row, or all of its sources.
@@ -53,15 +70,4 @@ impl Oracle {
             })
         })
     }
-}
-
-/// Returns whether none of the `deletes` of a row saw an older version's insert of it.
-pub(super) fn has_delete_of_reinserted_base(
-    state: &State,
-    name: &RowName,
-    deletes: &[&ObservedWrite],
-) -> bool {
-    let is_unseen = |number| deletes.iter().all(|it| !it.commit.list_seen().contains(&number));
-    let inherited = state.inherited.get(name).into_iter().flat_map(|it| it.values()).flatten();
-    inherited.filter(|it| !it.is_update).filter_map(|it| it.commit).any(is_unseen)
 }

@@ -21,6 +21,8 @@ pub struct AmendedRow<'a> {
     pub commits: &'a [Commit],
     /// Those of the row's own version.
     pub writes: Vec<AmendedWrite>,
+    /// Those of the same key at older versions.
+    pub older: Vec<AmendedWrite>,
     /// Those of older versions, for each copied cell.
     pub inherited: BTreeMap<ColumnNumber, Vec<AmendedWrite>>,
 }
@@ -42,7 +44,7 @@ impl ObservedWrite<'_> {
         self.write.kind != WriteKind::Update || self.write.cells.contains_key(&column)
     }
 
-    fn get_observed_value(&self, column: ColumnNumber) -> Option<&Value> {
+    pub fn get_observed_value(&self, column: ColumnNumber) -> Option<&Value> {
         self.observed_base.as_ref().map(|cells| &cells[&column])
     }
 
@@ -56,59 +58,6 @@ pub fn find_heads<'a, 'b: 'a>(
     writes: impl Iterator<Item = &'a ObservedWrite<'b>> + Clone,
 ) -> Vec<&'a ObservedWrite<'b>> {
     writes.clone().filter(|write| !writes.clone().any(|other| other.descends_from(write))).collect()
-}
-
-/// Returns whether the row exists after the merge, or `None` for a conflict.
-pub fn merge_existence(
-    base: Option<&Cells>,
-    heads: &[&ObservedWrite],
-    amended: &AmendedRow,
-    table: &Table,
-    inherited: Option<&CellHeads>,
-) -> Option<bool> {
-    for (head, write) in heads.iter().flat_map(|head| amended.writes.iter().map(move |w| (head, w)))
-    {
-        if write.column.is_none()
-            && write.is_stale(amended.commits, &head.commit.list_seen())
-            && (head.write.kind != WriteKind::Delete || write.is_disputed(amended.commits, None))
-        {
-            return None;
-        }
-    }
-    // A row cannot be both inserted again and restored.
-    for head in heads.iter().filter(|head| head.observed_base.is_none()) {
-        let mut older = amended.inherited.values().flatten().filter(|write| write.column.is_none());
-        if head.write.kind != WriteKind::Delete
-            && older.any(|write| write.is_stale(amended.commits, &head.commit.list_seen()))
-        {
-            return None;
-        }
-    }
-    let mut existence: BTreeSet<_> =
-        heads.iter().map(|head| head.write.kind != WriteKind::Delete).collect();
-    // A delete stands against the undoing of the writes that it saw.
-    let seen: CommitSet = heads.iter().flat_map(|head| head.commit.list_seen()).collect();
-    let mut changed_columns = table.list_value_columns();
-    changed_columns.retain(|&c| {
-        heads.iter().all(|head| head.get_observed_value(c) != base.map(|cells| &cells[&c]))
-    });
-    let is_only_amended = |column| {
-        let mut writers = inherited
-            .and_then(|heads| heads.get(column))
-            .into_iter()
-            .flatten()
-            .filter_map(|old| old.commit);
-        let mut older = amended.inherited.get(column).into_iter().flatten();
-        writers.all(|number| seen.contains(&number))
-            && older.any(|write| write.is_stale(amended.commits, &seen))
-    };
-    let is_base_undone = base.is_some()
-        && !changed_columns.is_empty()
-        && changed_columns.iter().all(is_only_amended);
-    if !is_base_undone && heads.iter().all(|head| head.observed_base.as_ref() != base) {
-        existence.insert(base.is_some());
-    }
-    existence.first().copied().filter(|_| existence.len() == 1)
 }
 
 /// Returns the non-key cells that merge and the columns that conflict, and updates `cell_heads`.
@@ -132,21 +81,20 @@ pub fn merge_cells(
         // The heads of a counter do not determine its value, but a claim loses against them.
         let heads = cell_heads.entry(column).or_default();
         let (commits, rule) = (amended.commits, table.columns[&column].rule);
-        let seen = find_heads(writes.iter()).iter().flat_map(|w| w.commit.list_seen()).collect();
+        let seen: CommitSet =
+            find_heads(writes.iter()).iter().flat_map(|w| w.commit.list_seen()).collect();
         let is_stale = |write: &&AmendedWrite| write.is_stale(commits, &seen);
-        let older = amended.inherited.get(&column).into_iter().flatten().filter(is_stale);
+        let unseen = heads.iter().flat_map(|it| it.commit).flat_map(|it| commits[it].list_seen());
+        let view = unseen.chain(seen.iter().copied()).collect();
+        let replaced =
+            amended.older.iter().filter(|it| base.is_none() && it.column == Some(column));
+        let older = amended.inherited.get(&column).into_iter().flatten().chain(replaced);
+        let older = older.filter(|write| write.is_stale(commits, &view));
         let own = amended.writes.iter().filter(|write| write.column.is_none_or(|c| c == column));
-        // Undoing an increment of a deleted row does not change the row that replaced it.
-        let resets = find_heads(writes.iter().filter(|it| it.write.kind != WriteKind::Update));
-        let reinsert = resets.first().filter(|insert| {
-            let seen = insert.commit.list_seen();
-            let mut older = amended.inherited.get(&column).into_iter().flatten();
-            (resets.len(), insert.write.kind) == (1, WriteKind::Insert)
-                && older.any(|it| it.is_stale(commits, &seen))
-                && heads.iter().filter_map(|it| it.commit).all(|it| seen.contains(&it))
-        });
-        let counter_base = reinsert.and_then(|it| it.get_observed_value(column)).or(base);
-        *heads = find_cell_heads(column, base, heads, &writes, older.clone().count() > 0);
+        let older_inserts = list_concurrent_counters(amended, column, heads, &writes);
+        let candidates = find_cell_heads(column, base, heads, &writes, older.clone().count() > 0);
+        let inheritable = writes.iter().filter(|it| !it.write.is_provisional).cloned();
+        *heads = find_cell_heads(column, None, heads, &Vec::from_iter(inheritable), false);
         // Under a rule, a write stands against the undoing of an earlier one.
         let has_undo_conflict = match rule {
             None => own.filter(is_stale).chain(older).count() > 0,
@@ -162,8 +110,8 @@ pub fn merge_cells(
         let merged = match rule {
             None if is_discarded(column) && find_greatest().is_some() => find_greatest(),
             _ if has_undo_conflict => None,
-            Some(MergeRule::Sum) => merge_counter(column, counter_base, &writes),
-            rule => select_value(commits, heads, rule),
+            Some(MergeRule::Sum) => merge_counter(column, base, older_inserts, &writes),
+            rule => select_value(commits, &candidates, rule),
         };
         match merged {
             Some(value) => _ = cells.insert(column, value),
@@ -227,10 +175,39 @@ fn select_value(commits: &[Commit], heads: &[CellWrite], rule: Option<MergeRule>
     }
 }
 
+/// A row that replaces its base row gains only the older inserts that are concurrent with it. Returns
+/// their values, if writes to the base cell explain its change.
+fn list_concurrent_counters(
+    amended: &AmendedRow,
+    column: ColumnNumber,
+    inherited: &[CellWrite],
+    writes: &[ObservedWrite],
+) -> Option<Vec<Value>> {
+    let resets = find_heads(writes.iter().filter(|it| it.write.kind != WriteKind::Update));
+    resets.iter().find(|it| it.write.kind == WriteKind::Insert && it.observed_base.is_some())?;
+    let views: Vec<_> = resets.iter().map(|it| it.commit.list_seen()).collect();
+    let has_seen = |view: &CommitSet, it: &CellWrite| it.commit.is_none_or(|n| view.contains(&n));
+    views.iter().find(|view| {
+        let mut older = amended.inherited.get(&column).into_iter().flatten();
+        older.any(|it| it.is_stale(amended.commits, view))
+            || inherited.iter().any(|it| !has_seen(view, it))
+    })?;
+    let unseen = inherited.iter().filter(|it| !views.iter().any(|view| has_seen(view, it)));
+    let follows_reset = |number: usize| {
+        resets.iter().any(|it| amended.commits[number].ancestors.contains(&it.commit.number))
+    };
+    unseen
+        .map(|it| {
+            (!it.is_update && !it.commit.is_some_and(follows_reset)).then(|| it.value.clone())
+        })
+        .collect()
+}
+
 /// Adds increments. An insert, a restore or a delete resets the increments that it descends from.
 fn merge_counter(
     column: ColumnNumber,
     base: Option<&Value>,
+    older_inserts: Option<Vec<Value>>,
     writes: &[ObservedWrite],
 ) -> Option<Value> {
     let resets = find_heads(writes.iter().filter(|write| write.write.kind != WriteKind::Update));
@@ -245,6 +222,9 @@ fn merge_counter(
     });
     let sum: i64 =
         increments.chain(inserts).map(|write| to_integer(&write.write.cells[&column])).sum();
+    if let Some(values) = older_inserts {
+        return Some(Value::Integer(sum + values.iter().map(to_integer).sum::<i64>()));
+    }
     let base = base.map_or(0, to_integer);
     let base_changes =
         resets.iter().map(|reset| base - reset.get_observed_value(column).map_or(0, to_integer));

@@ -76,7 +76,7 @@ fn create_commit(
 }
 
 pub fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
-    RowWrite { kind, cells, relative_columns: BTreeSet::new() }
+    RowWrite { kind, cells, relative_columns: BTreeSet::new(), is_provisional: false }
 }
 
 /// Returns the value that an update from `before` to `after` has in the oracle.

@@ -169,6 +169,7 @@ impl Checker {
                         }
                     };
                     let get_number = |id| self.get_column_number(version, *table_id, id);
+                    write.is_provisional = kind == anabranch_history::WriteKind::Provisional;
                     write.relative_columns.extend(relative_columns.into_iter().map(get_number));
                     let name = self.get_row_name(version, &RowId { table: *table_id, key });
                     converted.entry(version.0).or_default().insert(name, write);

@@ -1,0 +1,84 @@
+//! A row that a migration only copies merges as if there were no migration, wherever that is applied.
+
+use crate::scenario::run_scenario_with_migrations;
+
+fn run_script(script: &str) {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, state TEXT, peak INTEGER MERGE MAX,
+            total INTEGER NOT NULL MERGE SUM);
+        CREATE TABLE tags (name TEXT PRIMARY KEY)";
+    let rows = "INSERT INTO t VALUES (1, 'open', 0, 10); INSERT INTO tags VALUES ('bug')";
+    run_scenario_with_migrations(schema, rows, script);
+}
+
+#[test]
+fn delete_conflicts_with_an_update_that_changes_no_value() {
+    run_script(
+        "a commit UPDATE t SET peak = 2
+        b commit UPDATE t SET peak = 3
+        b push DELETE FROM t
+        a sync => conflict
+        a choose ours
+        remote SELECT peak FROM t => 3",
+    );
+}
+
+#[test]
+fn delete_conflicts_with_a_reinsert() {
+    run_script(
+        "a commit DELETE FROM tags
+        b commit DELETE FROM tags
+        b push INSERT INTO tags VALUES ('bug')
+        a sync => conflict
+        a choose theirs
+        remote SELECT name FROM tags => bug",
+    );
+}
+
+#[test]
+fn two_reinserts_merge_without_the_deleted_counter() {
+    run_script(
+        "a commit DELETE FROM t
+        a commit INSERT INTO t VALUES (1, 'new', 1, 1)
+        b commit DELETE FROM t
+        b push INSERT INTO t VALUES (1, 'new', 2, 2)
+        a sync
+        remote SELECT * FROM t => 1|new|2|3",
+    );
+}
+
+#[test]
+fn equal_values_merge_whatever_either_side_wrote_before() {
+    run_script(
+        "a commit UPDATE t SET state = 'closed'
+        b push UPDATE t SET state = 'started'
+        b push UPDATE t SET state = 'closed'
+        a sync
+        remote SELECT state FROM t => closed",
+    );
+}
+
+#[test]
+fn overwritten_update_of_a_deleted_row_can_be_reverted() {
+    run_script(
+        "a commit UPDATE t SET state = 'started'; DELETE FROM tags
+        a branch first
+        a commit UPDATE t SET state = 'closed'
+        a commit DELETE FROM t
+        a revert first
+        a sync
+        remote SELECT name, (SELECT count(*) FROM t) FROM tags => bug|0",
+    );
+}
+
+#[test]
+fn losing_reinsert_keeps_the_updates_before_its_delete() {
+    run_script(
+        "b push UPDATE t SET total = total + 1
+        a commit UPDATE t SET peak = 5
+        a commit DELETE FROM t
+        a commit INSERT INTO t VALUES (1, 'new', 0, 0)
+        a commit UPDATE t SET state = 'closed'
+        a choose theirs
+        remote SELECT * FROM t => 1|open|5|11",
+    );
+}

@@ -1,0 +1,101 @@
+//! Reads the writes to one key at several versions.
+//!
+//! A cell inherits writes only through rows that exist. A delete leaves no row to inherit from, and
+//! a row can consist of its key alone. So the rules on existence follow the key instead, back to the
+//! last migration that changed the keys of its table.
+
+use std::ops::RangeInclusive;
+
+use anabranch_table::{ColumnId, RowId, SchemaVersion};
+
+use super::amended::AmendedWrite;
+use super::cell::{DecodedWrite, Inherited};
+use super::row::RowMerger;
+use super::writes::WriteReader;
+use crate::Result;
+use crate::base_view::LineageView;
+use crate::history::get_table;
+use crate::stamp::find_heads;
+
+pub(crate) type VersionedWrite = (SchemaVersion, DecodedWrite);
+
+/// The inserts and deletes of one key, and the updates of its copied cells.
+#[derive(Default)]
+pub(crate) struct KeyWrites {
+    /// The writes that are not retracted. Newer versions are first, and each is in position order.
+    writes: Vec<VersionedWrite>,
+    pub amended: Vec<AmendedWrite>,
+    /// The columns that every migration since the oldest of the versions copies.
+    pub copied_columns: Vec<ColumnId>,
+}
+
+impl KeyWrites {
+    /// Reads the writes that `versions` have to `row` of `row_version`, and that were made or amended
+    /// at `first_position` or later.
+    pub fn read(
+        reader: WriteReader,
+        row: &RowId,
+        versions: RangeInclusive<SchemaVersion>,
+        row_version: SchemaVersion,
+        first_position: u64,
+    ) -> Result<Self> {
+        let (WriteReader { history, branch, .. }, mut result) = (reader, Self::default());
+        let (schema, copied) =
+            (history.get_schema(branch, row_version)?, &mut result.copied_columns);
+        copied.extend(get_table(&schema, row.table)?.columns.iter().map(|column| column.id));
+        for version in (versions.start().0..=row_version.0).rev().map(SchemaVersion) {
+            let record = history.get_record(branch, version)?;
+            let Some(table) = record.schema.get_table(row.table) else { break };
+            if versions.contains(&version) {
+                let (mut writes, mut amended) =
+                    reader.list_inheritable(version, table, &row.key, first_position)?;
+                writes.retain(|it| !it.is_update() || copied.iter().any(|&id| it.is_writing(id)));
+                amended.retain(|it| it.column.is_none_or(|column| copied.contains(&column)));
+                result.writes.extend(writes.into_iter().map(|write| (version, write)));
+                result.amended.extend(amended);
+            }
+            if version == *versions.start() || !record.lineage_map.is_identity(row.table) {
+                break;
+            }
+            for source in LineageView::new(history, branch).list_sources(version, row)? {
+                copied.retain(|&column| source.copied_columns.contains(&(column, column)));
+            }
+        }
+        Ok(result)
+    }
+
+    /// Like [`Self::read`], for the versions before that of `rows`.
+    pub fn read_older(rows: &RowMerger, row: &RowId, first_position: u64) -> Result<Self> {
+        if first_position >= rows.older_write_end_position {
+            return Ok(Self::default());
+        }
+        let versions = SchemaVersion(1)..=SchemaVersion(rows.version.0 - 1);
+        Self::read(rows.get_writes(), row, versions, rows.version, first_position)
+    }
+
+    /// Returns what `column` of a row without a base row inherits: no value, only amendments.
+    pub fn into_inherited(mut self, column: ColumnId) -> Inherited {
+        self.amended.retain(|write| write.column == Some(column));
+        Inherited { candidates: Vec::new(), amended: self.amended }
+    }
+
+    pub fn list_writes(&self) -> impl Iterator<Item = &DecodedWrite> {
+        self.writes.iter().map(|(_, write)| write)
+    }
+
+    pub fn list_writes_at(&self, version: SchemaVersion) -> impl Iterator<Item = &DecodedWrite> {
+        self.writes.iter().filter(move |it| it.0 == version).map(|(_, write)| write)
+    }
+
+    /// Returns those of the selected writes that none at their version or a newer one supersedes.
+    pub fn find_heads(&self, is_selected: impl Fn(&DecodedWrite) -> bool) -> Vec<&VersionedWrite> {
+        let mut heads: Vec<&VersionedWrite> = Vec::new();
+        for writes in self.writes.chunk_by(|left, right| left.0 == right.0) {
+            let mut found =
+                find_heads(writes.iter().filter(|it| is_selected(&it.1)), |it| &it.1.stamp);
+            found.retain(|it| !heads.iter().any(|head| head.1.stamp.includes(&it.1.stamp)));
+            heads.extend(found);
+        }
+        heads
+    }
+}

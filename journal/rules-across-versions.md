@@ -1,0 +1,49 @@
+# One set of rules within and across versions
+
+## The problem
+
+A row that a migration only copies must merge as if there were no migration. The [model test](model-test.md) found
+exceptions in about 35 of 9,000 seeds, at 2 CPU seconds a seed. The oracle has the engine's rules, so it found none.
+
+A [smaller test](../crates/history/tests/history/unrelated_migration.rs) lets three authors write, delete, revert and
+resolve one row in memory, with and without a migration. About one history in eleven differed.
+
+```sh
+ANABRANCH_SEED_COUNT=15000 cargo test -p anabranch-history unrelated_migration
+```
+
+## Causes
+
+| Cause | Change | Differing histories after it |
+|---|---|---|
+| | None | 449 of 5,000 |
+| Across versions, existence was judged by comparing base rows. An equal base hid a late update that lost under `MAX`, and a second delete under a reinsert | Judge by the writes to the key at all versions. Compare values only where no write explains them | 68 of 3,000 |
+| A reinserted counter gained the change of its base, so a late reinsert subtracted the deleted row's count | It gains only the concurrent inserts | 227 of 15,000 |
+| After retracting a reinsert at one version, a resolution retracted the loser's updates from before the delete too | Retract only the writes that follow the retracted one | 223 of 15,000 |
+| A later write can end a conflict, but an old version is merged without it. Only deletes made a conflict obsolete, and not in `revert` | Reinserts and equal updates do too, also in `revert` | 3 of 15,000 |
+
+## Options for the last cause
+
+None of the rejected ones was built.
+
+| Option | Outcome |
+|---|---|
+| Make two reinserts conflict within one version too | Rejected. It is a false conflict, and 0.1.0 merged them |
+| Let an insert win against a concurrent delete | Rejected. A delete would be lost without a conflict |
+| Let the merge of an old version read newer writes | Rejected. A retraction at the newer version would have to merge the old one again, which a clone does not hold |
+| A provisional write at the old version, which newer versions do not inherit | Chosen. `push` alone still reports such a conflict; `sync` resolves it |
+
+## Wrong guesses
+
+- *An unchanged base row means that nothing happened to it.*
+- *Cells can carry the history of their row.* A deleted row has no cells, and neither has a row of a table of keys.
+
+## Open
+
+The three remaining histories have 11 or 12 steps, with a revert.
+
+- In two, the migration adds a conflict. A retraction or a restoration at the old version is followed by newer writes.
+- In one, it removes a conflict. A provisional delete outlives the revert of a delete that another delete had superseded.
+
+Constraints are still checked at each version. If one side deletes a parent and inserts it again after a migration, a
+late child of it is a `foreign_key` conflict.

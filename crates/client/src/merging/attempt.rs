@@ -1,12 +1,14 @@
 //! One attempt at a merge. It is repeated as long as it can proceed without a user's choice.
 
+use std::mem::discriminant;
+
 use super::stages::StageMerger;
 use super::stop::Stop;
-use super::widening::widen_merge_target;
+use super::widening::{convert_to_pull, widen_merge_target};
 use super::{MergeReport, MergeSource, Merging};
-use crate::Result;
 use crate::sync::MissingHistory;
-use crate::upgrade::keep_undeliverable_source;
+use crate::upgrade::{has_pulled_further, keep_undeliverable_source};
+use crate::{Error, Result, VersionError};
 
 /// The outcome of an attempt.
 pub(super) enum Attempt {
@@ -24,7 +26,13 @@ impl Merging<'_> {
     ) -> Result<T> {
         let mut missing = MissingHistory::default();
         loop {
-            match operation(self) {
+            let source_kind = discriminant(&self.source);
+            let result = operation(self);
+            // A merge that has become a pull starts from another branch.
+            if discriminant(&self.source) != source_kind {
+                missing = MissingHistory::default();
+            }
+            match result {
                 Ok(result) => return Ok(result),
                 Err(error) => missing.add(error)?,
             }
@@ -43,6 +51,13 @@ impl Merging<'_> {
             };
             let mut result = merger.merge_stages(&self.source);
             if let (Err(error), MergeSource::Branch { state, .. }) = (&mut result, &self.source) {
+                if matches!(error, Error::SchemaVersion(VersionError::Undeliverable { .. }))
+                    && state.tips.is_empty()
+                    && has_pulled_further(state, &self.update.state.branch)
+                {
+                    self.source = convert_to_pull(self.update, state)?;
+                    continue;
+                }
                 keep_undeliverable_source(self.update, state, error)?;
             }
             let stop = match result? {

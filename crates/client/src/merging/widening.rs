@@ -3,8 +3,9 @@
 use anabranch_history::Branch;
 
 use super::{MergeSource, Merging};
-use crate::storage::Update;
+use crate::storage::{BranchState, Update};
 use crate::sync::{Mirrors, MissingHistory};
+use crate::upgrade::keep_undeliverable_commits;
 use crate::{ConflictPolicy, Result};
 
 /// Makes the branch that a merge with `source` starts from hold what `missing` lists.
@@ -31,6 +32,16 @@ pub(crate) fn widen_branch(update: &mut Update, missing: MissingHistory) -> Resu
     Merging::new(update, source).run(ConflictPolicy::Stop)?;
     update.state.stopped_merge = stopped_merge;
     Ok(())
+}
+
+/// Returns the source that pulls `source`, a later state of the upstream. Its rows have the effects
+/// of the commits at retired versions, which the current branch can no longer compute.
+pub(super) fn convert_to_pull(update: &mut Update, source: &BranchState) -> Result<MergeSource> {
+    let (entry, version) = (source.published, source.published_version);
+    let mirror = open_mirrors(update)?.load_state(entry, version, MissingHistory::default())?;
+    let pending = update.list_unacknowledged_commits()?.into_iter().map(|it| it.commit);
+    keep_undeliverable_commits(update, &mirror.branch, &Vec::from_iter(pending))?;
+    Ok(MergeSource::Remote { mirror: mirror.hash, refusals: Vec::new() })
 }
 
 fn open_mirrors(update: &Update) -> Result<Mirrors> {

@@ -26,8 +26,8 @@ pub use self::abort::AbortReport;
 pub use self::check::{CheckedMigration, RowCountChange};
 pub(crate) use self::run_cache::{RunCache, find_upgrades};
 pub(crate) use self::undeliverable::{
-    keep_undeliverable_commits, keep_undeliverable_source, list_deliverable_commits,
-    require_deliverable_source,
+    has_pulled_further, keep_undeliverable_commits, keep_undeliverable_source,
+    list_deliverable_commits, require_deliverable_source,
 };
 pub(crate) use self::work_versions::{finish_merge, list_work_versions};
 use crate::storage::{Update, Workspace};

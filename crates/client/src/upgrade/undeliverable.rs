@@ -73,6 +73,17 @@ pub(crate) fn require_deliverable_source(
     commits: &[Commit],
 ) -> Result<()> {
     let undeliverable = list_undeliverable_commits(workspace, workspace.get_head(), commits)?;
+    let published_end = commits.iter().position(|commit| commit.id() == source.published.id);
+    if let (Some((first, cause)), Some(upstream)) = (undeliverable.first(), &source.upstream)
+        && !source.tips.is_empty()
+        && has_pulled_further(source, &workspace.state.branch)
+        && commits[..published_end.unwrap_or(0)].iter().any(|commit| commit.id() == first.id())
+    {
+        let name = format!("{}/{}", upstream.remote, upstream.branch);
+        let message = format!("commit {:.12} can be merged only from {name}: {cause}", first.id());
+        let hint = format!("run `anabranch merge {name}`, then repeat the command");
+        return Err(Error::refuse_with_hint(cause.get_code(), message, hint));
+    }
     let is_copy = |(name, state): (&String, &BranchState)| {
         is_keeping_branch(name) && state.list_parents() == source.list_parents()
     };
@@ -80,6 +91,13 @@ pub(crate) fn require_deliverable_source(
         return Ok(());
     }
     require_none_undeliverable(undeliverable, commits)
+}
+
+/// Returns whether `source` has every remote entry that `state` has, and later ones of its upstream.
+pub(crate) fn has_pulled_further(source: &BranchState, state: &BranchState) -> bool {
+    source.upstream == state.upstream
+        && source.published.index > state.published.index
+        && [source, state].iter().all(|it| it.progress.common_index == it.published.index)
 }
 
 /// Copies the branch `source` if `error` is that of [`require_deliverable_source`].

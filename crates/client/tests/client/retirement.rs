@@ -409,3 +409,35 @@ fn abort_reports_and_keeps_a_commit_that_follows_an_undeliverable_one() {
     assert_eq!(late.query_at(&report.kept_branch.unwrap(), SELECT_NOTES), "new");
     assert_eq!(late.query_at("retired-version-1", SELECT_NOTES), "new, old");
 }
+
+#[test]
+fn merge_takes_the_commits_that_the_remote_accepted_at_a_retired_version() {
+    for (branch, source) in [("main", "origin/main"), ("topic", "origin/main"), ("topic", "main")] {
+        let (remote, admin) = start_remote();
+        let late = remote.create_clone("late");
+        commit_note(&late, "old");
+        publish_version(&admin, 2);
+        late.migrate_from_remote();
+        late.commit_sql("UPDATE notes SET id = 'renamed'");
+        publish_version(&admin, 3);
+        admin.create_branch("topic", None, false).unwrap();
+        late.migrate_from_remote();
+        late.sync();
+        assert!(try_retire(&remote, false));
+        if source == DEFAULT_BRANCH {
+            admin.sync();
+            admin.commit_sql("UPDATE users SET state = 'closed'");
+        }
+        admin.switch_branch(branch).unwrap();
+        commit_note(&admin, "own");
+        if source == DEFAULT_BRANCH {
+            let hint = admin.merge(source, ConflictPolicy::Stop).unwrap_err().get_hint().unwrap();
+            assert!(hint.starts_with("run `anabranch merge origin/main`"), "{hint}");
+            admin.merge("origin/main", ConflictPolicy::Stop).unwrap();
+        }
+        admin.merge(source, ConflictPolicy::Stop).unwrap();
+        assert_eq!(admin.query(SELECT_NOTES), "own, renamed");
+        admin.sync();
+        assert_eq!(late.query_at(&format!("origin/{branch}"), SELECT_NOTES), "own, renamed");
+    }
+}

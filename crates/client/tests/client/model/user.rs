@@ -150,6 +150,7 @@ impl User<'_> {
                 }
                 ["migrate", "abort"] => clone.abort_migration().map(drop),
                 ["push", "--upgrade"] => clone.push(SWITCH).map(drop),
+                ["merge", name] => clone.merge(name, ConflictPolicy::Stop).map(drop),
                 ["pull"] => clone.pull(None, ConflictPolicy::Stop).map(drop),
                 ["sync", ..] => clone.sync(None, ConflictPolicy::Stop).map(drop),
                 ["commit", ..] => {

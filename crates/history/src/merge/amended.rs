@@ -96,73 +96,79 @@ pub(crate) fn list_amended_writes(
     key: &Key,
     first_position: u64,
 ) -> Result<Vec<AmendedWrite>> {
-    list_amended_writes_except(reader, version, table, key, first_position, &SkippedCopies::None)
+    AmendmentReader { reader, version, table, key }
+        .list_writes(first_position, &SkippedCopies::None)
 }
 
-/// Like [`list_amended_writes`], but may leave out the writes that only `skipped` commits amend.
-pub(crate) fn list_amended_writes_except(
-    reader: &TimelineReader,
-    version: SchemaVersion,
-    table: &TableSchema,
-    key: &Key,
-    first_position: u64,
-    skipped: &SkippedCopies,
-) -> Result<Vec<AmendedWrite>> {
-    let read = |position, skipped| read_amendments(reader, version, table, key, position, skipped);
-    let mut writes = Vec::new();
-    for ((id, column), amendments) in read(first_position, skipped)? {
-        // A log that was restored from a backup can have a graft in place of the target.
-        if let Some(target) = reader.find_commit_near(&id, amendments[0].0.position)?
-            && target.id == id
+/// Reads the amendments of one row.
+pub(super) struct AmendmentReader<'a> {
+    pub reader: &'a TimelineReader<'a>,
+    pub version: SchemaVersion,
+    pub table: &'a TableSchema,
+    pub key: &'a Key,
+}
+
+impl AmendmentReader<'_> {
+    /// Like [`list_amended_writes`], but may leave out the writes that only `skipped` commits amend.
+    pub fn list_writes(
+        &self,
+        first_position: u64,
+        skipped: &SkippedCopies,
+    ) -> Result<Vec<AmendedWrite>> {
+        let mut writes = Vec::new();
+        for ((id, column), amendments) in self.read_amendments(first_position, skipped)? {
+            // A log that was restored from a backup can have a graft in place of the target.
+            if let Some(target) = self.reader.find_commit_near(&id, amendments[0].0.position)?
+                && target.id == id
+            {
+                writes.push(AmendedWrite { target, column, amendments });
+            }
+        }
+        // Earlier amendments of the same writes lie between their targets and `first_position`, or were skipped.
+        let oldest_position = writes.iter().map(|write| write.target.position).min();
+        if let Some(position) = oldest_position.filter(|&position| {
+            position < first_position || !matches!(skipped, SkippedCopies::None)
+        }) {
+            let mut all = self.read_amendments(position, &SkippedCopies::None)?;
+            for write in &mut writes {
+                write.amendments = all.remove(&(write.target.id, write.column)).unwrap_or_default();
+                debug_assert!(!write.amendments.is_empty(), "a longer scan lost an amendment");
+            }
+        }
+        Ok(writes)
+    }
+
+    fn read_amendments(
+        &self,
+        first_position: u64,
+        skipped: &SkippedCopies,
+    ) -> Result<AmendmentLists> {
+        let Self { reader, version, table, key } = *self;
+        let mut records =
+            reader.list_row_amendments(version, table.id, key, first_position, skipped)?;
+        for (stamp, amendments) in
+            reader.list_bulk_amendments(version, table.id, first_position, skipped)?
         {
-            writes.push(AmendedWrite { target, column, amendments });
-        }
-    }
-    // Earlier amendments of the same writes lie between their targets and `first_position`, or were skipped.
-    let oldest_position = writes.iter().map(|write| write.target.position).min();
-    if let Some(position) = oldest_position
-        .filter(|&position| position < first_position || !matches!(skipped, SkippedCopies::None))
-    {
-        let mut all = read(position, &SkippedCopies::None)?;
-        for write in &mut writes {
-            write.amendments = all.remove(&(write.target.id, write.column)).unwrap_or_default();
-            debug_assert!(!write.amendments.is_empty(), "a longer scan lost an amendment");
-        }
-    }
-    Ok(writes)
-}
-
-fn read_amendments(
-    reader: &TimelineReader,
-    version: SchemaVersion,
-    table: &TableSchema,
-    key: &Key,
-    first_position: u64,
-    skipped: &SkippedCopies,
-) -> Result<AmendmentLists> {
-    let mut records =
-        reader.list_row_amendments(version, table.id, key, first_position, skipped)?;
-    for (stamp, amendments) in
-        reader.list_bulk_amendments(version, table.id, first_position, skipped)?
-    {
-        for (target, kind, before, after) in amendments {
-            let get_row = |tree| read_row(reader.nodes, table, tree, key);
-            let (before, after) = (get_row(&before)?, get_row(&after)?);
-            if let Some(delta) = RowDelta::compute(table, before.as_ref(), after.as_ref()) {
-                records.push((stamp.clone(), vec![(target, kind, delta.list_amendable_parts())]));
+            for (target, kind, before, after) in amendments {
+                let get_row = |tree| read_row(reader.nodes, table, tree, key);
+                let (before, after) = (get_row(&before)?, get_row(&after)?);
+                if let Some(delta) = RowDelta::compute(table, before.as_ref(), after.as_ref()) {
+                    records
+                        .push((stamp.clone(), vec![(target, kind, delta.list_amendable_parts())]));
+                }
             }
         }
-    }
-    records.sort_by_key(|(stamp, _)| stamp.position);
-    let mut lists = AmendmentLists::new();
-    for (stamp, amendments) in records {
-        for (target, kind, columns) in amendments {
-            for column in columns {
-                lists.entry((target, column)).or_default().push((stamp.clone(), kind));
+        records.sort_by_key(|(stamp, _)| stamp.position);
+        let mut lists = AmendmentLists::new();
+        for (stamp, amendments) in records {
+            for (target, kind, columns) in amendments {
+                for column in columns {
+                    lists.entry((target, column)).or_default().push((stamp.clone(), kind));
+                }
             }
         }
+        Ok(lists)
     }
-    Ok(lists)
 }
 
 /// Removes from `writes`, which are in position order, what is retracted in the view `has_seen`.

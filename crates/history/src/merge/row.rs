@@ -11,9 +11,7 @@ use std::collections::BTreeSet;
 use anabranch_table::{Key, MergeRule, Row, RowId, SchemaVersion, TableSchema};
 use parking_lot::Mutex;
 
-use super::amended::{
-    AmendedWrite, list_amended_writes, list_amended_writes_except, remove_retracted,
-};
+use super::amended::{AmendedWrite, AmendmentReader, list_amended_writes, remove_retracted};
 use super::cell::{CellHeads, ColumnReference, DecodedWrite};
 use super::counter::{add_increments, merge_counter};
 use super::existence::RowHeads;
@@ -68,14 +66,12 @@ impl RowMerger<'_> {
     ) -> Result<RowOutcome> {
         let (table, end_position) = (base.table, self.reader.branch.end_position);
         let row_id = RowId { table: table.id, key: key.clone() };
-        let list_amended =
-            |position| list_amended_writes(self.reader, self.version, table, key, position);
+        let amendments = AmendmentReader { reader: self.reader, version: self.version, table, key };
         let filter = WriteFilter::from_position(end_position);
         let mut incoming = self.get_writes().select_all(self.version, table, key, filter)?;
         let seen = self.reader.find_seen_copies(incoming.iter().map(|it| &it.stamp.ancestors))?;
         let position = find_first_unseen_position(&incoming, end_position);
-        let mut amended =
-            list_amended_writes_except(self.reader, self.version, table, key, position, &seen)?;
+        let mut amended = amendments.list_writes(position, &seen)?;
         let base_entry = base.get_row(key)?;
         let is_affecting = |write: &AmendedWrite| {
             write.is_amended_since(end_position) || incoming.iter().any(|it| write.is_stale_for(it))
@@ -122,7 +118,7 @@ impl RowMerger<'_> {
             false => (version_position, end_position),
         };
         if start_position < end_position {
-            amended = list_amended(first_position)?;
+            amended = amendments.list_writes(first_position, &SkippedCopies::None)?;
         }
         let is_included = &|position, sequence| {
             let has_seen =

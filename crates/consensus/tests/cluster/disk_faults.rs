@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use anabranch_consensus::{Role, Status, prepare_bootstrap};
+use anabranch_consensus::{Config, Role, Status, prepare_bootstrap};
 use anabranch_store::SimulatedFileSystem;
 
 use crate::application::BLOB_FLAG;
@@ -222,8 +222,10 @@ async fn one_of_five_voters_fences_running_nodes_when_another_is_silent() {
     cluster.assert_values(0..5, [1, 2]).await;
 }
 
-async fn start_simulated_cluster() -> (Cluster, Vec<SimulatedFileSystem>) {
-    let mut cluster = Cluster::create(3, 0, |_| {}).await;
+async fn start_simulated_cluster(
+    configure: fn(&mut Config),
+) -> (Cluster, Vec<SimulatedFileSystem>) {
+    let mut cluster = Cluster::create(3, 0, configure).await;
     let disks: Vec<_> = (0..3).map(SimulatedFileSystem::new).collect();
     for (host, disk) in cluster.hosts.iter_mut().zip(&disks) {
         host.config.file_system = disk.to_shared();
@@ -234,7 +236,7 @@ async fn start_simulated_cluster() -> (Cluster, Vec<SimulatedFileSystem>) {
 
 #[tokio::test]
 async fn power_loss_on_all_nodes_keeps_every_acknowledged_write() {
-    let (mut cluster, mut disks) = start_simulated_cluster().await;
+    let (mut cluster, mut disks) = start_simulated_cluster(|_| {}).await;
     for round in 0..3 {
         cluster.write_values(0..1000 * (round + 1)).await;
         disks = disks.iter().map(SimulatedFileSystem::lose_all_unsynced).collect();
@@ -251,7 +253,23 @@ async fn power_loss_on_all_nodes_keeps_every_acknowledged_write() {
 
 #[tokio::test]
 async fn full_disks_stop_acknowledgements_until_space_is_free() {
-    let (cluster, disks) = start_simulated_cluster().await;
+    // Every failed write then has entries, so the follower's last entry is not durable.
+    let (committed_index, follower_index) =
+        fill_two_disks(|config| config.checkpoint_entry_count = u64::from(u32::MAX)).await;
+    assert!(committed_index < follower_index, "{committed_index} is committed without a quorum");
+}
+
+#[tokio::test]
+async fn full_disks_stop_acknowledgements_between_checkpoints() {
+    // The failed write may be the record of a checkpoint, after entries that are all durable.
+    let (committed_index, follower_index) = fill_two_disks(|_| {}).await;
+    assert!(committed_index <= follower_index, "{committed_index} is committed without a quorum");
+}
+
+/// Fills the disks of the leader and of a follower under load, and frees them again. Returns the
+/// committed index during the stall, and that follower's last index at its first write error.
+async fn fill_two_disks(configure: fn(&mut Config)) -> (u64, u64) {
+    let (cluster, disks) = start_simulated_cluster(configure).await;
     let (value_count, is_done) = (Cell::new(0), Cell::new(false));
     let write_continuously = async {
         while !is_done.get() {
@@ -280,11 +298,12 @@ async fn full_disks_stop_acknowledgements_until_space_is_free() {
             })
             .await;
         assert!(value_count.get() <= greatest_count, "acknowledged without a quorum");
-        let status = cluster.get_status(leader);
-        assert!(status.committed_index < full_status.last_log_index, "{status:?}");
+        let committed_index = cluster.get_status(leader).committed_index;
         disks.iter().for_each(|disk| disk.set_capacity(None));
         is_done.set(true);
+        (committed_index, full_status.last_log_index)
     };
-    tokio::join!(write_continuously, inject_faults);
+    let ((), indexes) = tokio::join!(write_continuously, inject_faults);
     cluster.assert_values(0..3, 0..value_count.get()).await;
+    indexes
 }

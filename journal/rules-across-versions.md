@@ -21,8 +21,9 @@ ANABRANCH_SEED_COUNT=15000 cargo test -p anabranch-history unrelated_migration
 | A reinserted counter gained the change of its base, so a late reinsert subtracted the deleted row's count | It gains only the concurrent inserts | 227 of 15,000 |
 | After retracting a reinsert at one version, a resolution retracted the loser's updates from before the delete too | Retract only the writes that follow the retracted one | 223 of 15,000 |
 | A later write can end a conflict, but an old version is merged without it. Only deletes made a conflict obsolete, and not in `revert` | Reinserts and equal updates do too, also in `revert` | 3 of 15,000 |
+| Within one version, a later update hid that a restored increment was concurrent with a delete and a reinsert | That is a conflict too | 2 of 15,000 |
 
-## Options for the last cause
+## Options for conflicts that a later write ends
 
 None of the rejected ones was built.
 
@@ -37,13 +38,17 @@ None of the rejected ones was built.
 
 - *An unchanged base row means that nothing happened to it.*
 - *Cells can carry the history of their row.* A deleted row has no cells, and neither has a row of a table of keys.
+- *An older write that a newer one did not see is concurrent with it.* A resolution at the old version descends from the
+  newer write. Only a value that it changes counts.
 
 ## Open
 
-The three remaining histories have 11 or 12 steps, with a revert.
+The two remaining histories have at least 11 steps, with a revert.
 
-- In two, the migration adds a conflict. A retraction or a restoration at the old version is followed by newer writes.
-- In one, it removes a conflict. A provisional delete outlives the revert of a delete that another delete had superseded.
+- In seed 4124 the migration hides a conflict. A provisional delete outlives the revert of a delete that another delete
+  had superseded.
+- In seed 10513 it adds one, although both sides deleted the row. One side had reverted the first of its two deletes.
 
-Constraints are still checked at each version. If one side deletes a parent and inserts it again after a migration, a
-late child of it is a `foreign_key` conflict.
+The test has no constraints, which are still checked at each version. A foreign key conflict is obsolete if the child
+is deleted or the parent is inserted again. A UNIQUE or CHECK violation, or a reference, that only an update at a newer
+version corrects is still reported.

@@ -5,6 +5,7 @@ use crate::scenario::run_scenario_with_migrations;
 fn run_script(script: &str) {
     let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, state TEXT, peak INTEGER MERGE MAX,
             total INTEGER NOT NULL MERGE SUM);
+        CREATE TABLE children (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES t ON DELETE CASCADE);
         CREATE TABLE tags (name TEXT PRIMARY KEY)";
     let rows = "INSERT INTO t VALUES (1, 'open', 0, 10); INSERT INTO tags VALUES ('bug')";
     run_scenario_with_migrations(schema, rows, script);
@@ -80,5 +81,24 @@ fn losing_reinsert_keeps_the_updates_before_its_delete() {
         a commit UPDATE t SET state = 'closed'
         a choose theirs
         remote SELECT * FROM t => 1|open|5|11",
+    );
+}
+
+#[test]
+fn concurrent_child_refers_to_the_reinserted_parent() {
+    run_script(
+        "a commit INSERT INTO children VALUES (7, 1)
+        b commit DELETE FROM t
+        b commit INSERT INTO t VALUES (1, 'new', -1, 2)
+        b branch insertion
+        b sync
+        a sync
+        remote SELECT * FROM t, children => 1|new|-1|2|7|1
+        b sync
+        b revert insertion => conflict
+        b commit DELETE FROM children
+        b revert insertion
+        b sync
+        remote SELECT count(*) FROM t => 0",
     );
 }

@@ -5,7 +5,7 @@ use itertools::Itertools;
 
 use super::amended::{AmendedWrite, WriteStatus};
 use crate::stamp::{Stamp, find_heads};
-use crate::{CellChange, Result, RowDelta, RowWrite};
+use crate::{CellChange, Result, RowDelta, RowWrite, WriteKind};
 
 /// One commit's write to one row, decoded.
 #[derive(Clone)]
@@ -45,12 +45,21 @@ impl DecodedWrite {
         self.is_delete() && !self.write.kind.is_legacy()
     }
 
+    /// A newer version does not inherit such a write, and judges the writes that it supersedes.
+    pub fn is_provisional(&self) -> bool {
+        self.write.kind == WriteKind::Provisional
+    }
+
     pub fn is_update(&self) -> bool {
         matches!(self.write.delta, RowDelta::Update(_))
     }
 
     pub fn get_inserted_row(&self) -> Option<&Row> {
         self.row.as_ref().filter(|_| !self.is_delete())
+    }
+
+    pub fn get_deleted_row(&self) -> Option<&Row> {
+        self.row.as_ref().filter(|_| self.is_delete())
     }
 
     pub fn find_cell_change(&self, column: ColumnId) -> Option<&CellChange> {
@@ -150,8 +159,13 @@ impl<'a> CellHeads<'a> {
         (self.heads.iter().filter_map(create_candidate).collect(), inherited)
     }
 
-    fn has_seen(&self, stamp: &Stamp) -> bool {
+    pub fn has_seen(&self, stamp: &Stamp) -> bool {
         self.heads.iter().any(|head| head.stamp.includes(stamp))
+    }
+
+    /// Returns whether one of the heads had a base row underneath it.
+    pub fn has_observed_row(&self) -> bool {
+        self.heads.iter().any(|head| head.write.observed_base.is_some())
     }
 
     /// Returns whether one of the heads had the `base` cell underneath it.

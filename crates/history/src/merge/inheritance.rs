@@ -59,8 +59,9 @@ impl RowMerger<'_> {
             let schema = self.history.get_schema(self.branch, version)?;
             let table = get_table(&schema, row.table)?;
             let index = get_column_index(table, column)?;
-            let (writes, amended) =
-                self.get_writes().list_inheritable(version, table, &row.key, first_position)?;
+            let (mut writes, amended) =
+                self.get_writes().list_live(version, table, &row.key, first_position, |_| true)?;
+            writes.retain(|write| !write.is_provisional());
             let at = ColumnReference { column: &table.columns[index], index };
             let mut inherited = self.list_inherited_at(version, row, column, first_position)?;
             if !inherited.is_empty() && !self.has_base_row(version, row, first_position)? {

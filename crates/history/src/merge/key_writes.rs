@@ -15,7 +15,7 @@ use super::writes::WriteReader;
 use crate::Result;
 use crate::base_view::LineageView;
 use crate::history::get_table;
-use crate::stamp::find_heads;
+use crate::stamp::{Stamp, find_heads};
 
 pub(crate) type VersionedWrite = (SchemaVersion, DecodedWrite);
 
@@ -27,6 +27,8 @@ pub(crate) struct KeyWrites {
     pub amended: Vec<AmendedWrite>,
     /// The columns that every migration since the oldest of the versions copies.
     pub copied_columns: Vec<ColumnId>,
+    /// The commits with a provisional insert. The other fields have no provisional write.
+    pub provisional_inserts: Vec<Stamp>,
 }
 
 impl KeyWrites {
@@ -48,7 +50,10 @@ impl KeyWrites {
             let Some(table) = record.schema.get_table(row.table) else { break };
             if versions.contains(&version) {
                 let (mut writes, mut amended) =
-                    reader.list_inheritable(version, table, &row.key, first_position)?;
+                    reader.list_live(version, table, &row.key, first_position, |_| true)?;
+                let provisional = writes.extract_if(.., |it| it.is_provisional());
+                let inserts = provisional.filter(|it| it.get_inserted_row().is_some());
+                result.provisional_inserts.extend(inserts.map(|it| it.stamp));
                 writes.retain(|it| !it.is_update() || copied.iter().any(|&id| it.is_writing(id)));
                 amended.retain(|it| it.column.is_none_or(|column| copied.contains(&column)));
                 result.writes.extend(writes.into_iter().map(|write| (version, write)));

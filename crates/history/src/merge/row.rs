@@ -209,11 +209,16 @@ impl RowMerger<'_> {
                 _ => {
                     let heads = CellHeads::find(&writes, at);
                     let prefix = heads.get_seen_prefix();
+                    let older = match base_cell.is_some() && heads.has_observed_row() {
+                        true => KeyWrites::default(),
+                        false => KeyWrites::read_older(self, &row_id, prefix)?,
+                    };
+                    // The cells of a provisional row are no values that a migration computed.
+                    let is_base_final =
+                        older.provisional_inserts.iter().all(|it| heads.has_seen(it));
                     let inherited = match base_cell {
                         Some(_) => self.list_inherited(&row_id, column.id, prefix)?,
-                        None => {
-                            KeyWrites::read_older(self, &row_id, prefix)?.into_inherited(column.id)
-                        }
+                        None => older.into_inherited(column.id),
                     };
                     let is_untouched = !is_partial
                         && inherited.is_empty()
@@ -232,7 +237,9 @@ impl RowMerger<'_> {
                         _ => {
                             let replaced =
                                 list_possibly_replaced_values(grafts, &writes, at, &inherited);
-                            heads.merge(base_cell, inherited).filter(|it| !replaced.contains(it))
+                            heads
+                                .merge(base_cell.filter(|_| is_base_final), inherited)
+                                .filter(|it| !replaced.contains(it))
                         }
                     }
                 }

@@ -38,21 +38,6 @@ impl WriteReader<'_> {
         Ok((writes, amended))
     }
 
-    /// Like [`Self::list_live`], without provisional writes: a newer version judges the writes that
-    /// those have superseded.
-    pub fn list_inheritable(
-        &self,
-        version: SchemaVersion,
-        table: &TableSchema,
-        key: &Key,
-        first_position: u64,
-    ) -> Result<(Vec<DecodedWrite>, Vec<AmendedWrite>)> {
-        let (mut writes, amended) =
-            self.list_live(version, table, key, first_position, |_| true)?;
-        writes.retain(|it| it.write.kind != WriteKind::Provisional);
-        Ok((writes, amended))
-    }
-
     /// Returns the writes that `filter` selects, retracted or not.
     pub fn select_all(
         &self,

@@ -77,11 +77,12 @@ impl Resolution {
         };
         let previous = self.writes.clone();
         for conflict @ Conflict { kind, rows, .. } in conflicts {
-            let rows = match kind {
-                ConflictKind::Cell | ConflictKind::Existence => &rows[..],
-                ConflictKind::ForeignKey => &rows[..rows.len().saturating_sub(1)],
-                _ => continue,
-            };
+            if !matches!(
+                kind,
+                ConflictKind::Cell | ConflictKind::Existence | ConflictKind::ForeignKey
+            ) {
+                continue;
+            }
             for row in rows {
                 let Some(Agreement { kept, indexes, heads }) =
                     search.find_agreement(conflict, row)?
@@ -137,10 +138,15 @@ impl AgreementSearch<'_> {
             conflict.columns.iter().filter_map(|it| table.find_column_index(it)).collect_vec();
         // Where both sides have the row, it stays, because migrations may derive others from it.
         let kept = rows.get_row(history.get_nodes(), row.table, &row.key)?;
+        let is_parent =
+            conflict.kind == ConflictKind::ForeignKey && conflict.rows.last() == Some(row);
+        let is_absent = kept.is_none();
         let kept = kept.filter(|_| conflict.kind == ConflictKind::Cell);
         let heads = writes.find_heads(|_| true).into_iter().cloned().collect_vec();
         let agreement = if heads.iter().all(|it| it.0 == version) {
             None
+        } else if is_parent {
+            restore_parent(table, &writes, version).filter(|_| is_absent)
         } else if heads.iter().all(|(_, head)| head.is_delete()) {
             (!self.has_unseen_older_write(version, row, &heads)?).then_some(Agreement {
                 kept,
@@ -212,6 +218,29 @@ impl AgreementSearch<'_> {
         }
         KeyWrites::read(self.writes, row, version..=newest, newest, position)
     }
+}
+
+/// Finds a row for a parent that was deleted at `version` and inserted again after it, so that its late
+/// children reach the new row. Its counters are 0, because the newer version adds them to that row's.
+fn restore_parent(
+    table: &TableSchema,
+    writes: &KeyWrites,
+    version: SchemaVersion,
+) -> Option<Agreement> {
+    let heads = writes.find_heads(|write| !write.is_update()).into_iter().cloned().collect_vec();
+    let deletes = writes.list_writes_at(version).filter(|it| !it.write.kind.is_resolution());
+    let mut kept = deletes.filter_map(DecodedWrite::get_deleted_row).last()?.clone();
+    for (column, cell) in table.columns.iter().zip(&mut kept) {
+        if column.merge_rule == Some(MergeRule::Sum) {
+            *cell = Value::Integer(0);
+        }
+    }
+    let is_reinserted = heads.iter().all(|(other, head)| *other > version && !head.is_delete());
+    (is_reinserted && table.validate_row(&kept).is_ok()).then_some(Agreement {
+        kept: Some(kept),
+        indexes: None,
+        heads,
+    })
 }
 
 /// Finds the agreement of sides that all inserted the row again, one of them after `version`. The

@@ -49,7 +49,6 @@ impl Oracle {
             writes.retain(|it| {
                 it.write.kind != WriteKind::Update || copied.iter().any(|&c| it.is_writing(c))
             });
-            writes.retain(|it| !it.write.is_provisional);
             versions.push(writes);
             let amended = self.collect_amended_writes(commits, older).remove(name).into_iter();
             all_amended.extend(

@@ -216,8 +216,12 @@ impl Oracle {
             }
         }
         for (name, writes) in self.collect_writes(commits, version) {
-            let (older, older_amended) = self.collect_older_writes(commits, version, &name);
+            let (mut older, older_amended) = self.collect_older_writes(commits, version, &name);
+            let provisional =
+                older.iter_mut().flat_map(|it| it.extract_if(.., |it| it.write.is_provisional));
+            let inserts = provisional.filter(|it| it.write.kind == WriteKind::Restore);
             let amended = AmendedRow {
+                provisional_inserts: inserts.map(|it| it.commit.number).collect(),
                 older: older_amended,
                 commits: &self.commits,
                 writes: amended_rows.get(&name).cloned().unwrap_or_default(),

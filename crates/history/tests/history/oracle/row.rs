@@ -21,6 +21,8 @@ pub struct AmendedRow<'a> {
     pub commits: &'a [Commit],
     /// Those of the row's own version.
     pub writes: Vec<AmendedWrite>,
+    /// The commits that gave an older version a provisional row with the same key.
+    pub provisional_inserts: CommitSet,
     /// Those of the same key at older versions.
     pub older: Vec<AmendedWrite>,
     /// Those of older versions, for each copied cell.
@@ -92,7 +94,11 @@ pub fn merge_cells(
         let older = older.filter(|write| write.is_stale(commits, &view));
         let own = amended.writes.iter().filter(|write| write.column.is_none_or(|c| c == column));
         let older_inserts = list_concurrent_counters(amended, column, heads, &writes);
-        let candidates = find_cell_heads(column, base, heads, &writes, older.clone().count() > 0);
+        let is_base_final = amended.provisional_inserts.is_subset(&seen)
+            || find_heads(writes.iter()).iter().any(|head| head.observed_base.is_some());
+        let final_base = base.filter(|_| is_base_final);
+        let candidates =
+            find_cell_heads(column, final_base, heads, &writes, older.clone().count() > 0);
         let inheritable = writes.iter().filter(|it| !it.write.is_provisional).cloned();
         *heads = find_cell_heads(column, None, heads, &Vec::from_iter(inheritable), false);
         // Under a rule, a write stands against the undoing of an earlier one.

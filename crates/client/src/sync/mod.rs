@@ -187,6 +187,11 @@ impl Exchange<'_> {
         for push_count in 1..=MAX_PUSH_COUNT {
             let policy = if push_count < MAX_PUSH_COUNT { policy } else { ConflictPolicy::Stop };
             match self.push(PushOptions::default(), true)? {
+                PushResult::Accepted(Some(pulled))
+                    if pulled.reply.chain.len() > self.update.get_head().get_chain().len() =>
+                {
+                    return self.pull_older_version(pulled);
+                }
                 PushResult::Accepted(pulled) => return self.pull(pulled, policy, Vec::new()),
                 PushResult::Conflicted(refusals) => {
                     self.pull(None, policy, select_open_refusals(refusals))?
@@ -195,6 +200,20 @@ impl Exchange<'_> {
             }
         }
         Err(create_repeated_refusal_error())
+    }
+
+    /// Pulls up to the remote's upgrade, and fails with a version error. A conflict is left to the
+    /// sync after `migrate`, because a commit that follows the upgrade may have ended it.
+    fn pull_older_version(&mut self, pulled: Box<PulledEntries>) -> Result<()> {
+        let version_error = self.create_version_error(&pulled.reply.chain);
+        let stopped_merge = self.update.state.stopped_merge.clone();
+        match self.pull(Some(pulled), ConflictPolicy::Stop, Vec::new()) {
+            Err(Error::Conflict { .. }) => {
+                self.update.state.stopped_merge = stopped_merge;
+                Err(version_error)
+            }
+            result => result,
+        }
     }
 
     /// Pushes, and pulls only after a refusal, to record its conflicts or to remove its cause.

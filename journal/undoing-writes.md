@@ -104,6 +104,10 @@ Pairing equal rows in key order was wrong for children under `SET id = -id`, so 
   writes now follow the row to its new key, and a side without such writes is refused.
 - *Without a write of its own, `ours` has the base value.* It can also rely on a write that both sides have and that an
   earlier round restored. `ours` then wrote the loser's value. It now retracts the losing write.
+- *Only a retraction has foreign key actions to follow.* Restoring a delete left its children, which attached to a new row
+  with the same key.
+- *The losing writes are at the version of the conflict or an older one.* A delete or a retracted update at a newer version
+  causes no further conflict, so no later round found it, and an unrelated migration changed the result.
 
 ## Open
 

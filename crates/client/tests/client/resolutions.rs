@@ -58,6 +58,72 @@ fn rejected_delete_is_undone_with_its_foreign_key_actions() {
     }
 }
 
+const CASCADING_SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, owner TEXT);
+    CREATE TABLE children (id INTEGER PRIMARY KEY, t_id INTEGER REFERENCES t ON DELETE CASCADE)";
+const CASCADING_ROWS: &str =
+    "INSERT INTO t VALUES (1, 'old', NULL); INSERT INTO children VALUES (1, 1)";
+
+#[test]
+fn restored_delete_returns_with_its_foreign_key_actions() {
+    let script = "
+        a push DELETE FROM t
+        b commit UPDATE t SET title = 'b'
+        c sync
+        b choose ours
+        c commit INSERT INTO t VALUES (1, 'c', NULL)
+        c choose ours
+        remote SELECT title, (SELECT count(*) FROM children) FROM t => c|0";
+    run_scenario_with_migrations(CASCADING_SCHEMA, CASCADING_ROWS, script);
+}
+
+#[test]
+fn winning_revert_undoes_the_opposing_deletes_of_every_version() {
+    let script = "
+        a push DELETE FROM t
+        b commit UPDATE t SET title = 'b'
+        c commit DELETE FROM t
+        a revert HEAD
+        b merge origin/main theirs
+        b sync
+        c sync
+        a choose ours
+        remote SELECT title, (SELECT count(*) FROM children) FROM t => old|1";
+    run_scenario_with_migrations(CASCADING_SCHEMA, CASCADING_ROWS, script);
+}
+
+#[test]
+fn restored_parent_returns_with_its_updates_of_every_version() {
+    let script = "
+        a push DELETE FROM t
+        b commit UPDATE t SET title = 'b'
+        c commit UPDATE t SET title = 'c'
+        c merge origin/main theirs
+        b choose ours
+        b push UPDATE t SET owner = 'b'
+        c choose ours
+        b commit INSERT INTO children VALUES (2, 1)
+        b choose ours
+        remote SELECT owner, (SELECT count(*) FROM children) FROM t => b|2";
+    run_scenario_with_migrations(CASCADING_SCHEMA, CASCADING_ROWS, script);
+}
+
+#[test]
+fn sync_of_an_older_clone_reports_no_conflict_that_ended_after_the_upgrade() {
+    let script = "
+        c edit INSERT INTO children VALUES (2, 1)
+        b commit UPDATE t SET title = 'b'
+        a push DELETE FROM t
+        a publish CREATE TABLE unrelated (id INTEGER PRIMARY KEY)
+        b migrate
+        b choose ours
+        c sync => this clone is at schema version 1, but the remote is at version 2
+        c migrate
+        c commit
+        c sync
+        remote SELECT id FROM children => 1, 2";
+    run_scenario(CASCADING_SCHEMA, CASCADING_ROWS, script);
+}
+
 #[test]
 fn two_deletes_merge_whatever_either_side_did_before() {
     let script = "

@@ -20,14 +20,14 @@ use crate::history::get_table;
 use crate::merge::visit_entries;
 use crate::{AmendmentKind, Changeset, Commit, CommitId, Result, RowDelta, TableWrites};
 
-/// Returns the further cells that were written by the statements whose writes `undone` retracts.
+/// Returns the further cells that were written by the statements of `undone`.
 pub(super) fn list_cascaded_cells(
     merge: &ConflictedMerge,
     undone: &[SideWrite],
 ) -> Result<Vec<(CommitId, SchemaVersion, Cells)>> {
     let ConflictedMerge { history, branch, merged, request, .. } = *merge;
-    let (mut retracted, mut first_position) = (BTreeMap::<_, BTreeSet<_>>::new(), u64::MAX);
-    for write in undone.iter().filter(|write| write.undo == AmendmentKind::Retract) {
+    let (mut amended, mut first_position) = (BTreeMap::<_, BTreeSet<_>>::new(), u64::MAX);
+    for write in undone {
         let columns: Option<Vec<_>> = write.delta.list_amendable_parts().into_iter().collect();
         let schema = history.get_schema(merged, write.version)?;
         let has_update_action = |column| {
@@ -36,11 +36,11 @@ pub(super) fn list_cascaded_cells(
         };
         if columns.as_ref().is_none_or(|columns| columns.iter().any(has_update_action)) {
             let cells = Cells { row: write.row.clone(), columns };
-            retracted.entry((write.stamp.id, write.version)).or_default().insert(cells);
+            amended.entry((write.stamp.id, write.version)).or_default().insert(cells);
             first_position = first_position.min(write.stamp.position);
         }
     }
-    let ids: BTreeSet<_> = retracted.keys().map(|(id, _)| *id).collect();
+    let ids: BTreeSet<_> = amended.keys().map(|(id, _)| *id).collect();
     let is_amended = |commit: &&Commit| ids.contains(&commit.id());
     let mut commits: Vec<_> = request.commits.iter().filter(is_amended).cloned().collect();
     visit_entries(history.get_nodes(), branch, first_position, |entry| {
@@ -50,7 +50,7 @@ pub(super) fn list_cascaded_cells(
     for commit in &commits {
         for changeset in &commit.changesets {
             let (id, version) = (commit.id(), changeset.version);
-            let Some(mut causes) = retracted.remove(&(id, version)) else { continue };
+            let Some(mut causes) = amended.remove(&(id, version)) else { continue };
             let rows = history.get_head_at(merged, version)?;
             let index = ChangeIndex::new(history.get_nodes(), &rows, changeset, &causes)?;
             // A row cannot return to a key whose insert is retracted too, so it keeps its new key.

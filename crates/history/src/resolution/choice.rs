@@ -172,8 +172,8 @@ impl Choice<'_> {
             }
         }
         if let Some(parent) = self.find_absent_parent(conflict)? {
-            let list_writes =
-                |side| self.sides.list_decisive_writes(side, self.version, &parent, false);
+            let version = self.sides.find_last_version(self.version, &parent.row)?;
+            let list_writes = |side| self.sides.list_decisive_writes(side, version, &parent, false);
             let (winning, losing_parent) =
                 (list_writes(self.winner)?, list_writes(self.winner.to_opposite())?);
             // The winner can have removed one insert of the parent and kept another.
@@ -278,14 +278,15 @@ impl Choice<'_> {
 
     fn list_conflicting_writes(&self, side: Side, conflict: &Conflict) -> Result<Vec<SideWrite>> {
         let mut writes = Vec::new();
+        let absent_parent = self.find_absent_parent(conflict)?;
         for cells in self.list_cells(conflict)? {
             let is_existence = conflict.kind == ConflictKind::Existence;
-            writes.extend(self.sides.list_decisive_writes(
-                side,
-                self.version,
-                &cells,
-                is_existence,
-            )?);
+            // A side's writes at newer versions also decide whether it has the row.
+            let version = match is_existence || absent_parent.as_ref() == Some(&cells) {
+                true => self.sides.find_last_version(self.version, &cells.row)?,
+                false => self.version,
+            };
+            writes.extend(self.sides.list_decisive_writes(side, version, &cells, is_existence)?);
         }
         // A migration names the columns of its failing statement, which may be computed from others.
         if conflict.kind == ConflictKind::Migration

@@ -118,6 +118,25 @@ impl<'a> Sides<'a> {
         Ok(found)
     }
 
+    /// Returns the newest version up to which the migrations keep `row` of `version` under its key.
+    pub fn find_last_version(
+        &self,
+        mut version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<SchemaVersion> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        while let next = SchemaVersion(version.0 + 1)
+            && merged.get_run(next).is_some()
+            && let plan = history.get_plan(merged, next)?
+            && plan.lineage_map().is_identity(row.table)
+            && plan.schema().get_table(row.table).is_some()
+            && !plan.get_data_flow().can_drop_rows()
+        {
+            version = next;
+        }
+        Ok(version)
+    }
+
     /// Returns those of [`Self::list_writes`] that decide `cells`: the newest ones that were made
     /// under one key, without the updates that precede an insert or a delete. With `spans_keys`, an
     /// insert or a delete brings along those that were made under an earlier key.

@@ -143,7 +143,10 @@ impl AgreementSearch<'_> {
         let is_absent = kept.is_none();
         let kept = kept.filter(|_| conflict.kind == ConflictKind::Cell);
         let heads = writes.find_heads(|_| true).into_iter().cloned().collect_vec();
-        let agreement = if heads.iter().all(|it| it.0 == version) {
+        let is_opposed = |(_, head): &VersionedWrite| {
+            head.is_delete() && writes.amended.iter().any(|it| it.has_existence_conflict(head))
+        };
+        let agreement = if heads.iter().all(|it| it.0 == version) || heads.iter().any(is_opposed) {
             None
         } else if is_parent {
             restore_parent(table, &writes, version).filter(|_| is_absent)

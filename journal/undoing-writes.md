@@ -77,6 +77,17 @@ the row or lost it, and its children kept the values that `ON UPDATE` had given 
 
 Pairing equal rows in key order was wrong for children under `SET id = -id`, so they follow their parent's pair.
 
+Marking only the insert was not enough. After updates from x to y to z, retracting the first left x and z, because a
+delete of y agrees with the retraction of its insert. Following the chain within a resolution would have missed
+`revert` and newer schema versions. The delete is now marked too and conflicts, so the next round retracts it.
+
+`REPLACE` has the same net change as an update with explicit deletes of the children, so it also needs a mark. Both
+marks are pseudocolumns of the read log. Above 4,096 rows of a table they apply to all of its written rows, which
+can add a conflict or restore a child that was deleted explicitly.
+
+The `MERGE SUM` rule first compared only inserts of one version, and the oracle's statements updated no key. A plain
+insert at a newer version therefore added its counter to that of the moved row.
+
 ## Wrong guesses
 
 - *A resolution is small.* Resolving 100,000 conflicting rows of 1 kB took 101.5 MB, more than one message holds.

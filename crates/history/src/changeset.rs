@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anabranch_base::compute_hash;
 use anabranch_migrate::Lineage;
+use anabranch_sql::ReadColumns;
 use anabranch_table::{
     ColumnId, Key, Row, RowChange, RowId, SchemaVersion, TableId, TableSchema, Value, diff_rows,
 };
@@ -134,9 +135,11 @@ pub enum WriteKind {
     /// A resolution that no user chose, because the row's newest writes agree. Its commit confirms
     /// those writes, and whoever retracts one of them retracts this write too.
     Provisional,
-    /// An insert of a row whose primary key a statement updated. The assigned key columns are among
-    /// its [`RowWrite::relative_columns`].
+    /// A write to the former key of a row whose primary key a statement updated, or the insert of its
+    /// new key. The assigned key columns are among the [`RowWrite::relative_columns`] of the insert.
     KeyUpdate,
+    /// An update that is the net change of an insert and of a delete whose `ON DELETE` actions ran.
+    Replacement,
 }
 
 impl WriteKind {
@@ -254,7 +257,7 @@ impl RowDelta {
     /// Returns those of `columns` to which this delta gives a value.
     pub(crate) fn select_written_columns(&self, columns: &[ColumnId]) -> Vec<ColumnId> {
         let is_written = |column: &&ColumnId| match self {
-            Self::Insert(_) => true,
+            Self::Insert(_) => !ReadColumns::PSEUDOCOLUMNS.contains(column),
             Self::Update(cells) => cells.iter().any(|cell| cell.column == **column),
             Self::Delete(_) => false,
         };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_migrate::LineageMap;
+use anabranch_sql::ReadColumns;
 use anabranch_table::{
     Column, ColumnId, Key, MergeRule, Row, RowChange, RowId, SchemaVersion, Snapshot, TableId,
     TableSchema, Value, diff_rows,
@@ -196,7 +197,9 @@ impl<'a> TableConverter<'a> {
     }
 
     fn select_kept_columns(&self, columns: &[ColumnId]) -> Vec<ColumnId> {
-        columns.iter().copied().filter(|&id| self.has_column(id)).collect()
+        let is_kept =
+            |id: &ColumnId| self.has_column(*id) || ReadColumns::PSEUDOCOLUMNS.contains(id);
+        columns.iter().copied().filter(is_kept).collect()
     }
 
     pub fn convert_write(&self, write: &RowWrite) -> Result<Option<RowWrite>> {

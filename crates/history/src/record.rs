@@ -61,16 +61,36 @@ pub(crate) fn record_write(
     let (before, after) = (change.before.as_ref(), change.after.as_ref());
     let Some(delta) = RowDelta::compute(base.table, before, after) else { return Ok(None) };
     let relative_columns = delta.select_written_columns(read_columns);
-    let is_key_update = relative_columns.iter().any(|it| base.table.primary_key.contains(it));
+    let is_logged = |column: &ColumnId| read_columns.contains(column);
+    let kind = match delta {
+        RowDelta::Insert(_) if base.table.primary_key.iter().any(is_logged) => WriteKind::KeyUpdate,
+        RowDelta::Insert(_) => WriteKind::Edit,
+        _ if is_logged(&ReadColumns::FORMER_KEY) => WriteKind::KeyUpdate,
+        RowDelta::Update(_) if is_logged(&ReadColumns::DELETED_PARENT) => WriteKind::Replacement,
+        _ => WriteKind::Edit,
+    };
 
     Ok(Some(RowWrite {
         key: change.key.clone(),
-        kind: if is_key_update { WriteKind::KeyUpdate } else { WriteKind::Edit },
+        kind,
         relative_columns,
         observed_base: base.observe(&change.key, &delta)?,
         guarded_columns: Vec::new(),
         delta,
     }))
+}
+
+impl RowWrite {
+    /// Returns the entry of a [`ReadLog`] with which the same change is recorded as this write again.
+    pub fn list_logged_columns(&self) -> Vec<ColumnId> {
+        let pseudocolumn = match (self.kind, &self.delta) {
+            (_, RowDelta::Insert(_)) => None,
+            (WriteKind::KeyUpdate, _) => Some(ReadColumns::FORMER_KEY),
+            (WriteKind::Replacement, _) => Some(ReadColumns::DELETED_PARENT),
+            _ => None,
+        };
+        self.relative_columns.iter().copied().chain(pseudocolumn).collect()
+    }
 }
 
 /// Returns the write that turns the primary tree `before` into `after`.

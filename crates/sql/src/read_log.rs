@@ -18,11 +18,18 @@ pub struct ReadColumns {
     pub filter: BTreeSet<ColumnId>,
     /// The columns read to compute the new values, and the changed ones that an earlier statement
     /// of the transaction had read. A primary key column is here only if an update of it moved the
-    /// row to this key.
+    /// row to this key. It can also have the [`Self::PSEUDOCOLUMNS`].
     pub assignment: BTreeSet<ColumnId>,
 }
 
 impl ReadColumns {
+    /// Logged for a key from which an update moved a row to another key.
+    pub const FORMER_KEY: ColumnId = ColumnId(u32::MAX);
+    /// Logged for a deleted row whose table is referenced with an `ON DELETE` action.
+    pub const DELETED_PARENT: ColumnId = ColumnId(u32::MAX - 1);
+    /// IDs that no column has. They record what the net change of a row does not show.
+    pub const PSEUDOCOLUMNS: [ColumnId; 2] = [Self::FORMER_KEY, Self::DELETED_PARENT];
+
     /// Returns whether no column was read.
     pub fn is_empty(&self) -> bool {
         self.filter.is_empty() && self.assignment.is_empty()

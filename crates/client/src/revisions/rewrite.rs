@@ -145,8 +145,8 @@ pub(crate) fn record_reads(commit: &Commit, reads: &mut ReadLog) {
                 reads.record_table_read(*table, &to_read(&write.read_columns))
             }
             TableWrites::Rows(writes) => {
-                for write in writes.iter().filter(|write| !write.relative_columns.is_empty()) {
-                    reads.record_read(*table, &write.key, &to_read(&write.relative_columns));
+                for write in writes {
+                    reads.record_read(*table, &write.key, &to_read(&write.list_logged_columns()));
                 }
             }
         }

@@ -1,4 +1,4 @@
-//! An update of a key is one write, together with the effects of its `ON UPDATE` actions.
+//! An update of a key and a replacement of a row are undone with their foreign key actions.
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
 
@@ -16,6 +16,8 @@ const SCHEMA: &str = "
 const ROWS: &str = "INSERT INTO users (id, name) VALUES (1, 'ann'), (2, 'bob');
     INSERT INTO roles VALUES (1, 'admin'), (2, 'admin');
     INSERT INTO posts VALUES (1, 'ann', 'ann', 1, 'admin'), (2, 'bob', 'bob', 2, 'admin')";
+const UNNAMED_ROWS: &str =
+    "INSERT INTO users (id) VALUES (1), (2); INSERT INTO roles VALUES (1, 'admin'), (2, 'admin')";
 const EDIT_NOTE: &str = "UPDATE users SET note = 'edited' WHERE id = 1";
 
 #[test]
@@ -128,4 +130,129 @@ fn one_row_of_a_bulk_primary_key_update_is_rejected() {
          remote SELECT count(*) FROM users => 6000"
     );
     run_scenario(SCHEMA, rows, &script);
+}
+
+#[test]
+fn later_primary_key_updates_are_rejected_with_the_first() {
+    for (author, other, side) in [("b commit", "a push", "theirs"), ("a push", "b commit", "ours")]
+    {
+        let script = format!(
+            "{other} {EDIT_NOTE}
+             {author} UPDATE users SET id = id + 10
+             {author} UPDATE users SET id = id + 10; INSERT INTO users (id) VALUES (1)
+             {author} UPDATE users SET id = id + 10 WHERE id > 1
+             b choose {side}
+             remote SELECT id, note FROM users ORDER BY id => 1|edited, 32|NULL
+             remote SELECT user_id FROM roles ORDER BY 1 => 1, 32"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+        run_scenario_with_migrations(SCHEMA, UNNAMED_ROWS, &script);
+    }
+}
+
+#[test]
+fn revert_conflicts_with_a_later_primary_key_update() {
+    for (side, expected) in [("theirs", "1, 2"), ("ours", "2, 4")] {
+        let script = format!(
+            "a push UPDATE users SET id = 3 WHERE id = 1
+             a branch first
+             b sync
+             b branch first
+             b commit UPDATE users SET id = 4, note = 'x' WHERE id = 3; UPDATE users SET total = 6
+             b reset HEAD~1
+             b commit
+             b revert first => conflict
+             a revert first
+             a sync
+             b choose {side}
+             remote SELECT id FROM users ORDER BY id => {expected}
+             remote SELECT user_id FROM roles ORDER BY 1 => {expected}"
+        );
+        run_scenario(SCHEMA, UNNAMED_ROWS, &script);
+    }
+}
+
+#[test]
+fn counter_of_a_primary_key_update_conflicts_with_an_insert_at_any_version() {
+    let (update, insert) =
+        ("UPDATE users SET id = 3 WHERE id = 1", "INSERT INTO users (id, total) VALUES (3, 70)");
+    for (theirs, ours, side, total) in [
+        (update, insert, "theirs", 6),
+        (update, insert, "ours", 70),
+        (insert, update, "theirs", 71),
+        (insert, update, "ours", 5),
+    ] {
+        let increment = "UPDATE users SET total = total + 1 WHERE id = 3";
+        let (theirs, ours) =
+            (format!("a push {theirs}\na push {increment}"), format!("b commit {ours}"));
+        for commits in [format!("{theirs}\n{ours}"), format!("{ours}\n{theirs}")] {
+            let script = format!(
+                "{commits}
+                 b sync => conflict
+                 b choose {side}
+                 remote SELECT total FROM users WHERE id = 3 => {total}"
+            );
+            run_scenario_with_migrations(SCHEMA, UNNAMED_ROWS, &script);
+        }
+    }
+}
+
+const DELETE_ACTION_SCHEMA: &str = "
+    CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT UNIQUE, note TEXT);
+    CREATE TABLE posts (id INTEGER PRIMARY KEY, user_id INTEGER REFERENCES users ON DELETE CASCADE);
+    CREATE TABLE likes (id INTEGER PRIMARY KEY, post_id INTEGER REFERENCES posts ON DELETE CASCADE);
+    CREATE TABLE pages (id INTEGER PRIMARY KEY, editor TEXT REFERENCES users (name) ON DELETE SET NULL)";
+const DELETE_ACTION_ROWS: &str = "INSERT INTO users (id, name) VALUES (1, 'ann'), (2, 'bob');
+    INSERT INTO posts VALUES (1, 1), (2, 2); INSERT INTO likes VALUES (1, 1), (2, 2);
+    INSERT INTO pages VALUES (1, 'ann')";
+
+#[test]
+fn rejected_replacement_is_undone_with_its_delete_actions() {
+    for (replacement, editor) in [
+        ("REPLACE INTO users SELECT id, name, 'new' FROM users", "ann"),
+        ("DELETE FROM users; INSERT INTO users VALUES (1, 'ann', 'new')", "ann"),
+        // The new name does not conflict, so no row can refer to the old one.
+        ("REPLACE INTO users SELECT id, upper(name), 'new' FROM users", "NULL"),
+    ] {
+        for (theirs, ours, side) in
+            [(EDIT_NOTE, replacement, "theirs"), (replacement, EDIT_NOTE, "ours")]
+        {
+            let script = format!(
+                "a push {theirs}
+                 b commit {ours}
+                 b reset HEAD~1
+                 b commit
+                 b choose {side}
+                 remote SELECT note FROM users WHERE id = 1 => edited
+                 remote SELECT posts.id, likes.id, editor FROM posts, likes, pages => 1|1|{editor}"
+            );
+            run_scenario_with_migrations(DELETE_ACTION_SCHEMA, DELETE_ACTION_ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn explicit_delete_of_a_child_outlives_a_rejected_update_of_its_parent() {
+    let script = format!(
+        "a push {EDIT_NOTE}
+         b commit UPDATE users SET note = 'new'; DELETE FROM posts; DELETE FROM users WHERE id = 2
+         b choose theirs
+         remote SELECT note, (SELECT count(*) FROM posts) FROM users => edited|0"
+    );
+    run_scenario(DELETE_ACTION_SCHEMA, DELETE_ACTION_ROWS, &script);
+}
+
+#[test]
+fn one_row_of_a_bulk_replacement_is_rejected_after_an_abort() {
+    let rows = "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 10001)
+        INSERT INTO users (id) SELECT i FROM s; INSERT INTO posts VALUES (1, 1), (2, 2)";
+    let script = format!(
+        "a push {EDIT_NOTE}
+         b apply ALTER TABLE users ADD unused TEXT
+         b commit REPLACE INTO users (id, note) SELECT id, 'new' FROM users
+         b abort
+         b choose theirs
+         remote SELECT id FROM posts => 1"
+    );
+    run_scenario(DELETE_ACTION_SCHEMA, rows, &script);
 }

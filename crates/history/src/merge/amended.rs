@@ -11,7 +11,7 @@ use super::cell::DecodedWrite;
 use crate::changeset::read_row;
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{SkippedCopies, TimelineReader};
-use crate::{AmendmentKind, CommitId, Result, RowDelta};
+use crate::{AmendmentKind, CommitId, Result, RowDelta, WriteKind};
 
 /// Whether a write counts.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -78,11 +78,14 @@ impl AmendedWrite {
         self.column.is_none_or(|amended| amended == column)
     }
 
-    /// Returns whether this write's status and `head` disagree on whether the row exists.
+    /// Returns whether this write's status and `head` disagree on whether the row exists. The delete
+    /// of a key update keeps the row under another key.
     pub fn has_existence_conflict(&self, head: &DecodedWrite) -> bool {
         self.column.is_none()
             && self.is_stale_for(head)
-            && (!head.is_delete() || self.get_status() == WriteStatus::Disputed)
+            && (!head.is_delete()
+                || head.write.kind == WriteKind::KeyUpdate
+                || self.get_status() == WriteStatus::Disputed)
     }
 }
 

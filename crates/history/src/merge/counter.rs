@@ -1,10 +1,12 @@
 //! The arithmetic of `MERGE SUM`. Sums have 128 bits, so only a result can overflow.
 
-use anabranch_table::{ColumnId, Value};
+use anabranch_table::{ColumnId, RowId, Value};
 
 use super::cell::{ColumnReference, DecodedWrite};
+use super::key_writes::KeyWrites;
+use super::row::RowMerger;
 use crate::stamp::find_heads;
-use crate::{RowWrite, WriteKind};
+use crate::{Result, RowWrite, WriteKind};
 
 /// Returns `current + after - before`, or `None` unless all are integers and the result is one.
 pub fn add_difference(current: &Value, before: &Value, after: &Value) -> Option<Value> {
@@ -59,6 +61,30 @@ pub(crate) fn merge_counter(
     };
     let sum = base_change.unwrap_or(to_integer(base)) + inserted + increments;
     convert_sum(sum)
+}
+
+/// Returns whether a newest insert among `writes` is concurrent with an insert of `row` at an older
+/// version, and one of the two is a key update. Their values of the counter `column` then conflict.
+pub(super) fn has_key_update_across_versions(
+    rows: &RowMerger,
+    row: &RowId,
+    writes: &[DecodedWrite],
+    column: ColumnId,
+) -> Result<bool> {
+    let resets = find_heads(writes.iter().filter(|write| !write.is_update()), |write| &write.stamp);
+    let prefix = resets.iter().map(|it| it.stamp.ancestors.get_prefix()).max().unwrap_or(0);
+    let older = KeyWrites::read_older(rows, row, prefix)?;
+    let is_concurrent = |old: &&DecodedWrite| {
+        !resets.iter().any(|it| it.stamp.includes(&old.stamp) || old.stamp.includes(&it.stamp))
+    };
+    let older_resets = older.find_heads(|write| !write.is_update()).into_iter().map(|it| &it.1);
+    let mut pairs = itertools::iproduct!(older_resets.filter(is_concurrent), &resets);
+    Ok(older.copied_columns.contains(&column)
+        && pairs.any(|(old, new)| {
+            !old.is_delete()
+                && !new.is_delete()
+                && [old.write.kind, new.write.kind].contains(&WriteKind::KeyUpdate)
+        }))
 }
 
 fn get_increment(write: &DecodedWrite, column: ColumnId) -> i128 {

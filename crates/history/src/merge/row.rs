@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use super::amended::{AmendedWrite, AmendmentReader, list_amended_writes, remove_retracted};
 use super::cell::{CellHeads, ColumnReference, DecodedWrite};
-use super::counter::{add_increments, merge_counter};
+use super::counter::{add_increments, has_key_update_across_versions, merge_counter};
 use super::existence::RowHeads;
 use super::key_writes::KeyWrites;
 use super::recovery::list_possibly_replaced_values;
@@ -203,7 +203,9 @@ impl RowMerger<'_> {
                 _ if !amended.is_empty() && has_undo_conflict() => None,
                 Some(MergeRule::Sum) if is_reset => {
                     let concurrent = find_concurrent_counters(self, &row_id, &writes, at)?;
-                    merge_counter(&writes, at, base_cell, concurrent)
+                    let has_conflict = base_cell.is_some()
+                        && has_key_update_across_versions(self, &row_id, &writes, column.id)?;
+                    merge_counter(&writes, at, base_cell, concurrent).filter(|_| !has_conflict)
                 }
                 Some(MergeRule::Sum) => add_increments(&row[index], evaluated, column.id),
                 _ => {

@@ -4,6 +4,7 @@
 use std::sync::OnceLock;
 
 use anabranch_migrate::Lineage;
+use anabranch_sql::ReadColumns;
 use anabranch_table::{AsValueRef, ColumnId, Key, RowId, SchemaVersion, TableSchema, Value};
 use anabranch_tree::Tree;
 use anabranch_tree::bulk::Stage;
@@ -298,6 +299,7 @@ impl Validator<'_> {
         write
             .read_columns
             .iter()
+            .filter(|id| !ReadColumns::PSEUDOCOLUMNS.contains(id))
             .try_for_each(|&id| validate_cell(table, id, &Value::Null).map(drop))
     }
 

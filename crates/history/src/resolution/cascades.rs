@@ -18,15 +18,18 @@ use super::key_updates::find_key_updates;
 use super::sides::{Cells, SideWrite};
 use crate::history::get_table;
 use crate::merge::visit_entries;
-use crate::{AmendmentKind, Changeset, Commit, CommitId, Result, RowDelta, TableWrites};
+use crate::{AmendmentKind, Changeset, Commit, CommitId, Result, RowDelta, TableWrites, WriteKind};
 
-/// Returns the further cells that were written by the statements of `undone`.
+/// Returns the further cells that were written by the statements of `undone`. No commit below
+/// `side_position` belongs to the losing side alone.
 pub(super) fn list_cascaded_cells(
     merge: &ConflictedMerge,
     undone: &[SideWrite],
+    side_position: u64,
 ) -> Result<Vec<(CommitId, SchemaVersion, Cells)>> {
     let ConflictedMerge { history, branch, merged, request, .. } = *merge;
     let (mut amended, mut first_position) = (BTreeMap::<_, BTreeSet<_>>::new(), u64::MAX);
+    let mut replaced = BTreeSet::new();
     for write in undone {
         let columns: Option<Vec<_>> = write.delta.list_amendable_parts().into_iter().collect();
         let schema = history.get_schema(merged, write.version)?;
@@ -34,53 +37,88 @@ pub(super) fn list_cascaded_cells(
             let mut references = schema.list_references_to(write.row.table);
             references.any(|(_, it)| is_writing(it.on_update) && it.parent_columns.contains(column))
         };
-        if columns.as_ref().is_none_or(|columns| columns.iter().any(has_update_action)) {
-            let cells = Cells { row: write.row.clone(), columns };
-            amended.entry((write.stamp.id, write.version)).or_default().insert(cells);
-            first_position = first_position.min(write.stamp.position);
+        if write.kind == WriteKind::Replacement {
+            replaced.insert((write.stamp.id, write.version, &write.row));
+        } else if columns.as_ref().is_some_and(|columns| !columns.iter().any(has_update_action)) {
+            continue;
         }
+        let cells = Cells { row: write.row.clone(), columns };
+        amended.entry((write.stamp.id, write.version)).or_default().insert(cells);
+        first_position = first_position.min(write.stamp.position);
     }
-    let ids: BTreeSet<_> = amended.keys().map(|(id, _)| *id).collect();
+    let mut retracted = list_retracted_rows(merge, undone);
+    if !retracted.is_empty() {
+        first_position = first_position.min(side_position);
+    }
+    let ids: BTreeSet<_> = amended.keys().chain(retracted.keys()).map(|(id, _)| *id).collect();
     let is_amended = |commit: &&Commit| ids.contains(&commit.id());
-    let mut commits: Vec<_> = request.commits.iter().filter(is_amended).cloned().collect();
+    let mut commits = Vec::new();
     visit_entries(history.get_nodes(), branch, first_position, |entry| {
-        commits.extend(entry.commits.iter().map(|it| &it.commit).filter(is_amended).cloned());
+        let found = entry.list_stamped_commits().filter(|(_, commit)| is_amended(commit));
+        commits.extend(found.map(|(stamp, commit)| (stamp.position, commit.clone())));
     })?;
-    let (mut cascaded, mut absent_rows) = (Vec::new(), list_absent_rows(request.commits, undone));
-    for commit in &commits {
+    commits.sort_by_key(|(position, _)| *position);
+    // For each row, whether it is absent without its retracted writes.
+    let (mut cascaded, mut is_absent) = (Vec::new(), BTreeMap::new());
+    for commit in commits.iter().map(|it| &it.1).chain(request.commits.iter().filter(is_amended)) {
         for changeset in &commit.changesets {
             let (id, version) = (commit.id(), changeset.version);
-            let Some(mut causes) = amended.remove(&(id, version)) else { continue };
+            let mut causes = amended.remove(&(id, version)).unwrap_or_default();
+            let mut tables = Vec::from_iter(causes.iter().map(|cells| cells.row.table));
+            for (row, is_insert) in retracted.remove(&(id, version)).unwrap_or_default() {
+                tables.push(row.table);
+                is_absent.entry(row).or_insert(is_insert);
+            }
+            if tables.is_empty() {
+                continue;
+            }
             let rows = history.get_head_at(merged, version)?;
-            let index = ChangeIndex::new(history.get_nodes(), &rows, changeset, &causes)?;
+            let index = ChangeIndex::new(history.get_nodes(), &rows, changeset, tables)?;
             // A row cannot return to a key whose insert is retracted too, so it keeps its new key.
             for (old_row, new_row) in index.changes.iter().filter_map(Change::get_moved_rows) {
-                if absent_rows.contains(&old_row) {
+                if is_absent.get(&old_row) == Some(&true) {
                     causes.remove(&Cells { row: old_row, columns: None });
                 } else {
-                    absent_rows.remove(&new_row);
+                    is_absent.remove(&new_row);
                 }
             }
-            let effects = index.follow_actions(&causes)?;
+            let effects =
+                index.follow_actions(&causes, |row| replaced.contains(&(id, version, row)))?;
             cascaded.extend(effects.difference(&causes).map(|it| (id, version, it.clone())));
         }
     }
     Ok(cascaded)
 }
 
-/// Returns the rows whose insert `commits` retract, or whose first write in `undone` is an insert.
-fn list_absent_rows(commits: &[Commit], undone: &[SideWrite]) -> BTreeSet<RowId> {
-    let mut writes = Vec::from_iter(undone.iter().filter(|it| it.undo == AmendmentKind::Retract));
-    writes.sort_by_key(|write| (&write.row, write.stamp.position));
-    writes.dedup_by_key(|write| &write.row);
-    let amendments = commits.iter().flat_map(|commit| &commit.amendments);
-    amendments
-        .filter(|amendment| amendment.kind == AmendmentKind::Retract)
-        .flat_map(|amendment| amendment.writes.list_row_writes())
-        .map(|(row, write)| (row, &write.delta))
-        .chain(writes.into_iter().map(|write| (write.row.clone(), &write.delta)))
-        .filter_map(|(row, delta)| matches!(delta, RowDelta::Insert(_)).then_some(row))
-        .collect()
+/// Returns the inserts (`true`) and the deletes that `undone` or an incoming commit retracts, in the
+/// tables in which `undone` has a key update and up to its version.
+fn list_retracted_rows(
+    merge: &ConflictedMerge,
+    undone: &[SideWrite],
+) -> BTreeMap<(CommitId, SchemaVersion), Vec<(RowId, bool)>> {
+    let key_updates = undone.iter().filter(|write| write.kind == WriteKind::KeyUpdate);
+    let Some(last_version) = key_updates.clone().map(|write| write.version).max() else {
+        return BTreeMap::new();
+    };
+    let versions = merge.branch.first_live_version..=last_version;
+    let tables: BTreeSet<_> = key_updates.map(|write| write.row.table).collect();
+    let mut rows = BTreeMap::<_, Vec<_>>::new();
+    let mut add_write = |changeset, row: RowId, delta: &RowDelta| {
+        if tables.contains(&row.table) && !matches!(delta, RowDelta::Update(_)) {
+            rows.entry(changeset).or_default().push((row, matches!(delta, RowDelta::Insert(_))));
+        }
+    };
+    let amendments = merge.request.commits.iter().flat_map(|commit| &commit.amendments);
+    let amendments = amendments.filter(|it| versions.contains(&it.writes.version));
+    for amendment in amendments.filter(|it| it.kind == AmendmentKind::Retract) {
+        for (row, write) in amendment.writes.list_row_writes() {
+            add_write((amendment.target, amendment.writes.version), row, &write.delta);
+        }
+    }
+    for write in undone.iter().filter(|it| it.undo == AmendmentKind::Retract) {
+        add_write((write.stamp.id, write.version), write.row.clone(), &write.delta);
+    }
+    rows
 }
 
 fn is_writing(action: ForeignKeyAction) -> bool {
@@ -155,17 +193,16 @@ struct ChangeIndex<'a> {
 }
 
 impl<'a> ChangeIndex<'a> {
-    /// Indexes the tables that actions can reach from `causes`, and those whose updates reach them.
+    /// Indexes the tables that actions can reach from `pending`, and those whose updates reach them.
     fn new(
         nodes: &'a NodeStore,
         merged: &'a Snapshot,
         changeset: &Changeset,
-        causes: &BTreeSet<Cells>,
+        mut pending: Vec<TableId>,
     ) -> Result<Self> {
         let (changes, by_row, by_former_parent, updated_references) = Default::default();
         let mut index =
             Self { nodes, merged, changes, by_row, by_former_parent, updated_references };
-        let mut pending = Vec::from_iter(causes.iter().map(|cells| cells.row.table));
         let (mut reached, mut connected) = (BTreeSet::new(), BTreeSet::new());
         while let Some(id) = pending.pop() {
             if reached.insert(id) {
@@ -258,8 +295,13 @@ impl<'a> ChangeIndex<'a> {
         self.changes.push(change);
     }
 
-    /// Returns the writes that follow from `causes`, and perhaps some of `causes`.
-    fn follow_actions(&self, causes: &BTreeSet<Cells>) -> Result<BTreeSet<Cells>> {
+    /// Returns the writes that follow from `causes`, and perhaps some of `causes`. `is_replaced`
+    /// selects the updates that ran `ON DELETE` actions.
+    fn follow_actions(
+        &self,
+        causes: &BTreeSet<Cells>,
+        is_replaced: impl Fn(&RowId) -> bool,
+    ) -> Result<BTreeSet<Cells>> {
         let (mut restored, mut visited) = (BTreeSet::new(), BTreeSet::new());
         let mut pending = Vec::from_iter(causes.iter().cloned());
         while let Some(cells) = pending.pop() {
@@ -275,16 +317,19 @@ impl<'a> ChangeIndex<'a> {
             let keys = self.merged.schema.list_references_to(parent.table.id);
             for columns in BTreeSet::from_iter(keys.map(|(_, key)| &key.parent_columns[..])) {
                 let (before, after) = parent.select_values(columns);
-                if after.as_ref() == Some(&before) || !columns.iter().any(is_retracted) {
+                let is_unchanged = after.as_ref() == Some(&before);
+                let is_restored = !is_unchanged && columns.iter().any(is_retracted);
+                let is_deleted = is_replaced(&cells.row) && (is_unchanged || is_restored);
+                if !is_restored && !is_deleted {
                     continue;
                 }
                 let reference = (parent.table.id, columns, before);
                 restored.insert(reference.clone());
                 for &(key, index) in self.by_former_parent.get(&reference).into_iter().flatten() {
                     let child = &self.changes[index];
-                    if child.is_action_of(key, after.as_deref())
-                        && (child.after.is_some() || self.has_parents(child, &restored)?)
-                    {
+                    let is_effect = (is_restored && child.is_action_of(key, after.as_deref()))
+                        || (is_deleted && child.is_action_of(key, None));
+                    if is_effect && (child.after.is_some() || self.has_parents(child, &restored)?) {
                         let is_copied = key.on_update == ForeignKeyAction::Cascade;
                         let pairs = key.columns.iter().zip(columns);
                         let pairs = pairs.filter(|(_, source)| !is_copied || is_retracted(source));

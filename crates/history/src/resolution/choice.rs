@@ -19,7 +19,7 @@ use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{index_commits, visit_entries};
 use crate::record::BULK_BYTE_COUNT;
-use crate::{AmendmentKind, CommitKind, Conflict, ConflictKind, Result};
+use crate::{AmendmentKind, CommitKind, Conflict, ConflictKind, Result, WriteKind};
 
 /// Adds to `resolution` what makes `winner` win `conflicts`, as far as that is possible.
 pub(super) fn choose_side(
@@ -126,11 +126,12 @@ impl Choice<'_> {
                 }
             }
         }
-        for (id, version, cells) in list_cascaded_cells(self.merge, &undone)? {
+        let side_position = self.sides.get_first_position(self.winner.to_opposite());
+        for (id, version, cells) in list_cascaded_cells(self.merge, &undone, side_position)? {
             let writes = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
             undone.extend(writes.into_iter().filter(|it| match it.version == version {
                 true => it.stamp.id == id,
-                false => it.is_provisional,
+                false => it.kind == WriteKind::Provisional,
             }));
         }
         for write in &undone {
@@ -163,7 +164,10 @@ impl Choice<'_> {
             *byte_budget = byte_budget.saturating_sub(lengths.sum());
             // The winner has no write to repeat if an earlier round restored one that both sides have.
             let can_repeat = *byte_budget > 0 && !winning.is_empty();
-            let prefers_write = self.is_private && (can_repeat || losing.is_empty());
+            // Only a retraction undoes foreign key actions.
+            let prefers_write = self.is_private
+                && (can_repeat || losing.is_empty())
+                && losing.iter().all(|write| write.kind != WriteKind::Replacement);
             if (prefers_write || self.has_other_cells(conflict, &losing, &winning)?)
                 && winning.iter().all(|write| write.is_own)
                 && !self.has_counter(conflict)?

@@ -1,6 +1,6 @@
 //! Pairs the delete and the insert that an update of a primary key is stored as.
 //!
-//! A commit records which key columns were assigned, but not the former key. An insert whose
+//! A commit records the former keys and the new keys, but not which belong together. An insert whose
 //! origin is ambiguous stays unpaired, because retracting it with another row's delete loses a row.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,13 +18,13 @@ pub(super) fn find_key_updates(
     writes: &TableWrites,
     get_cascaded_key: impl Fn(&Row) -> Key,
 ) -> Result<Vec<(Key, Key)>> {
-    let (mut assigned_columns, new_keys): (BTreeSet<ColumnId>, Option<BTreeSet<_>>) = match writes {
+    let (mut assigned_columns, keys): (BTreeSet<ColumnId>, Option<BTreeSet<_>>) = match writes {
         TableWrites::Bulk(write) if write.is_legacy => return Ok(Vec::new()),
         TableWrites::Bulk(write) => (write.read_columns.iter().copied().collect(), None),
         TableWrites::Rows(writes) => {
-            let inserts = writes.iter().filter(|write| write.kind == WriteKind::KeyUpdate);
-            let columns = inserts.clone().flat_map(|write| &write.relative_columns);
-            (columns.copied().collect(), Some(inserts.map(|write| &write.key).collect()))
+            let updates = writes.iter().filter(|write| write.kind == WriteKind::KeyUpdate);
+            let columns = updates.clone().flat_map(|write| &write.relative_columns);
+            (columns.copied().collect(), Some(updates.map(|write| &write.key).collect()))
         }
     };
     assigned_columns.retain(|column| table.primary_key.contains(column));
@@ -35,13 +35,14 @@ pub(super) fn find_key_updates(
     let (mut old_rows, mut new_rows, mut has_update) = (BTreeMap::new(), BTreeMap::new(), false);
     for item in writes.list_deltas(nodes, table) {
         let (key, delta) = item?;
+        if keys.as_ref().is_some_and(|keys| !keys.contains(&key)) {
+            continue;
+        }
         let (rows, encoded) = match delta {
             RowDelta::Delete(row) => (&mut old_rows, row),
-            RowDelta::Insert(row) if new_keys.as_ref().is_none_or(|it| it.contains(&key)) => {
-                (&mut new_rows, row)
-            }
-            _ => {
-                has_update |= matches!(delta, RowDelta::Update(_));
+            RowDelta::Insert(row) => (&mut new_rows, row),
+            RowDelta::Update(_) => {
+                has_update = true;
                 continue;
             }
         };

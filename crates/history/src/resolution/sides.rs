@@ -28,8 +28,7 @@ pub(super) struct SideWrite {
     pub delta: RowDelta,
     /// Whether its statements read one of the requested cells.
     pub is_relative: bool,
-    /// See [`WriteKind::Provisional`].
-    pub is_provisional: bool,
+    pub kind: WriteKind,
     /// Whether the side made the write. Otherwise it amended a write that both sides have.
     pub is_own: bool,
     /// The amendment that undoes what the side did.
@@ -206,14 +205,16 @@ impl<'a> Sides<'a> {
                         true => (AmendmentKind::Retract, WriteStatus::Retracted),
                         false => (AmendmentKind::Restore, WriteStatus::Live),
                     };
-                if status != undone_status && column.is_none_or(is_requested) {
+                // An earlier resolution can have left the write disputed without this side.
+                let is_affected = is_own(&write.stamp) || other_status != Some(status);
+                if is_affected && status != undone_status && column.is_none_or(is_requested) {
                     found.push(SideWrite {
                         version,
                         row: row.clone(),
                         stamp: write.stamp.clone(),
                         delta,
                         is_relative: write.write.relative_columns.iter().copied().any(is_requested),
-                        is_provisional: write.write.kind == WriteKind::Provisional,
+                        kind: write.write.kind,
                         is_own: is_own(&write.stamp),
                         undo,
                         follows_undone_write: false,

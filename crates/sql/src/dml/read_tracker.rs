@@ -72,6 +72,12 @@ impl<'a> ReadTracker<'a> {
         self.log.record_read(table.id, new_key, &ReadColumns { assignment, ..Default::default() });
     }
 
+    /// Logs one of [`ReadColumns::PSEUDOCOLUMNS`] for the row `key`.
+    pub(super) fn record_pseudocolumn(&mut self, table: TableId, key: &Key, column: ColumnId) {
+        let read = ReadColumns { assignment: [column].into(), ..Default::default() };
+        self.log.record_read(table, key, &read);
+    }
+
     /// Records that the row `key` changes from `before` to `after`.
     pub(super) fn record_write(
         &mut self,

@@ -18,7 +18,7 @@ use super::write_buffer::WriteBuffer;
 use crate::evaluator::find_row_violations;
 use crate::sqlite::Connection;
 use crate::violation::{create_not_null_violation, create_unique_violation};
-use crate::{ConflictPolicy, InterruptHandle, ReadSet, SqlError};
+use crate::{ConflictPolicy, InterruptHandle, ReadColumns, ReadSet, SqlError};
 
 /// The smallest number of waiting rows at which they are tried again.
 const MIN_RETRY_COUNT: usize = 1024;
@@ -229,7 +229,11 @@ impl<'a> RowWriter<'a> {
         key: Key,
         row: Row,
     ) -> Result<(), SqlError> {
+        let action_count = self.references.get_pending_count();
         self.references.record_change(self.connection.schema(), table, Some(&row), None);
+        if self.references.get_pending_count() > action_count {
+            self.reads.record_pseudocolumn(table.id, &key, ReadColumns::DELETED_PARENT);
+        }
         self.write_row(table, key, Some(row), None)
     }
 
@@ -282,6 +286,7 @@ impl<'a> RowWriter<'a> {
         }
         self.references.record_change(self.connection.schema(), table, Some(&before), Some(&after));
         if is_moved {
+            self.reads.record_pseudocolumn(table.id, &key, ReadColumns::FORMER_KEY);
             self.reads.record_key_update(table, &new_key, &before, &after);
         }
         if policy == ConflictPolicy::Abort && !conflicts.is_empty() {

@@ -49,6 +49,7 @@ impl Oracle {
             writes.retain(|it| {
                 it.write.kind != WriteKind::Update || copied.iter().any(|&c| it.is_writing(c))
             });
+            writes.iter_mut().for_each(|it| it.write.cells.retain(|c, _| copied.contains(c)));
             versions.push(writes);
             let amended = self.collect_amended_writes(commits, older).remove(name).into_iter();
             all_amended.extend(
@@ -77,7 +78,9 @@ pub fn merge_existence(
         if amended.writes.iter().chain(&amended.older).chain(restored).any(|write| {
             write.column.is_none()
                 && write.is_stale(amended.commits, view)
-                && (!is_delete(head) || write.is_disputed(amended.commits, None))
+                && (!is_delete(head)
+                    || head.write.is_key_update
+                    || write.is_disputed(amended.commits, None))
         }) {
             return None;
         }

@@ -46,6 +46,8 @@ pub struct RowWrite {
     pub relative_columns: BTreeSet<ColumnNumber>,
     /// Whether the write only gives its version a row. Newer versions do not inherit it.
     pub is_provisional: bool,
+    /// Whether this is the delete or the insert of an update of the primary key.
+    pub is_key_update: bool,
 }
 
 /// Writes by schema version.
@@ -267,6 +269,7 @@ impl Oracle {
                         base.as_ref(),
                         cell_heads,
                         &writes,
+                        &older,
                         &is_discarded,
                     );
                     cells.extend(table.key.iter().copied().zip(name.1.iter().cloned()));

@@ -69,6 +69,7 @@ pub fn merge_cells(
     base: Option<&Cells>,
     cell_heads: &mut CellHeads,
     writes: &[ObservedWrite],
+    older_writes: &[Vec<ObservedWrite>],
     is_discarded: &dyn Fn(ColumnNumber) -> bool,
 ) -> (Cells, BTreeSet<ColumnNumber>) {
     let (mut cells, mut conflicting_columns) = (Cells::new(), BTreeSet::new());
@@ -116,6 +117,11 @@ pub fn merge_cells(
         let merged = match rule {
             None if is_discarded(column) && find_greatest().is_some() => find_greatest(),
             _ if has_undo_conflict => None,
+            Some(MergeRule::Sum)
+                if has_key_update_conflict(column, base, &writes, older_writes) =>
+            {
+                None
+            }
             Some(MergeRule::Sum) => merge_counter(column, base, older_inserts, &writes),
             rule => select_value(commits, &candidates, rule),
         };
@@ -207,6 +213,32 @@ fn list_concurrent_counters(
             (!it.is_update && !it.commit.is_some_and(follows_reset)).then(|| it.value.clone())
         })
         .collect()
+}
+
+/// Returns whether a key update and a concurrent insert, at any version, both set the counter.
+fn has_key_update_conflict(
+    column: ColumnNumber,
+    base: Option<&Value>,
+    writes: &[ObservedWrite],
+    older_writes: &[Vec<ObservedWrite>],
+) -> bool {
+    let is_reset = |it: &&ObservedWrite| it.write.kind != WriteKind::Update;
+    let is_insert = |it: &&ObservedWrite| it.write.cells.contains_key(&column);
+    let resets = find_heads(writes.iter().filter(is_reset));
+    let mut all_resets = resets.clone();
+    for writes in older_writes.iter().filter(|_| base.is_some()) {
+        let mut heads = find_heads(writes.iter().filter(is_reset));
+        heads.retain(|old| {
+            !all_resets.iter().any(|it| it.commit.list_seen().contains(&old.commit.number))
+        });
+        all_resets.extend(heads);
+    }
+    all_resets.retain(|it| is_insert(it) && !resets.iter().any(|reset| it.descends_from(reset)));
+    let has_conflict = all_resets.len() > 1 && all_resets.iter().any(|it| it.write.is_key_update);
+    // A base row that the author did not have counts as an insert, whatever produced it.
+    resets.into_iter().filter(is_insert).any(|it| {
+        has_conflict || (it.write.is_key_update && it.observed_base.is_none() && base.is_some())
+    })
 }
 
 /// Adds increments. An insert, a restore or a delete resets the increments that it descends from.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, ClaimGuard, Commit};
-use anabranch_sql::{Engine, ResultSet, SqlError, Statement, Transaction};
+use anabranch_sql::{Engine, ReadColumns, ResultSet, SqlError, Statement, Transaction};
 use anabranch_table::{ColumnId, DuplicateRule, Row, RowChange, SchemaVersion, Snapshot};
 
 use super::checker::{Checker, find_column};
@@ -68,7 +68,11 @@ impl Claim {
                 (checker.find_table(version, definition).1, reads.get_read_columns(&row));
             let get_number =
                 |id: &ColumnId| find_column(table, &definition.get_column(*id).unwrap().name);
-            let operands = read.assignment.iter().map(get_number);
+            let operands = read
+                .assignment
+                .iter()
+                .filter(|id| !ReadColumns::PSEUDOCOLUMNS.contains(id))
+                .map(get_number);
             let columns = operands.filter(|column| table.columns[column].rule.is_none());
             let columns = columns.chain(read.filter.iter().map(get_number));
             let columns = columns.filter(|column| !table.key.contains(column)).collect();

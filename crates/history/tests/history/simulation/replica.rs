@@ -6,7 +6,7 @@ use anabranch_history::{
     Branch, Commit, CommitContent, CommitKind, ConflictedMerge, HistoryError, LogTimeline,
     MergeOutcome, MergeRequest, Parent, SeparationOptions, Side, TableWrites, Upgrade,
 };
-use anabranch_sql::{Engine, Transaction};
+use anabranch_sql::{Engine, ReadColumns, Transaction};
 use anabranch_table::{ColumnId, MergeRule, SchemaVersion, Value};
 use itertools::Itertools;
 use rand::RngExt;
@@ -76,7 +76,13 @@ fn create_commit(
 }
 
 pub fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
-    RowWrite { kind, cells, relative_columns: BTreeSet::new(), is_provisional: false }
+    RowWrite {
+        kind,
+        cells,
+        relative_columns: BTreeSet::new(),
+        is_provisional: false,
+        is_key_update: false,
+    }
 }
 
 /// Returns the value that an update from `before` to `after` has in the oracle.
@@ -175,9 +181,14 @@ impl Replica {
             let definition = snapshot.schema.require_table(row.table).unwrap();
             let get_number =
                 |id: &ColumnId| find_column(table, &definition.get_column(*id).unwrap().name);
-            write
-                .relative_columns
-                .extend(read.filter.iter().chain(&read.assignment).map(get_number));
+            let columns = read.filter.iter().chain(&read.assignment);
+            let columns = columns.filter(|id| !ReadColumns::PSEUDOCOLUMNS.contains(id));
+            write.relative_columns.extend(columns.map(get_number));
+            let is_logged = |id: &ColumnId| read.assignment.contains(id);
+            write.is_key_update = match write.kind {
+                WriteKind::Insert => definition.primary_key.iter().any(is_logged),
+                kind => kind == WriteKind::Delete && is_logged(&ReadColumns::FORMER_KEY),
+            };
             writes.entry(version.0).or_default().insert(name.clone(), write);
         }
         let content = CommitContent {

@@ -72,6 +72,11 @@ pub fn generate_statement(
     let value = match random.random_range(0..10) {
         0 | 1 => return format!("DELETE FROM {name} WHERE {filter}"),
         2 | 3 if list_integer_columns(table).contains(&column) => format!("{column_name} + 1"),
+        4 if !table.has_content_key => {
+            let key = *table.key.choose(random).unwrap();
+            let value = generate_value(random, table, key, rows).to_sql_literal();
+            return format!("UPDATE {name} SET {} = {value} WHERE {filter}", table.get_name(key));
+        }
         _ => generate_value(random, table, column, rows).to_sql_literal(),
     };
     format!("UPDATE {name} SET {column_name} = {value} WHERE {filter}")

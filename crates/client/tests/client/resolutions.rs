@@ -92,6 +92,18 @@ fn winning_revert_undoes_the_opposing_deletes_of_every_version() {
 }
 
 #[test]
+fn revert_of_a_delete_merges_with_a_second_delete_that_follows_an_update() {
+    let script = "
+        a push DELETE FROM t
+        b commit UPDATE t SET title = 'b'
+        a revert HEAD
+        b push DELETE FROM t
+        a sync
+        remote SELECT count(*) FROM t => 0";
+    run_scenario_with_migrations(CASCADING_SCHEMA, CASCADING_ROWS, script);
+}
+
+#[test]
 fn restored_parent_returns_with_its_updates_of_every_version() {
     let script = "
         a push DELETE FROM t

@@ -154,7 +154,7 @@ impl AgreementSearch<'_> {
             (!self.has_unseen_older_write(version, row, &heads)?).then_some(Agreement {
                 kept,
                 indexes: Some(indexes),
-                heads,
+                heads: select_required_deletes(&writes, version, &heads),
             })
         } else {
             // A change of the base row is a further write, which newer versions cannot judge.
@@ -280,6 +280,24 @@ fn merge_inserts(
         }
     }
     Some(Agreement { kept, indexes: None, heads: heads.into_iter().cloned().collect() })
+}
+
+/// Returns the `deletes` after `version`, and those that hide a write which the former did not see.
+/// Reverting any other one is no conflict.
+fn select_required_deletes(
+    writes: &KeyWrites,
+    version: SchemaVersion,
+    deletes: &[VersionedWrite],
+) -> Vec<VersionedWrite> {
+    let is_unseen = |write: &&DecodedWrite| {
+        !write.is_delete()
+            && !deletes.iter().any(|it| it.0 > version && it.1.stamp.includes(&write.stamp))
+    };
+    let unseen = writes.list_writes().filter(is_unseen).collect_vec();
+    let is_required = |it: &&VersionedWrite| {
+        it.0 > version || unseen.iter().any(|write| it.1.stamp.includes(&write.stamp))
+    };
+    deletes.iter().filter(is_required).cloned().collect()
 }
 
 /// Returns the newest writes to `column`, if they are updates that merge and one follows `version`.

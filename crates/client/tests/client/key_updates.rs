@@ -197,6 +197,20 @@ fn counter_of_a_primary_key_update_conflicts_with_an_insert_at_any_version() {
     }
 }
 
+#[test]
+fn added_counter_of_a_primary_key_update_conflicts_with_a_newer_insert() {
+    let script = "
+        a publish ALTER TABLE t ADD total INTEGER NOT NULL DEFAULT 5 MERGE SUM
+        b migrate
+        b commit UPDATE t SET id = 2
+        all migrate
+        a push INSERT INTO t VALUES (2, 70)
+        b sync => conflict
+        b choose theirs
+        remote SELECT id, total FROM t ORDER BY id => 1|5, 2|70";
+    run_scenario("CREATE TABLE t (id INTEGER PRIMARY KEY)", "INSERT INTO t VALUES (1)", script);
+}
+
 const DELETE_ACTION_SCHEMA: &str = "
     CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT UNIQUE, note TEXT);
     CREATE TABLE posts (id INTEGER PRIMARY KEY, user_id INTEGER REFERENCES users ON DELETE CASCADE);

@@ -74,17 +74,23 @@ pub(super) fn has_key_update_across_versions(
     let resets = find_heads(writes.iter().filter(|write| !write.is_update()), |write| &write.stamp);
     let prefix = resets.iter().map(|it| it.stamp.ancestors.get_prefix()).max().unwrap_or(0);
     let older = KeyWrites::read_older(rows, row, prefix)?;
-    let is_concurrent = |old: &&DecodedWrite| {
+    let is_concurrent = |old: &DecodedWrite| {
         !resets.iter().any(|it| it.stamp.includes(&old.stamp) || old.stamp.includes(&it.stamp))
     };
-    let older_resets = older.find_heads(|write| !write.is_update()).into_iter().map(|it| &it.1);
-    let mut pairs = itertools::iproduct!(older_resets.filter(is_concurrent), &resets);
-    Ok(older.copied_columns.contains(&column)
-        && pairs.any(|(old, new)| {
-            !old.is_delete()
-                && !new.is_delete()
-                && [old.write.kind, new.write.kind].contains(&WriteKind::KeyUpdate)
-        }))
+    for (version, old) in older.find_heads(|write| !write.is_update()) {
+        let has_key_update = resets.iter().any(|new| {
+            !new.is_delete() && [old.write.kind, new.write.kind].contains(&WriteKind::KeyUpdate)
+        });
+        if has_key_update && !old.is_delete() && is_concurrent(old) {
+            // Only the migrations after `version` must copy the column.
+            let (writes, versions) = (rows.get_writes(), *version..=*version);
+            let since = KeyWrites::read(writes, row, versions, rows.version, prefix)?;
+            if since.copied_columns.contains(&column) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 fn get_increment(write: &DecodedWrite, column: ColumnId) -> i128 {

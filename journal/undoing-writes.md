@@ -119,6 +119,9 @@ insert at a newer version therefore added its counter to that of the moved row.
   with the same key.
 - *The losing writes are at the version of the conflict or an older one.* A delete or a retracted update at a newer version
   causes no further conflict, so no later round found it, and an unrelated migration changed the result.
+- *A refusal is open until its own rows are resolved.* Retracting one delete can settle the conflicts of several rows.
+  The others stayed listed, and `theirs` on them retracted an unrelated increment.
+- *Retracting a write undoes it.* After `ours` on its cell, the resolution held a copy, which `theirs` now removes too.
 
 ## Open
 

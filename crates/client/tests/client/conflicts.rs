@@ -256,3 +256,31 @@ fn refusal_is_not_listed_after_another_resolution_has_removed_its_cause() {
     assert_converged(&remote, &[&late, &admin]);
     assert_eq!(admin.query("SELECT n, note FROM t, notes"), "5|new");
 }
+
+#[test]
+fn write_that_won_its_cell_is_undone_if_it_loses_the_next_conflict() {
+    let migrations = [
+        "CREATE TABLE t (id TEXT PRIMARY KEY, title TEXT);
+         CREATE TABLE children (id TEXT PRIMARY KEY, parent TEXT REFERENCES t (id))",
+        "CREATE TABLE unrelated (id TEXT PRIMARY KEY)",
+        "ALTER TABLE t REKEY id FROM (title)",
+    ];
+    for their_version in [1, 2] {
+        let remote = Remote::start(&migrations, "INSERT INTO t VALUES ('a', 'old')");
+        let [late, other] = ["late", "other"].map(|name| remote.create_clone(name));
+        late.commit_sql("UPDATE t SET title = 'ours'");
+        other.migrate_to(their_version);
+        other.commit_sql("UPDATE t SET title = 'theirs'");
+        remote.upgrade_to(3);
+        other.migrate_from_remote();
+        other.commit_sql("INSERT INTO children SELECT 'child', id FROM t");
+        other.sync();
+        late.migrate_from_remote();
+        assert_fails(late.try_sync(), ErrorCode::Conflict);
+
+        assert_eq!(late.resolve(Side::Ours, Some("t"), &[]).unwrap().remaining_count, 1);
+        assert_eq!(late.resolve(Side::Theirs, Some("children"), &[]).unwrap().remaining_count, 0);
+        assert_converged(&remote, &[&late, &other]);
+        assert_eq!(other.query("SELECT title FROM t JOIN children ON parent = t.id"), "theirs");
+    }
+}

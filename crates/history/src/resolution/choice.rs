@@ -19,7 +19,7 @@ use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{index_commits, visit_entries};
 use crate::record::BULK_BYTE_COUNT;
-use crate::{AmendmentKind, CommitKind, Conflict, ConflictKind, Result, WriteKind};
+use crate::{AmendmentKind, CommitKind, Conflict, ConflictKind, Result, RowDelta, WriteKind};
 
 /// Adds to `resolution` what makes `winner` win `conflicts`, as far as that is possible.
 pub(super) fn choose_side(
@@ -136,6 +136,12 @@ impl Choice<'_> {
         }
         for write in &undone {
             resolution.writes.remove_provisional(write.version, &write.row);
+        }
+        for write in undone.iter().filter(|write| write.undo == AmendmentKind::Retract) {
+            // `theirs` makes our write count as never made, even if it won an earlier round.
+            if let (Side::Theirs, RowDelta::Update(cells)) = (self.winner, &write.delta) {
+                resolution.writes.remove_copies(write.version, &write.row, &cells[0]);
+            }
         }
         // A write records the base underneath it, which an amendment of an older version changes.
         if undone.iter().all(|write| write.version == self.version) {

@@ -45,6 +45,29 @@ impl ResolvingWrites {
         }
     }
 
+    /// Removes the updates that repeat `original`, a write to `row` at `version`.
+    pub(super) fn remove_copies(
+        &mut self,
+        version: SchemaVersion,
+        row: &RowId,
+        original: &CellChange,
+    ) {
+        let is_copy = |it: &CellChange| it.column == original.column && it.after == original.after;
+        for (_, writes) in self.writes.range_mut(version..) {
+            if let Some(RowWrite { delta: RowDelta::Update(cells), relative_columns, .. }) =
+                writes.get_mut(row)
+                && let Some(index) = cells.iter().position(is_copy)
+            {
+                cells.remove(index);
+                relative_columns.retain(|&id| id != original.column);
+                if cells.is_empty() {
+                    writes.remove(row);
+                }
+            }
+        }
+        self.writes.retain(|_, writes| !writes.is_empty());
+    }
+
     fn take_if(
         &mut self,
         version: SchemaVersion,

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use anabranch_history::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
-    Conflict, History, TableWrites,
+    Conflict, History, RowDelta, TableWrites,
 };
-use anabranch_table::{RowId, SchemaVersion};
+use anabranch_table::{MergeRule, RowId, SchemaVersion};
 
 use crate::Result;
 use crate::revisions::CommitRewriter;
@@ -16,6 +16,8 @@ use crate::revisions::CommitRewriter;
 pub(super) struct CommitGroup {
     pub commits: Vec<Commit>,
     pub is_skipped: bool,
+    /// Whether a remote or another branch has one of its commits of the aborted version.
+    is_shared: bool,
     /// Whether even its resolutions of older commits' conflicts are left out.
     is_dropped: bool,
     /// Whether its separating commits of the aborted version are left out, for the merge to redo.
@@ -24,12 +26,13 @@ pub(super) struct CommitGroup {
 
 impl CommitGroup {
     pub fn new(commits: &[Commit], shared_ids: &HashSet<CommitId>, aborted: SchemaVersion) -> Self {
-        let is_shared = |it: &Commit| {
+        let is_shared = commits.iter().any(|it| {
             it.schema_version >= aborted && !it.is_header() && shared_ids.contains(&it.id())
-        };
+        });
         Self {
             commits: commits.to_vec(),
-            is_skipped: commits.iter().any(is_shared),
+            is_skipped: is_shared,
+            is_shared,
             is_dropped: false,
             omits_separations: false,
         }
@@ -157,10 +160,7 @@ impl<'a> Replay<'a> {
             }
             None => {
                 group.is_skipped = true;
-                group
-                    .commits
-                    .iter()
-                    .try_for_each(|it| self.skip_commit(branch, it, group.is_dropped))
+                group.commits.iter().try_for_each(|it| self.skip_commit(branch, it, group))
             }
         }
     }
@@ -245,18 +245,25 @@ impl<'a> Replay<'a> {
     }
 
     /// The commits that stay may need the amendments and the resolving writes of a skipped one.
-    fn skip_commit(&mut self, branch: &Branch, commit: &Commit, is_dropped: bool) -> Result<()> {
+    fn skip_commit(&mut self, branch: &Branch, commit: &Commit, group: &CommitGroup) -> Result<()> {
         if commit.moves_rows() {
             self.omit_separation(commit);
             return Ok(());
         }
         let is_resolution = |(_, writes): &(_, TableWrites)| matches!(writes, TableWrites::Rows(writes) if writes.iter().all(|it| it.kind.is_resolution()));
         let is_kept = |changeset: &&Changeset| {
-            !is_dropped
+            !group.is_dropped
                 && changeset.version < branch.get_version()
                 && changeset.tables.iter().all(is_resolution)
         };
-        let changesets = commit.changesets.iter().filter(is_kept).cloned().collect();
+        let mut changesets: Vec<_> = commit.changesets.iter().filter(is_kept).cloned().collect();
+        // The original can be merged without its retraction. Equal values count once, unlike increments.
+        if group.is_shared {
+            for changeset in &mut changesets {
+                *changeset = self.remove_increments(branch, changeset)?;
+            }
+            changesets.retain(|changeset| !changeset.tables.is_empty());
+        }
         let content = self
             .describe_copy(branch, &CommitContent { changesets, ..CommitContent::clone(commit) })?;
         if !commit.is_visible() || content.list_affected_changesets().next().is_none() {
@@ -268,6 +275,28 @@ impl<'a> Replay<'a> {
         self.rewriter.remove_commit(commit.id(), vec![copy.to_parent()]);
         self.commits.push(copy);
         Ok(())
+    }
+
+    /// Returns `changeset`, which has no bulk write, without its updates of `MERGE SUM` cells.
+    fn remove_increments(&self, branch: &Branch, changeset: &Changeset) -> Result<Changeset> {
+        let (schema, mut rows) =
+            (self.history.get_schema(branch, changeset.version)?, BTreeMap::new());
+        for (row, write) in changeset.list_row_writes() {
+            let mut write = write.clone();
+            if let (RowDelta::Update(cells), Some(table)) =
+                (&mut write.delta, schema.get_table(row.table))
+            {
+                let counters =
+                    table.columns.iter().filter(|it| it.merge_rule == Some(MergeRule::Sum));
+                cells.retain(|cell| counters.clone().all(|counter| counter.id != cell.column));
+                if cells.is_empty() {
+                    continue;
+                }
+                write.relative_columns.retain(|id| cells.iter().any(|cell| cell.column == *id));
+            }
+            rows.insert(row, write);
+        }
+        Ok(Changeset::from_rows(changeset.version, &rows))
     }
 
     /// Leaves out a whole separating commit. Its retractions alone would remove the moved rows.

@@ -626,6 +626,30 @@ fn abort_does_not_replay_a_commit_that_another_branch_has() {
 }
 
 #[test]
+fn abort_does_not_copy_the_increment_of_a_resolution_that_another_branch_has() {
+    for [first, second] in [["other", "aborted-migration-2"], ["aborted-migration-2", "other"]] {
+        let script = format!(
+            "a commit UPDATE t SET title = 'a'
+             b push UPDATE t SET title = 'b'
+             a apply CREATE TABLE aborted (id TEXT PRIMARY KEY)
+             a commit INSERT INTO aborted VALUES ('1')
+             a pull => conflict
+             a resolve UPDATE t SET title = 'both', total = total + 10
+             a branch other
+             a abort
+             a SELECT title, total FROM t => both|0
+             a publish
+             a merge {first}
+             a SELECT title, total FROM t => both|10
+             a merge {second}
+             a sync
+             remote SELECT title, total FROM t => both|10"
+        );
+        run_scenario(SCHEMA, ROW, &script);
+    }
+}
+
+#[test]
 fn reset_keeps_the_ancestors_of_a_merge_that_another_branch_has() {
     let script = "
         a commit UPDATE t SET total = total + 5

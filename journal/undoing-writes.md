@@ -114,7 +114,15 @@ insert at a newer version therefore added its counter to that of the moved row.
   insert without lineage. A concurrent delete then missed the row, and retracting the delete duplicated it. The winner's
   writes now follow the row to its new key, and a side without such writes is refused.
 - *Without a write of its own, `ours` has the base value.* It can also rely on a write that both sides have and that an
-  earlier round restored. `ours` then wrote the loser's value. It now retracts the losing write.
+  earlier round restored. `ours` then wrote the loser's value. It now retracts the losing write. That is impossible for
+  a computed cell, and too much for an insert, so `ours` then repeats the common write. Reading the value from the
+  winner's rows failed, because a clone does not hold its older versions.
+- *The one row of the same table that a `moved` conflict names is the moved row.* Under `UNION ALL` it can be a sibling, and
+  `ours` deleted it. With several rows, or one of another table, `ours` wrote them all again and lost other clones' writes.
+  The write now follows only a row that the winner's base lacks, in a table that lost no other row. The test is
+  conservative, since the exact lineage is released. If it fails, the side is refused.
+- *The copy of a skipped resolution is harmless.* Another branch can have the original without its retraction, so an
+  increment in `resolve --sql` counted twice. The copy of a shared resolution now leaves its increments to the original.
 - *Only a retraction has foreign key actions to follow.* Restoring a delete left its children, which attached to a new row
   with the same key.
 - *The losing writes are at the version of the conflict or an older one.* A delete or a retracted update at a newer version

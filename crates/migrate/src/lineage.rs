@@ -254,7 +254,15 @@ impl LineageMap {
         columns: &[ColumnId],
         source: TableId,
     ) -> Option<Vec<ColumnId>> {
-        let mut cells: BTreeSet<_> = columns.iter().map(|it| (table, *it)).collect();
+        let cells = self.trace_columns(columns.iter().map(|it| (table, *it)).collect())?;
+        Some(cells.into_iter().filter(|cell| cell.0 == source).map(|cell| cell.1).collect())
+    }
+
+    /// Like [`Self::find_source_columns`], for columns of any tables.
+    pub fn trace_columns(
+        &self,
+        mut cells: BTreeSet<(TableId, ColumnId)>,
+    ) -> Option<BTreeSet<(TableId, ColumnId)>> {
         for transition in self.transitions.iter().rev() {
             for cell @ (table, column) in std::mem::take(&mut cells) {
                 match transition {
@@ -276,7 +284,28 @@ impl LineageMap {
                 }
             }
         }
-        Some(cells.into_iter().filter(|cell| cell.0 == source).map(|cell| cell.1).collect())
+        Some(cells)
+    }
+
+    /// Returns the input tables whose rows are copied to the output `tables`, or `None` if one row
+    /// can be copied there more than once.
+    pub fn find_distinct_source_tables(
+        &self,
+        mut tables: BTreeSet<TableId>,
+    ) -> Option<BTreeSet<TableId>> {
+        for transition in self.transitions.iter().rev() {
+            if let Transition::Regroup { table, unmoved, producers, .. } = transition
+                && tables.remove(table)
+            {
+                let existing = (*unmoved == Unmoved::Existing).then_some(*table);
+                let mut sources = producers.iter().flatten().map(|it| it.table).chain(existing);
+                if !sources.all(|source| tables.insert(source)) {
+                    return None;
+                }
+            }
+        }
+        tables.retain(|table| self.input_columns.contains_key(table));
+        Some(tables)
     }
 
     /// Returns the input rows that the output row `target` is a copy of, in order.

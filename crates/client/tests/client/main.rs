@@ -16,6 +16,7 @@ mod late_commits;
 mod migration_shapes;
 mod migrations;
 mod model;
+mod permanent_moves;
 mod reinserts;
 mod resolutions;
 mod retirement;

@@ -425,6 +425,34 @@ fn ours_restores_the_writes_that_another_resolution_retracted_beneath_our_update
 }
 
 #[test]
+fn ours_keeps_a_pushed_value_after_undoing_the_resolution_that_replaced_it() {
+    let insert =
+        |title| format!("INSERT INTO issues (id, title, total) VALUES ('2', '{title}', 0)");
+    let update = |column, value| format!("UPDATE issues SET {column} = '{value}'");
+    for (late_write, computation, our_write) in [
+        (insert("theirs"), "", insert("ours")),
+        (update("body", "theirs"), "UPDATE issues SET title = body", update("title", "ours")),
+    ] {
+        for resolution in ["merge origin/main ours", "pull ours"] {
+            let script = format!(
+                "b commit {late_write}
+                 a publish CREATE TABLE unrelated (id TEXT PRIMARY KEY); {computation}
+                 a commit {our_write}
+                 a publish ALTER TABLE issues REKEY id FROM (title)
+                 a sync
+                 a commit UPDATE issues SET priority = 9 WHERE title = 'ours'
+                 b migrate
+                 b {resolution}
+                 b sync
+                 a choose ours
+                 remote SELECT title, priority FROM issues WHERE title <> 'old' => ours|9"
+            );
+            run_scenario(ISSUES, ISSUE, &script);
+        }
+    }
+}
+
+#[test]
 fn theirs_restores_a_reverted_write_whose_revert_moved_the_row() {
     let script = "
         b push UPDATE issues SET title = 'first'

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_client::{ConflictPolicy, ErrorCode, MigrationSource, ResetMode, Result, Side};
+use anabranch_client::{
+    ConflictPolicy, ErrorCode, MigrationSource, ResetMode, Result, SchemaVersion, Side,
+};
+use itertools::Itertools;
 
 use crate::support::{Remote, SWITCH, TestClone, create_migrations};
 
@@ -103,7 +106,21 @@ impl Scenario {
                 clone.try_sync()?;
             }
             "choose" => _ = clone.repository.sync(None, parse_policy(argument))?,
-            "resolve" => assert_eq!(clone.resolve_with_sql(argument)?.remaining_count, 0),
+            "resolve" => match argument.split_once(' ').map(|it| (parse_policy(it.0), it.1)) {
+                // With a table, it resolves one round of conflicts.
+                Some((ConflictPolicy::Choose(side), table)) => {
+                    clone.resolve(side, Some(table), &[])?;
+                }
+                _ => assert_eq!(clone.resolve_with_sql(argument)?.remaining_count, 0),
+            },
+            "conflicts" => {
+                return Ok(clone.list_conflicts()?.iter().map(|it| it.kind.as_str()).join(", "));
+            }
+            "retire" => {
+                let version = SchemaVersion(argument.parse().unwrap());
+                let client = self.remote.cluster.create_client("tracker");
+                client.retire_version("main", version, true).unwrap();
+            }
             "migrate" => _ = clone.migrate_from_remote(),
             "apply" => self.apply_migrations(clone)?,
             "publish" => _ = (self.apply_migrations(clone)?, clone.push(SWITCH)?),

@@ -114,7 +114,7 @@ impl Choice<'_> {
                 undone = self.search_causes(&untraced, SearchScope::Sources)?;
             }
             if undone.is_empty() {
-                let moves = PermanentMoves::new(
+                let mut moves = PermanentMoves::new(
                     self.merge,
                     &self.sides,
                     &self.merged_rows,
@@ -122,7 +122,7 @@ impl Choice<'_> {
                     resolution,
                 );
                 for conflict in untraced {
-                    undone.extend(self.write_winning_rows(resolution, &moves, conflict)?);
+                    undone.extend(self.write_winning_rows(resolution, &mut moves, conflict)?);
                 }
             }
         }
@@ -397,7 +397,10 @@ impl Choice<'_> {
                 // A conflicting cell of the merged row has the value of the branch.
                 _ if self.winner != incoming_side => None,
                 Some(write) => write.delta.apply(table, &row.key, Some(chosen.clone()))?,
-                None => history.get_base_row(merged, version, row)?,
+                None => match self.sides.find_common_write(self.winner, version, row, column)? {
+                    Some(delta) => delta.apply(table, &row.key, Some(chosen.clone()))?,
+                    None => history.get_base_row(merged, version, row)?,
+                },
             };
             let index = get_column_index(table, column)?;
             if let Some(mut winning_row) = winning_row {
@@ -416,31 +419,17 @@ impl Choice<'_> {
     fn write_winning_rows(
         &self,
         resolution: &mut Resolution,
-        moves: &PermanentMoves,
+        moves: &mut PermanentMoves,
         conflict: &Conflict,
     ) -> Result<Vec<SideWrite>> {
-        let ConflictedMerge { history, merged, .. } = *self.merge;
-        if let Some(undone) = moves.follow_move(resolution, conflict)? {
-            return Ok(undone);
-        }
         match conflict.kind {
             ConflictKind::Cell => self.supersede_writes(resolution, conflict)?,
+            ConflictKind::Moved if conflict.rows.len() > 1 => {
+                return moves.follow_move(resolution, &conflict.rows[0], &conflict.rows[1..]);
+            }
             ConflictKind::Existence if moves.may_have_untraced_move(&conflict.rows[0])? => {}
             ConflictKind::Existence | ConflictKind::Moved => {
-                for row in &conflict.rows {
-                    let Some(chosen) = self.merge.find_side_row(self.winner, self.version, row)?
-                    else {
-                        break;
-                    };
-                    resolution.writes.set_row(
-                        history,
-                        merged,
-                        self.version,
-                        row,
-                        chosen.as_ref(),
-                        None,
-                    )?;
-                }
+                moves.write_winning_row(&mut resolution.writes, &conflict.rows[0])?
             }
             _ => {}
         }

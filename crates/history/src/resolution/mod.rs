@@ -15,6 +15,7 @@ mod obsolete;
 mod parents;
 mod permanent_moves;
 mod sides;
+mod successors;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};

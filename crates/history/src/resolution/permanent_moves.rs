@@ -10,11 +10,12 @@ use anabranch_table::{MergeRule, RowId, SchemaVersion, Snapshot};
 use itertools::Itertools;
 
 use super::sides::{Cells, SideWrite, Sides};
-use super::{AmendedPart, ConflictedMerge, Resolution, Side};
+use super::successors::Successors;
+use super::{AmendedPart, ConflictedMerge, Resolution, ResolvingWrites, Side};
 use crate::base_view::LineageView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::{AmendmentKind, CellChange, Conflict, ConflictKind, Result, RowDelta, add_difference};
+use crate::{AmendmentKind, CellChange, Result, RowDelta, add_difference};
 
 pub(super) struct PermanentMoves<'a> {
     merge: &'a ConflictedMerge<'a>,
@@ -22,6 +23,7 @@ pub(super) struct PermanentMoves<'a> {
     /// The rows at the version of the conflicts.
     merged_rows: &'a Snapshot,
     winner: Side,
+    successors: Successors<'a>,
     /// The updates of that version which earlier rounds restored. They belong to neither side.
     restored_updates: BTreeMap<RowId, Vec<(AmendedPart, RowDelta)>>,
 }
@@ -45,25 +47,22 @@ impl<'a> PermanentMoves<'a> {
                     .push((part.clone(), delta.clone()));
             }
         }
-        Self { merge, sides, merged_rows, winner, restored_updates }
+        let successors = Successors::new(merge, merged_rows.schema.version, winner);
+        Self { merge, sides, merged_rows, winner, successors, restored_updates }
     }
 
-    /// Repeats the winner's updates and deletes on the one row of its table that their row has
-    /// become, and returns the writes to undo. Returns `None` if `conflict` names no such row, or if
-    /// the winner has replaced its row by a new one.
+    /// Repeats the winner's updates and deletes of `row` on the one of `targets` that it has become,
+    /// and returns the writes to undo. Changes nothing if that row or a written column is unknown.
     pub fn follow_move(
-        &self,
+        &mut self,
         resolution: &mut Resolution,
-        conflict: &Conflict,
-    ) -> Result<Option<Vec<SideWrite>>> {
+        row: &RowId,
+        targets: &[RowId],
+    ) -> Result<Vec<SideWrite>> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
         let Resolution { writes: resolving, amendments, .. } = resolution;
-        let (version, row) = (conflict.version, conflict.rows.first());
-        let Some(row) = row.filter(|_| conflict.kind == ConflictKind::Moved) else {
-            return Ok(None);
-        };
-        let targets = conflict.rows[1..].iter().filter(|target| target.table == row.table);
-        let Ok(target) = targets.exactly_one() else { return Ok(None) };
+        let (schema, version) = (&self.merged_rows.schema, self.merged_rows.schema.version);
+        let Some(target) = self.successors.find_row(row, targets)? else { return Ok(Vec::new()) };
         let list_writes = |side, row: &RowId| {
             let cells = Cells { row: row.clone(), columns: None };
             self.sides.list_decisive_writes(side, version, &cells, false)
@@ -71,46 +70,65 @@ impl<'a> PermanentMoves<'a> {
         let mut writes = list_writes(self.winner, row)?;
         writes.retain(|it| it.version == version && it.undo == AmendmentKind::Retract);
         if writes.last().is_some_and(|write| matches!(write.delta, RowDelta::Insert(_))) {
-            return Ok(None);
+            // The winner has replaced its row by a new one, which has no lineage to keep.
+            self.write_winning_row(resolving, row)?;
+            return self.write_winning_row(resolving, target).map(|()| Vec::new());
         }
         if writes.iter().any(SideWrite::is_removal) {
             resolving.set_row(history, merged, version, target, None, None)?;
-            return Ok(Some(writes));
+            return Ok(writes);
         }
         let winning_row = self.merge.find_side_row(self.winner, version, row)?.flatten();
         let restored = self.restored_updates.get(row).filter(|_| winning_row.is_some());
         if writes.is_empty() && restored.is_none() && !resolving.contains(version, row) {
-            return Ok(Some(writes));
+            return Ok(writes);
         }
         let current = self.merged_rows.get_row(history.get_nodes(), target.table, &target.key)?;
         let Some(mut chosen) = current else {
             // The updates follow in the next round, once the row is back.
-            return list_writes(self.winner.to_opposite(), target).map(Some);
+            return list_writes(self.winner.to_opposite(), target);
         };
-        let earlier = resolving.take_update(version, row).map(|write| write.delta);
-        let (table, mut indexes) = (get_table(&self.merged_rows.schema, row.table)?, Vec::new());
-        let mut deltas = Vec::new();
-        for (part, delta) in restored.into_iter().flatten() {
-            amendments.insert(part.clone(), (AmendmentKind::Retract, delta.clone()));
-            // These are not in commit order, so the winner's row supplies the last values.
-            deltas.push((delta, winning_row.as_ref()));
-        }
-        deltas.extend(writes.iter().map(|write| &write.delta).chain(&earlier).map(|it| (it, None)));
+        let (table, target_table) =
+            (get_table(schema, row.table)?, get_table(schema, target.table)?);
+        let restored = restored.into_iter().flatten();
+        // These are not in commit order, so the winner's row supplies the last values.
+        let mut deltas = restored.clone().map(|(_, it)| (it, winning_row.as_ref())).collect_vec();
+        let earlier = resolving.find_delta(version, row);
+        deltas.extend(writes.iter().map(|write| &write.delta).chain(earlier).map(|it| (it, None)));
+        let mut indexes = Vec::new();
         for (delta, values) in deltas {
             let RowDelta::Update(cells) = delta else { continue };
             for CellChange { column, before, after } in cells {
-                let index = get_column_index(table, *column)?;
-                let is_counter = table.columns[index].merge_rule == Some(MergeRule::Sum);
+                let old_index = get_column_index(table, *column)?;
+                let Some(index) = self.successors.find_column(table, old_index, target_table)?
+                else {
+                    return Ok(Vec::new());
+                };
+                let is_counter = table.columns[old_index].merge_rule == Some(MergeRule::Sum);
                 let sum = add_difference(&chosen[index], before, after).filter(|_| is_counter);
                 chosen[index] =
-                    sum.unwrap_or_else(|| values.map_or(after, |row| &row[index]).clone());
+                    sum.unwrap_or_else(|| values.map_or(after, |row| &row[old_index]).clone());
                 indexes.push(index);
             }
+        }
+        resolving.take_update(version, row);
+        for (part, delta) in restored {
+            amendments.insert(part.clone(), (AmendmentKind::Retract, delta.clone()));
         }
         if !indexes.is_empty() {
             resolving.set_row(history, merged, version, target, Some(&chosen), Some(&indexes))?;
         }
-        Ok(Some(writes))
+        Ok(writes)
+    }
+
+    /// Writes the whole `row` as the winner has it, if the winner's rows are held.
+    pub fn write_winning_row(&self, resolving: &mut ResolvingWrites, row: &RowId) -> Result<()> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let version = self.merged_rows.schema.version;
+        match self.merge.find_side_row(self.winner, version, row)? {
+            Some(chosen) => resolving.set_row(history, merged, version, row, chosen.as_ref(), None),
+            None => Ok(()),
+        }
     }
 
     /// Returns whether the merged rows may have the winner's migrated `row` under another key, which

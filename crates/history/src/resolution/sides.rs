@@ -234,6 +234,37 @@ impl<'a> Sides<'a> {
         Ok(())
     }
 
+    /// Returns the newest write to `column` of `row` that both sides have, that is live for `side` and
+    /// in the merge, and that can conflict again because the other side's resolution was undone.
+    pub fn find_common_write(
+        &self,
+        side: Side,
+        version: SchemaVersion,
+        row: &RowId,
+        column: ColumnId,
+    ) -> Result<Option<RowDelta>> {
+        let schema = self.merge.history.get_schema(self.merge.merged, version)?;
+        let table = get_table(&schema, row.table)?;
+        let cells = Cells { row: row.clone(), columns: Some(vec![column]) };
+        let opposing = self.list_writes(side.to_opposite(), version, &cells)?;
+        // The lineage leads to no opposing write if a migration computes the cell.
+        let prefix = opposing.iter().map(|write| write.stamp.ancestors.get_prefix()).min();
+        let position = prefix.unwrap_or(0).max(self.merge.merged.get_first_position(version));
+        let has_seen = |stamp: &Stamp| {
+            !self.resolving_ids.contains(&stamp.id)
+                && self.find_side(stamp) != Some(side.to_opposite())
+        };
+        let (seen, _) = self.writes.list_live(version, table, &row.key, position, has_seen)?;
+        let (live, _) = self.writes.list_live(version, table, &row.key, position, |_| true)?;
+        let is_writing = |delta: &RowDelta| {
+            delta.list_amendable_parts().iter().any(|part| part.is_none_or(|it| it == column))
+        };
+        let seen = seen.iter().filter(|it| has_seen(&it.stamp) && is_writing(&it.write.delta));
+        let positions: BTreeSet<_> = seen.map(|it| it.stamp.position).collect();
+        let common = live.into_iter().filter(|it| positions.contains(&it.stamp.position));
+        Ok(common.map(|it| it.write.delta).rfind(is_writing))
+    }
+
     /// Adds the cells of the previous version that either side or the merge migrated to `cells`.
     pub fn add_sources(
         &self,

@@ -25,7 +25,11 @@ impl ResolvingWrites {
     }
 
     pub(super) fn contains(&self, version: SchemaVersion, row: &RowId) -> bool {
-        self.writes.get(&version).is_some_and(|writes| writes.contains_key(row))
+        self.find_delta(version, row).is_some()
+    }
+
+    pub(super) fn find_delta(&self, version: SchemaVersion, row: &RowId) -> Option<&RowDelta> {
+        self.writes.get(&version)?.get(row).map(|write| &write.delta)
     }
 
     /// Removes and returns the write to `row`, if it is an update.

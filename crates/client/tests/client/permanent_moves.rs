@@ -1,0 +1,87 @@
+//! Resolutions of writes to a row that a retired version moved to another table or among its siblings.
+
+use crate::scenario::run_scenario;
+
+const SCHEMA: &str = "CREATE TABLE issues
+    (id TEXT PRIMARY KEY, state TEXT, body TEXT, total INTEGER NOT NULL MERGE SUM)";
+const ROW: &str = "INSERT INTO issues VALUES ('1', 'open', 'old', 1)";
+const NOTES: &str =
+    "CREATE TABLE notes (id TEXT PRIMARY KEY, content TEXT, total INTEGER NOT NULL MERGE SUM)";
+const MOVE_CLOSED: &str = "SELECT id, body, total FROM issues WHERE state = 'closed'; \
+    DELETE FROM issues WHERE state = 'closed'";
+
+/// The migration fills `notes` with `select`. Clone `a` then runs `sql`, while a late commit closes
+/// the issue. `script` starts with their conflict, after the retirement and an increment by 100.
+fn run_after_move(select: &str, sql: &str, script: &str) {
+    let script = format!(
+        "b commit UPDATE issues SET state = 'closed'
+         a publish {NOTES}; INSERT INTO notes {select}
+         a commit {sql}
+         b migrate
+         b sync
+         b push UPDATE notes SET total = total + 100
+         c migrate
+         c sync
+         a retire 1
+         a pull => conflict
+         a conflicts => moved
+         {script}"
+    );
+    run_scenario(SCHEMA, ROW, &script);
+}
+
+#[test]
+fn winning_write_follows_its_row_into_another_table() {
+    let update = "UPDATE issues SET body = 'ours', total = total + 2";
+    let increment = "c push UPDATE notes SET total = total + 10";
+    for (sql, third_write, expected) in [
+        (update, increment, "ours|113"),
+        (update, "c push DELETE FROM notes => conflict", "ours|103"),
+        ("DELETE FROM issues", &format!("{increment} => conflict"), ""),
+    ] {
+        let script = format!(
+            "a pull ours
+             a sync
+             {third_write}
+             remote SELECT count(*) FROM issues => 0
+             remote SELECT content, total FROM notes => {expected}"
+        );
+        run_after_move(MOVE_CLOSED, sql, script.trim_end_matches(" => "));
+    }
+}
+
+#[test]
+fn winning_write_follows_its_row_and_leaves_the_sibling_unchanged() {
+    let select =
+        "SELECT state, body, total FROM issues UNION ALL SELECT id, body, total FROM issues";
+    for (sql, expected) in [
+        ("UPDATE notes SET content = 'ours', total = total + 2", "1|old|101, closed|ours|103"),
+        ("DELETE FROM notes", "1|old|101"),
+    ] {
+        let script = format!("a pull ours\n a sync\n remote SELECT * FROM notes => {expected}");
+        run_after_move(select, &format!("{sql} WHERE id = 'open'"), &script);
+    }
+}
+
+#[test]
+fn write_cannot_win_if_its_new_row_or_column_is_unknown() {
+    let both_moved = "SELECT state, body, total FROM issues UNION ALL SELECT state || '2', body, total FROM issues";
+    let removed = "SELECT state, body, total FROM issues WHERE state = 'open' UNION ALL";
+    let sibling_kept = format!("{removed} SELECT id, body, total FROM issues");
+    let sibling_moved = format!("{removed} SELECT state || '2', body, total FROM issues");
+    let delete = "DELETE FROM notes WHERE id = 'open'";
+    for (select, sql, expected) in [
+        (MOVE_CLOSED, "UPDATE issues SET state = 'ours'", "1|old|101"),
+        (both_moved, delete, "closed|old|101, closed2|old|101"),
+        (&sibling_kept, delete, "1|old|101"),
+        (&sibling_moved, delete, "closed2|old|101"),
+    ] {
+        let script = format!(
+            "a pull ours => conflict
+             a pull theirs
+             a sync
+             remote SELECT * FROM notes => {expected}"
+        );
+        run_after_move(select, sql, &script);
+    }
+}

@@ -102,3 +102,59 @@ fn concurrent_child_refers_to_the_reinserted_parent() {
         remote SELECT count(*) FROM t => 0",
     );
 }
+
+#[test]
+fn branch_merge_confirms_a_winning_delete_of_an_older_version() {
+    run_script(
+        "a branch topic
+        b commit DELETE FROM t
+        c commit UPDATE t SET total = total + 1
+        b sync
+        a switch topic
+        a commit UPDATE t SET state = 'topic'
+        a switch main
+        a sync
+        a merge topic ours
+        c choose ours
+        a sync => conflict
+        a choose ours
+        remote SELECT count(*) FROM t => 0",
+    );
+}
+
+#[test]
+fn revert_conflicts_with_a_branch_merge_that_its_write_won() {
+    run_script(
+        "a branch topic
+        a switch topic
+        a commit DELETE FROM t
+        b push UPDATE t SET peak = 1
+        c push UPDATE t SET total = total + 1
+        c revert HEAD
+        a switch main
+        a sync
+        a merge topic ours
+        a sync
+        c sync => conflict
+        c choose ours
+        remote SELECT peak, total FROM t => 1|10",
+    );
+}
+
+#[test]
+fn side_whose_delete_won_keeps_it_against_the_opposite_resolution() {
+    run_script(
+        "b commit UPDATE t SET state = 'b'
+        a commit DELETE FROM t
+        a branch topic
+        b sync
+        a switch topic
+        a merge origin/main theirs
+        a switch main
+        a choose ours
+        a merge topic => conflict
+        a merge topic ours
+        a sync
+        remote SELECT count(*) FROM t => 0",
+    );
+}

@@ -32,14 +32,12 @@ pub(super) fn choose_side(
     let (reader, entry) =
         index_commits(merge.history, merge.branch, merge.timeline, merge.request)?;
     let mut commits = entry.commits.iter().map(|accepted| &accepted.commit);
-    let versions = commits.clone().filter_map(|commit| commit.get_oldest_written_version());
     let choice = Choice {
         merge,
         sides: Sides::new(merge, &reader, &entry),
         merged_rows: merge.history.get_head_at(merge.merged, version)?,
         version,
         winner,
-        oldest_written_version: versions.fold(version, Ord::min),
         is_private: merge.incoming_side == Side::Ours
             && commits.all(|commit| commit.is_visible() || commit.kind == CommitKind::Carried),
     };
@@ -53,7 +51,6 @@ struct Choice<'a> {
     version: SchemaVersion,
     merged_rows: Snapshot,
     winner: Side,
-    oldest_written_version: SchemaVersion,
     /// Whether a clone's own commits meet its remote. Otherwise two branches meet, and the other one
     /// may resolve the same conflicts.
     is_private: bool,
@@ -292,7 +289,10 @@ impl Choice<'_> {
         for cells in self.list_cells(conflict)? {
             let is_existence = conflict.kind == ConflictKind::Existence;
             // A side's writes at newer versions also decide whether it has the row.
-            let version = match is_existence || absent_parent.as_ref() == Some(&cells) {
+            let version = match is_existence
+                || absent_parent.as_ref() == Some(&cells)
+                || (conflict.kind == ConflictKind::Cell && self.has_restored_row(side, &cells)?)
+            {
                 true => self.sides.find_last_version(self.version, &cells.row)?,
                 false => self.version,
             };
@@ -309,6 +309,21 @@ impl Choice<'_> {
             );
         }
         Ok(writes)
+    }
+
+    /// Returns whether `side` has retracted a delete of the row of `cells` that both sides have, and
+    /// that is newer than the conflict.
+    fn has_restored_row(&self, side: Side, cells: &Cells) -> Result<bool> {
+        let version = self.sides.find_last_version(self.version, &cells.row)?;
+        let is_retracted_delete = |write: &SideWrite| {
+            write.version > self.version
+                && matches!(
+                    (&write.delta, write.undo),
+                    (RowDelta::Delete(_), AmendmentKind::Restore)
+                )
+        };
+        Ok(version > self.version
+            && self.sides.list_writes(side, version, cells)?.iter().any(is_retracted_delete))
     }
 
     /// Returns the losing side's writes that cause `conflicts` through lookups and aggregates.
@@ -374,7 +389,10 @@ impl Choice<'_> {
             return Ok(());
         }
         let mut winning = self.list_conflicting_writes(self.winner, conflict)?;
-        winning.retain(|write| write.is_own && write.version >= self.oldest_written_version);
+        // No amendment may pass through an irreproducible migration, not even a confirmation.
+        let barriers = self.merge.merged.list_irreproducible_versions();
+        let barrier = barriers.filter(|&version| version <= self.version).max();
+        winning.retain(|write| write.is_own && Some(write.version) >= barrier);
         let newest_position = winning.iter().map(|write| write.stamp.position).max();
         winning.retain(|write| Some(write.stamp.position) == newest_position);
         winning.into_iter().for_each(|write| resolution.amend_write(AmendmentKind::Confirm, write));

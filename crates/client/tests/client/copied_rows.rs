@@ -158,3 +158,33 @@ fn side_whose_delete_won_keeps_it_against_the_opposite_resolution() {
         remote SELECT count(*) FROM t => 0",
     );
 }
+
+#[test]
+fn reverted_delete_exposes_an_update_that_other_deletes_did_not_see() {
+    run_script(
+        "c commit UPDATE t SET peak = 1
+        a commit DELETE FROM t
+        c push DELETE FROM t
+        b push DELETE FROM t
+        a sync
+        c revert HEAD
+        c sync => conflict
+        c choose ours
+        remote SELECT peak FROM t => 1",
+    );
+}
+
+#[test]
+fn revert_of_a_superseded_delete_merges_with_a_concurrent_delete() {
+    run_script(
+        "a commit UPDATE t SET peak = 1
+        b push DELETE FROM t
+        a commit DELETE FROM t
+        b commit INSERT INTO t VALUES (1, 'new', 0, 0)
+        b commit DELETE FROM t
+        b revert HEAD~2
+        a sync
+        b sync
+        remote SELECT count(*) FROM t => 0",
+    );
+}

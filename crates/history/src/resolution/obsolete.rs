@@ -203,8 +203,8 @@ impl AgreementSearch<'_> {
         Ok(false)
     }
 
-    /// Reads the writes to `row` from `version` on that can be concurrent with those of a side, or can
-    /// follow a write that a side has amended.
+    /// Reads the writes to `row` from `version` on that can be concurrent with those of a side, with a
+    /// write that a side has amended, or with one of the newest writes.
     fn read_writes(&self, version: SchemaVersion, row: &RowId) -> Result<KeyWrites> {
         let WriteReader { history, branch, reader } = self.writes;
         let first_position = self.sides.get_first_position(self.merge.incoming_side.to_opposite());
@@ -216,10 +216,16 @@ impl AgreementSearch<'_> {
                 break;
             };
             let amended = list_amended_writes(reader, other, table, &row.key, first_position)?;
-            position = amended.iter().map(|it| it.target.position).fold(position, u64::min);
-            newest = other;
+            let prefixes = amended.iter().map(|it| it.target.ancestors.get_prefix());
+            (newest, position) = (other, prefixes.fold(position, u64::min));
         }
-        KeyWrites::read(self.writes, row, version..=newest, newest, position)
+        let read_from = |first| KeyWrites::read(self.writes, row, version..=newest, newest, first);
+        let writes = read_from(position)?;
+        // A retraction can expose a write that both sides have, and that the other heads did not see.
+        match writes.find_heads(|_| true).iter().map(|it| it.1.stamp.ancestors.get_prefix()).min() {
+            Some(prefix) if prefix < position => read_from(prefix),
+            _ => Ok(writes),
+        }
     }
 }
 

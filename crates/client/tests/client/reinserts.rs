@@ -4,6 +4,7 @@ use anabranch_client::{ConflictKind, ErrorCode, ResetMode, Side};
 use itertools::iproduct;
 
 use crate::crashes::checker::map_in_parallel;
+use crate::scenario::run_scenario_with_migrations;
 use crate::support::{Remote, TestClone, assert_converged, assert_fails};
 
 const MIGRATIONS: [&str; 2] = [
@@ -90,6 +91,28 @@ fn revert_of_an_increment_of_the_deleted_row_leaves_the_reinserted_one() {
     );
     clone.revert("HEAD~2").unwrap();
     assert_eq!(clone.query("SELECT * FROM stock"), "1|open|5");
+}
+
+#[test]
+fn revert_of_an_update_of_the_deleted_row_merges_with_the_reinserted_one() {
+    let endings = [
+        "b revert HEAD\n b sync\n a sync\n remote SELECT * FROM t => 1|new",
+        "a push UPDATE t SET title = 'newer'\n b revert HEAD\n b sync\n b SELECT * FROM t => 1|newer",
+        "a revert HEAD~2\n a sync\n remote SELECT * FROM t => 1|new",
+    ];
+    map_in_parallel(&endings, |ending| {
+        run_scenario_with_migrations(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT)",
+            "INSERT INTO t VALUES (1, 'initial')",
+            &format!(
+                "a push UPDATE t SET title = 'updated'
+                b sync
+                a commit DELETE FROM t
+                a commit INSERT INTO t VALUES (1, 'new')
+                {ending}"
+            ),
+        );
+    });
 }
 
 #[test]

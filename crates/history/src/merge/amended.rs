@@ -27,6 +27,9 @@ pub(crate) struct AmendedWrite {
     pub target: Stamp,
     /// The updated column, or `None` for an insert or a delete.
     pub column: Option<ColumnId>,
+    /// Whether this is an update whose row was later deleted and inserted again, so that no newer write
+    /// builds on it. Only [`super::WriteReader::mark_replaced_updates`] sets it.
+    pub is_replaced: bool,
     /// In position order.
     amendments: Vec<(Stamp, AmendmentKind)>,
 }
@@ -124,7 +127,7 @@ impl AmendmentReader<'_> {
             if let Some(target) = self.reader.find_commit_near(&id, amendments[0].0.position)?
                 && target.id == id
             {
-                writes.push(AmendedWrite { target, column, amendments });
+                writes.push(AmendedWrite { target, column, is_replaced: false, amendments });
             }
         }
         // Earlier amendments of the same writes lie between their targets and `first_position`, or were skipped.

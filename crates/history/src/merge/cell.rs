@@ -176,7 +176,8 @@ impl<'a> CellHeads<'a> {
     /// Returns whether the heads build on another status of the `amended` write to this cell, and
     /// conflict with its current one. Under a rule, they stand against an undone update.
     pub fn has_conflict_with(&self, amended: &AmendedWrite) -> bool {
-        amended.is_stale_in_view(|stamp| self.has_seen(stamp))
+        !amended.is_replaced
+            && amended.is_stale_in_view(|stamp| self.has_seen(stamp))
             && (self.at.column.merge_rule.is_none()
                 || amended.get_status() == WriteStatus::Disputed)
     }
@@ -196,8 +197,10 @@ impl<'a> CellHeads<'a> {
             self.has_seen(stamp)
                 || unseen.iter().flat_map(|it| &it.stamp).any(|it| it.includes(stamp))
         };
-        let is_base_amended = inherited.amended.iter().any(|it| it.is_stale_in_view(has_seen));
-        if is_base_amended && self.at.column.merge_rule.is_none() {
+        let mut stale =
+            inherited.amended.iter().filter(|it| it.is_stale_in_view(has_seen)).peekable();
+        let is_base_amended = stale.peek().is_some();
+        if self.at.column.merge_rule.is_none() && stale.any(|it| !it.is_replaced) {
             return None;
         }
         if let Some(base) = base

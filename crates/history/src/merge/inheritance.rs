@@ -59,7 +59,7 @@ impl RowMerger<'_> {
             let schema = self.history.get_schema(self.branch, version)?;
             let table = get_table(&schema, row.table)?;
             let index = get_column_index(table, column)?;
-            let (mut writes, amended) =
+            let (mut writes, mut amended) =
                 self.get_writes().list_live(version, table, &row.key, first_position, |_| true)?;
             writes.retain(|write| !write.is_provisional());
             let at = ColumnReference { column: &table.columns[index], index };
@@ -70,8 +70,10 @@ impl RowMerger<'_> {
             let (written, unseen) =
                 CellHeads::find(&writes, at).list_candidates(inherited.candidates);
             result.candidates.extend(written.into_iter().chain(unseen));
-            result.amended.extend(amended.into_iter().filter(|write| write.is_writing(column)));
-            result.amended.extend(inherited.amended);
+            amended.retain(|write| write.is_writing(column));
+            amended.extend(inherited.amended);
+            self.get_writes().mark_replaced_updates(version, table, &row.key, &mut amended)?;
+            result.amended.extend(amended);
         }
         Ok(result)
     }

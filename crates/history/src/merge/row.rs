@@ -188,6 +188,10 @@ impl RowMerger<'_> {
         let Some(mut row) = start_row.or_else(inserted_row) else {
             return report_conflict(ConflictKind::Existence, vec![row_id], EXISTENCE_REASON);
         };
+        let mark_replaced_updates = |amended: &mut [AmendedWrite]| {
+            self.get_writes().mark_replaced_updates(self.version, table, key, amended)
+        };
+        mark_replaced_updates(&mut amended)?;
         let mut conflicting_columns = Vec::new();
         for (index, column) in table.columns.iter().enumerate() {
             if table.is_key_column(index) || !evaluated.iter().any(|w| w.is_writing(column.id)) {
@@ -218,10 +222,11 @@ impl RowMerger<'_> {
                     // The cells of a provisional row are no values that a migration computed.
                     let is_base_final =
                         older.provisional_inserts.iter().all(|it| heads.has_seen(it));
-                    let inherited = match base_cell {
+                    let mut inherited = match base_cell {
                         Some(_) => self.list_inherited(&row_id, column.id, prefix)?,
                         None => older.into_inherited(column.id),
                     };
+                    mark_replaced_updates(&mut inherited.amended)?;
                     let is_untouched = !is_partial
                         && inherited.is_empty()
                         && !writes.iter().any(|it| {

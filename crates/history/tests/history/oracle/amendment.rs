@@ -20,6 +20,8 @@ pub struct Amendment {
 pub struct AmendedWrite {
     pub target: usize,
     pub column: Option<ColumnNumber>,
+    /// Whether this is an update of a row that a statement has since inserted again.
+    pub is_replaced: bool,
     /// Each amending commit with its decision.
     pub amendments: Vec<(usize, AmendmentKind)>,
 }

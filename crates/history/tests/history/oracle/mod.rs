@@ -22,7 +22,9 @@ use anabranch_history::{CommitId, ConflictKind};
 use self::amendment::{AmendedWrite, Amendment};
 use self::existence::merge_existence;
 use self::migration::{Migrated, run_migration};
-use self::row::{AmendedRow, CellHeads, ObservedWrite, find_heads, merge_cells};
+use self::row::{
+    AmendedRow, CellHeads, ObservedWrite, find_heads, mark_replaced_updates, merge_cells,
+};
 use self::schema::{Cells, ColumnNumber, RowName, Rows, Schema, TableNumber, find_violations};
 use self::step::Step;
 
@@ -206,8 +208,15 @@ impl Oracle {
             (previous.version + 1, inherit_cells(&previous.cell_heads, &base));
         let (rows, cell_heads) = (base.rows.clone(), inherited.clone());
         let mut state = State { version, rows, base, inherited, cell_heads, ..State::default() };
-        let inherited_amended = inherit_cells(&previous.amended_cells, &state.base);
-        let amended_rows = self.collect_amended_writes(commits, version);
+        let mut inherited_amended = inherit_cells(&previous.amended_cells, &state.base);
+        let mut amended_rows = self.collect_amended_writes(commits, version);
+        let written_rows = self.collect_writes(commits, version);
+        for (name, writes) in &written_rows {
+            let cells = inherited_amended.get_mut(name).into_iter().flat_map(|it| it.values_mut());
+            for amended in cells.chain(amended_rows.get_mut(name)) {
+                mark_replaced_updates(amended, writes);
+            }
+        }
         state.amended_cells = inherited_amended.clone();
         for (name, amended) in &amended_rows {
             for column in state.base.schema[&name.0].list_value_columns() {
@@ -217,8 +226,9 @@ impl Oracle {
                 cells.entry(column).or_default().extend(writes.cloned());
             }
         }
-        for (name, writes) in self.collect_writes(commits, version) {
-            let (mut older, older_amended) = self.collect_older_writes(commits, version, &name);
+        for (name, writes) in written_rows {
+            let (mut older, mut older_amended) = self.collect_older_writes(commits, version, &name);
+            mark_replaced_updates(&mut older_amended, &writes);
             let provisional =
                 older.iter_mut().flat_map(|it| it.extract_if(.., |it| it.write.is_provisional));
             let inserts = provisional.filter(|it| it.write.kind == WriteKind::Restore);
@@ -324,7 +334,12 @@ impl Oracle {
         }
         let mut rows: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for ((row, target, column), amendments) in decisions {
-            rows.entry(row).or_default().push(AmendedWrite { target, column, amendments });
+            rows.entry(row).or_default().push(AmendedWrite {
+                target,
+                column,
+                is_replaced: false,
+                amendments,
+            });
         }
         rows
     }

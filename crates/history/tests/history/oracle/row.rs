@@ -62,6 +62,17 @@ pub fn find_heads<'a, 'b: 'a>(
     writes.clone().filter(|write| !writes.clone().any(|other| other.descends_from(write))).collect()
 }
 
+/// Marks the updates among `amended` that an ordinary insert among `writes` descends from.
+pub fn mark_replaced_updates(amended: &mut [AmendedWrite], writes: &[ObservedWrite]) {
+    for update in amended.iter_mut().filter(|it| it.column.is_some()) {
+        update.is_replaced |= writes.iter().any(|it| {
+            it.write.kind == WriteKind::Insert
+                && !it.write.is_key_update
+                && it.commit.ancestors.contains(&update.target)
+        });
+    }
+}
+
 /// Returns the non-key cells that merge and the columns that conflict, and updates `cell_heads`.
 pub fn merge_cells(
     amended: &AmendedRow,
@@ -86,7 +97,7 @@ pub fn merge_cells(
         let (commits, rule) = (amended.commits, table.columns[&column].rule);
         let seen: CommitSet =
             find_heads(writes.iter()).iter().flat_map(|w| w.commit.list_seen()).collect();
-        let is_stale = |write: &&AmendedWrite| write.is_stale(commits, &seen);
+        let is_stale = |write: &&AmendedWrite| !write.is_replaced && write.is_stale(commits, &seen);
         let unseen = heads.iter().flat_map(|it| it.commit).flat_map(|it| commits[it].list_seen());
         let view = unseen.chain(seen.iter().copied()).collect();
         let replaced =
@@ -104,7 +115,7 @@ pub fn merge_cells(
         *heads = find_cell_heads(column, None, heads, &Vec::from_iter(inheritable), false);
         // Under a rule, a write stands against the undoing of an earlier one.
         let has_undo_conflict = match rule {
-            None => own.filter(is_stale).chain(older).count() > 0,
+            None => own.filter(is_stale).chain(older).any(|write| !write.is_replaced),
             Some(_) => own.filter(is_stale).any(|write| write.is_disputed(commits, None)),
         };
         let find_greatest = || {

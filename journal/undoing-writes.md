@@ -130,6 +130,11 @@ insert at a newer version therefore added its counter to that of the moved row.
 - *A refusal is open until its own rows are resolved.* Retracting one delete can settle the conflicts of several rows.
   The others stayed listed, and `theirs` on them retracted an unrelated increment.
 - *Retracting a write undoes it.* After `ours` on its cell, the resolution held a copy, which `theirs` now removes too.
+- *SQL resolves a conflict if it gives one result from both sides' rows.* Any statement does if the sides look equal, as
+  two increments do, or a deleted row and a moved one. Such a conflict now needs an assignment to its cell or row.
+  A write to the new key of a moved row also kept the row under its old key, which is now refused.
+- *Every later write to a cell builds on an update of it.* A reinsert does not. It conflicted with a revert of that update,
+  and `theirs` then retracted the whole new row.
 
 ## Open
 

@@ -1,11 +1,12 @@
 //! Resolves conflicts with the rows that SQL statements write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Conflict, ConflictKind};
-use anabranch_sql::{Engine, ResultSet, StatementKind, Transaction, parse_statements};
-use anabranch_table::{MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
+use anabranch_sql::{Engine, ReadSet, ResultSet, StatementKind, Transaction, parse_statements};
+use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableId, TableSchema};
+use itertools::Itertools;
 
 use super::Merging;
 use super::stop::Stop;
@@ -30,13 +31,38 @@ fn list_differing_columns(left: &Row, right: &Row) -> Vec<usize> {
     (0..left.len()).filter(|&index| left[index] != right[index]).collect()
 }
 
+/// Returns whether the statements assigned a cell of `row` the value that it had. Unless `columns`
+/// is empty, the cell must be in one of them.
+fn has_unchanged_assignment(read_set: &ReadSet, row: &RowId, columns: &[ColumnId]) -> bool {
+    read_set.tables.get(&row.table).into_iter().flat_map(|reads| &reads.scans).any(|scan| {
+        scan.is_assignment
+            && scan.may_cover_key(&row.key)
+            && (columns.is_empty() || columns.iter().any(|column| scan.columns.contains(column)))
+    })
+}
+
+/// Returns the tables that have one of `changed_rows` for each of their untraced moves. The new keys
+/// are unknown, so those changes count as the repeated writes.
+fn list_rewritten_tables<'a>(
+    conflicts: &[Conflict],
+    changed_rows: impl Iterator<Item = &'a RowId>,
+) -> Vec<TableId> {
+    let change_counts = changed_rows.counts_by(|row| row.table);
+    let moves = conflicts.iter().filter(|conflict| conflict.kind == ConflictKind::UntracedMove);
+    let mut move_counts = moves.counts_by(|conflict| conflict.rows[0].table);
+    move_counts.retain(|table, count| change_counts.get(table).is_some_and(|it| *it >= *count));
+    move_counts.into_keys().collect()
+}
+
 impl Merging<'_> {
     /// Records the writes of `sql` and returns the number of conflicts that they concern.
     pub(super) fn apply_sql(&mut self, stop: &Stop, sql: &str) -> Result<usize> {
         let (history, version) = (self.update.get_history(), stop.conflicts[0].version);
         let nodes = history.get_nodes();
         let merged = history.get_head_at(&stop.conflicted, version)?;
-        let Transaction { snapshot: edited, reads, .. } = self.run_statements(&merged, sql)?;
+        let Transaction { snapshot: edited, reads, read_set, .. } =
+            self.run_statements(&merged, sql)?;
+        let read_set = read_set.unwrap_or_default();
         let mut changes: BTreeMap<RowId, RowChange> = BTreeMap::new();
         for table in merged.schema.tables.values().filter(|table| !table.is_local) {
             for change in merged.diff_table(nodes, table, &edited) {
@@ -46,8 +72,8 @@ impl Merging<'_> {
         }
         // A statement can choose the very value that the merged row shows. It then changes nothing,
         // but gives the same result when it starts from the other side's row.
-        let edited_other = self.run_statements(&self.build_other_side(stop, &merged)?, sql);
-        let edited_other = edited_other.ok().map(|transaction| transaction.snapshot);
+        let other = self.build_other_side(stop, &merged)?;
+        let edited_other = self.run_statements(&other, sql).ok().map(|it| it.snapshot);
         let mut columns: BTreeMap<RowId, Option<Vec<usize>>> = BTreeMap::new();
         for (row, RowChange { before, after, .. }) in &changes {
             columns.insert(
@@ -56,6 +82,11 @@ impl Merging<'_> {
             );
         }
         let (mut resolved_count, mut rejected_deletes) = (0, BTreeMap::new());
+        let subjects = BTreeSet::from_iter(stop.conflicts.iter().filter_map(|it| it.rows.first()));
+        let rewritten_tables = list_rewritten_tables(
+            &stop.conflicts,
+            changes.keys().filter(|it| !subjects.contains(it)),
+        );
         for conflict in &stop.conflicts {
             let is_changed = conflict.rows.iter().any(|row| changes.contains_key(row));
             let is_write_conflict = conflict.kind.is_write_conflict();
@@ -71,13 +102,34 @@ impl Merging<'_> {
                     .map(|found| conflicting.iter().map(|&index| found[index].clone()).collect()))
             };
             let result = read_cells(&edited)?;
-            let is_decided = match conflict.kind {
-                ConflictKind::Cell => result != read_cells(&merged)?,
-                _ => is_changed,
+            let (merged_cells, other_cells) = (read_cells(&merged)?, read_cells(&other)?);
+            let column_ids = Vec::from_iter(conflicting.iter().map(|&it| table.columns[it].id));
+            let is_assigned = |row| has_unchanged_assignment(&read_set, row, &column_ids);
+            let is_written = match conflict.kind {
+                // The sides can have equal values, as after two increments.
+                ConflictKind::Cell => {
+                    result != merged_cells || (result == other_cells && is_assigned(row))
+                }
+                ConflictKind::UntracedMove
+                    if result == other_cells && rewritten_tables.contains(&row.table) =>
+                {
+                    true
+                }
+                // A write to a moved row that has a conflict of its own resolves only that one.
+                _ => (conflict.rows.iter())
+                    .filter(|&it| it == row || !subjects.contains(it))
+                    .any(|it| changes.contains_key(it) || is_assigned(it)),
             };
-            if is_decided
-                || edited_other.as_ref().map(read_cells).transpose()?.as_ref() == Some(&result)
+            if is_written
+                || (result != other_cells
+                    && edited_other.as_ref().map(read_cells).transpose()?.as_ref() == Some(&result))
             {
+                if conflict.kind == ConflictKind::Moved
+                    && merged_cells.is_some()
+                    && result.is_some()
+                {
+                    self.require_single_key(stop, conflict, &edited)?;
+                }
                 resolved_count += 1;
                 let written = columns.entry(row.clone()).or_insert(Some(Vec::new()));
                 let keeps_row = conflict.kind == ConflictKind::Existence
@@ -116,6 +168,27 @@ impl Merging<'_> {
             writes.record_reads(version, row, &read.filter | &read.assignment);
         }
         Ok(resolved_count)
+    }
+
+    /// Fails if `edited`, which has the row of the `moved` conflict under its former key, also has it
+    /// under a new one.
+    fn require_single_key(&self, stop: &Stop, moved: &Conflict, edited: &Snapshot) -> Result<()> {
+        let (history, former) = (self.update.get_history(), &moved.rows[0]);
+        // Another row can have taken the former key.
+        if history.get_base_row(&stop.conflicted, moved.version, former)?.is_some() {
+            return Ok(());
+        }
+        for row in moved.rows[1..].iter().filter(|row| row.table == former.table) {
+            if edited.get_row(history.get_nodes(), row.table, &row.key)?.is_some() {
+                let message = format!(
+                    "the statements keep a row under its old and its new key: {}",
+                    moved.message
+                );
+                let hint = "add a DELETE of one of the two keys that `anabranch conflicts` lists";
+                return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
+            }
+        }
+        Ok(())
     }
 
     /// Returns `merged` with each row of a write conflict as the side has it that `merged` does not show.

@@ -21,6 +21,7 @@ mod reinserts;
 mod resolutions;
 mod retirement;
 mod scenario;
+mod sql_resolutions;
 mod storage;
 mod support;
 mod sync;

@@ -6,7 +6,8 @@ use anabranch_base::compute_hash;
 use anabranch_migrate::Lineage;
 use anabranch_sql::ReadColumns;
 use anabranch_table::{
-    ColumnId, Key, Row, RowChange, RowId, SchemaVersion, TableId, TableSchema, Value, diff_rows,
+    ColumnId, Key, MergeRule, Row, RowChange, RowId, Schema, SchemaVersion, TableId, TableSchema,
+    Value, diff_rows,
 };
 use anabranch_tree::{Edit, NodeStore, Tree};
 use bytes::Bytes;
@@ -40,6 +41,26 @@ impl Changeset {
             (table, TableWrites::Rows(writes.map(|(_, write)| write.clone()).collect()))
         });
         Self { version, tables: tables.collect() }
+    }
+
+    /// Removes the listed updates of `MERGE SUM` cells, which would count each time that they are
+    /// repeated. `schema` is that of this version.
+    pub fn remove_increments(&mut self, schema: &Schema) {
+        self.tables.retain_mut(|(table, writes)| {
+            let (Some(table), TableWrites::Rows(writes)) = (schema.get_table(*table), writes)
+            else {
+                return true;
+            };
+            let counters = table.columns.iter().filter(|it| it.merge_rule == Some(MergeRule::Sum));
+            writes.retain_mut(|write| {
+                let RowDelta::Update(cells) = &mut write.delta else { return true };
+                let is_kept = |column: &ColumnId| counters.clone().all(|it| it.id != *column);
+                cells.retain(|cell| is_kept(&cell.column));
+                write.relative_columns.retain(is_kept);
+                !cells.is_empty()
+            });
+            !writes.is_empty()
+        });
     }
 }
 

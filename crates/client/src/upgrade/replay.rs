@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use anabranch_history::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
-    Conflict, History, RowDelta, TableWrites,
+    Conflict, History, TableWrites,
 };
-use anabranch_table::{MergeRule, RowId, SchemaVersion};
+use anabranch_table::{RowId, SchemaVersion};
 
 use crate::Result;
 use crate::revisions::CommitRewriter;
@@ -260,7 +260,7 @@ impl<'a> Replay<'a> {
         // The original can be merged without its retraction. Equal values count once, unlike increments.
         if group.is_shared {
             for changeset in &mut changesets {
-                *changeset = self.remove_increments(branch, changeset)?;
+                changeset.remove_increments(&*self.history.get_schema(branch, changeset.version)?);
             }
             changesets.retain(|changeset| !changeset.tables.is_empty());
         }
@@ -275,28 +275,6 @@ impl<'a> Replay<'a> {
         self.rewriter.remove_commit(commit.id(), vec![copy.to_parent()]);
         self.commits.push(copy);
         Ok(())
-    }
-
-    /// Returns `changeset`, which has no bulk write, without its updates of `MERGE SUM` cells.
-    fn remove_increments(&self, branch: &Branch, changeset: &Changeset) -> Result<Changeset> {
-        let (schema, mut rows) =
-            (self.history.get_schema(branch, changeset.version)?, BTreeMap::new());
-        for (row, write) in changeset.list_row_writes() {
-            let mut write = write.clone();
-            if let (RowDelta::Update(cells), Some(table)) =
-                (&mut write.delta, schema.get_table(row.table))
-            {
-                let counters =
-                    table.columns.iter().filter(|it| it.merge_rule == Some(MergeRule::Sum));
-                cells.retain(|cell| counters.clone().all(|counter| counter.id != cell.column));
-                if cells.is_empty() {
-                    continue;
-                }
-                write.relative_columns.retain(|id| cells.iter().any(|cell| cell.column == *id));
-            }
-            rows.insert(row, write);
-        }
-        Ok(Changeset::from_rows(changeset.version, &rows))
     }
 
     /// Leaves out a whole separating commit. Its retractions alone would remove the moved rows.

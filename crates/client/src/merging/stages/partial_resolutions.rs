@@ -8,9 +8,8 @@ use std::collections::{HashMap, HashSet};
 
 use anabranch_history::{
     Amendment, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, History, Parent,
-    RowDelta, TableWrites,
+    TableWrites,
 };
-use anabranch_table::{MergeRule, Schema};
 
 use crate::Result;
 use crate::sync::{count_batch_commits, find_tips};
@@ -54,8 +53,9 @@ pub(super) fn insert_partial_resolutions(
             ..CommitContent::default()
         };
         for changeset in &mut part.changesets {
-            remove_increments(&*history.get_schema(head, changeset.version)?, changeset);
+            changeset.remove_increments(&*history.get_schema(head, changeset.version)?);
         }
+        part.changesets.retain(|changeset| !changeset.tables.is_empty());
         let written = part.list_affected_changesets().map(|changeset| changeset.version);
         let accepted = part.accepted_consequences.iter().map(|(version, _)| *version);
         let Some(version) = written.chain(accepted).max() else { continue };
@@ -132,19 +132,4 @@ fn select_writes(changesets: &[Changeset], batch: &[Commit]) -> Vec<Changeset> {
         Some(selected).filter(|selected| !selected.tables.is_empty())
     };
     changesets.iter().filter_map(select).collect()
-}
-
-/// Removes the updates of `MERGE SUM` cells, which would count each time that they are repeated.
-fn remove_increments(schema: &Schema, changeset: &mut Changeset) {
-    for (table, writes) in &mut changeset.tables {
-        let (Some(table), TableWrites::Rows(writes)) = (schema.get_table(*table), writes) else {
-            continue;
-        };
-        let counters = table.columns.iter().filter(|it| it.merge_rule == Some(MergeRule::Sum));
-        writes.retain_mut(|write| {
-            let RowDelta::Update(cells) = &mut write.delta else { return true };
-            cells.retain(|cell| counters.clone().all(|counter| counter.id != cell.column));
-            !cells.is_empty()
-        });
-    }
 }

@@ -24,6 +24,17 @@ A graft is used only after a local branch keeps the real commit, and the command
 first version skipped this step for `merge`, since the source branch has the commit. That merge reported success, and
 deleting the source would have lost the rows.
 
+That branch also has the deliverable commits. `migrate abort` never copies a commit that another branch has, so it
+skipped those of an unpublished version, and following the hints did not deliver them.
+
+| Option | Outcome |
+|---|---|
+| End the branch at the last undeliverable commit | Not built. A revert of an old commit is undeliverable and can come last |
+| Ignore that branch in an abort | Rejected. Merging it later would apply each replayed commit twice |
+| Replay the commits, and retract the originals on that branch | Chosen. `aborted-migration-N` does the same |
+
+If the branch has further writes, they may depend on the originals, so the abort skips those as before.
+
 ## Rows that moved
 
 The model test renamed a row at version 1, deleted it under its new content key, and then lost the rename to a forced

@@ -9,6 +9,9 @@ use crate::storage::{BranchState, Update, Upstream, Workspace};
 use crate::sync::list_pending_commits;
 use crate::{Error, Repository, Result};
 
+/// The message of the commit in which a new branch keeps a copy of the uncommitted changes.
+pub(crate) const KEPT_CHANGES_MESSAGE: &str = "Keep uncommitted changes";
+
 /// One local branch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BranchInfo {
@@ -135,7 +138,7 @@ impl Repository {
         prefix: &str,
     ) -> Result<String> {
         let mut kept = workspace.clone();
-        self.commit_workspace(&mut kept, "Keep uncommitted changes")?;
+        self.commit_workspace(&mut kept, KEPT_CHANGES_MESSAGE)?;
         kept.store_objects()?;
         workspace.add_branch(prefix, kept.state.branch)
     }

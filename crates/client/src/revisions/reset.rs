@@ -194,7 +194,7 @@ fn restore_published_entries(
 /// Makes the `removed` commits and the uncommitted changes of `old` those of the clean `update`.
 fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Result<()> {
     let originals = [removed, old.get_working_set().get_carried_commits()].concat();
-    let shared_ids = list_shared_commits(old, &originals)?;
+    let shared_ids = list_shared_commits(old, &originals, &[])?;
     let (mut rewriter, mut commits) = (CommitRewriter::default(), Vec::new());
     let has_user_writes =
         |commit: &Commit| commit.is_visible() || commit.kind == CommitKind::Carried;

@@ -131,9 +131,11 @@ pub(crate) fn record_sent_commits(workspace: &mut Workspace, commits: &[Commit])
 }
 
 /// Returns the IDs of those of the current branch's `commits` that a remote or another branch has.
+/// The local branches named in `ignored_branches` do not count.
 pub(crate) fn list_shared_commits(
     workspace: &Workspace,
     commits: &[Commit],
+    ignored_branches: &[String],
 ) -> Result<HashSet<CommitId>> {
     let (nodes, mut evidence) = (workspace.stores.get_nodes(), PushEvidence::default());
     evidence.add_branch(nodes, workspace.get_clean_branch(), &workspace.state.branch)?;
@@ -146,8 +148,9 @@ pub(crate) fn list_shared_commits(
     });
     let Some(parent_index) = indexes.min() else { return Ok(shared) };
     // A local merge puts any number of entries into one, so a commit can lie below `parent_index`.
-    let saved = workspace.read_saved_branches()?.0.into_values();
-    let saved = saved.map(|state| (state.head, parent_index.min(state.published.index)));
+    let saved = workspace.read_saved_branches()?.0.into_iter();
+    let saved = saved.filter(|(name, _)| !ignored_branches.contains(name));
+    let saved = saved.map(|(_, state)| (state.head, parent_index.min(state.published.index)));
     let fetched = list_upstream_mirrors(workspace)?.into_iter().map(|hash| (hash, parent_index));
     for (hash, index) in saved.chain(fetched) {
         let branch: Branch = nodes.get_object(&hash)?;

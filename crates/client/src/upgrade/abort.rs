@@ -1,5 +1,7 @@
 //! Undoes a migration that is unfinished or that the remote does not have.
 
+use std::collections::HashSet;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{
     Amendment, Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, ConflictKind,
@@ -10,10 +12,12 @@ use anabranch_table::SchemaVersion;
 
 use super::local_tables::restore_local_tables;
 use super::replay::{CommitGroup, Replay, skip_conflicting_groups};
+use super::undeliverable::list_keeping_branches;
 use super::{RunCache, find_upgrades};
 use crate::merging::widen_branch;
 use crate::revisions::{
-    list_shared_commits, record_pushed_commits, record_reads, set_uncommitted_changes,
+    KEPT_CHANGES_MESSAGE, list_shared_commits, record_pushed_commits, record_reads,
+    set_uncommitted_changes,
 };
 use crate::storage::{Update, Workspace};
 use crate::sync::{MissingHistory, find_tips, list_pending_commits};
@@ -50,9 +54,10 @@ impl Repository {
         }
         self.require_unpublished(&update)?;
         update.settle_commits()?;
-        let mut missing = MissingHistory::default();
+        let (keeping_branches, mut missing) =
+            (list_keeping_branches(&update)?, MissingHistory::default());
         let (workspace, report) = loop {
-            match undo_version(self, &update) {
+            match undo_version(self, &update, &keeping_branches) {
                 Ok(result) => break result,
                 Err(error) => missing.add(error)?,
             }
@@ -85,15 +90,21 @@ impl Repository {
     }
 }
 
-/// Returns `old` at the previous version, with copies of the commits that fit it.
-fn undo_version(repository: &Repository, old: &Workspace) -> Result<(Workspace, AbortReport)> {
+/// Returns `old` at the previous version, with copies of the commits that fit it. A commit is
+/// copied even if one of `keeping_branches` has it, and that branch then retracts the original.
+fn undo_version(
+    repository: &Repository,
+    old: &Workspace,
+    keeping_branches: &[String],
+) -> Result<(Workspace, AbortReport)> {
     let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
     let index = find_last_older_index(old)?;
     let (start, commits) = (history.rewind(head, index)?, list_commits_after(old, index)?);
     let header = repository.describe_commit(head, CommitKind::Carried, "");
     let mut uncommitted = old.get_working_set().get_carried_commits().to_vec();
     uncommitted.extend(old.record_commit(header.clone())?);
-    let shared_ids = list_shared_commits(old, &[&commits[..], &uncommitted].concat())?;
+    let originals = [&commits[..], &uncommitted].concat();
+    let shared_ids = list_shared_commits(old, &originals, keeping_branches)?;
     let groups = commits.split_inclusive(|commit| commit.kind != CommitKind::Carried);
     let mut groups: Vec<_> = groups.map(|it| CommitGroup::new(it, &shared_ids, version)).collect();
 
@@ -106,6 +117,7 @@ fn undo_version(repository: &Repository, old: &Workspace) -> Result<(Workspace, 
         }
     };
     let mut changes = CommitGroup::new(&uncommitted, &shared_ids, version);
+    let committed_retraction_count = replay.retractions.len();
     replay.commits.clear();
     replay.add_group(old.get_clean_branch(), &mut changes)?;
     let has_skipped_changes = changes.is_skipped
@@ -129,6 +141,7 @@ fn undo_version(repository: &Repository, old: &Workspace) -> Result<(Workspace, 
     }
     if has_skipped_changes {
         keep_uncommitted_changes(repository, &mut kept, old)?;
+        replay.retractions.truncate(committed_retraction_count);
     }
     let has_local_rows = restore_local_tables(&mut new, &*history.get_plan(head, version)?)?;
     if has_local_rows
@@ -138,6 +151,11 @@ fn undo_version(repository: &Repository, old: &Workspace) -> Result<(Workspace, 
         let prefix = format!("aborted-migration-{version}");
         report.kept_branch = Some(repository.keep_on_new_branch(&mut kept, &prefix)?);
         new.state.saved_branches = kept.state.saved_branches;
+    }
+    for name in keeping_branches {
+        if !retract_on_branch(repository, &mut new, name, &originals, &replay.retractions)? {
+            return undo_version(repository, old, &[]);
+        }
     }
     record_pushed_commits(&mut new, old.get_clean_branch(), &old.state.branch)?;
     Ok((new, report))
@@ -309,6 +327,38 @@ fn retract_replayed_commits(
     };
     let mut kept = replace_head(new, merged.branch)?;
     kept.add_pins(pins).map(|()| Some(kept))
+}
+
+/// Commits those of `retractions` whose target the saved branch `name` has to that branch. Returns
+/// false if it has writes that are not among `originals`, which may depend on the retracted ones.
+fn retract_on_branch(
+    repository: &Repository,
+    workspace: &mut Workspace,
+    name: &str,
+    originals: &[Commit],
+    retractions: &[Amendment],
+) -> Result<bool> {
+    let (mut branches, mut old) = (workspace.read_saved_branches()?, workspace.clone());
+    let state = &branches.0[name];
+    old.edit_working_set().clear();
+    old.set_stored_branch(state.clone(), workspace.stores.get_nodes().get_object(&state.head)?);
+    let commits = list_commits_after(&old, state.published.index)?;
+    let [ids, original_ids]: [HashSet<_>; 2] =
+        [&commits, originals].map(|commits| commits.iter().map(Commit::id).collect());
+    let retractions = retractions.iter().filter(|it| ids.contains(&it.target));
+    let retractions: Vec<_> = retractions.cloned().collect();
+    let Some(first) = retractions.first() else { return Ok(true) };
+    let later = commits.iter().skip_while(|commit| commit.id() != first.target);
+    let mut others = later.filter(|commit| !original_ids.contains(&commit.id()));
+    if others.any(|it| !it.changesets.is_empty() && it.message != KEPT_CHANGES_MESSAGE) {
+        return Ok(false);
+    }
+    let Some(mut new) = retract_replayed_commits(repository, &old, &old, &[], &retractions)? else {
+        return Ok(false);
+    };
+    new.store_objects()?;
+    branches.0.insert(name.to_owned(), new.state.branch);
+    workspace.write_saved_branches(&branches).map(|()| true)
 }
 
 /// Gives the clean workspace `kept` the uncommitted changes of `old`.

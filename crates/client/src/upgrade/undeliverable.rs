@@ -169,6 +169,12 @@ pub(crate) fn list_deliverable_commits(
     Ok(history.list_missing_commits(target, timeline, &commits)?)
 }
 
+/// Returns the names of the saved branches that keep undeliverable commits.
+pub(super) fn list_keeping_branches(workspace: &Workspace) -> Result<Vec<String>> {
+    let names = workspace.read_saved_branches()?.0.into_keys();
+    Ok(names.filter(|name| is_keeping_branch(name)).collect())
+}
+
 fn is_keeping_branch(name: &str) -> bool {
     name.starts_with(RETIRED_PREFIX) || name.starts_with(IRREPRODUCIBLE_PREFIX)
 }

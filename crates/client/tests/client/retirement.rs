@@ -394,7 +394,55 @@ fn ours_follows_a_split_row_that_a_retired_version_moved() {
 }
 
 #[test]
-fn abort_reports_and_keeps_a_commit_that_follows_an_undeliverable_one() {
+fn abort_delivers_once_a_commit_that_the_branch_of_an_undeliverable_one_has() {
+    for (is_revert, is_dirty, pulls_again) in
+        itertools::iproduct!([false, true], [false, true], [false, true])
+    {
+        let remote = Remote::start(
+            &[
+                "CREATE TABLE notes (id TEXT PRIMARY KEY);
+                 CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT, state TEXT, visits INTEGER NOT NULL DEFAULT 0 MERGE SUM)",
+                MIGRATIONS[1],
+                MIGRATIONS[2],
+            ],
+            "INSERT INTO users VALUES ('1', 'ada', 'open', 0)",
+        );
+        let late = remote.create_clone("late");
+        let admin = remote.open_clone("founder", remote.get_options());
+        let old_commit = late.commit_sql("INSERT INTO notes VALUES ('old')");
+        if is_revert {
+            late.sync();
+        }
+        publish_version(&admin, 2);
+        late.migrate_to(3);
+        let commit = late.commit_sql("UPDATE users SET state = 'waiting', visits = visits + 1");
+        if is_revert {
+            late.revert(&old_commit.to_string()).unwrap();
+        }
+        if is_dirty {
+            late.run_sql("UPDATE users SET state = 'closed'");
+        }
+        assert!(try_retire(&remote, true));
+        assert_fails(late.try_pull(), ErrorCode::SchemaVersion);
+        if pulls_again {
+            late.try_pull().unwrap();
+        }
+        assert!(late.abort_migration().unwrap().replayed_commits.contains(&commit));
+        late.commit("Close").unwrap();
+        let expected = if is_dirty { "closed|1" } else { "waiting|1" };
+        assert_converged(&remote, &[&late, &admin]);
+        assert_eq!(admin.query("SELECT state, visits FROM users"), expected);
+        let kept_notes = if is_revert { "" } else { "old" };
+        assert_eq!(late.query_at("retired-version-1", SELECT_NOTES), kept_notes);
+
+        late.migrate_to(3);
+        late.merge("retired-version-1", ConflictPolicy::Stop).unwrap();
+        assert_eq!(late.query("SELECT state, visits FROM users"), expected);
+    }
+}
+
+#[test]
+fn abort_keeps_a_commit_that_a_user_built_on_in_the_branch_of_an_undeliverable_one() {
     let (remote, admin) = start_remote();
     let late = remote.create_clone("late");
     commit_note(&late, "old");
@@ -403,6 +451,9 @@ fn abort_reports_and_keeps_a_commit_that_follows_an_undeliverable_one() {
     late.migrate_to(3);
     let commit = late.commit_sql("INSERT INTO notes (id) VALUES ('new')");
     assert_fails(late.try_pull(), ErrorCode::SchemaVersion);
+    late.switch_branch("retired-version-1").unwrap();
+    late.commit_sql("UPDATE notes SET title = 'edited'");
+    late.switch_branch(DEFAULT_BRANCH).unwrap();
     let report = late.abort_migration().unwrap();
     assert_eq!(report.skipped_commits, [commit]);
     assert_converged(&remote, &[&late, &admin]);

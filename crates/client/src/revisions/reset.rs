@@ -203,10 +203,13 @@ fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Res
         originals.iter().rposition(|it| has_user_writes(it) && shared_ids.contains(&it.id()));
     for (index, commit) in originals.into_iter().enumerate() {
         let content = rewriter.relink_commit(&commit);
-        if shared_ids.contains(&commit.id()) && Some(index) <= last_shared_index {
+        // Where this branch has a graft, another one has the commit that it substitutes for.
+        let is_shared = shared_ids.contains(&commit.id())
+            || matches!(commit.kind, CommitKind::Graft { .. }) && content.parents == commit.parents;
+        if is_shared && Some(index) <= last_shared_index {
             commits.push(commit);
         } else if !has_user_writes(&commit) {
-            rewriter.remove_commit(commit.id(), content.parents);
+            rewriter.remove_commit(&commit, content.parents);
         } else {
             let content =
                 CommitContent { kind: CommitKind::Carried, message: String::new(), ..content };

@@ -77,9 +77,13 @@ impl CommitRewriter {
     }
 
     /// Drops the writes of the commit or entry `original`. Its descendants take `parents` instead.
-    pub fn remove_commit(&mut self, original: CommitId, parents: Vec<Parent>) {
-        self.parents.insert(original, parents);
-        self.targets.insert(original, None);
+    pub fn remove_commit(&mut self, original: &Commit, parents: Vec<Parent>) {
+        // The descendants of a graft name the commit that it substitutes for.
+        if let CommitKind::Graft { missing } = original.kind {
+            self.parents.insert(missing, parents.clone());
+        }
+        self.parents.insert(original.id(), parents);
+        self.targets.insert(original.id(), None);
     }
 }
 

@@ -229,7 +229,7 @@ impl<'a> Replay<'a> {
                 self.commits.push(Commit::new(content));
                 return Ok(());
             } else if is_header {
-                self.rewriter.remove_commit(commit.id(), parents);
+                self.rewriter.remove_commit(commit, parents);
                 return Ok(());
             }
         }
@@ -267,12 +267,12 @@ impl<'a> Replay<'a> {
         let content = self
             .describe_copy(branch, &CommitContent { changesets, ..CommitContent::clone(commit) })?;
         if !commit.is_visible() || content.list_affected_changesets().next().is_none() {
-            self.rewriter.remove_commit(commit.id(), content.parents);
+            self.rewriter.remove_commit(commit, content.parents);
             return Ok(());
         }
         let copy = Commit::new(content);
         self.retract_originals(commit, &copy.changesets);
-        self.rewriter.remove_commit(commit.id(), vec![copy.to_parent()]);
+        self.rewriter.remove_commit(commit, vec![copy.to_parent()]);
         self.commits.push(copy);
         Ok(())
     }
@@ -280,7 +280,7 @@ impl<'a> Replay<'a> {
     /// Leaves out a whole separating commit. Its retractions alone would remove the moved rows.
     fn omit_separation(&mut self, commit: &Commit) {
         let parents = self.rewriter.relink_commit(commit).parents;
-        self.rewriter.remove_commit(commit.id(), parents);
+        self.rewriter.remove_commit(commit, parents);
         // The kept branch must not have a replayed row and also the copy of its original.
         for changeset in &commit.changesets {
             let mut relinked = [changeset.clone()];

@@ -1,7 +1,8 @@
 //! Retiring a schema version while clones and branches still have work.
 
 use anabranch_client::{
-    ConflictPolicy, Credentials, ErrorCode, MigrationSource, Options, SchemaVersion, Side,
+    ConflictPolicy, Credentials, ErrorCode, MigrationSource, Options, ResetMode, SchemaVersion,
+    Side,
 };
 use anabranch_protocol::{DEFAULT_BRANCH, Role};
 
@@ -490,5 +491,41 @@ fn merge_takes_the_commits_that_the_remote_accepted_at_a_retired_version() {
         assert_eq!(admin.query(SELECT_NOTES), "own, renamed");
         admin.sync();
         assert_eq!(late.query_at(&format!("origin/{branch}"), SELECT_NOTES), "own, renamed");
+    }
+}
+
+#[test]
+fn reset_removes_commits_that_descend_from_an_undeliverable_one() {
+    for (is_own, is_shared) in [(false, false), (true, false), (true, true)] {
+        let (remote, admin) = start_remote();
+        let late = remote.create_clone("late");
+        let old_commit = late.commit_sql("INSERT INTO notes VALUES ('old')");
+        if is_own {
+            late.sync();
+        }
+        publish_version(&admin, 2);
+        commit_note(&admin, "first");
+        if is_own {
+            admin.revert(&old_commit.to_string()).unwrap();
+        }
+        commit_note(&admin, "second");
+        assert!(try_retire(&remote, true));
+        late.migrate_from_remote();
+        if is_own {
+            assert_fails(admin.try_pull(), ErrorCode::SchemaVersion);
+            admin.try_pull().unwrap();
+            if !is_shared {
+                admin.delete_branch("retired-version-1", true).unwrap();
+            }
+        } else {
+            assert_fails(late.try_sync(), ErrorCode::SchemaVersion);
+            late.sync();
+            admin.merge("origin/main", ConflictPolicy::Stop).unwrap();
+        }
+        admin.reset(if is_own { "HEAD~2" } else { "HEAD~3" }, ResetMode::KeepChanges).unwrap();
+        admin.commit("Both").unwrap();
+        assert_converged(&remote, &[&admin, &late]);
+        let expected = if is_own { "first, old, second" } else { "first, second" };
+        assert_eq!(late.query(SELECT_NOTES), expected);
     }
 }

@@ -67,7 +67,8 @@ changed the other parent's child. That stays undetected only if the two children
 - *A clone cannot gain old work after it has upgraded.* The model test merged a pushed branch and deleted it before the
   next sync. A merge that brings in old commits now calls the remote.
 - *Only unpushed commits can be undeliverable.* `merge origin/main` replaced the remote's own late commits with grafts,
-  and their descendants conflicted. Such a merge now starts from the remote's rows, as a pull does.
+  and their descendants conflicted. Such a merge now starts from the remote's rows, as a pull does. Unlike a pull, it
+  leaves the check of the clone's own late commits to the next sync, so a retirement does not change when they conflict.
 - *The winner of an `existence` conflict can always write its row again.* If an undeliverable commit had moved the row,
   that kept it under both keys. The lineage that names the other key is retired, so that side is now refused if the merged
   base lacks the row and has any row of that table which the side's own base lacks.

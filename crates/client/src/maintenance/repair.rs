@@ -150,7 +150,7 @@ impl Repository {
                 self.rebuild_parent_state(update, commit, &own_commits[..index])?;
             }
         }
-        let source = MergeSource::Remote { mirror: mirror.hash, refusals: Vec::new() };
+        let source = MergeSource::from_mirror(mirror.hash);
         Merging::new(update, source).run(ConflictPolicy::Stop).map(drop)
     }
 

@@ -48,6 +48,10 @@ impl Merging<'_> {
                 resolutions: &self.resolutions,
                 signature: &self.signature,
                 lists_all_conflicts: self.lists_all_conflicts,
+                checks_late_commits: !matches!(
+                    self.source,
+                    MergeSource::Remote { checks_late_commits: false, .. }
+                ),
             };
             let mut result = merger.merge_stages(&self.source);
             if let (Err(error), MergeSource::Branch { state, .. }) = (&mut result, &self.source) {

@@ -63,9 +63,19 @@ pub(crate) enum MergeSource {
         /// Conflicts that the remote reported. The clone cannot find them all by itself: it may not
         /// have a staged migration, for example.
         refusals: Vec<Conflict>,
+        /// Whether the merge reports the rows that migrations drop because of the clone's commits.
+        /// Otherwise the next sync does, as it does after a branch merge.
+        checks_late_commits: bool,
     },
     /// Another branch. Its commits are merged into the current one.
     Branch { name: String, state: Box<BranchState> },
+}
+
+impl MergeSource {
+    /// Returns the source that rebuilds the branch on `mirror` for a command other than a pull.
+    pub fn from_mirror(mirror: ChunkHash) -> Self {
+        Self::Remote { mirror, refusals: Vec::new(), checks_late_commits: false }
+    }
 }
 
 /// One merge in a locked clone.

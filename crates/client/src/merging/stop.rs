@@ -132,7 +132,7 @@ impl Record for StoppedMerge {
         let source = match source {
             Version1Source::Remote(mirror, refusals) => {
                 let refusals = refusals.into_iter().map(convert_conflict).collect();
-                MergeSource::Remote { mirror, refusals }
+                MergeSource::Remote { mirror, refusals, checks_late_commits: true }
             }
             Version1Source::Branch(name, state) => MergeSource::Branch { name, state },
         };

@@ -28,7 +28,7 @@ pub(crate) fn widen_branch(update: &mut Update, missing: MissingHistory) -> Resu
     let mirror =
         open_mirrors(update)?.load_state(state.published, state.published_version, missing)?;
     let stopped_merge = update.state.stopped_merge.clone();
-    let source = MergeSource::Remote { mirror: mirror.hash, refusals: Vec::new() };
+    let source = MergeSource::from_mirror(mirror.hash);
     Merging::new(update, source).run(ConflictPolicy::Stop)?;
     update.state.stopped_merge = stopped_merge;
     Ok(())
@@ -41,7 +41,7 @@ pub(super) fn convert_to_pull(update: &mut Update, source: &BranchState) -> Resu
     let mirror = open_mirrors(update)?.load_state(entry, version, MissingHistory::default())?;
     let pending = update.list_unacknowledged_commits()?.into_iter().map(|it| it.commit);
     keep_undeliverable_commits(update, &mirror.branch, &Vec::from_iter(pending))?;
-    Ok(MergeSource::Remote { mirror: mirror.hash, refusals: Vec::new() })
+    Ok(MergeSource::from_mirror(mirror.hash))
 }
 
 fn open_mirrors(update: &Update) -> Result<Mirrors> {

@@ -71,7 +71,8 @@ impl Exchange<'_> {
             self.update.set_stored_branch(state, mirror.branch.clone());
             self.update.state.stopped_merge = None;
         } else {
-            let source = MergeSource::Remote { mirror: mirror.hash, refusals };
+            let source =
+                MergeSource::Remote { mirror: mirror.hash, refusals, checks_late_commits: true };
             let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;
             let report = Merging::new(self.update, source).run(policy)?;
             self.report.resolved_conflict_count += report.resolved_conflict_count;

@@ -529,3 +529,31 @@ fn reset_removes_commits_that_descend_from_an_undeliverable_one() {
         assert_eq!(late.query(SELECT_NOTES), expected);
     }
 }
+
+#[test]
+fn merge_leaves_the_check_of_own_late_commits_to_the_sync_also_after_a_retirement() {
+    for is_retired in [false, true] {
+        let cleanup = "DELETE FROM notes WHERE id = 'spam'";
+        let remote = Remote::start(
+            &[MIGRATIONS[0], MIGRATIONS[1], cleanup],
+            "INSERT INTO users VALUES ('1', 'ada', 'open')",
+        );
+        let oldest = remote.create_clone("oldest");
+        let admin = remote.open_clone("founder", remote.get_options());
+        commit_note(&oldest, "old");
+        publish_version(&admin, 2);
+        let late = remote.create_clone("late");
+        late.commit_sql("INSERT INTO notes VALUES ('spam'), ('new')");
+        publish_version(&admin, 3);
+        oldest.migrate_from_remote();
+        oldest.sync();
+        assert!(!is_retired || try_retire(&remote, false));
+
+        late.migrate(MigrationSource::Branch("origin/main"), None).unwrap();
+        late.merge("origin/main", ConflictPolicy::Stop).unwrap();
+        assert_fails(late.try_sync(), ErrorCode::Conflict);
+        late.resolve(Side::Theirs, None, &[]).unwrap();
+        assert_converged(&remote, &[&late, &admin]);
+        assert_eq!(admin.query(SELECT_NOTES), "new, old");
+    }
+}

@@ -66,6 +66,7 @@ pub(super) struct StageMerger<'a> {
     pub resolutions: &'a [Resolution; STAGE_COUNT],
     pub signature: &'a Signature,
     pub lists_all_conflicts: bool,
+    pub checks_late_commits: bool,
 }
 
 impl StageMerger<'_> {
@@ -74,7 +75,7 @@ impl StageMerger<'_> {
         let old: &Workspace = self.update;
         let mut new = old.clone();
         let committed = match source {
-            MergeSource::Remote { mirror, refusals } => {
+            MergeSource::Remote { mirror, refusals, .. } => {
                 merge_into_mirror(self, &mut new, *mirror, refusals)?
             }
             MergeSource::Branch { name, state } => merge_branch(self, &mut new, name, state)?,
@@ -160,7 +161,7 @@ impl StageMerger<'_> {
                 upgrades: stage.upgrades,
                 time: self.update.repository.get_time(),
                 separation: Some(&separation),
-                checks_late_commits: true,
+                checks_late_commits: self.checks_late_commits,
                 keeps_conflicted_rows: true,
                 lists_all_conflicts: self.lists_all_conflicts,
                 ..MergeRequest::default()

@@ -280,6 +280,8 @@ impl User<'_> {
                         && record.reverted.contains(id)
                     {
                         record.ledger.restored.insert(*id);
+                    } else if has_lost && losing_writes.contains(id) {
+                        record.ledger.restored.remove(id);
                     }
                     record.decided.insert(*id);
                     record

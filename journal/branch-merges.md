@@ -86,6 +86,19 @@ machine, took 93 and 88 CPU seconds on the nodes, with 83 and 74 microseconds of
 The cost is that settling a commit in doubt, which looks back to position 0, reads one tree for each 8 million records
 and up to 15 smaller ones.
 
+Release builds on three idle 8-core machines then gave these milliseconds of node CPU time for each commit. The third
+machine ran out of memory at the largest size, because the driver, three nodes and their files shared 32 GiB.
+
+| Machine | 30,000 | 120,000 | 480,000 |
+|---|---|---|---|
+| 1 | 1.17 | 0.86 | 0.87 |
+| 2 | 0.92 | 0.76 | 0.68 |
+| 3 | 0.73 | 0.62 | No result |
+
+The cost no longer grows. One tree was not run on these machines, so this does not show how much of that is due to the
+partitions, and how much of the earlier growth was the load of that machine. The clone's push needs 3.4 GiB instead of
+2.0 at the largest size. The likely cause is that it now records which of its commits a remote has.
+
 ## What remains
 
 The tables also grow during a push, so a batch rewrites more of their leaves, up to one for each written row and index.

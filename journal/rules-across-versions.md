@@ -40,6 +40,8 @@ None of the rejected ones was built.
 - *Cells can carry the history of their row.* A deleted row has no cells, and neither has a row of a table of keys.
 - *An older write that a newer one did not see is concurrent with it.* A resolution at the old version descends from the
   newer write. Only a value that it changes counts.
+- *An older update that a reinsert did not see is concurrent with the delete.* A resolution at the old version can follow
+  the delete. Reporting the delete's conflict before the old version's was tried, but that cannot reach across a rekey.
 
 ## Open
 

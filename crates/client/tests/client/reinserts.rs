@@ -4,7 +4,7 @@ use anabranch_client::{ConflictKind, ErrorCode, ResetMode, Side};
 use itertools::iproduct;
 
 use crate::crashes::checker::map_in_parallel;
-use crate::scenario::run_scenario_with_migrations;
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
 use crate::support::{Remote, TestClone, assert_converged, assert_fails};
 
 const MIGRATIONS: [&str; 2] = [
@@ -19,6 +19,30 @@ fn commit_all(clone: &TestClone, statements: &[&str], migration_index: usize) {
     statements[..migration_index].iter().for_each(|sql| _ = clone.commit_sql(sql));
     clone.migrate_to(2);
     statements[migration_index..].iter().for_each(|sql| _ = clone.commit_sql(sql));
+}
+
+#[test]
+fn reinsert_merges_with_an_older_resolution_that_follows_the_delete() {
+    let schema = "CREATE TABLE t (id TEXT PRIMARY KEY, name TEXT, title TEXT)";
+    for (migration, key) in [(MIGRATIONS[1], "'1'"), ("ALTER TABLE t REKEY id FROM (name)", "NULL")]
+    {
+        for [first, second] in [["a", "b"], ["b", "a"]] {
+            let script = format!(
+                "b commit UPDATE t SET title = 'b'
+                 a push UPDATE t SET title = 'a'
+                 a publish {migration}
+                 a push DELETE FROM t
+                 a commit INSERT INTO t VALUES ({key}, 'x', 'new')
+                 b migrate
+                 b sync => conflict
+                 b resolve UPDATE t SET title = 'a'
+                 {first} sync
+                 {second} sync
+                 remote SELECT name, title FROM t => x|new"
+            );
+            run_scenario(schema, "INSERT INTO t VALUES ('1', 'x', 'old')", &script);
+        }
+    }
 }
 
 #[test]

@@ -97,6 +97,7 @@ pub(crate) struct Candidate {
     pub stamp: Option<Stamp>,
     /// Whether an update wrote the value.
     pub is_update: bool,
+    pub is_resolution: bool,
     pub value: Value,
     is_relative: bool,
 }
@@ -128,7 +129,7 @@ impl Inherited {
 /// The writes to one cell at one version that no other write at that version supersedes.
 pub(crate) struct CellHeads<'a> {
     at: ColumnReference<'a>,
-    heads: Vec<&'a DecodedWrite>,
+    pub heads: Vec<&'a DecodedWrite>,
 }
 
 impl<'a> CellHeads<'a> {
@@ -153,6 +154,7 @@ impl<'a> CellHeads<'a> {
                 value: head.get_written_value(self.at)?.clone(),
                 stamp: Some(head.stamp.clone()),
                 is_update: head.is_update(),
+                is_resolution: head.write.kind.is_resolution(),
                 is_relative: head.write.relative_columns.contains(&self.at.column.id),
             })
         };
@@ -169,7 +171,7 @@ impl<'a> CellHeads<'a> {
     }
 
     /// Returns whether one of the heads had the `base` cell underneath it.
-    fn has_observed(&self, base: &Value) -> bool {
+    pub fn has_observed(&self, base: &Value) -> bool {
         self.heads.iter().any(|head| head.get_observed_value(self.at) == Some(base))
     }
 
@@ -211,6 +213,7 @@ impl<'a> CellHeads<'a> {
             candidates.push(Candidate {
                 stamp: None,
                 is_update: false,
+                is_resolution: false,
                 value: base.clone(),
                 is_relative: true,
             });
@@ -225,6 +228,7 @@ pub(super) fn select_untimed_value(values: [&Value; 2], rule: Option<MergeRule>)
     let create_candidate = |value: &Value| Candidate {
         stamp: None,
         is_update: true,
+        is_resolution: false,
         value: value.clone(),
         is_relative: false,
     };

@@ -9,6 +9,7 @@ use anabranch_table::{Row, RowId, TableSchema};
 use super::amended::AmendedWrite;
 use super::cell::{Candidate, ColumnReference, DecodedWrite, Inherited};
 use super::key_writes::KeyWrites;
+use super::reinsert::remove_updates_of_deleted_row;
 use super::row::RowMerger;
 use crate::Result;
 use crate::stamp::Stamp;
@@ -52,12 +53,13 @@ impl RowHeads<'_> {
             return Ok(false);
         }
         Ok(unseen.any(|write| !write.is_delete())
-            || self.has_unseen_inherited_write(|_| true)?
+            || self.has_unseen_inherited_write(&[])?
             || !self.is_base_explained()?)
     }
 
-    /// Returns whether a cell of the base row inherits a write that none of the heads saw.
-    pub fn has_unseen_inherited_write(&self, is_counted: fn(&Candidate) -> bool) -> Result<bool> {
+    /// Returns whether a cell of the base row inherits a write that none of the heads saw. If the row
+    /// has `reinserts`, only an update counts.
+    pub fn has_unseen_inherited_write(&self, reinserts: &[&DecodedWrite]) -> Result<bool> {
         let seen_prefix = self.list_prefixes().max().unwrap_or(0);
         for (index, column) in self.table.columns.iter().enumerate() {
             let at = ColumnReference { column, index };
@@ -68,8 +70,18 @@ impl RowHeads<'_> {
                         || (it.descends_from(head) && head.get_observed_value(at) == base)
                 })
             };
-            let inherited = self.rows.list_inherited(self.row, column.id, seen_prefix)?.candidates;
-            if inherited.iter().filter(|it| is_counted(it)).any(is_unseen) {
+            let mut inherited =
+                self.rows.list_inherited(self.row, column.id, seen_prefix)?.candidates;
+            if reinserts.iter().any(|it| it.get_observed_value(at) == base) {
+                remove_updates_of_deleted_row(
+                    self.rows,
+                    self.table,
+                    self.row,
+                    reinserts,
+                    &mut inherited,
+                )?;
+            }
+            if inherited.iter().filter(|it| it.is_update || reinserts.is_empty()).any(is_unseen) {
                 return Ok(true);
             }
         }

@@ -107,7 +107,36 @@ pub(super) fn has_reinsert_over_updated_base(
     {
         return Ok(true);
     }
-    heads.has_unseen_inherited_write(|candidate| candidate.is_update)
+    heads.has_unseen_inherited_write(&reinserts)
+}
+
+/// If `heads` are reinserts, removes the `inherited` updates that descend from a delete of `row`. They
+/// resolve an older version's conflict on the deleted row, and have already merged with that delete.
+/// The base cell must have the value that one of `heads` observed.
+pub(super) fn remove_updates_of_deleted_row(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
+    heads: &[&DecodedWrite],
+    inherited: &mut Vec<Candidate>,
+) -> Result<()> {
+    let is_unseen_resolution = |candidate: &Candidate| {
+        candidate.is_update
+            && candidate.is_resolution
+            && !heads.iter().any(|head| candidate.is_seen_by(head))
+    };
+    if !heads.is_empty()
+        && heads.iter().all(|head| is_reinsert(head))
+        && inherited.iter().any(is_unseen_resolution)
+    {
+        let position = rows.branch.get_first_position(rows.version);
+        let mut deletes = rows.list_writes(rows.version, table, &row.key, position)?;
+        deletes.retain(DecodedWrite::is_delete);
+        inherited.retain(|it| {
+            !is_unseen_resolution(it) || !deletes.iter().any(|delete| it.descends_from(delete))
+        });
+    }
+    Ok(())
 }
 
 /// Returns whether an incoming commit may delete the key of `row` at an older version, directly or by

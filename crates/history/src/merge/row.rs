@@ -19,7 +19,7 @@ use super::key_writes::KeyWrites;
 use super::recovery::list_possibly_replaced_values;
 use super::reinsert::{
     find_concurrent_counters, has_reinsert_over_updated_base, has_restored_update_of_deleted_row,
-    has_update_of_deleted_row, may_delete_older_row,
+    has_update_of_deleted_row, may_delete_older_row, remove_updates_of_deleted_row,
 };
 use super::rewound::RewoundRows;
 use super::separation::Collisions;
@@ -227,6 +227,15 @@ impl RowMerger<'_> {
                         None => older.into_inherited(column.id),
                     };
                     mark_replaced_updates(&mut inherited.amended)?;
+                    if base_cell.is_some_and(|cell| heads.has_observed(cell)) {
+                        remove_updates_of_deleted_row(
+                            self,
+                            table,
+                            &row_id,
+                            &heads.heads,
+                            &mut inherited.candidates,
+                        )?;
+                    }
                     let is_untouched = !is_partial
                         && inherited.is_empty()
                         && !writes.iter().any(|it| {

@@ -17,7 +17,18 @@ impl Oracle {
     ) -> bool {
         let heads = find_heads(writes.iter());
         let mut updates = heads.iter().filter(|head| head.write.kind == WriteKind::Update);
-        let inherited = state.inherited.get(name).cloned().unwrap_or_default();
+        let mut inherited = state.inherited.get(name).cloned().unwrap_or_default();
+        let reinserts = find_heads(
+            writes
+                .iter()
+                .filter(|it| it.write.kind == WriteKind::Insert && it.observed_base.is_some()),
+        );
+        for (column, cell) in &mut inherited {
+            let base = state.base.rows.get(name).and_then(|cells| cells.get(column));
+            if reinserts.iter().any(|it| it.get_observed_value(*column) == base) {
+                cell.retain(|it| !it.follows_delete(&self.commits, writes));
+            }
+        }
         let unseen =
             list_unseen_writes(&self.commits, state.base.rows.get(name), &inherited, &heads);
         let seen = heads.iter().flat_map(|head| head.commit.list_seen()).collect();
@@ -39,10 +50,7 @@ impl Oracle {
         }
         updates
             .any(|update| self.has_unseen_delete(commits, update.commit, state.version, name, true))
-            || writes
-                .iter()
-                .any(|it| it.write.kind == WriteKind::Insert && it.observed_base.is_some())
-                && unseen.iter().any(|it| it.is_update)
+            || !reinserts.is_empty() && unseen.iter().any(|it| it.is_update)
     }
 
     /// Returns whether commits that `author` did not have deleted the row, or all of its sources.

@@ -38,6 +38,15 @@ pub struct CellWrite {
     pub is_update: bool,
 }
 
+impl CellWrite {
+    /// Returns whether this inherited write descends from a delete among the newer `writes`.
+    pub fn follows_delete(&self, commits: &[Commit], writes: &[ObservedWrite]) -> bool {
+        let mut deletes = writes.iter().filter(|it| it.write.kind == WriteKind::Delete);
+        self.commit
+            .is_some_and(|own| deletes.any(|it| commits[own].ancestors.contains(&it.commit.number)))
+    }
+}
+
 /// The writes to each cell of one row that nothing supersedes.
 pub type CellHeads = BTreeMap<ColumnNumber, Vec<CellWrite>>;
 
@@ -98,7 +107,17 @@ pub fn merge_cells(
         let seen: CommitSet =
             find_heads(writes.iter()).iter().flat_map(|w| w.commit.list_seen()).collect();
         let is_stale = |write: &&AmendedWrite| !write.is_replaced && write.is_stale(commits, &seen);
-        let unseen = heads.iter().flat_map(|it| it.commit).flat_map(|it| commits[it].list_seen());
+        // A reinserted cell ignores a resolution of an older conflict on the deleted row.
+        let mut inherited = heads.clone();
+        if find_heads(writes.iter())
+            .iter()
+            .all(|it| it.write.kind == WriteKind::Insert && it.observed_base.is_some())
+            && find_heads(writes.iter()).iter().any(|it| it.get_observed_value(column) == base)
+        {
+            inherited.retain(|it| !it.is_update || !it.follows_delete(commits, &writes));
+        }
+        let unseen =
+            inherited.iter().flat_map(|it| it.commit).flat_map(|it| commits[it].list_seen());
         let view = unseen.chain(seen.iter().copied()).collect();
         let replaced =
             amended.older.iter().filter(|it| base.is_none() && it.column == Some(column));
@@ -110,7 +129,7 @@ pub fn merge_cells(
             || find_heads(writes.iter()).iter().any(|head| head.observed_base.is_some());
         let final_base = base.filter(|_| is_base_final);
         let candidates =
-            find_cell_heads(column, final_base, heads, &writes, older.clone().count() > 0);
+            find_cell_heads(column, final_base, &inherited, &writes, older.clone().count() > 0);
         let inheritable = writes.iter().filter(|it| !it.write.is_provisional).cloned();
         *heads = find_cell_heads(column, None, heads, &Vec::from_iter(inheritable), false);
         // Under a rule, a write stands against the undoing of an earlier one.

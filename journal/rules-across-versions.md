@@ -22,6 +22,26 @@ ANABRANCH_SEED_COUNT=15000 cargo test -p anabranch-history unrelated_migration
 | After retracting a reinsert at one version, a resolution retracted the loser's updates from before the delete too | Retract only the writes that follow the retracted one | 223 of 15,000 |
 | A later write can end a conflict, but an old version is merged without it. Only deletes made a conflict obsolete, and not in `revert` | Reinserts and equal updates do too, also in `revert` | 3 of 15,000 |
 | Within one version, a later update hid that a restored increment was concurrent with a delete and a reinsert | That is a conflict too | 2 of 15,000 |
+| A provisional write confirmed every delete, so reverting a redundant one conflicted (seed 10513). And the search for agreeing writes began at the reverted delete, so it missed the update which that delete had hidden (seed 4124) | Confirm only the required deletes. Read back to what the newest writes did not see | 0 of 15,000 |
+
+## Opposite resolutions
+
+That test has no branch merges, so only the model test found these two causes.
+
+A branch merge confirms the winning write, but it left out one from before the version of the conflict. A concurrent
+retraction of that write then merged without a conflict, and both sides' writes were lost.
+
+| Option | Outcome |
+|---|---|
+| Leave it out, so that the clone need not hold the older version | Rejected for that loss |
+| Record the confirmation at the newer version | Not built. It needs a merge rule of its own |
+| Confirm the write at its version | Chosen. The merge may have to fetch that version, as it does for the opposite choice |
+
+The first attempt failed if the version had been retired since the clone's last pull. Nobody can retract such a write,
+so its confirmation is now omitted. So is one that would pass through an irreproducible migration.
+
+Opposite resolutions of an update and a newer delete first meet as a cell conflict at the update's version. Choosing the
+delete's side retracted the update, but left the delete retracted too. The choice now also restores that delete.
 
 ## Options for conflicts that a later write ends
 
@@ -44,12 +64,6 @@ None of the rejected ones was built.
   the delete. Reporting the delete's conflict before the old version's was tried, but that cannot reach across a rekey.
 
 ## Open
-
-The two remaining histories have at least 11 steps, with a revert.
-
-- In seed 4124 the migration hides a conflict. A provisional delete outlives the revert of a delete that another delete
-  had superseded.
-- In seed 10513 it adds one, although both sides deleted the row. One side had reverted the first of its two deletes.
 
 The test has no constraints, which are still checked at each version. A foreign key conflict is obsolete if the child
 is deleted or the parent is inserted again. A UNIQUE or CHECK violation, or a reference, that only an update at a newer

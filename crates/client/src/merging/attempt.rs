@@ -2,6 +2,8 @@
 
 use std::mem::discriminant;
 
+use anabranch_history::HistoryError;
+
 use super::stages::StageMerger;
 use super::stop::Stop;
 use super::widening::{convert_to_pull, widen_merge_target};
@@ -34,6 +36,12 @@ impl Merging<'_> {
             }
             match result {
                 Ok(result) => return Ok(result),
+                // The branch learns of a retirement when it is widened to that version.
+                Err(Error::History(HistoryError::RetiredVersion(version)))
+                    if self.resolutions[0].remove_retired_confirmations(version) =>
+                {
+                    continue;
+                }
                 Err(error) => missing.add(error)?,
             }
             widen_merge_target(self.update, &mut self.source, missing)?;

@@ -557,3 +557,29 @@ fn merge_leaves_the_check_of_own_late_commits_to_the_sync_also_after_a_retiremen
         assert_eq!(admin.query(SELECT_NOTES), "new, old");
     }
 }
+
+#[test]
+fn write_of_a_retired_version_wins_a_branch_merge() {
+    for has_seen_retirement in [true, false] {
+        let migrations = [MIGRATIONS[0], MIGRATIONS[2]];
+        let remote = Remote::start(&migrations, "INSERT INTO users VALUES ('1', 'ada', 'open')");
+        let admin = remote.open_clone("founder", remote.get_options());
+        let clone = remote.create_clone("clone");
+        clone.create_branch("topic", None, false).unwrap();
+        admin.commit_sql("UPDATE users SET state = 'old'");
+        publish_version(&admin, 2);
+        clone.switch_branch("topic").unwrap();
+        clone.migrate_to(2);
+        clone.commit_sql("UPDATE users SET state = 'new'; INSERT INTO notes (id) VALUES ('n')");
+        clone.switch_branch(DEFAULT_BRANCH).unwrap();
+        clone.migrate_from_remote();
+        clone.sync();
+        assert!(try_retire(&remote, true));
+        if has_seen_retirement {
+            clone.sync();
+        }
+        clone.merge("topic", ConflictPolicy::Choose(Side::Ours)).unwrap();
+        assert_converged(&remote, &[&clone, &admin]);
+        assert_eq!(admin.query("SELECT state, notes.id FROM users, notes"), "old|n");
+    }
+}

@@ -211,6 +211,15 @@ impl Resolution {
         Ok(true)
     }
 
+    /// Removes the confirmations at the retired `version`, whose writes nobody can retract any more.
+    /// Returns whether there were any.
+    pub fn remove_retired_confirmations(&mut self, version: SchemaVersion) -> bool {
+        let amendment_count = self.amendments.len();
+        self.amendments
+            .retain(|part, (kind, _)| (part.0, *kind) != (version, AmendmentKind::Confirm));
+        self.amendments.len() < amendment_count
+    }
+
     fn amend_write(&mut self, kind: AmendmentKind, write: SideWrite) {
         let [column] = write.delta.list_amendable_parts()[..] else {
             unreachable!("the write of a side is one insert, delete or cell");

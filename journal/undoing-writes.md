@@ -95,6 +95,8 @@ insert at a newer version therefore added its counter to that of the moved row.
 - *`ours` can always supersede.* A superseding delete gave other rows once an unrelated migration was inserted. `ours`
   now supersedes only conflicting cells of commits that no other branch has, and retracts otherwise.
 - *A foreign key conflict is caused by every write to its rows.* That retracted unrelated updates of the parent.
+- *A cell conflict is caused by every write to the cell.* When the sides amended one increment in opposite ways, the
+  loser's other increments were retracted too. The disputed write is now resolved alone.
 - *Uncommitted changes are just edited rows.* A delete that the remote also made changes no row, and neither does a
   resolution that writes the remote's value. Both are now carried as commits.
 - *Conflicts can be judged one version at a time.* An update followed by a migration and a delete conflicted with a

@@ -188,3 +188,37 @@ fn revert_of_a_superseded_delete_merges_with_a_concurrent_delete() {
         remote SELECT count(*) FROM t => 0",
     );
 }
+
+#[test]
+fn reinsert_wins_against_a_child_that_restored_the_row() {
+    run_script(
+        "a push INSERT INTO children VALUES (7, 1)
+        b sync
+        a commit INSERT INTO children VALUES (8, 1)
+        b push DELETE FROM t
+        b commit INSERT INTO t VALUES (1, 'new', 0, 0)
+        a choose ours
+        b choose ours
+        remote SELECT * FROM t, children => 1|new|0|0|8|1",
+    );
+}
+
+#[test]
+fn resolving_a_disputed_update_keeps_the_writes_that_merge_by_a_rule() {
+    run_script(
+        "b push UPDATE t SET total = total + 1, peak = 1
+        a sync
+        c sync
+        b commit UPDATE t SET total = total + 4, peak = 4
+        b commit DELETE FROM t
+        a revert HEAD
+        c revert HEAD
+        c commit INSERT INTO children VALUES (7, 1)
+        a push UPDATE t SET state = 'closed'
+        b sync => conflict
+        b choose ours
+        c sync => conflict
+        c choose ours
+        remote SELECT total, peak FROM t => 14|4",
+    );
+}

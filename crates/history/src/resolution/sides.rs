@@ -35,6 +35,8 @@ pub(super) struct SideWrite {
     pub undo: AmendmentKind,
     /// Whether the write follows an insert or a delete of the row that the resolution has undone.
     follows_undone_write: bool,
+    /// Whether the other side has amended the write in the opposite way.
+    is_disputed: bool,
 }
 
 impl SideWrite {
@@ -167,6 +169,13 @@ impl<'a> Sides<'a> {
         writes.retain(|write| {
             replacements.is_empty() || replacements.iter().any(|it| write.stamp.includes(it))
         });
+        // Under a rule, the other updates of a cell merge once the dispute is resolved.
+        if cells.columns.is_some()
+            && replacements.is_empty()
+            && writes.iter().any(|write| write.is_disputed)
+        {
+            writes.retain(|write| write.is_disputed);
+        }
         Ok(writes)
     }
 
@@ -218,6 +227,7 @@ impl<'a> Sides<'a> {
                         is_own: is_own(&write.stamp),
                         undo,
                         follows_undone_write: false,
+                        is_disputed: status == WriteStatus::Disputed && !is_own(&write.stamp),
                     });
                 }
                 let is_merged = |stamp: &Stamp| !self.resolving_ids.contains(&stamp.id);

@@ -35,6 +35,17 @@ skipped those of an unpublished version, and following the hints did not deliver
 
 If the branch has further writes, they may depend on the originals, so the abort skips those as before.
 
+That branch first ended in a commit of all uncommitted changes. The deliverable ones also stayed uncommitted, so
+committing them and merging the branch counted an increment twice.
+
+| Option | Outcome |
+|---|---|
+| Make the edited rows a carried commit that both branches have | Not built. The user would lose the net change of later edits, for rows that need no copy |
+| Leave the edited rows out of that branch | Chosen. They belong to a live version |
+
+The carried commits are on both branches with the same IDs. An abort can make one of them equivalent to edited rows, and
+used to convert it. A commit that another branch has now stays carried.
+
 ## Rows that moved
 
 The model test renamed a row at version 1, deleted it under its new content key, and then lost the rename to a forced

@@ -9,9 +9,6 @@ use crate::storage::{BranchState, Update, Upstream, Workspace};
 use crate::sync::list_pending_commits;
 use crate::{Error, Repository, Result};
 
-/// The message of the commit in which a new branch keeps a copy of the uncommitted changes.
-pub(crate) const KEPT_CHANGES_MESSAGE: &str = "Keep uncommitted changes";
-
 /// One local branch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BranchInfo {
@@ -130,15 +127,15 @@ impl Repository {
         update.finish()
     }
 
-    /// Saves the current branch, with its uncommitted changes committed, under a new name that
-    /// starts with `prefix`. Returns that name.
+    /// Commits the uncommitted changes of `kept`, and saves its branch in `workspace` under a new name
+    /// that starts with `prefix`. Returns that name.
     pub(crate) fn keep_on_new_branch(
         &self,
         workspace: &mut Workspace,
+        mut kept: Workspace,
         prefix: &str,
     ) -> Result<String> {
-        let mut kept = workspace.clone();
-        self.commit_workspace(&mut kept, KEPT_CHANGES_MESSAGE)?;
+        self.commit_workspace(&mut kept, "Keep uncommitted changes")?;
         kept.store_objects()?;
         workspace.add_branch(prefix, kept.state.branch)
     }

@@ -18,7 +18,6 @@ mod shared_commits;
 use anabranch_base::ErrorCode;
 
 pub use branches::BranchInfo;
-pub(crate) use branches::KEPT_CHANGES_MESSAGE;
 pub use diff::RowDifference;
 pub use log::CommitInfo;
 pub use reset::ResetMode;

@@ -13,6 +13,7 @@ use anabranch_history::{
 use anabranch_sql::{ReadColumns, ReadLog};
 use itertools::Itertools;
 
+use super::list_shared_commits;
 use crate::storage::{Update, Workspace};
 use crate::uncommitted::count_carried_commits;
 use crate::{Repository, Result};
@@ -113,7 +114,8 @@ pub(super) fn merge_separated(
 /// Makes `commits` the uncommitted changes of the clean `workspace`, unless they conflict.
 ///
 /// The last ones become edited rows if they are plain writes of the newest version. The others are
-/// carried, because as edits of the merged rows they would merge differently.
+/// carried, because as edits of the merged rows they would merge differently. So is a commit that
+/// another branch has, which must keep its ID.
 pub(crate) fn set_uncommitted_changes(
     repository: &Repository,
     workspace: &mut Workspace,
@@ -125,7 +127,11 @@ pub(crate) fn set_uncommitted_changes(
         Ok(merged) => merged,
         Err(conflict) => return Ok(Err(conflict)),
     };
+    let shared_ids = list_shared_commits(workspace, commits, &[])?;
+    let last_shared_index = commits.iter().rposition(|commit| shared_ids.contains(&commit.id()));
     let count = count_carried_commits(&history, &head, commits)?;
+    // Any shorter prefix could separate a plain commit from the target of its amendment.
+    let count = if last_shared_index >= Some(count) { commits.len() } else { count };
     let (count, branch) = match merge_commits(&commits[..count])? {
         Ok(branch) => (count, branch),
         // A plain commit resolves the conflicts of the others.

@@ -16,8 +16,7 @@ use super::undeliverable::list_keeping_branches;
 use super::{RunCache, find_upgrades};
 use crate::merging::widen_branch;
 use crate::revisions::{
-    KEPT_CHANGES_MESSAGE, list_shared_commits, record_pushed_commits, record_reads,
-    set_uncommitted_changes,
+    list_shared_commits, record_pushed_commits, record_reads, set_uncommitted_changes,
 };
 use crate::storage::{Update, Workspace};
 use crate::sync::{MissingHistory, find_tips, list_pending_commits};
@@ -149,8 +148,7 @@ fn undo_version(
         || kept.get_head().get_commit_count() > new.get_head().get_commit_count()
     {
         let prefix = format!("aborted-migration-{version}");
-        report.kept_branch = Some(repository.keep_on_new_branch(&mut kept, &prefix)?);
-        new.state.saved_branches = kept.state.saved_branches;
+        report.kept_branch = Some(repository.keep_on_new_branch(&mut new, kept, &prefix)?);
     }
     for name in keeping_branches {
         if !retract_on_branch(repository, &mut new, name, &originals, &replay.retractions)? {
@@ -350,7 +348,7 @@ fn retract_on_branch(
     let Some(first) = retractions.first() else { return Ok(true) };
     let later = commits.iter().skip_while(|commit| commit.id() != first.target);
     let mut others = later.filter(|commit| !original_ids.contains(&commit.id()));
-    if others.any(|it| !it.changesets.is_empty() && it.message != KEPT_CHANGES_MESSAGE) {
+    if others.any(|it| !it.changesets.is_empty()) {
         return Ok(false);
     }
     let Some(mut new) = retract_replayed_commits(repository, &old, &old, &[], &retractions)? else {

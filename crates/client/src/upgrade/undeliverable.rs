@@ -60,7 +60,11 @@ pub(crate) fn keep_undeliverable_commits(
     undeliverable.retain(|(commit, _)| !kept_ids.contains(&commit.id()));
     let mut result = require_none_undeliverable(undeliverable, &commits);
     if let Err(Error::SchemaVersion(VersionError::Undeliverable { branch, .. })) = &mut result {
-        *branch = update.repository.clone().keep_on_new_branch(update, branch)?;
+        // The edited rows stay uncommitted, so a commit of them would apply twice. Carried commits
+        // have the same IDs on both branches.
+        let mut kept = Workspace::clone(update);
+        kept.edit_working_set().tables.clear();
+        *branch = update.repository.clone().keep_on_new_branch(update, kept, branch)?;
     }
     result
 }

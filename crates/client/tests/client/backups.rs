@@ -165,6 +165,20 @@ fn clone_with_a_short_log_recovers_its_commits_and_none_applies_twice() {
 }
 
 #[test]
+fn merging_the_recovery_branch_repeats_no_increment() {
+    let (remote, old, recent) = lose_more_than_a_new_clone_holds(false, |_| INCREMENT.to_owned());
+    recent.commit_sql(INCREMENT);
+    recent.run_sql(INCREMENT);
+    let branch = recent.push(RECOVER).unwrap().recovery_branch.unwrap();
+    recent.commit("Count").unwrap();
+    recent.merge(&branch, ConflictPolicy::Stop).unwrap();
+    recent.sync();
+    old.push(RECOVER).unwrap();
+    assert_converged(&remote, &[&old, &recent]);
+    assert_eq!(old.query("SELECT view_count FROM issues LIMIT 1"), "303");
+}
+
+#[test]
 fn grafted_commits_supersede_the_backup_and_conflict_with_writes_after_the_restore() {
     let format_sql = |number| format!("UPDATE issues SET title = 'title {number}'");
     let (remote, old, recent) = lose_more_than_a_new_clone_holds(false, format_sql);

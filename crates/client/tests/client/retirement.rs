@@ -25,6 +25,19 @@ fn start_remote() -> (Remote, TestClone) {
     (remote, founder)
 }
 
+fn start_remote_with_counter(third_migration: &str) -> (Remote, TestClone) {
+    let schema = format!(
+        "{}; ALTER TABLE users ADD COLUMN visits INTEGER NOT NULL DEFAULT 0 MERGE SUM",
+        MIGRATIONS[0]
+    );
+    let remote = Remote::start(
+        &[&schema, MIGRATIONS[1], third_migration],
+        "INSERT INTO users VALUES ('1', 'ada', 'open', 0)",
+    );
+    let founder = remote.open_clone("founder", remote.get_options());
+    (remote, founder)
+}
+
 fn publish_version(admin: &TestClone, version: u32) {
     admin.migrate_to(version);
     admin.push(SWITCH).unwrap();
@@ -399,17 +412,8 @@ fn abort_delivers_once_a_commit_that_the_branch_of_an_undeliverable_one_has() {
     for (is_revert, is_dirty, pulls_again) in
         itertools::iproduct!([false, true], [false, true], [false, true])
     {
-        let remote = Remote::start(
-            &[
-                "CREATE TABLE notes (id TEXT PRIMARY KEY);
-                 CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT, state TEXT, visits INTEGER NOT NULL DEFAULT 0 MERGE SUM)",
-                MIGRATIONS[1],
-                MIGRATIONS[2],
-            ],
-            "INSERT INTO users VALUES ('1', 'ada', 'open', 0)",
-        );
+        let (remote, admin) = start_remote_with_counter(MIGRATIONS[2]);
         let late = remote.create_clone("late");
-        let admin = remote.open_clone("founder", remote.get_options());
         let old_commit = late.commit_sql("INSERT INTO notes VALUES ('old')");
         if is_revert {
             late.sync();
@@ -439,6 +443,52 @@ fn abort_delivers_once_a_commit_that_the_branch_of_an_undeliverable_one_has() {
         late.migrate_to(3);
         late.merge("retired-version-1", ConflictPolicy::Stop).unwrap();
         assert_eq!(late.query("SELECT state, visits FROM users"), expected);
+    }
+}
+
+#[test]
+fn uncommitted_increment_counts_once_after_merging_the_branch_of_an_undeliverable_commit() {
+    for (command, pulls_again, (third_migration, unreplayable_sql)) in itertools::iproduct!(
+        ["none", "reset", "abort", "abort without replay"],
+        [false, true],
+        [
+            (MIGRATIONS[2], "INSERT INTO notes VALUES ('new', 'title')"),
+            ("UPDATE users SET state = upper(state)", "UPDATE users SET state = 'CLOSED'"),
+        ]
+    ) {
+        let (remote, admin) = start_remote_with_counter(third_migration);
+        let late = remote.create_clone("late");
+        commit_note(&late, "old");
+        publish_version(&admin, 2);
+        late.migrate_to(2);
+        late.run_sql("UPDATE users SET visits = visits + 1");
+        late.migrate_to(3);
+        late.run_sql("UPDATE users SET visits = visits + 10");
+        assert!(try_retire(&remote, true));
+        assert_fails(late.try_pull(), ErrorCode::SchemaVersion);
+        if pulls_again {
+            late.try_pull().unwrap();
+        }
+        let mut branches = vec!["retired-version-1".to_owned()];
+        if command == "reset" {
+            late.commit("Count").unwrap();
+            late.reset("HEAD~1", ResetMode::KeepChanges).unwrap();
+        } else if command == "abort" {
+            assert!(!late.abort_migration().unwrap().has_skipped_changes);
+        } else if command == "abort without replay" {
+            late.run_sql(unreplayable_sql);
+            branches.push(late.abort_migration().unwrap().kept_branch.unwrap());
+        }
+        late.commit_sql("UPDATE users SET visits = visits + 100");
+        publish_version(&admin, 3);
+        late.migrate_from_remote();
+        late.sync();
+        for branch in &branches {
+            late.merge(branch, ConflictPolicy::Stop).unwrap();
+        }
+        assert_converged(&remote, &[&late, &admin]);
+        let visits = admin.query("SELECT visits FROM users");
+        assert_eq!(visits, "111", "{command}, {pulls_again}, {third_migration}");
     }
 }
 

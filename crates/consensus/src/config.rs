@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_protocol::transport::ClientTls;
 use anabranch_store::{FileSystem, OsFileSystem};
+use anabranch_transport::ClientTls;
 use openraft::SnapshotPolicy;
 
 use crate::ConsensusError;

@@ -4,7 +4,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use anabranch_base::ErrorCode;
-use anabranch_protocol::transport::Refusal;
+use anabranch_transport::Refusal;
 
 /// The failure of an operation on a [`Node`](crate::Node).
 #[derive(Debug, thiserror::Error)]

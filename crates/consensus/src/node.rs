@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_protocol::transport::{Channel, Server};
+use anabranch_transport::{Channel, Server};
 use bytes::Bytes;
 use tokio::sync::watch;
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle, Thread};
 use std::time::Instant;
 
-pub(crate) use anabranch_protocol::transport::MultiplexedConnection;
+pub(crate) use anabranch_transport::MultiplexedConnection;
 pub(crate) use openraft::impls::TokioRuntime as RaftRuntime;
 use parking_lot::Mutex;
 pub(crate) use tokio::task::spawn_blocking;

@@ -1,13 +1,12 @@
-//! Messages and transport between clones and nodes, and the client of a remote.
+//! Messages between clones and nodes, and the client of a remote.
 //!
-//! [`RemoteClient`] makes each [`Request`] over the [`transport`], on whichever node can answer it.
+//! [`RemoteClient`] makes each [`Request`] over the transport, on whichever node can answer it.
 //! `docs/protocol.md` describes the calls and their guarantees.
 
 mod client;
 mod credentials;
 mod error;
 mod message;
-pub mod transport;
 mod url;
 
 pub use client::{ClientOptions, RemoteClient};

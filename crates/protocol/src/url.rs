@@ -3,7 +3,6 @@
 //! A URL never holds a credential, so it is safe to print and to store.
 
 use std::fmt;
-use std::net::Ipv6Addr;
 use std::str::FromStr;
 
 use crate::RemoteError;
@@ -81,15 +80,8 @@ impl fmt::Display for RemoteUrl {
 
 /// Validates `address` as `HOST:PORT` and returns the host, without the brackets of an IPv6 one.
 pub fn parse_host(address: &str) -> Result<&str, RemoteError> {
-    let parse = || {
-        let (host, port) = address.rsplit_once(':')?;
-        port.parse::<u16>().ok().filter(|&port| port != 0)?;
-        match host.strip_prefix('[') {
-            Some(host) => host.strip_suffix(']').filter(|host| host.parse::<Ipv6Addr>().is_ok()),
-            None => (!host.is_empty() && host.chars().all(is_name_character)).then_some(host),
-        }
-    };
-    parse().ok_or_else(|| create_usage_error(format!("address {address:?} is not HOST:PORT")))
+    anabranch_transport::parse_host(address)
+        .map_err(|_| create_usage_error(format!("address {address:?} is not HOST:PORT")))
 }
 
 /// Checks that `name` can be the path of a URL.

@@ -4,8 +4,8 @@ use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anabranch_base::ErrorCode;
-use anabranch_protocol::transport::{ClientTls, ServerTls};
 use anabranch_store::IoResultExt;
+use anabranch_transport::{ClientTls, ServerTls};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

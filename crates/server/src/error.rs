@@ -4,9 +4,9 @@ use anabranch_base::{DecodeError, ErrorCode};
 use anabranch_consensus::{ApplicationError, ConsensusError};
 use anabranch_history::HistoryError;
 use anabranch_migrate::MigrateError;
-use anabranch_protocol::transport::TransportError;
 use anabranch_protocol::{Failure, RemoteError};
 use anabranch_store::StoreError;
+use anabranch_transport::TransportError;
 use anabranch_tree::TreeError;
 
 pub(crate) type Result<T, E = ServerError> = std::result::Result<T, E>;

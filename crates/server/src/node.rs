@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_consensus::Node;
-use anabranch_protocol::transport::{Channel, Server, ServiceLimits, TransportError};
 use anabranch_protocol::{MAX_REQUEST_LENGTH, NodeStatus};
 use anabranch_store::{GcReport, IoResultExt};
+use anabranch_transport::{Channel, Server, ServiceLimits, TransportError};
 use tokio::runtime::Runtime;
 
 use crate::Config;

@@ -4,8 +4,8 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_protocol::transport::TransportError;
 use anabranch_protocol::{ClientOptions, Credentials, NodeRole, RemoteClient, RemoteUrl};
+use anabranch_transport::TransportError;
 use tempfile::TempDir;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 

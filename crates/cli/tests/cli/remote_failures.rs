@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use anabranch_base::{ErrorCode, decode};
-use anabranch_protocol::transport::Refusal;
+use anabranch_transport::Refusal;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_base::{ErrorCode, decode, encode};
-use anabranch_protocol::transport::{Channel, ConnectOptions, Refusal};
+use anabranch_transport::{Channel, ConnectOptions, Refusal};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anabranch_base::{ErrorCode, compute_hash, decode, encode};
-use anabranch_protocol::transport::{Refusal, Service, ServiceLimits};
+use anabranch_transport::{Refusal, Service, ServiceLimits};
 use bytes::Bytes;
 use futures_util::future::maybe_done;
 use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};

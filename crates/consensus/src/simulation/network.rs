@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
-use anabranch_protocol::transport::{Channel, ConnectOptions, Service, TransportError};
+use anabranch_transport::{Channel, ConnectOptions, Service, TransportError};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;

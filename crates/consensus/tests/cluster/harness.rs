@@ -10,7 +10,7 @@ use anabranch_consensus::{
     Config, ConsensusError, Leadership, LogError, Node, Proposal, Role, Status, WitnessLocation,
     prepare_bootstrap,
 };
-use anabranch_protocol::transport::Server;
+use anabranch_transport::Server;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 

@@ -9,7 +9,7 @@ use anabranch_base::ErrorCode;
 use anabranch_store::{Chunk, ChunkFetcher, ChunkHash, ChunkStore, PackedChunks, StoreError};
 use serde::de::DeserializeOwned;
 
-use super::{Answer, RemoteClient, Result, Target};
+use super::{RemoteClient, Response, Result, Target};
 use crate::{MAX_CHUNK_BATCH_LENGTH, MAX_HASH_COUNT, RemoteError, Request};
 
 /// The uncompressed size at which an upload request is sent.
@@ -26,7 +26,7 @@ impl RemoteClient {
         target: Target,
         source: &dyn ChunkStore,
         mut roots: Vec<ChunkHash>,
-    ) -> Result<Answer<T>> {
+    ) -> Result<Response<T>> {
         let mut has_unanswered_attempt = false;
         let mut was_requested = false;
         loop {

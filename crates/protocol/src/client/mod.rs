@@ -12,13 +12,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anabranch_base::{ErrorCode, Record, decode};
+use anabranch_transport::{
+    BlockingConnection, ClientTls, ConnectOptions, ConnectionPool, PoolKey, TransportError,
+};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use self::router::{Router, Target};
-use crate::transport::{
-    BlockingConnection, ClientTls, ConnectOptions, ConnectionPool, PoolKey, TransportError,
-};
 use crate::{BranchPath, Credentials, Failure, LeaseId, RemoteError, RemoteUrl, Request};
 
 /// The limit of one attempt on a node that keeps sending keepalives.
@@ -26,11 +26,11 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 /// The pause after as many failed attempts as there are nodes.
 const RETRY_DELAY: Duration = Duration::from_millis(15);
 /// A pool forwards no keepalives until it has sent the whole request, which must therefore be short.
-const MAX_BORROWED_REQUEST_LENGTH: usize = 64 << 10;
+const MAX_POOLED_REQUEST_LENGTH: usize = 64 << 10;
 /// A longer push may be the reason why its connection broke, so the call does not send it to another node.
 const MAX_REPEATED_PUSH_LENGTH: usize = 16 << 20;
 /// A client that makes more calls than this amortizes connections of its own.
-const MAX_LOAN_COUNT: u64 = 16;
+const MAX_CHECKOUT_COUNT: u64 = 16;
 
 type Result<T> = std::result::Result<T, RemoteError>;
 
@@ -57,16 +57,16 @@ pub struct RemoteClient {
     retry_timeout: Duration,
     router: Mutex<Router>,
     idle_connections: Mutex<Vec<(String, BlockingConnection)>>,
-    /// `None` without TLS, where a new connection costs no more than a borrowed one.
+    /// `None` without TLS, where a new connection costs no more than a pooled one.
     pool_key: Option<PoolKey>,
-    loan_count: AtomicU64,
+    checkout_count: AtomicU64,
     download_lease: Mutex<Option<LeaseId>>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
 }
 
 /// A successful call.
-struct Answer<T> {
+struct Response<T> {
     reply: T,
     has_unanswered_attempt: bool,
 }
@@ -92,7 +92,7 @@ impl RemoteClient {
             idle_connections: Mutex::default(),
             pool_key: (credentials.ca_certificate.as_ref())
                 .map(|pem| PoolKey::new(&credentials.token, pem)),
-            loan_count: AtomicU64::new(0),
+            checkout_count: AtomicU64::new(0),
             download_lease: Mutex::default(),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
@@ -141,7 +141,7 @@ impl RemoteClient {
         Ok(self.call(request, Target::AnyNode)?.reply)
     }
 
-    fn call<T: DeserializeOwned>(&self, request: &Request, target: Target) -> Result<Answer<T>> {
+    fn call<T: DeserializeOwned>(&self, request: &Request, target: Target) -> Result<Response<T>> {
         let is_sync = matches!(request, Request::Sync(..));
         let request = request.to_record();
         let is_long_push = is_sync && request.len() > MAX_REPEATED_PUSH_LENGTH;
@@ -159,7 +159,7 @@ impl RemoteClient {
             let reason = match response {
                 Ok(Ok(reply)) => {
                     self.router.lock().record_success(&address, target);
-                    return Ok(Answer { reply, has_unanswered_attempt });
+                    return Ok(Response { reply, has_unanswered_attempt });
                 }
                 Ok(Err(failure)) => match self.handle_failure(&address, failure) {
                     Ok(reason) => reason,
@@ -221,11 +221,11 @@ impl RemoteClient {
         let deadline = Instant::now() + ATTEMPT_TIMEOUT;
         let idle = self.take_idle_connection(address);
         // The pool may be the reason for an unanswered attempt.
-        let may_borrow =
-            idle.is_none() && !*is_unanswered && request.len() <= MAX_BORROWED_REQUEST_LENGTH;
-        let borrowed = may_borrow.then(|| self.borrow_connection(address)).flatten();
-        let is_borrowed = borrowed.is_some();
-        let mut connection = match idle.or(borrowed) {
+        let may_use_pool =
+            idle.is_none() && !*is_unanswered && request.len() <= MAX_POOLED_REQUEST_LENGTH;
+        let pooled = may_use_pool.then(|| self.check_out_connection(address)).flatten();
+        let is_pooled = pooled.is_some();
+        let mut connection = match idle.or(pooled) {
             Some(connection) => connection,
             None => BlockingConnection::connect(address, &self.connect_options, deadline)?,
         };
@@ -237,17 +237,17 @@ impl RemoteClient {
         self.bytes_received.fetch_add(response.len() as u64, Ordering::Relaxed);
         let response = decode("response", &response)?;
         *is_unanswered = was_unanswered || matches!(response, Err(Failure::OutcomeUnknown(_)));
-        if !is_borrowed {
+        if !is_pooled {
             self.idle_connections.lock().push((address.to_owned(), connection));
         }
         Ok(response)
     }
 
-    fn borrow_connection(&self, address: &str) -> Option<BlockingConnection> {
+    fn check_out_connection(&self, address: &str) -> Option<BlockingConnection> {
         let key = self
             .pool_key
-            .filter(|_| self.loan_count.fetch_add(1, Ordering::Relaxed) < MAX_LOAN_COUNT)?;
-        key.borrow_connection(address, &self.connect_options).ok()
+            .filter(|_| self.checkout_count.fetch_add(1, Ordering::Relaxed) < MAX_CHECKOUT_COUNT)?;
+        key.check_out_connection(address, &self.connect_options).ok()
     }
 
     fn take_idle_connection(&self, address: &str) -> Option<BlockingConnection> {

@@ -8,7 +8,7 @@ use anabranch_migrate::MigrationFile;
 use anabranch_store::ChunkStore;
 use anabranch_table::{ChainHash, SchemaVersion};
 
-use super::{Answer, RemoteClient, Result, Target};
+use super::{RemoteClient, Response, Result, Target};
 use crate::{
     BranchLease, CloneId, EntryBlock, Migrations, RemoteError, Request, Settlement, SyncReply,
     SyncRequest, UpgradeProgress, UpgradeState,
@@ -32,7 +32,7 @@ impl RemoteClient {
         let trees = request.commits.iter().flat_map(|commit| commit.list_trees());
         let roots = trees.filter_map(|tree| tree.root_hash()).collect();
         let request = Request::Sync(self.create_path(branch)?, Box::new(request));
-        let Answer { reply, has_unanswered_attempt } =
+        let Response { reply, has_unanswered_attempt } =
             self.call_with_chunks(&request, target, source, roots)?;
         Ok(SyncReply { has_unanswered_attempt, ..reply })
     }

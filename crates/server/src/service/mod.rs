@@ -19,8 +19,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_base::{ErrorCode, encode};
-use anabranch_protocol::transport::{Refusal, Service};
 use anabranch_protocol::{Failure, Request, Role, TokenHash, compute_token_hash};
+use anabranch_transport::{Refusal, Service};
 use bytes::Bytes;
 use serde::Serialize;
 

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anabranch_base::{ErrorCode, Record, decode_prefix};
 use anabranch_history::EntryReference;
 use anabranch_migrate::MigrationFile;
-use anabranch_protocol::transport::{BlockingConnection, ConnectOptions, TransportError};
 use anabranch_protocol::{
     BranchPath, CloneId, Credentials, DEFAULT_BRANCH, DatabaseId, Failure, Request, Role, TokenHash,
 };
@@ -14,6 +13,7 @@ use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
 use anabranch_store::{ChunkHash, PackedChunks};
 use anabranch_table::{ChainHash, SchemaVersion};
+use anabranch_transport::{BlockingConnection, ConnectOptions, TransportError};
 
 use crate::clone::TestClone;
 use crate::{DATABASE, create_client, create_tracker, wait_until};

@@ -10,21 +10,21 @@ use std::time::Duration;
 use anabranch_base::{ErrorCode, decode, encode};
 use bytes::Bytes;
 
-use super::{Refusal, TransportError};
+use crate::{Refusal, TransportError};
 
 /// The version of the framing and of the messages that it carries.
 pub const PROTOCOL_VERSION: u16 = 2;
 
 const MAGIC: [u8; 4] = *b"ANBR";
-pub(super) const PREAMBLE_LENGTH: usize = 8;
-pub(super) const HEADER_LENGTH: usize = 9;
+pub(crate) const PREAMBLE_LENGTH: usize = 8;
+pub(crate) const HEADER_LENGTH: usize = 9;
 /// The payload limit of every frame that is not a request or a response.
 const MAX_CONTROL_LENGTH: usize = 4096;
 /// The most that a reader allocates ahead of the bytes that have arrived.
-pub(super) const MAX_RESERVED_LENGTH: usize = 1 << 20;
+pub(crate) const MAX_RESERVED_LENGTH: usize = 1 << 20;
 /// The size of the buffers that combine small frames into one system call.
-pub(super) const BUFFER_LENGTH: usize = 16 << 10;
-pub(super) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const BUFFER_LENGTH: usize = 16 << 10;
+pub(crate) const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The service that a connection addresses. Each channel has its own credentials and limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +36,7 @@ pub enum Channel {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Preamble {
+pub(crate) struct Preamble {
     pub channel: Channel,
     pub uses_tls: bool,
 }
@@ -76,7 +76,7 @@ impl Preamble {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum FrameKind {
+pub(crate) enum FrameKind {
     /// The client's first frame.
     Credential = 1,
     Request = 2,
@@ -89,7 +89,7 @@ pub(super) enum FrameKind {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Header {
+pub(crate) struct Header {
     pub kind: FrameKind,
     pub call_id: u32,
     pub length: usize,
@@ -136,7 +136,7 @@ impl Header {
 }
 
 /// Returns the header of a frame with a payload of `length` bytes.
-pub(super) fn encode_header(
+pub(crate) fn encode_header(
     kind: FrameKind,
     call_id: u32,
     length: usize,
@@ -149,7 +149,7 @@ pub(super) fn encode_header(
 }
 
 /// A frame that waits to be written.
-pub(super) struct Frame {
+pub(crate) struct Frame {
     pub kind: FrameKind,
     pub call_id: u32,
     pub payload: Bytes,

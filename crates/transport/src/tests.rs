@@ -11,9 +11,9 @@ use rand::{RngExt, SeedableRng};
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, watch};
 
-use super::frame::{FrameKind, HEADER_LENGTH, Header, Preamble, encode_header};
-use super::options::{check_distinct_endpoints, check_plaintext_address};
-use super::*;
+use crate::frame::{FrameKind, HEADER_LENGTH, Header, Preamble, encode_header};
+use crate::options::{check_distinct_endpoints, check_plaintext_address};
+use crate::*;
 
 const CREDENTIAL: &str = "secret";
 const LONG_TIMEOUT: Duration = Duration::from_secs(30);
@@ -331,10 +331,10 @@ fn start_pool(fixture: &Fixture) -> (PoolKey, ConnectionPool) {
     (key, ConnectionPool::start(key, addresses, &fixture.options).unwrap())
 }
 
-fn wait_for_loan(fixture: &Fixture, key: PoolKey) -> BlockingConnection {
+fn wait_for_checkout(fixture: &Fixture, key: PoolKey) -> BlockingConnection {
     let deadline = get_deadline();
     loop {
-        match key.borrow_connection(&fixture.address, &fixture.options) {
+        match key.check_out_connection(&fixture.address, &fixture.options) {
             Ok(connection) => return connection,
             Err(error) => assert!(Instant::now() < deadline, "{error}"),
         }
@@ -348,19 +348,19 @@ fn a_pool_forwards_calls_until_it_is_dropped() {
     let (key, pool) = start_pool(&fixture);
     assert!(ConnectionPool::start(key, &[], &fixture.options).is_err());
     for request in [Vec::new(), b"echo".to_vec(), vec![7; 100_000]] {
-        let response = wait_for_loan(&fixture, key).call(&request, get_deadline());
+        let response = wait_for_checkout(&fixture, key).call(&request, get_deadline());
         assert_eq!(response.unwrap(), request);
     }
-    assert!(key.borrow_connection("127.0.0.1:1", &fixture.options).is_err());
+    assert!(key.check_out_connection("127.0.0.1:1", &fixture.options).is_err());
     drop(pool);
-    assert!(key.borrow_connection(&fixture.address, &fixture.options).is_err());
+    assert!(key.check_out_connection(&fixture.address, &fixture.options).is_err());
 }
 
 #[test]
-fn a_borrower_receives_the_revocation_of_its_credential() {
+fn a_client_receives_the_revocation_of_its_credential() {
     let fixture = Fixture::start(ServiceLimits::default(), true);
     let (key, _pool) = start_pool(&fixture);
-    let mut connection = wait_for_loan(&fixture, key);
+    let mut connection = wait_for_checkout(&fixture, key);
     let call = std::thread::spawn(move || connection.call(b"block", get_deadline()));
     fixture.wait_until_blocked(1);
     fixture.service.is_revoked.send_replace(true);
@@ -368,7 +368,7 @@ fn a_borrower_receives_the_revocation_of_its_credential() {
 }
 
 #[test]
-fn a_borrower_leaves_a_pool_that_is_paused_or_lacks_the_key() {
+fn a_client_leaves_a_pool_that_is_paused_or_lacks_the_key() {
     let key = PoolKey::new(CREDENTIAL, &rand::random::<[u8; 16]>());
     let options = ConnectOptions::new(CREDENTIAL);
     let listener =
@@ -376,33 +376,39 @@ fn a_borrower_leaves_a_pool_that_is_paused_or_lacks_the_key() {
     listener.bind(&key.get_socket_address().unwrap()).unwrap();
     listener.listen(1).unwrap();
     // The later attempts find the backlog full.
-    assert!((0..4).all(|_| key.borrow_connection("node:1", &options).is_err()));
+    assert!((0..4).all(|_| key.check_out_connection("node:1", &options).is_err()));
     std::thread::spawn(move || {
         while let Ok((socket, _)) = listener.accept() {
-            let mut borrower =
+            let mut client =
                 BlockingConnection::from_local_socket(socket, &ConnectOptions::new(""));
-            let _ = borrower.receive_small_frame(FrameKind::Request);
-            let _ = borrower.send_frame(FrameKind::Response, &[0; 33]);
+            let _ = client.receive_small_frame(FrameKind::Request);
+            let _ = client.send_frame(FrameKind::Response, &[0; 33]);
         }
     });
     let deadline = get_deadline();
-    while !key.borrow_connection("node:1", &options).err().unwrap().to_string().contains("denied") {
+    while !key
+        .check_out_connection("node:1", &options)
+        .err()
+        .unwrap()
+        .to_string()
+        .contains("denied")
+    {
         assert!(Instant::now() < deadline, "the wrong proof was never examined");
     }
 }
 
 #[test]
-fn a_pool_forwards_nothing_for_a_borrower_without_the_key() {
+fn a_pool_forwards_nothing_for_a_client_without_the_key() {
     let fixture = Fixture::start(ServiceLimits::default(), true);
     let (key, _pool) = start_pool(&fixture);
-    let (loan_request, deadline) =
+    let (checkout_request, deadline) =
         (anabranch_base::encode(&(&fixture.address, 0_u128)), get_deadline());
     let mut connection = loop {
         let socket =
             socket2::Socket::new(socket2::Domain::UNIX, socket2::Type::STREAM, None).unwrap();
         socket.connect(&key.get_socket_address().unwrap()).unwrap();
         let mut connection = BlockingConnection::from_local_socket(socket, &fixture.options);
-        match connection.call(&loan_request, deadline) {
+        match connection.call(&checkout_request, deadline) {
             Ok(_) => break connection,
             Err(error) => assert!(Instant::now() < deadline, "{error}"),
         }

@@ -11,11 +11,11 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use super::connection::{ServiceHost, accept_stream, refuse_connection};
-use super::frame::{PREAMBLE_LENGTH, Preamble};
-use super::frame_io::run_step;
-use super::options::check_plaintext_address;
-use super::{Channel, Refusal, ServerTls, ServiceLimits, TransportError};
+use crate::connection::{ServiceHost, accept_stream, refuse_connection};
+use crate::frame::{PREAMBLE_LENGTH, Preamble};
+use crate::frame_io::run_step;
+use crate::options::check_plaintext_address;
+use crate::{Channel, Refusal, ServerTls, ServiceLimits, TransportError};
 
 const PREAMBLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause after `accept` fails, which happens when file descriptors run out.

@@ -27,7 +27,7 @@ pub use blocking::BlockingConnection;
 pub use error::{Refusal, TransportError};
 pub use frame::{Channel, PROTOCOL_VERSION};
 pub use multiplexed::{MultiplexedConnection, PendingCall};
-pub use options::{ConnectOptions, ServiceLimits};
+pub use options::{ConnectOptions, ServiceLimits, parse_host};
 pub use pool::{ConnectionPool, PoolKey};
 pub use server::{Server, Service};
 pub use tls::{ClientTls, ServerTls};

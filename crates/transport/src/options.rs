@@ -2,10 +2,10 @@
 
 use std::fmt;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use super::{ClientTls, TransportError};
+use crate::{ClientTls, TransportError};
 
 /// The settings of an outgoing connection.
 #[derive(Clone)]
@@ -33,7 +33,7 @@ impl ConnectOptions {
     }
 
     /// Fails if a connection to `address` would expose the credential.
-    pub(super) fn check_address(&self, address: SocketAddr) -> Result<(), TransportError> {
+    pub(crate) fn check_address(&self, address: SocketAddr) -> Result<(), TransportError> {
         check_plaintext_address(address, self.tls.is_some())
     }
 }
@@ -49,7 +49,7 @@ impl fmt::Debug for ConnectOptions {
     }
 }
 
-pub(super) fn check_plaintext_address(
+pub(crate) fn check_plaintext_address(
     address: SocketAddr,
     uses_tls: bool,
 ) -> Result<(), TransportError> {
@@ -62,13 +62,23 @@ pub(super) fn check_plaintext_address(
 
 /// Fails for a socket that is connected to itself. Connecting to a closed local port has that result
 /// if the kernel picks the same port as the source.
-pub(super) fn check_distinct_endpoints(local: SocketAddr, peer: SocketAddr) -> io::Result<()> {
+pub(crate) fn check_distinct_endpoints(local: SocketAddr, peer: SocketAddr) -> io::Result<()> {
     if local == peer { Err(io::ErrorKind::ConnectionRefused.into()) } else { Ok(()) }
 }
 
-/// Returns the host of `HOST:PORT`, without the brackets of an IPv6 address.
-pub(super) fn parse_host(address: &str) -> Result<&str, TransportError> {
-    crate::url::parse_host(address).map_err(|_| TransportError::InvalidAddress(address.to_owned()))
+/// Validates `address` as `HOST:PORT` and returns the host, without the brackets of an IPv6 one.
+pub fn parse_host(address: &str) -> Result<&str, TransportError> {
+    let is_name_character =
+        |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
+    let parse = || {
+        let (host, port) = address.rsplit_once(':')?;
+        port.parse::<u16>().ok().filter(|&port| port != 0)?;
+        match host.strip_prefix('[') {
+            Some(host) => host.strip_suffix(']').filter(|host| host.parse::<Ipv6Addr>().is_ok()),
+            None => (!host.is_empty() && host.chars().all(is_name_character)).then_some(host),
+        }
+    };
+    parse().ok_or_else(|| TransportError::InvalidAddress(address.to_owned()))
 }
 
 /// The resources that the connections of one service may use. A connection that would exceed one

@@ -9,12 +9,12 @@ use bytes::Bytes;
 use rustix::net::RecvFlags;
 use rustls::{ClientConnection, StreamOwned};
 
-use super::frame::{
+use crate::frame::{
     BUFFER_LENGTH, FrameKind, HEADER_LENGTH, Header, MAX_RESERVED_LENGTH, Preamble, encode_header,
 };
-use super::options::{check_distinct_endpoints, parse_host};
-use super::tls::parse_server_name;
-use super::{Channel, ConnectOptions, TransportError};
+use crate::options::{check_distinct_endpoints, parse_host};
+use crate::tls::parse_server_name;
+use crate::{Channel, ConnectOptions, TransportError};
 
 /// A blocking connection to the client channel of a server.
 pub struct BlockingConnection {
@@ -54,7 +54,7 @@ impl BlockingConnection {
     }
 
     /// Returns either end of a connection between two processes of this host.
-    pub(super) fn from_local_socket(stream: socket2::Socket, options: &ConnectOptions) -> Self {
+    pub(crate) fn from_local_socket(stream: socket2::Socket, options: &ConnectOptions) -> Self {
         let limits = TimeLimits { deadline: None, silence_timeout: options.silence_timeout };
         Self::from_stream(Stream::Plain(Socket { stream, limits }), options)
     }
@@ -68,28 +68,28 @@ impl BlockingConnection {
         }
     }
 
-    pub(super) fn queue_credential(&mut self, credential: &[u8]) -> Result<(), TransportError> {
+    pub(crate) fn queue_credential(&mut self, credential: &[u8]) -> Result<(), TransportError> {
         self.unsent_handshake.extend(encode_header(FrameKind::Credential, 0, credential.len())?);
         self.unsent_handshake.extend(credential);
         Ok(())
     }
 
     /// Sends the credential without a request, and lifts the deadline.
-    pub(super) fn finish_handshake(&mut self) -> io::Result<()> {
+    pub(crate) fn finish_handshake(&mut self) -> io::Result<()> {
         let stream = self.stream.get_mut();
         stream.get_socket().limits.deadline = None;
         stream.write_parts([&std::mem::take(&mut self.unsent_handshake), &[]])
     }
 
     /// Returns whether the server has neither closed this idle connection nor sent a refusal.
-    pub(super) fn is_reusable(&mut self) -> bool {
+    pub(crate) fn is_reusable(&mut self) -> bool {
         let socket = &self.stream.get_mut().get_socket().stream;
         let result = rustix::net::recv(socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
         matches!(result, Err(rustix::io::Errno::AGAIN))
     }
 
     /// Copies the next frame, which must be one of `kinds`, as it arrives. Returns its kind.
-    pub(super) fn forward_frame(
+    pub(crate) fn forward_frame(
         &mut self,
         destination: &mut Self,
         kinds: &[FrameKind],
@@ -113,7 +113,7 @@ impl BlockingConnection {
     }
 
     /// Returns the payload of the next frame, which must be of `kind`.
-    pub(super) fn receive_small_frame(
+    pub(crate) fn receive_small_frame(
         &mut self,
         kind: FrameKind,
     ) -> Result<Vec<u8>, TransportError> {
@@ -140,7 +140,7 @@ impl BlockingConnection {
         result
     }
 
-    pub(super) fn send_frame(
+    pub(crate) fn send_frame(
         &mut self,
         kind: FrameKind,
         payload: &[u8],

@@ -6,21 +6,21 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 
-use super::TransportError;
-use super::frame::{
+use crate::TransportError;
+use crate::frame::{
     BUFFER_LENGTH, Frame, HEADER_LENGTH, Header, MAX_RESERVED_LENGTH, encode_header,
 };
 
-pub(super) struct FrameReader {
+pub(crate) struct FrameReader {
     stream: BufReader<Box<dyn AsyncRead + Send + Unpin>>,
 }
 
-pub(super) struct FrameWriter {
+pub(crate) struct FrameWriter {
     stream: BufWriter<Box<dyn AsyncWrite + Send + Unpin>>,
     stall_timeout: Duration,
 }
 
-pub(super) fn split_stream(
+pub(crate) fn split_stream(
     stream: impl AsyncRead + AsyncWrite + Send + 'static,
     stall_timeout: Duration,
 ) -> (FrameReader, FrameWriter) {
@@ -31,7 +31,7 @@ pub(super) fn split_stream(
 }
 
 /// Awaits one I/O step, or fails with [`TransportError::Silent`] after `timeout`.
-pub(super) async fn run_step<T, E: Into<TransportError>>(
+pub(crate) async fn run_step<T, E: Into<TransportError>>(
     timeout: Duration,
     step: impl Future<Output = Result<T, E>>,
 ) -> Result<T, TransportError> {

@@ -17,11 +17,11 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
 
-use super::frame::{Frame, FrameKind, Preamble};
-use super::frame_io::{FrameReader, FrameWriter, run_step, split_stream};
-use super::options::{check_distinct_endpoints, parse_host};
-use super::tls::parse_server_name;
-use super::{Channel, ConnectOptions, TransportError};
+use crate::frame::{Frame, FrameKind, Preamble};
+use crate::frame_io::{FrameReader, FrameWriter, run_step, split_stream};
+use crate::options::{check_distinct_endpoints, parse_host};
+use crate::tls::parse_server_name;
+use crate::{Channel, ConnectOptions, TransportError};
 
 /// A handle to a connection that a background task drives. The connection closes when every handle
 /// and every [`PendingCall`] is dropped.

@@ -9,16 +9,16 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use super::TransportError;
-use super::options::parse_host;
+use crate::TransportError;
+use crate::options::parse_host;
 
 /// The certificate authorities that a client trusts.
 #[derive(Clone, Debug)]
-pub struct ClientTls(pub(super) Arc<ClientConfig>);
+pub struct ClientTls(pub(crate) Arc<ClientConfig>);
 
 /// The certificate and private key of a server.
 #[derive(Clone, Debug)]
-pub struct ServerTls(pub(super) Arc<ServerConfig>);
+pub struct ServerTls(pub(crate) Arc<ServerConfig>);
 
 impl ClientTls {
     /// Trusts exactly the certificates in `authorities_pem`.
@@ -58,7 +58,7 @@ impl ServerTls {
 }
 
 /// Returns the name that the certificate of the server at `address` must have.
-pub(super) fn parse_server_name(address: &str) -> Result<ServerName<'static>, TransportError> {
+pub(crate) fn parse_server_name(address: &str) -> Result<ServerName<'static>, TransportError> {
     ServerName::try_from(parse_host(address)?.to_owned())
         .map_err(|_| TransportError::InvalidAddress(address.to_owned()))
 }

@@ -1,13 +1,13 @@
-//! Lends the open TLS connections of a long-lived process to one-shot processes on its host, which
+//! Shares the open TLS connections of a daemon with one-shot processes on its host, which
 //! then need no name resolution and no handshakes. See `journal/connection-pool.md`.
 //!
-//! A borrower connects to an abstract Unix socket and makes two calls: a [`LoanRequest`], and the
+//! A client connects to an abstract Unix socket and makes two calls: a [`CheckoutRequest`], and the
 //! call that the pool forwards. Invariants:
 //!
 //! - Both sides have the same user ID, and prove that they have the same credential and certificate
 //!   authorities. The credential itself never crosses the socket.
-//! - A borrower sends its request only after the pool has reserved an open connection. If there is
-//!   none, or the pool is absent or paused, the borrower connects by itself.
+//! - A client sends its request only after the pool has reserved an open connection. If there is
+//!   none, or the pool is absent or paused, the client connects by itself.
 
 use std::io;
 use std::net::Shutdown;
@@ -19,11 +19,11 @@ use anabranch_base::{HASH_LENGTH, Hasher, decode, encode, format_hash};
 use parking_lot::Mutex;
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use super::frame::FrameKind;
-use super::{BlockingConnection, ConnectOptions, PROTOCOL_VERSION, TransportError};
+use crate::frame::FrameKind;
+use crate::{BlockingConnection, ConnectOptions, PROTOCOL_VERSION, TransportError};
 
-/// How long a borrower waits for the pool. It is about the cost of a connection of its own.
-const LOAN_TIMEOUT: Duration = Duration::from_millis(20);
+/// How long a client waits for the pool. It is about the cost of a connection of its own.
+const CHECKOUT_TIMEOUT: Duration = Duration::from_millis(20);
 /// Below the idle timeouts of nodes and of common address translators.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const REFILL_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,12 +31,12 @@ const MIN_IDLE_COUNT: usize = 2;
 const MAX_IDLE_COUNT: usize = 32;
 
 type Proof = [u8; HASH_LENGTH];
-/// The address of a node, and the borrower's nonce.
-type LoanRequest = (String, u128);
+/// The address of a node, and the client's nonce.
+type CheckoutRequest = (String, u128);
 /// The pool's proof and nonce.
-type LoanReply = (Proof, u128);
+type CheckoutReply = (Proof, u128);
 
-/// The secret that a pool and its borrowers derive from their credentials.
+/// The secret that a pool and its clients derive from their credentials.
 #[derive(Clone, Copy)]
 pub struct PoolKey([u8; HASH_LENGTH]);
 
@@ -48,22 +48,23 @@ impl PoolKey {
         Self(Hasher::with_domain("pool key").update(&fields).finalize())
     }
 
-    /// Returns a connection to `address` that serves one call, if a pool lends one.
-    pub fn borrow_connection(
+    /// Returns a connection to `address` that serves one call, if a pool has one.
+    pub fn check_out_connection(
         self,
         address: &str,
         options: &ConnectOptions,
     ) -> Result<BlockingConnection, TransportError> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
         // Connecting blocks while the backlog of a paused pool is full.
-        socket.set_write_timeout(Some(LOAN_TIMEOUT))?;
+        socket.set_write_timeout(Some(CHECKOUT_TIMEOUT))?;
         socket.connect(&self.get_socket_address()?)?;
         let mut connection = wrap_local_socket(socket, options)?;
         let nonce: u128 = rand::random();
-        let reply = connection.call(&encode(&(address, nonce)), Instant::now() + LOAN_TIMEOUT)?;
-        let (proof, pool_nonce): LoanReply = decode("loan reply", &reply)?;
+        let reply =
+            connection.call(&encode(&(address, nonce)), Instant::now() + CHECKOUT_TIMEOUT)?;
+        let (proof, pool_nonce): CheckoutReply = decode("checkout reply", &reply)?;
         require_permission(proof == self.compute_proof("pool", nonce))?;
-        connection.queue_credential(&self.compute_proof("borrower", pool_nonce))?;
+        connection.queue_credential(&self.compute_proof("client", pool_nonce))?;
         Ok(connection)
     }
 
@@ -71,13 +72,13 @@ impl PoolKey {
         Hasher::with_domain(role).update(&self.0).update(&nonce.to_le_bytes()).finalize()
     }
 
-    pub(super) fn get_socket_address(self) -> io::Result<SockAddr> {
+    pub(crate) fn get_socket_address(self) -> io::Result<SockAddr> {
         let name = format_hash(&self.compute_proof("pool name", 0));
         SockAddr::unix(format!("\0anabranch-pool-{name:.32}"))
     }
 }
 
-/// Keeps connections open and lends them, until it is dropped.
+/// Keeps connections open and proxies calls over them, until it is dropped.
 pub struct ConnectionPool {
     listener: Arc<Socket>,
 }
@@ -88,22 +89,22 @@ impl ConnectionPool {
         let listener = Arc::new(Socket::new(Domain::UNIX, Type::STREAM, None)?);
         listener.bind(&key.get_socket_address()?)?;
         listener.listen(1024)?;
-        // The borrower must be the first to find a node silent, so that it avoids the node.
+        // The client must be the first to find a node silent, so that it avoids the node.
         let options =
             ConnectOptions { silence_timeout: options.silence_timeout * 2, ..options.clone() };
         let nodes = addresses.iter().map(|address| NodePool::start(address, &options));
-        let lender = Arc::new(Lender { key, nodes: nodes.collect::<io::Result<_>>()?, options });
+        let proxy = Arc::new(Proxy { key, nodes: nodes.collect::<io::Result<_>>()?, options });
         let pool = Self { listener: Arc::clone(&listener) };
         std::thread::Builder::new().spawn(move || {
             loop {
                 match listener.accept() {
                     Ok((socket, _)) => {
-                        let lender = Arc::clone(&lender);
-                        // After any error the socket closes, and the borrower connects by itself.
-                        let _ = std::thread::Builder::new().spawn(move || lender.serve(socket));
+                        let proxy = Arc::clone(&proxy);
+                        // After any error the socket closes, and the client connects by itself.
+                        let _ = std::thread::Builder::new().spawn(move || proxy.serve(socket));
                     }
                     Err(error) if error.kind() == io::ErrorKind::InvalidInput => return,
-                    Err(_) => std::thread::sleep(LOAN_TIMEOUT),
+                    Err(_) => std::thread::sleep(CHECKOUT_TIMEOUT),
                 }
             }
         })?;
@@ -118,28 +119,28 @@ impl Drop for ConnectionPool {
     }
 }
 
-struct Lender {
+struct Proxy {
     key: PoolKey,
     nodes: Vec<NodePool>,
     options: ConnectOptions,
 }
 
-impl Lender {
+impl Proxy {
     fn serve(&self, socket: Socket) -> Result<(), TransportError> {
-        let mut borrower = wrap_local_socket(socket, &self.options)?;
-        let request = borrower.receive_small_frame(FrameKind::Request)?;
-        let (address, borrower_nonce): LoanRequest = decode("loan request", &request)?;
+        let mut client = wrap_local_socket(socket, &self.options)?;
+        let request = client.receive_small_frame(FrameKind::Request)?;
+        let (address, client_nonce): CheckoutRequest = decode("checkout request", &request)?;
         let node = self.nodes.iter().find(|node| node.address == address);
         let node = node.ok_or(TransportError::InvalidAddress(address))?;
         let mut connection = node.take_connection().ok_or(TransportError::Closed)?;
         let nonce: u128 = rand::random();
-        let reply: LoanReply = (self.key.compute_proof("pool", borrower_nonce), nonce);
-        borrower.send_frame(FrameKind::Response, &encode(&reply))?;
-        let proof = borrower.receive_small_frame(FrameKind::Credential)?;
-        require_permission(proof == self.key.compute_proof("borrower", nonce))?;
-        borrower.forward_frame(&mut connection, &[FrameKind::Request])?;
+        let reply: CheckoutReply = (self.key.compute_proof("pool", client_nonce), nonce);
+        client.send_frame(FrameKind::Response, &encode(&reply))?;
+        let proof = client.receive_small_frame(FrameKind::Credential)?;
+        require_permission(proof == self.key.compute_proof("client", nonce))?;
+        client.forward_frame(&mut connection, &[FrameKind::Request])?;
         let kinds = [FrameKind::Keepalive, FrameKind::Response, FrameKind::Refusal];
-        while connection.forward_frame(&mut borrower, &kinds)? != FrameKind::Response {}
+        while connection.forward_frame(&mut client, &kinds)? != FrameKind::Response {}
         let mut idle = node.idle.lock();
         if idle.len() < MAX_IDLE_COUNT {
             idle.push((connection, Instant::now()));
@@ -176,7 +177,7 @@ impl NodePool {
         };
         std::thread::Builder::new().spawn(move || {
             loop {
-                // Borrowers report a failure of the node when they connect by themselves.
+                // Clients report a failure of the node when they connect by themselves.
                 let _ = refill();
                 if receiver.recv_timeout(REFILL_INTERVAL) == Err(RecvTimeoutError::Disconnected) {
                     return;

@@ -99,7 +99,7 @@ impl TransportError {
     }
 
     /// Returns the refusal that reports this error to the peer.
-    pub(super) fn to_refusal(&self) -> Refusal {
+    pub(crate) fn to_refusal(&self) -> Refusal {
         Refusal::new(self.get_code(), self.to_string())
     }
 }

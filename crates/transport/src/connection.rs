@@ -18,15 +18,15 @@ use tokio::net::TcpStream;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
-use super::frame::{Frame, FrameKind, Header, KEEPALIVE_INTERVAL};
-use super::frame_io::{FrameReader, FrameWriter, run_step, split_stream};
-use super::{Refusal, ServerTls, Service, ServiceLimits, TransportError};
+use crate::frame::{Frame, FrameKind, Header, KEEPALIVE_INTERVAL};
+use crate::frame_io::{FrameReader, FrameWriter, run_step, split_stream};
+use crate::{Refusal, ServerTls, Service, ServiceLimits, TransportError};
 
 /// How long a refused client has to read the refusal.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A service and the resources that its connections share.
-pub(super) struct ServiceHost<S> {
+pub(crate) struct ServiceHost<S> {
     service: Arc<S>,
     limits: ServiceLimits,
     connection_permits: Semaphore,
@@ -235,7 +235,7 @@ async fn write_frames(
 }
 
 /// Completes the TLS handshake, if `tls` is given.
-pub(super) async fn accept_stream(
+pub(crate) async fn accept_stream(
     stream: TcpStream,
     tls: Option<ServerTls>,
     timeout: Duration,
@@ -246,7 +246,7 @@ pub(super) async fn accept_stream(
 }
 
 /// Sends `refusal` on a connection that has no session.
-pub(super) async fn refuse_connection(
+pub(crate) async fn refuse_connection(
     mut reader: FrameReader,
     mut writer: FrameWriter,
     refusal: Refusal,

@@ -64,6 +64,6 @@ With 8 clients, the slowest push took 829 ms when the leader was paused and 679 
 
 ## Planted faults
 
-The cargo feature `planted-faults` lets `ANABRANCH_PLANTED_FAULT` select `acknowledge-before-quorum`,
+The cargo feature `injected-faults` lets `ANABRANCH_INJECTED_FAULT` select `acknowledge-before-quorum`,
 `stale-read` or `accept-old-client`. It exists to show that the history checker detects each. Without
 the feature each check is a constant.

@@ -11,7 +11,7 @@ use openraft::{ChangeMembers, Precondition};
 use serde::{Deserialize, Serialize};
 
 use crate::ConsensusError;
-use crate::network::{Lane, Request};
+use crate::network::{Request, TrafficClass};
 use crate::session::Session;
 use crate::summary::LogSummary;
 use crate::types::{Member, MemberRole, Membership, NodeId, StoredMembership, generate_node_id};
@@ -57,7 +57,11 @@ pub(crate) async fn request_change(
         return Err(ConsensusError::NotLeader { leader_address });
     };
     let request = Request::ChangeMembership { change, may_forward: false };
-    session.context.links.send_request(address, Lane::Control, &request, CHANGE_TIMEOUT).await
+    session
+        .context
+        .links
+        .send_request(address, TrafficClass::Control, &request, CHANGE_TIMEOUT)
+        .await
 }
 
 async fn commit_change(session: &Session, change: &MembershipChange) -> Result<(), ConsensusError> {

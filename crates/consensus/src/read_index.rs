@@ -10,7 +10,7 @@ use openraft::ReadPolicy;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::ConsensusError;
-use crate::network::{Lane, Request};
+use crate::network::{Request, TrafficClass};
 use crate::session::Session;
 
 const RETRY_DELAY: Duration = Duration::from_millis(5);
@@ -51,7 +51,9 @@ async fn fetch_read_index(session: &Session) -> Option<u64> {
         }
         let timeout = config.timeouts.get_silence_timeout();
         let links = &session.context.links;
-        links.send_request(&leader_address, Lane::Control, &Request::ReadIndex, timeout).await
+        links
+            .send_request(&leader_address, TrafficClass::Control, &Request::ReadIndex, timeout)
+            .await
     };
     let has_other_leader = || session.get_leader_address().as_ref() != Some(&leader_address);
     tokio::select! {

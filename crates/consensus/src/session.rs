@@ -14,7 +14,7 @@ use crate::applier::Applier;
 use crate::context::Context;
 use crate::network::NetworkFactory;
 use crate::read_index::{self, ReadRequest};
-use crate::recovery::{self, Verdict};
+use crate::recovery::{self, Decision};
 use crate::storage::Log;
 use crate::supervisor::Interruption;
 use crate::types::{LeaderId, MemberRole, NodeId, Raft, RaftMetrics, is_sole_voter};
@@ -307,8 +307,8 @@ impl Session {
             }
             let floor = self.log.get_floor();
             match recovery::consult_peers(&self.context, &self.log, floor.is_some()).await {
-                Verdict::Rejoin(reason) => return Interruption::Rejoin(reason),
-                Verdict::Resume { bound, .. } if bound.last_log_id < floor => {
+                Decision::Rejoin(reason) => return Interruption::Rejoin(reason),
+                Decision::Resume { bound, .. } if bound.last_log_id < floor => {
                     let _ = self.log.lower_floor(bound.last_log_id);
                 }
                 _ => {}

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::applier::Applier;
 use crate::context::{Context, Phase};
 use crate::membership::{CHANGE_TIMEOUT, MembershipChange};
-use crate::network::{Lane, Request};
+use crate::network::{Request, TrafficClass};
 use crate::session::Session;
 use crate::storage::{self, Log, LogDirectory};
 use crate::summary::LogSummary;
@@ -170,8 +170,12 @@ impl Supervisor {
         while Instant::now() < deadline {
             self.known_addresses.extend(context.peer_addresses.lock().iter().cloned());
             for address in self.known_addresses.iter().filter(|address| *address != own_address) {
-                let call =
-                    context.links.send_request(address, Lane::Control, &request, CHANGE_TIMEOUT);
+                let call = context.links.send_request(
+                    address,
+                    TrafficClass::Control,
+                    &request,
+                    CHANGE_TIMEOUT,
+                );
                 match call.await {
                     Ok(summary) => return Some((address.clone(), summary)),
                     Err(error) => {

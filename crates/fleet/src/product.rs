@@ -208,21 +208,21 @@ pub fn find_binary() -> Result<PathBuf> {
     Ok(binary)
 }
 
-/// Builds the binary with planted faults under a name of its own. It shares the target directory,
+/// Builds the binary with injected faults under a name of its own. It shares the target directory,
 /// so only the server and its dependents are compiled again.
-pub fn build_planted_binary() -> Result<PathBuf> {
+pub fn build_faulty_binary() -> Result<PathBuf> {
     let directory = get_executable_directory()?;
-    let planted_binary = directory.join("anabranch-planted-faults");
+    let faulty_binary = directory.join("anabranch-injected-faults");
     run_tool(
-        create_build_command(&directory).args(["--features", "anabranch-server/planted-faults"]),
+        create_build_command(&directory).args(["--features", "anabranch-server/injected-faults"]),
     )?;
     // A rename does nothing if both names are links to one file.
-    if planted_binary.exists() {
-        std::fs::remove_file(&planted_binary)?;
+    if faulty_binary.exists() {
+        std::fs::remove_file(&faulty_binary)?;
     }
-    std::fs::rename(directory.join("anabranch"), &planted_binary)?;
+    std::fs::rename(directory.join("anabranch"), &faulty_binary)?;
     run_tool(&mut create_build_command(&directory))?;
-    Ok(planted_binary)
+    Ok(faulty_binary)
 }
 
 fn get_executable_directory() -> Result<PathBuf> {

@@ -55,7 +55,7 @@ pub use merge::{
     SeparationOptions, Upgrade, compute_copy_identity, merge_rows, run_both,
 };
 pub use omitted_write::OmittedWrite;
-pub use push::{BatchOutcome, Push, Verdict};
+pub use push::{BatchOutcome, Push, PushResult};
 pub use record::BULK_ROW_COUNT;
 pub use resolution::{ConflictedMerge, Resolution, ResolvingWrites, Side};
 pub use stamp::Ancestors;

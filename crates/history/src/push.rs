@@ -1,4 +1,4 @@
-//! Judges a batch of pushes. Each push is accepted or refused whole, and a refused push does not
+//! Processes a batch of pushes. Each push is accepted or refused whole, and a refused push does not
 //! affect the others.
 //!
 //! The whole batch is merged at once, which hashes each changed tree node once. Only if that fails
@@ -18,7 +18,7 @@ use crate::{
 /// A push with more listed row writes than this delays other pushes noticeably.
 const EXPENSIVE_WRITE_COUNT: usize = 1000;
 
-/// The encoded length at which the conflicts of a verdict end.
+/// The encoded length at which the conflicts of a result end.
 const MAX_CONFLICT_LIST_LENGTH: usize = 1 << 20;
 
 /// The commits of one push.
@@ -58,7 +58,7 @@ impl Push {
 
 /// The decision on one push. It holds once the entries of its batch are committed.
 #[derive(Debug)]
-pub enum Verdict {
+pub enum PushResult {
     /// The log has every commit of the push, at the entry with this index or before it.
     Accepted {
         /// The index of that entry.
@@ -70,7 +70,7 @@ pub enum Verdict {
     Failed(HistoryError),
 }
 
-impl Verdict {
+impl PushResult {
     /// Keeps the first of `conflicts` up to a total size. The clone finds the others by itself, or in
     /// its next push.
     fn from_conflicts(conflicts: Vec<Conflict>) -> Self {
@@ -93,8 +93,8 @@ pub struct BatchOutcome {
     pub staged: Option<Upgrade>,
     /// The new entries, in order. Usually there is one.
     pub entries: Vec<Entry>,
-    /// One verdict for each push, in order.
-    pub verdicts: Vec<Verdict>,
+    /// One result for each push, in order.
+    pub results: Vec<PushResult>,
 }
 
 impl History {
@@ -112,7 +112,7 @@ impl History {
             index: index.clone(),
             staged: staged.cloned(),
             entries: Vec::new(),
-            verdicts: Vec::new(),
+            results: Vec::new(),
         };
         let (prepared, unprepared): (Vec<_>, Vec<_>) =
             (0..pushes.len()).partition(|&push_index| pushes[push_index].prepared.is_some());
@@ -123,7 +123,7 @@ impl History {
         // A stack: the last group is merged first.
         let mut groups = vec![others];
         groups.extend(prepared.into_iter().chain(claims).rev().map(|push_index| vec![push_index]));
-        let mut verdicts = Vec::with_capacity(pushes.len());
+        let mut results = Vec::with_capacity(pushes.len());
         while let Some(group) = groups.pop() {
             if group.is_empty() {
                 continue;
@@ -135,24 +135,25 @@ impl History {
                     .saturating_sub(branch.get_unpersisted_bytes())
                     > self.max_merge_size as u64
             {
-                let refuse = |&index| (index, Verdict::Failed(HistoryError::BatchFull));
-                verdicts.extend(group.iter().map(refuse));
+                let refuse = |&index| (index, PushResult::Failed(HistoryError::BatchFull));
+                results.extend(group.iter().map(refuse));
                 continue;
             }
             let members: Vec<_> = group.iter().map(|&push_index| &pushes[push_index]).collect();
             match self.merge_group(&mut outcome, &members, time) {
-                Verdict::Accepted { entry_index } => verdicts
-                    .extend(group.iter().map(|&index| (index, Verdict::Accepted { entry_index }))),
-                verdict if group.len() == 1 => verdicts.push((group[0], verdict)),
-                verdict => groups.extend(split_group(group, pushes, &verdict).into_iter().rev()),
+                PushResult::Accepted { entry_index } => results.extend(
+                    group.iter().map(|&index| (index, PushResult::Accepted { entry_index })),
+                ),
+                result if group.len() == 1 => results.push((group[0], result)),
+                result => groups.extend(split_group(group, pushes, &result).into_iter().rev()),
             }
         }
-        verdicts.sort_by_key(|(push_index, _)| *push_index);
-        outcome.verdicts = verdicts.into_iter().map(|(_, verdict)| verdict).collect();
+        results.sort_by_key(|(push_index, _)| *push_index);
+        outcome.results = results.into_iter().map(|(_, result)| result).collect();
         outcome
     }
 
-    fn merge_group(&self, state: &mut BatchOutcome, pushes: &[&Push], time: i64) -> Verdict {
+    fn merge_group(&self, state: &mut BatchOutcome, pushes: &[&Push], time: i64) -> PushResult {
         let is_prepared = pushes.iter().any(|push| push.prepared.is_some());
         match self.merge_members(
             &state.branch,
@@ -172,11 +173,11 @@ impl History {
             }
             Ok(MergeOutcome::Unchanged) => {}
             Ok(MergeOutcome::Conflicted(result)) => {
-                return Verdict::from_conflicts(result.conflicts);
+                return PushResult::from_conflicts(result.conflicts);
             }
-            Err(error) => return Verdict::Failed(error),
+            Err(error) => return PushResult::Failed(error),
         }
-        Verdict::Accepted { entry_index: state.branch.tip.index }
+        PushResult::Accepted { entry_index: state.branch.tip.index }
     }
 
     fn merge_members(
@@ -241,29 +242,33 @@ impl History {
 
     /// Merges `push` into an earlier state of a branch, so that [`History::merge_pushes`] only has
     /// to account for the commits accepted since. The preparation is lost if a late commit or a bulk
-    /// commit is accepted in between. Returns the verdict instead if there is nothing to merge.
+    /// commit is accepted in between. Returns the result instead if there is nothing to merge.
     pub fn prepare_push(
         &self,
         branch: &Branch,
         index: &WriteIndex,
         push: &Push,
         staged: Option<&Upgrade>,
-    ) -> Result<PreparedMerge, Verdict> {
+    ) -> Result<PreparedMerge, PushResult> {
         match self.merge_members(branch, index, &[push], staged, 0, true) {
             Ok(MergeOutcome::Merged(merged)) => Ok(PreparedMerge {
                 merged: *merged,
                 staged_file: staged.map(|staged| staged.file.clone()),
             }),
-            Ok(MergeOutcome::Unchanged) => Err(Verdict::Accepted { entry_index: branch.tip.index }),
-            Ok(MergeOutcome::Conflicted(result)) => Err(Verdict::from_conflicts(result.conflicts)),
-            Err(error) => Err(Verdict::Failed(error)),
+            Ok(MergeOutcome::Unchanged) => {
+                Err(PushResult::Accepted { entry_index: branch.tip.index })
+            }
+            Ok(MergeOutcome::Conflicted(result)) => {
+                Err(PushResult::from_conflicts(result.conflicts))
+            }
+            Err(error) => Err(PushResult::Failed(error)),
         }
     }
 }
 
-/// Splits a group that failed with `verdict` into smaller groups, in the order to merge them.
-fn split_group(mut group: Vec<usize>, pushes: &[Push], verdict: &Verdict) -> Vec<Vec<usize>> {
-    if let Verdict::Conflicted(conflicts) = verdict {
+/// Splits a group that failed with `result` into smaller groups, in the order to merge them.
+fn split_group(mut group: Vec<usize>, pushes: &[Push], result: &PushResult) -> Vec<Vec<usize>> {
+    if let PushResult::Conflicted(conflicts) = result {
         let rows: HashSet<_> = conflicts.iter().flat_map(|conflict| &conflict.rows).collect();
         let (candidates, others): (Vec<_>, Vec<_>) =
             group.iter().partition(|&&push_index| pushes[push_index].is_writing_any(&rows));

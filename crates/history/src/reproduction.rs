@@ -157,7 +157,7 @@ impl History {
             }),
         };
         Ok(match select_equal(plan.propagate(context, run, &input))? {
-            // The verdict is final, so it must not rest on a run that may be damaged.
+            // The result is final, so it must not rest on a run that may be damaged.
             None if plan.is_current(run) => select_equal(plan.run(context, &input))?,
             run => run,
         })

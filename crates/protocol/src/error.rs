@@ -4,7 +4,7 @@ use anabranch_base::{DecodeError, ErrorCode};
 use anabranch_store::{ChunkHash, StoreError};
 
 /// A failed call. Conflicts and version refusals of a push are not errors: see
-/// [`crate::PushVerdict`].
+/// [`crate::PushStatus`].
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
 pub struct RemoteError {

@@ -71,7 +71,7 @@ pub struct TlsFiles {
 pub struct Limits {
     /// The most client connections.
     pub max_connection_count: usize,
-    /// The most pushes that wait for their verdict.
+    /// The most pushes that wait for their status.
     pub max_pending_push_count: usize,
     /// The memory for processing large requests. It also bounds the requests and replies in transit.
     pub request_memory_mib: usize,

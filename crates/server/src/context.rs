@@ -8,11 +8,11 @@ use anabranch_protocol::{NodeRole, NodeStatus};
 
 use crate::Config;
 use crate::error::{Result, ServerError};
+use crate::injected_fault::InjectedFault;
 use crate::integrity::describe_damage;
 use crate::metrics::Metrics;
 use crate::peer::ClusterHandle;
 use crate::pipeline::Pipeline;
-use crate::planted_fault::PlantedFault;
 use crate::replica::Replica;
 use crate::service::{Admission, Contacts, EntryCache};
 use crate::state::State;
@@ -49,7 +49,7 @@ impl Context {
     pub async fn read_current_state(&self) -> Result<Arc<State>> {
         let node = self.cluster.get_node()?;
         let earlier = self.replica.get_state();
-        if !PlantedFault::StaleRead.is_active() {
+        if !InjectedFault::StaleRead.is_active() {
             node.wait_for_read_barrier(READ_BARRIER_TIMEOUT).await?;
         }
         self.replica.get_successor(&earlier)

@@ -5,7 +5,7 @@
 //! 1. `service` authenticates and decodes it.
 //! 2. `pipeline` merges it, in a batch, on the leader's speculative head and proposes the entry.
 //! 3. `replica` applies the committed command to the in-memory `state` on every node.
-//! 4. `service` answers with the verdict and the entries that the client lacks.
+//! 4. `service` answers with the status and the entries that the client lacks.
 //!
 //! Only the Raft log is synced on that path. `maintenance` has the state checkpointed to `storage`
 //! in the background, `integrity` checks and repairs that store, and `upgrade` runs migrations.
@@ -15,6 +15,7 @@ pub mod cluster;
 mod config;
 mod context;
 mod error;
+mod injected_fault;
 mod integrity;
 mod maintenance;
 mod metrics;
@@ -22,7 +23,6 @@ mod monitoring;
 mod node;
 mod peer;
 mod pipeline;
-mod planted_fault;
 mod process;
 mod replica;
 mod service;

@@ -97,13 +97,13 @@ impl Exposition {
     }
 
     pub fn add_metrics(&mut self, metrics: &Metrics) {
-        self.add_header("pushes_total", "counter", "Pushes by verdict.");
-        for (verdict, counter) in [
+        self.add_header("pushes_total", "counter", "Pushes by status.");
+        for (status, counter) in [
             ("accepted", &metrics.accepted_pushes),
             ("conflict", &metrics.conflicted_pushes),
             ("schema_version", &metrics.version_refused_pushes),
         ] {
-            self.add_sample("pushes_total", &format!("{{verdict=\"{verdict}\"}}"), counter.get());
+            self.add_sample("pushes_total", &format!("{{verdict=\"{status}\"}}"), counter.get());
         }
         for (name, help, counter) in [
             ("pulls_total", "Pulls served.", &metrics.pulls),
@@ -118,7 +118,7 @@ impl Exposition {
             self.add_sample(name, "", counter.get());
         }
         for (name, help, histogram) in [
-            ("push_seconds", "Time from a push to its verdict.", &metrics.push_duration),
+            ("push_seconds", "Time from a push to its status.", &metrics.push_duration),
             ("merge_seconds", "Time to merge one batch.", &metrics.merge_duration),
             ("apply_seconds", "Time to replay one command.", &metrics.apply_duration),
             ("checkpoint_seconds", "Time to write a checkpoint.", &metrics.checkpoint_duration),

@@ -63,7 +63,7 @@ fn render_metrics(context: &Context) -> String {
         ("is_diverged", "1 if the cluster lacks its commits.", u64::from(status.alarm.is_some())),
         ("raft_term", "The Raft term.", status.term),
         ("raft_applied_index", "The last applied Raft entry.", status.applied_index),
-        ("pending_pushes", "Pushes without a verdict.", context.pipeline.get_pending_count()),
+        ("pending_pushes", "Pushes without a status.", context.pipeline.get_pending_count()),
         ("unpersisted_bytes", "Tree nodes only in memory.", state.get_unpersisted_bytes()),
         ("store_bytes", "The size of the chunk store.", store_bytes),
         ("scrub_progress_chunks", "Chunks read by this scrub.", metrics.scrub_progress.get()),

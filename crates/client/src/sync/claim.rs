@@ -7,7 +7,7 @@ use std::collections::HashSet;
 
 use anabranch_base::{DecodeError, ErrorCode, Record, decode};
 use anabranch_history::{ClaimGuard, Commit, CommitId, CommitKind, ConflictKind};
-use anabranch_protocol::PushVerdict;
+use anabranch_protocol::PushStatus;
 use anabranch_sql::{ReadLog, ReadSet};
 use anabranch_tree::{Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
@@ -160,15 +160,15 @@ impl Exchange<'_> {
         edited: Option<Workspace>,
     ) -> Result<()> {
         let reply = self.push_batches(pending, Some(&claim), None)?;
-        let refusal = match reply.verdict {
-            Some(PushVerdict::Accepted(_)) => None,
-            Some(PushVerdict::Conflicted(conflicts)) => Some(match conflicts.into_iter().next() {
+        let refusal = match reply.push_status {
+            Some(PushStatus::Accepted(_)) => None,
+            Some(PushStatus::Conflicted(conflicts)) => Some(match conflicts.into_iter().next() {
                 Some(first) if first.kind == ConflictKind::StaleRead => {
                     Error::ClaimStale(first.message)
                 }
                 first => Error::ClaimLost(first.map(|first| first.message).unwrap_or_default()),
             }),
-            Some(PushVerdict::RetiredVersion(_) | PushVerdict::IrreproducibleMigration(_)) => {
+            Some(PushStatus::RetiredVersion(_) | PushStatus::IrreproducibleMigration(_)) => {
                 Some(Error::refuse_with_hint(
                     anabranch_base::ErrorCode::SchemaVersion,
                     "the claim follows a commit of an old schema version that cannot be delivered",
@@ -199,7 +199,7 @@ impl Exchange<'_> {
         Ok(())
     }
 
-    /// A claim is judged at its own version only, so one from before a migration is not sent again.
+    /// A claim is checked at its own version only, so one from before a migration is not sent again.
     pub(super) fn settle_outdated_claim(&mut self) -> Result<()> {
         let Some(claim) = self.update.read_claim()? else { return Ok(()) };
         if claim.commit.chain_hash == self.update.get_head().get_chain_hash()

@@ -1,7 +1,7 @@
 //! Exchanging commits with a remote.
 //!
 //! A sync is one round trip: the request has the unacknowledged commits and the last entry of the
-//! store's mirror, and the reply has the verdict and the entries after it. The clone's lock is held
+//! store's mirror, and the reply has the push status and the entries after it. The clone's lock is held
 //! throughout, so a sync is atomic for other users of the clone.
 
 mod batches;
@@ -100,7 +100,7 @@ impl Meter {
     }
 }
 
-/// The entries that arrived with the verdict of a push.
+/// The entries that arrived with the status of a push.
 struct PulledEntries {
     start: Mirror,
     range: VersionRange,

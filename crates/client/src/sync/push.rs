@@ -1,11 +1,11 @@
 //! Delivering commits and migrations.
 //!
-//! A commit is durably marked as in doubt before it is sent, and stays so until a verdict excludes
+//! A commit is durably marked as in doubt before it is sent, and stays so until a push status excludes
 //! every earlier attempt. Pushing it again is always safe, because the remote skips known commits.
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, Conflict, VersionInfo};
-use anabranch_protocol::{PullRequest, PushVerdict, SyncReply, UpgradeProgress, UpgradeState};
+use anabranch_protocol::{PullRequest, PushStatus, SyncReply, UpgradeProgress, UpgradeState};
 use anabranch_table::SchemaVersion;
 
 use super::batches::RequestSize;
@@ -92,12 +92,12 @@ impl Exchange<'_> {
         };
         self.update.state.branch.progress.upstream_version =
             SchemaVersion(reply.chain.len() as u32);
-        match reply.verdict {
-            Some(PushVerdict::Conflicted(conflicts)) => Ok(PushResult::Conflicted(conflicts)),
-            Some(PushVerdict::RetiredVersion(_) | PushVerdict::IrreproducibleMigration(_)) => {
+        match reply.push_status {
+            Some(PushStatus::Conflicted(conflicts)) => Ok(PushResult::Conflicted(conflicts)),
+            Some(PushStatus::RetiredVersion(_) | PushStatus::IrreproducibleMigration(_)) => {
                 Ok(PushResult::Undeliverable)
             }
-            Some(PushVerdict::Accepted(_)) | None if should_pull && reply.pulled.is_some() => {
+            Some(PushStatus::Accepted(_)) | None if should_pull && reply.pulled.is_some() => {
                 // Without commits, an older clone still pulls up to the upgrade before it fails.
                 if self.update.get_version() > self.update.state.branch.progress.upstream_version {
                     require_same_version(self.update.get_head(), &reply.chain)?;
@@ -105,7 +105,7 @@ impl Exchange<'_> {
                 let pulled = start.map(|start| Box::new(PulledEntries { start, range, reply }));
                 Ok(PushResult::Accepted(pulled))
             }
-            Some(PushVerdict::Accepted(_)) => Ok(PushResult::Accepted(None)),
+            Some(PushStatus::Accepted(_)) => Ok(PushResult::Accepted(None)),
             None => require_same_version(self.update.get_head(), &reply.chain)
                 .map(|()| PushResult::Accepted(None)),
             Some(_) => Err(self.create_version_error(&reply.chain)),
@@ -159,11 +159,11 @@ impl Exchange<'_> {
                 },
                 result => result?,
             };
-            match reply.verdict {
-                Some(PushVerdict::Accepted(_)) if !rest.is_empty() => {
+            match reply.push_status {
+                Some(PushStatus::Accepted(_)) if !rest.is_empty() => {
                     (pending, size, conflicted) = (rest, RequestSize::new(rest), None);
                 }
-                Some(PushVerdict::Conflicted(_)) if size.try_grow(pending) => {
+                Some(PushStatus::Conflicted(_)) if size.try_grow(pending) => {
                     conflicted = Some(reply)
                 }
                 _ => return Ok(reply),
@@ -200,8 +200,8 @@ impl Exchange<'_> {
                 Err(Error::Remote(error)) => error.may_have_been_delivered(),
                 Err(_) => true,
             };
-            match (result.as_ref().map(|reply| &reply.verdict), &mut self.remote.identity) {
-                (Ok(Some(PushVerdict::Fenced { push_epoch })), Some(identity))
+            match (result.as_ref().map(|reply| &reply.push_status), &mut self.remote.identity) {
+                (Ok(Some(PushStatus::Fenced { push_epoch })), Some(identity))
                     if *push_epoch > identity.push_epoch =>
                 {
                     // A later settlement must cover this attempt, so the epoch is saved first.
@@ -212,7 +212,7 @@ impl Exchange<'_> {
                 _ => break result,
             }
         };
-        if let Ok(SyncReply { verdict: Some(PushVerdict::Accepted(entry)), .. }) = &result {
+        if let Ok(SyncReply { push_status: Some(PushStatus::Accepted(entry)), .. }) = &result {
             self.update.state.branch.progress.set_acknowledging_entry(*entry);
             self.update.mark_acknowledged(batch);
             let visible = commits.iter().filter(|commit| commit.is_visible());

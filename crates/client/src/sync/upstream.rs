@@ -6,7 +6,7 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError};
-use anabranch_protocol::{DEFAULT_BRANCH, PushVerdict, SyncReply};
+use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncReply};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
@@ -114,7 +114,7 @@ impl Exchange<'_> {
             identity.chain_hash = status.chain.last().map(|it| it.chain_hash).unwrap_or_default();
         }
         let reply = remote.exchange(&stores, create_grafts(parents, backup_end), None, None)?;
-        if !matches!(reply.verdict, Some(PushVerdict::Accepted(..))) {
+        if !matches!(reply.push_status, Some(PushStatus::Accepted(..))) {
             return Err(self.create_version_error(&reply.chain));
         }
         self.update.store_objects()?;

@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use super::messages::{AppendResponse, RaftMessage};
-use super::{Lane, Request};
+use super::{Request, TrafficClass};
 use crate::context::Context;
 use crate::storage::Log;
 use crate::types::{
@@ -52,7 +52,7 @@ pub(crate) struct Client {
     purge_end_index: Arc<AtomicU64>,
     target: NodeId,
     address: String,
-    append_lane: Lane,
+    append_class: TrafficClass,
     /// Whether the last call succeeded, so that the target has checked this leader's log.
     is_admitted: Arc<AtomicBool>,
 }
@@ -69,20 +69,20 @@ impl RaftNetworkFactory<RaftTypes> for NetworkFactory {
             purge_end_index,
             target,
             address,
-            append_lane: Lane::Replication,
+            append_class: TrafficClass::Replication,
             is_admitted: Arc::default(),
         }
     }
 
     async fn new_heartbeat_client(&mut self, target: NodeId, member: &Member) -> Client {
-        Client { append_lane: Lane::Control, ..self.new_client(target, member).await }
+        Client { append_class: TrafficClass::Control, ..self.new_client(target, member).await }
     }
 }
 
 impl Client {
     fn send_message<T: DeserializeOwned>(
         &self,
-        lane: Lane,
+        class: TrafficClass,
         message: RaftMessage,
         timeout: Duration,
     ) -> impl Future<Output = RpcResult<T>> + Send + use<T> {
@@ -91,7 +91,7 @@ impl Client {
         let needs_summary = !is_append || !is_admitted.load(Ordering::Relaxed);
         let summary = needs_summary.then(|| self.log.get_summary());
         let request = Request::Raft { target: self.target, summary, message };
-        (self.context.links.send_request(&self.address, lane, &request, timeout))
+        (self.context.links.send_request(&self.address, class, &request, timeout))
             .inspect(move |result| is_admitted.store(result.is_ok(), Ordering::Relaxed))
             .map_err(to_rpc_error)
     }
@@ -105,7 +105,7 @@ impl Client {
         let timeout = if needs_fetch { FETCH_TIMEOUT } else { SYNC_TIMEOUT };
         let first_index = request.entries.first().map(|entry| entry.log_id.index);
         let overdue = OptionFuture::from(first_index.map(|index| self.wait_until_overdue(index)));
-        let response = self.send_message(self.append_lane, RaftMessage::Append(request), timeout);
+        let response = self.send_message(self.append_class, RaftMessage::Append(request), timeout);
         Box::pin(async move {
             tokio::select! {
                 biased;
@@ -147,7 +147,7 @@ impl Client {
         }
         let membership_log_id = *self.log.get_memberships().0.log_id();
         let message = RaftMessage::Vote { request, is_pre_vote, membership_log_id };
-        self.send_message(Lane::Control, message, SYNC_TIMEOUT).await
+        self.send_message(TrafficClass::Control, message, SYNC_TIMEOUT).await
     }
 }
 
@@ -260,7 +260,7 @@ impl RaftNetworkV2<RaftTypes> for Client {
         let _guard = self.context.retention.retain_manifest(checkpoint.data.manifest.clone());
         let message = RaftMessage::InstallCheckpoint { vote, checkpoint };
         tokio::select! {
-            response = self.send_message(Lane::Replication, message, FETCH_TIMEOUT) => Ok(response?),
+            response = self.send_message(TrafficClass::Replication, message, FETCH_TIMEOUT) => Ok(response?),
             closed = cancel => Err(closed.into()),
         }
     }
@@ -271,6 +271,6 @@ impl RaftNetworkV2<RaftTypes> for Client {
         _: RPCOption,
     ) -> RpcResult<TransferLeaderResponse<RaftTypes>> {
         let message = RaftMessage::TransferLeadership(request);
-        self.send_message(Lane::Control, message, SYNC_TIMEOUT).await
+        self.send_message(TrafficClass::Control, message, SYNC_TIMEOUT).await
     }
 }

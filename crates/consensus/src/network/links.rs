@@ -17,7 +17,7 @@ use crate::{Config, ConsensusError};
 
 /// A class of traffic with its own connection, so that a long message delays no urgent one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Lane {
+pub(crate) enum TrafficClass {
     Control,
     Replication,
     Application,
@@ -29,7 +29,7 @@ pub(crate) struct Links(Arc<LinkTable>);
 struct LinkTable {
     options: ConnectOptions,
     runtime: Handle,
-    connections: Mutex<BTreeMap<(String, Lane), MultiplexedConnection>>,
+    connections: Mutex<BTreeMap<(String, TrafficClass), MultiplexedConnection>>,
 }
 
 impl Links {
@@ -50,11 +50,11 @@ impl Links {
     pub fn send_request<T: DeserializeOwned>(
         &self,
         address: &str,
-        lane: Lane,
+        class: TrafficClass,
         request: &Request,
         timeout: Duration,
     ) -> impl Future<Output = Result<T, ConsensusError>> + Send + use<T> {
-        let call = self.get_connection(address, lane).start_call(encode(request).into());
+        let call = self.get_connection(address, class).start_call(encode(request).into());
         let address = address.to_owned();
         async move {
             let response = match tokio::time::timeout(timeout, call).await {
@@ -69,9 +69,9 @@ impl Links {
         }
     }
 
-    fn get_connection(&self, address: &str, lane: Lane) -> MultiplexedConnection {
+    fn get_connection(&self, address: &str, class: TrafficClass) -> MultiplexedConnection {
         let mut connections = self.0.connections.lock();
-        let key = (address.to_owned(), lane);
+        let key = (address.to_owned(), class);
         if let Some(connection) = connections.get(&key).filter(|known| !known.is_closed()) {
             return connection.clone();
         }
@@ -99,7 +99,7 @@ impl Peer {
     /// Returns the response to `request`.
     pub async fn call(&self, request: Bytes, timeout: Duration) -> Result<Bytes, ConsensusError> {
         let request = Request::Application(request);
-        self.links.send_request(&self.address, Lane::Application, &request, timeout).await
+        self.links.send_request(&self.address, TrafficClass::Application, &request, timeout).await
     }
 
     /// The form of [`Self::call`] for a thread that may block.

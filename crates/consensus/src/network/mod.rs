@@ -7,6 +7,6 @@ mod service;
 
 pub(crate) use client::NetworkFactory;
 pub use links::Peer;
-pub(crate) use links::{Lane, Links};
+pub(crate) use links::{Links, TrafficClass};
 pub(crate) use messages::Request;
 pub(crate) use service::NodeService;

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use super::probe::{NodeReport, ProbeScope, run_probe_round};
 use crate::context::Context;
-use crate::network::{Lane, Links, Request};
+use crate::network::{Links, Request, TrafficClass};
 use crate::storage::Log;
 use crate::term::draw_next_generation_term;
 use crate::types::{Member, MemberRole, Membership, NodeId, StoredMembership};
@@ -46,7 +46,7 @@ pub async fn request_forced_recovery(
 ) -> Result<RecoveryReport, ConsensusError> {
     let links = Links::new(config, Handle::current());
     let request = Request::ForceRecovery { may_forward: true };
-    links.send_request(address, Lane::Control, &request, REQUEST_TIMEOUT).await
+    links.send_request(address, TrafficClass::Control, &request, REQUEST_TIMEOUT).await
 }
 
 /// Serves [`request_forced_recovery`].
@@ -70,7 +70,10 @@ pub(crate) async fn force_recovery(
         && may_forward
     {
         let request = Request::ForceRecovery { may_forward: false };
-        return context.links.send_request(address, Lane::Control, &request, REQUEST_TIMEOUT).await;
+        return context
+            .links
+            .send_request(address, TrafficClass::Control, &request, REQUEST_TIMEOUT)
+            .await;
     }
 
     let diverged_reports = round.diverged.iter().map(|(_, report)| report);

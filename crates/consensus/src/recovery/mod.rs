@@ -12,19 +12,19 @@
 //! returns to recovery whenever it finds evidence of a later history.
 //! `journal/disk-loss-safety.md` and `journal/stale-membership.md` have the full argument.
 
+mod decision;
 mod evidence;
 mod forced;
 mod probe;
-mod verdict;
 
 use tokio::time::Instant;
 
+pub(crate) use self::decision::Decision;
 pub(crate) use self::evidence::{check_receipt, create_receipt, observe_peer};
 pub(crate) use self::forced::{ForcedStart, force_recovery};
 pub use self::forced::{RecoveryReport, request_forced_recovery};
 use self::probe::{ProbeScope, run_probe_round};
 pub(crate) use self::probe::{answer_probe, send_probe};
-pub(crate) use self::verdict::Verdict;
 use crate::ConsensusError;
 use crate::context::Context;
 use crate::storage::Log;
@@ -56,11 +56,11 @@ pub(crate) async fn verify_log(
             continue;
         }
         match consult_peers(context, log, Instant::now() >= fence_time).await {
-            Verdict::Resume { is_proven: false, .. } if Instant::now() < contact_deadline => {
+            Decision::Resume { is_proven: false, .. } if Instant::now() < contact_deadline => {
                 let reason = "the node waits for members that its log may not name";
                 context.set_recovery_reason(reason.into());
             }
-            Verdict::Resume { mut bound, is_proven } => {
+            Decision::Resume { mut bound, is_proven } => {
                 if !is_proven {
                     let term = draw_unused_term(bound.get_term());
                     bound.leader_id = Some(LeaderId { term, node_id: FENCE_NODE_ID });
@@ -68,13 +68,13 @@ pub(crate) async fn verify_log(
                 log.set_verified(bound).await.map_err(ConsensusError::unavailable)?;
                 continue;
             }
-            Verdict::Rejoin(reason) => return Ok(Some(reason)),
-            Verdict::Wait(reason) => {
+            Decision::Rejoin(reason) => return Ok(Some(reason)),
+            Decision::Wait(reason) => {
                 // Whatever keeps the known voters away may also keep the unknown ones away.
                 contact_deadline = Instant::now() + contact_timeout;
                 context.set_recovery_reason(reason);
             }
-            Verdict::Fence { .. } => {}
+            Decision::Fence { .. } => {}
         }
         tokio::time::sleep(timeouts.heartbeat_interval).await;
     }
@@ -84,51 +84,51 @@ pub(crate) async fn verify_log(
 }
 
 /// Probes the other members. With `may_fence`, which causes an election if a member does not
-/// answer, the verdict is never [`Verdict::Fence`].
-pub(crate) async fn consult_peers(context: &Context, log: &Log, may_fence: bool) -> Verdict {
-    let mut verdict = probe_and_decide(context, log, 0).await;
-    let Verdict::Fence { bound: first_bound, .. } = verdict else { return verdict };
+/// answer, the decision is never [`Decision::Fence`].
+pub(crate) async fn consult_peers(context: &Context, log: &Log, may_fence: bool) -> Decision {
+    let mut decision = probe_and_decide(context, log, 0).await;
+    let Decision::Fence { bound: first_bound, .. } = decision else { return decision };
     if !may_fence {
-        return verdict;
+        return decision;
     }
     // An era is entered only after enough nodes are in the one before it. So no node is more than
     // one era ahead of the greatest that was reported, and the last step here overtakes all.
     let reported_era = first_bound.get_term() >> ERA_SHIFT;
     for era in reported_era..=reported_era + 2 {
-        verdict = probe_and_decide(context, log, era << ERA_SHIFT).await;
-        if matches!(verdict, Verdict::Rejoin(_) | Verdict::Wait(_)) {
-            return verdict;
+        decision = probe_and_decide(context, log, era << ERA_SHIFT).await;
+        if matches!(decision, Decision::Rejoin(_) | Decision::Wait(_)) {
+            return decision;
         }
     }
-    match verdict {
-        Verdict::Fence { bound, is_proven } => Verdict::Resume { bound, is_proven },
+    match decision {
+        Decision::Fence { bound, is_proven } => Decision::Resume { bound, is_proven },
         other => other,
     }
 }
 
-async fn probe_and_decide(context: &Context, log: &Log, minimum_term: u64) -> Verdict {
+async fn probe_and_decide(context: &Context, log: &Log, minimum_term: u64) -> Decision {
     let round = run_probe_round(context, log, ProbeScope::Voters, minimum_term).await;
     if round.list_reports().any(|report| report.is_leader) {
         context.clear_alarm();
-        return verdict::decide_verdict(&round);
+        return decision::decide_recovery(&round);
     }
     // A history of an earlier generation is one whose loss the operator has accepted.
     let generation = round.own.summary.get_generation();
     let diverged = (round.diverged.iter())
         .filter(|(_, report)| report.summary.get_generation() >= generation)
         .max_by_key(|(_, report)| report.is_leader);
-    let Some((address, other)) = diverged else { return verdict::decide_verdict(&round) };
+    let Some((address, other)) = diverged else { return decision::decide_recovery(&round) };
     if other.is_leader {
         context.report_missing_entry(log, other.summary.committed);
         return match context.check_lost_proposals(log, address, &other.summary) {
-            Ok(()) => Verdict::Rejoin(format!("the log has diverged from that of {address}")),
-            Err(alarm) => Verdict::Wait(alarm),
+            Ok(()) => Decision::Rejoin(format!("the log has diverged from that of {address}")),
+            Err(alarm) => Decision::Wait(alarm),
         };
     }
-    let verdict = verdict::decide_verdict(&round);
+    let decision = decision::decide_recovery(&round);
     // A node that is about to resume may yet find a quorum with its own history.
-    if log.is_verified() || matches!(verdict, Verdict::Wait(_)) {
+    if log.is_verified() || matches!(decision, Decision::Wait(_)) {
         let _ = context.check_lost_proposals(log, address, &other.summary);
     }
-    verdict
+    decision
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{FENCE_NODE_ID, observe_peer};
 use crate::ConsensusError;
 use crate::context::{Context, Phase};
-use crate::network::{Lane, Request};
+use crate::network::{Request, TrafficClass};
 use crate::storage::Log;
 use crate::summary::LogSummary;
 use crate::types::{LeaderId, LogId, NodeId, StoredMembership, Vote, is_sole_voter};
@@ -166,7 +166,7 @@ pub(crate) async fn send_probe(
     let request = Request::Probe { sender_id, summary, minimum_term };
     let timeout = 2 * context.config.timeouts.get_silence_timeout();
     let answer: Option<NodeReport> =
-        context.links.send_request(address, Lane::Control, &request, timeout).await?;
+        context.links.send_request(address, TrafficClass::Control, &request, timeout).await?;
     Ok(answer.inspect(|report| observe_peer(context, address, &report.summary)))
 }
 

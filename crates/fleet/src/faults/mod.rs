@@ -25,18 +25,18 @@ use self::scenario::Scenario;
 use self::schedule::{create_isolation_schedule, create_rotation_schedule, create_schedule};
 use crate::check::verdict::Promise;
 use crate::driver::{DirectoryOptions, run_concurrently};
-use crate::product::{Product, build_planted_binary, find_binary};
+use crate::product::{Product, build_faulty_binary, find_binary};
 use crate::time::{check_interrupt, use_monotonic_clock};
 use crate::workload::Workload;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
-enum PlantedFault {
+enum InjectedFault {
     AcknowledgeBeforeQuorum,
     StaleRead,
     AcceptOldClient,
 }
 
-impl PlantedFault {
+impl InjectedFault {
     /// Returns the promise whose check must catch this fault.
     fn get_broken_promise(self) -> Promise {
         match self {
@@ -64,11 +64,11 @@ pub struct FaultOptions {
     #[arg(long = "rows", value_name = "N", default_value_t = 6000, value_parser = clap::value_parser!(u64).range(480..))]
     row_count: u64,
     /// Damage the disk of every node in turn, each once the cluster has healed, and inject no other fault
-    #[arg(long = "rotate", conflicts_with = "planted_fault")]
+    #[arg(long = "rotate", conflicts_with = "injected_fault")]
     is_rotation: bool,
     /// Activate a bug in the server, and succeed only if the checker catches it
-    #[arg(long = "plant", value_enum, value_name = "NAME")]
-    planted_fault: Option<PlantedFault>,
+    #[arg(long = "inject", value_enum, value_name = "NAME")]
+    injected_fault: Option<InjectedFault>,
     /// Parent of each schedule's directory, which is kept if the schedule fails
     #[arg(long, value_name = "DIRECTORY")]
     work_directory: Option<PathBuf>,
@@ -83,27 +83,28 @@ fn parse_seeds(text: &str) -> Result<Range<u64>> {
     Ok(seeds)
 }
 
-/// Returns whether all schedules passed or, with a planted fault, whether one caught it.
+/// Returns whether all schedules passed or, with an injected fault, whether one caught it.
 pub fn run_fault_schedules(options: &FaultOptions, binary: Option<PathBuf>) -> Result<bool> {
     ensure!(matches!(options.voter_count, 3 | 5), "--voters must be 3 or 5");
     use_monotonic_clock();
-    let find = if options.planted_fault.is_some() { build_planted_binary } else { find_binary };
+    let find = if options.injected_fault.is_some() { build_faulty_binary } else { find_binary };
     let mut product = Product::new(binary.map_or_else(find, Ok)?);
-    if let Some(name) = options.planted_fault.and_then(|it| clap::ValueEnum::to_possible_value(&it))
+    if let Some(name) =
+        options.injected_fault.and_then(|it| clap::ValueEnum::to_possible_value(&it))
     {
-        product = product.with_variables([("ANABRANCH_PLANTED_FAULT", name.get_name().into())]);
+        product = product.with_variables([("ANABRANCH_INJECTED_FAULT", name.get_name().into())]);
     }
     let shim_directory = tempfile::tempdir()?;
     let shim_library = shim::build_shim(shim_directory.path())?;
 
-    // With a planted fault, the first seed that catches it ends the search.
+    // With an injected fault, the first seed that catches it ends the search.
     let state = Mutex::new((options.seeds.clone(), Vec::new(), Coverage::default()));
     let lock_state = || state.lock().expect("no holder of the lock panics");
     let take_seed = || {
         let (remaining_seeds, failed_seeds, _) = &mut *lock_state();
         remaining_seeds
             .next()
-            .filter(|_| options.planted_fault.is_none() || failed_seeds.is_empty())
+            .filter(|_| options.injected_fault.is_none() || failed_seeds.is_empty())
     };
     let default_job_count = std::thread::available_parallelism()?.get() / 4;
     run_concurrently((0..options.job_count.unwrap_or(default_job_count).max(1)).map(|_| {
@@ -123,7 +124,7 @@ pub fn run_fault_schedules(options: &FaultOptions, binary: Option<PathBuf>) -> R
     coverage.check_effects()?;
     failed_seeds.sort_unstable();
     let seeds = &options.seeds;
-    match (options.planted_fault, failed_seeds.is_empty()) {
+    match (options.injected_fault, failed_seeds.is_empty()) {
         (None, true) => println!("Seeds {seeds:?} passed on {} voters", options.voter_count),
         (None, false) => {
             println!("Seeds {failed_seeds:?} failed on {} voters", options.voter_count)
@@ -131,11 +132,11 @@ pub fn run_fault_schedules(options: &FaultOptions, binary: Option<PathBuf>) -> R
         (Some(fault), true) => println!("{fault:?} was NOT caught by seeds {seeds:?}"),
         (Some(fault), false) => println!("{fault:?} was caught by seeds {failed_seeds:?}"),
     }
-    Ok(failed_seeds.is_empty() == options.planted_fault.is_none())
+    Ok(failed_seeds.is_empty() == options.injected_fault.is_none())
 }
 
 impl FaultOptions {
-    /// Runs and reports one schedule. Returns whether it found a violation; with a planted fault,
+    /// Runs and reports one schedule. Returns whether it found a violation; with an injected fault,
     /// only a violation of the promise that this fault breaks counts.
     fn run_seed(
         &self,
@@ -151,14 +152,14 @@ impl FaultOptions {
         let schedule = &scenario.schedule;
         let result = scenario.run(product, shim_library, &directories, coverage);
         check_interrupt()?;
-        let (is_violated, details) = match (result, self.planted_fault) {
+        let (is_violated, details) = match (result, self.injected_fault) {
             (Ok(verdict), Some(fault)) => {
                 let promises = verdict.list_violated_promises();
                 (promises.contains(&fault.get_broken_promise()), verdict.to_string())
             }
             (Ok(verdict), None) => (!verdict.is_clean(), verdict.to_string()),
             (Err(error), Some(_)) => {
-                // A planted fault may also break the set-up, which shows nothing about the checker.
+                // An injected fault may also break the set-up, which shows nothing about the checker.
                 println!("seed {seed}: inconclusive: {error:#}");
                 return Ok(false);
             }
@@ -170,7 +171,7 @@ impl FaultOptions {
         }
         let mut text = format!("seed {seed}: VIOLATION\n{details}");
         schedule.iter().for_each(|episode| text += &format!("  {episode:?}\n"));
-        if self.planted_fault.is_none() {
+        if self.injected_fault.is_none() {
             directories.work.disable_cleanup(true);
             text += &format!("  Data, records and logs: {}\n", directories.work.path().display());
         }
@@ -185,7 +186,7 @@ impl FaultOptions {
             is_staged: seed % 3 == 2,
             ..Workload::new_small(self.row_count, 8, self.duration_seconds, seed)
         };
-        let schedule = match self.planted_fault {
+        let schedule = match self.injected_fault {
             None if self.is_rotation => {
                 create_rotation_schedule(seed, self.voter_count, workload.get_duration())
             }
@@ -215,8 +216,10 @@ impl FaultOptions {
             schedule,
             interrupts_clients: true,
             // With this fault, its writers can repeat `sync` and `resolve` until their deadline.
-            has_feature_workload: self.planted_fault != Some(PlantedFault::AcceptOldClient),
-            changes_membership: self.planted_fault.is_none() && !self.is_rotation && seed % 11 >= 7,
+            has_feature_workload: self.injected_fault != Some(InjectedFault::AcceptOldClient),
+            changes_membership: self.injected_fault.is_none()
+                && !self.is_rotation
+                && seed % 11 >= 7,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anabranch_base::compute_hash;
 use anabranch_history::{Branch, Commit, EntryReference};
 use anabranch_protocol::{
-    ClientOptions, CloneId, CloneIdentity, Credentials, DEFAULT_BRANCH, PullRequest, PushVerdict,
+    ClientOptions, CloneId, CloneIdentity, Credentials, DEFAULT_BRANCH, PullRequest, PushStatus,
     RemoteClient, RemoteUrl, SyncReply, SyncRequest,
 };
 use anabranch_store::ChunkStore;
@@ -98,15 +98,18 @@ impl<'a> Clients<'a> {
             claim_guard: None,
             pull: store_index.map(|store_index| self.create_pull_request(store_index, false)),
         };
-        let SyncReply { verdict, chain, .. } = client.sync(DEFAULT_BRANCH, request, self.chunks)?;
+        let SyncReply { push_status, chain, .. } =
+            client.sync(DEFAULT_BRANCH, request, self.chunks)?;
         let remote_version = SchemaVersion(chain.len() as u32);
-        match (verdict, chain.last()) {
-            (Some(PushVerdict::Accepted(entry)), _) => Ok(entry),
-            (Some(PushVerdict::VersionMismatch), Some(newest)) if remote_version > version => {
+        match (push_status, chain.last()) {
+            (Some(PushStatus::Accepted(entry)), _) => Ok(entry),
+            (Some(PushStatus::VersionMismatch), Some(newest)) if remote_version > version => {
                 *self.version.lock() = (remote_version, newest.chain_hash);
                 self.send_push(client, push)
             }
-            (verdict, _) => bail!("a push of agent {agent} got the verdict {verdict:?}"),
+            (push_status, _) => {
+                bail!("a push of agent {agent} got the push_status {push_status:?}")
+            }
         }
     }
 

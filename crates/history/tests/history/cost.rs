@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use anabranch_base::encode;
 use anabranch_history::{
     Branch, Commit, CommitContent, History, HistoryError, LogTimeline, Lookup, MergeOutcome,
-    MergeRequest, Parent, RecordVisitor, Side, Timeline, Verdict,
+    MergeRequest, Parent, PushResult, RecordVisitor, Side, Timeline,
 };
 use anabranch_store::MemoryStore;
 use anabranch_tree::{BulkContext, NodeStore};
@@ -93,7 +93,7 @@ fn measure_claim(sql: &str, row_count: usize, missed_count: usize) -> (bool, usi
         (remote.history.with_context(create_context()), store.get_read_count());
     let outcome = cold_history.merge_pushes(&branch, &index, &claims, None, 0);
     let read_count = store.get_read_count() - initial_count;
-    let is_accepted = matches!(outcome.verdicts[0], Verdict::Accepted { .. });
+    let is_accepted = matches!(outcome.results[0], PushResult::Accepted { .. });
     (is_accepted, encode(&claims[0].claim_guard).len(), read_count)
 }
 

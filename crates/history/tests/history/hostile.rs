@@ -4,7 +4,7 @@
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{
     Amendment, AmendmentKind, BulkWrite, Commit, CommitContent, CommitId, CommitKind, Entry,
-    EntryReference, Parent, Push, RowDelta, RowWrite, TableWrites, Verdict, WriteIndex,
+    EntryReference, Parent, Push, PushResult, RowDelta, RowWrite, TableWrites, WriteIndex,
 };
 use anabranch_store::ChunkHash;
 use anabranch_table::{ColumnId, Key, SchemaVersion, TableId, Value};
@@ -46,24 +46,24 @@ impl Scenario {
     }
 
     /// Pushes `commit`. If it is accepted, asserts that the remote and its follower keep working.
-    fn push(&self, commit: &Commit) -> Verdict {
+    fn push(&self, commit: &Commit) -> PushResult {
         let Database { history, branch } = &self.remote;
         let index = self.remote.build_write_index();
         let create_push =
             |commit: &Commit| [Push { commits: vec![commit.clone()], ..Push::default() }];
         let mut outcome = history.merge_pushes(branch, &index, &create_push(commit), None, 0);
-        let verdict = outcome.verdicts.remove(0);
-        if !matches!(verdict, Verdict::Accepted { .. }) {
+        let result = outcome.results.remove(0);
+        if !matches!(result, PushResult::Accepted { .. }) {
             assert!(outcome.entries.is_empty());
-            return verdict;
+            return result;
         }
         let index = outcome.index.flush(history.get_nodes()).unwrap().into();
         for later in &self.later_commits {
             let next = history.merge_pushes(&outcome.branch, &index, &create_push(later), None, 0);
             assert!(
-                !matches!(next.verdicts[0], Verdict::Failed(_)),
+                !matches!(next.results[0], PushResult::Failed(_)),
                 "{:?} after {commit:?}",
-                next.verdicts
+                next.results
             );
             next.index.flush(history.get_nodes()).unwrap();
             let entries = outcome.entries.iter().chain(&next.entries);
@@ -72,7 +72,7 @@ impl Scenario {
             let follower = history.apply_entries(branch, &entries).unwrap();
             history.rewind(&follower, branch.get_tip().index).unwrap();
         }
-        verdict
+        result
     }
 
     #[track_caller]
@@ -85,8 +85,8 @@ impl Scenario {
         let mut content = CommitContent::clone(commit);
         forge(&mut content);
         match self.push(&Commit::new(content)) {
-            Verdict::Failed(error) => assert_eq!(error.get_code(), code, "{error}"),
-            verdict => panic!("expected {code:?}, found {verdict:?}"),
+            PushResult::Failed(error) => assert_eq!(error.get_code(), code, "{error}"),
+            result => panic!("expected {code:?}, found {result:?}"),
         }
     }
 
@@ -148,7 +148,7 @@ fn commits_at_a_retired_version_are_refused() {
     scenario.later_commits.retain(|commit| commit.schema_version > SchemaVersion(1));
     let [retired, live] = [0, 1].map(|index| scenario.clones[index].commit("UPDATE t SET n = 5"));
     scenario.assert_refused(&retired, ErrorCode::SchemaVersion, |_| {});
-    assert!(matches!(scenario.push(&live), Verdict::Accepted { .. }));
+    assert!(matches!(scenario.push(&live), PushResult::Accepted { .. }));
 }
 
 #[test]
@@ -188,7 +188,7 @@ fn writes_that_do_not_fit_the_schema_are_refused() {
         &|c| get_origin(c).target.table = TableId(99),
         &|c| get_origin(c).target.key = Key::from_slice(b""),
     ];
-    assert!(matches!(scenario.push(&commit), Verdict::Accepted { .. }));
+    assert!(matches!(scenario.push(&commit), PushResult::Accepted { .. }));
     forgeries
         .iter()
         .for_each(|forge| scenario.assert_refused(&commit, ErrorCode::InvalidInput, forge));
@@ -230,7 +230,7 @@ fn malformed_bulk_trees_are_refused() {
         });
     }
     scenario.assert_refused(&commit, ErrorCode::InvalidInput, |c| c.kind = CommitKind::Claim);
-    assert!(matches!(scenario.push(&commit), Verdict::Accepted { .. }));
+    assert!(matches!(scenario.push(&commit), PushResult::Accepted { .. }));
 }
 
 /// Returns a commit that retracts a part of the remote's first commit.
@@ -253,7 +253,7 @@ fn create_retraction(scenario: &Scenario) -> Commit {
 fn amendments_of_other_commits_than_ancestors_are_refused() {
     let scenario = Scenario::new();
     let commit = create_retraction(&scenario);
-    assert!(matches!(scenario.push(&commit), Verdict::Accepted { .. }));
+    assert!(matches!(scenario.push(&commit), PushResult::Accepted { .. }));
     let forgeries: [&dyn Fn(&mut Amendment); _] = [
         &|amendment| amendment.target = CommitId([1; 32]),
         &|amendment| amendment.writes.version = SchemaVersion(0),
@@ -294,7 +294,7 @@ fn mutated_commits_do_not_block_later_merges() {
         let encoded = commits.choose(&mut random).unwrap().to_record();
         let Ok(commit) = Commit::from_record(&mutate_bytes(&mut random, encoded)) else { continue };
         match scenario.push(&commit) {
-            Verdict::Accepted { .. } => accepted_count += 1,
+            PushResult::Accepted { .. } => accepted_count += 1,
             _ => refused_count += 1,
         }
     }
@@ -329,19 +329,19 @@ fn mutated_claim_guards_are_checked_or_refused() {
     );
     let remote = scenario.remote.execute("UPDATE t SET a = 7, b = 'w' WHERE b = 'y'");
     let (encoded, index) = (anabranch_base::encode(&claim.claim_guard), remote.build_write_index());
-    let mut verdict_counts = [0; 3];
+    let mut result_counts = [0; 3];
     for _ in 0..5000 {
         let mutated = mutate_bytes(&mut random, encoded.clone());
         let Ok(claim_guard) = anabranch_base::decode("guard", &mutated) else { continue };
         let pushes = [Push { claim_guard, ..claim.clone() }];
-        match &remote.history.merge_pushes(&remote.branch, &index, &pushes, None, 0).verdicts[0] {
-            Verdict::Accepted { .. } => verdict_counts[0] += 1,
-            Verdict::Conflicted(_) => verdict_counts[1] += 1,
-            Verdict::Failed(error) => {
+        match &remote.history.merge_pushes(&remote.branch, &index, &pushes, None, 0).results[0] {
+            PushResult::Accepted { .. } => result_counts[0] += 1,
+            PushResult::Conflicted(_) => result_counts[1] += 1,
+            PushResult::Failed(error) => {
                 assert_eq!(error.get_code(), ErrorCode::InvalidInput, "{error}");
-                verdict_counts[2] += 1;
+                result_counts[2] += 1;
             }
         }
     }
-    assert!(verdict_counts.iter().all(|&count| count > 10), "{verdict_counts:?}");
+    assert!(result_counts.iter().all(|&count| count > 10), "{result_counts:?}");
 }

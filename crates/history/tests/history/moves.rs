@@ -1,7 +1,9 @@
 //! Minimal histories in which an old-version commit changes the key of a row.
 
 use anabranch_history::ConflictKind::Moved;
-use anabranch_history::{Commit, CommitContent, HistoryError, LogTimeline, MergeRequest, Verdict};
+use anabranch_history::{
+    Commit, CommitContent, HistoryError, LogTimeline, MergeRequest, PushResult,
+};
 
 use anabranch_table::SchemaVersion;
 
@@ -50,7 +52,7 @@ fn claim_is_not_lost_to_the_separating_commit_that_follows_it() {
 
     let (history, index) = (&new.history, new.build_write_index());
     let outcome = history.merge_pushes(&new.branch, &index, &[push], None, 0);
-    assert!(matches!(outcome.verdicts[..], [Verdict::Accepted { .. }]), "{:?}", outcome.verdicts);
+    assert!(matches!(outcome.results[..], [PushResult::Accepted { .. }]), "{:?}", outcome.results);
     let expected = new.execute("INSERT INTO t (a, b) VALUES (2, 0), (2, 0); UPDATE u SET a = 2");
     let [actual, expected] =
         [outcome.branch, expected.branch].map(|it| history.get_head(&it).unwrap().tables);

@@ -39,9 +39,9 @@ impl RemoteClient {
                 })?;
             }
             let error = match self.call(request, target) {
-                Ok(mut answer) => {
-                    answer.has_unanswered_attempt |= has_unanswered_attempt;
-                    return Ok(answer);
+                Ok(mut response) => {
+                    response.has_unanswered_attempt |= has_unanswered_attempt;
+                    return Ok(response);
                 }
                 Err(error) => error.with_delivery(has_unanswered_attempt),
             };

@@ -55,7 +55,7 @@ pub struct CloneIdentity {
     pub version: SchemaVersion,
     /// The hash of the clone's migration chain.
     pub chain_hash: ChainHash,
-    /// Zero at first, and then the value of the last [`Settlement`] or [`PushVerdict::Fenced`].
+    /// Zero at first, and then the value of the last [`Settlement`] or [`PushStatus::Fenced`].
     pub push_epoch: u64,
     /// The versions below `version` at which the clone holds undelivered work.
     pub work_versions: BTreeSet<SchemaVersion>,
@@ -105,7 +105,7 @@ pub struct SyncRequest {
     pub commits: Vec<Commit>,
     /// If set, the last commit is a claim, and the push is refused unless this guard holds.
     pub claim_guard: Option<ClaimGuard>,
-    /// The entries to pull. They are sent whatever the verdict of the push.
+    /// The entries to pull. They are sent whatever the status of the push.
     pub pull: Option<PullRequest>,
     /// The last [`SyncReply::receipt`] that the caller has, or nothing.
     pub receipt: Vec<u8>,
@@ -133,8 +133,8 @@ pub struct PullRequest {
 pub struct SyncReply {
     /// The database's ID.
     pub database_id: DatabaseId,
-    /// The verdict, if the request had commits.
-    pub verdict: Option<PushVerdict>,
+    /// The status of the push, if the request had commits.
+    pub push_status: Option<PushStatus>,
     /// If late commits were accepted, descriptions of the first rows that `ON DUPLICATE COLLAPSE`
     /// dropped during the push.
     pub dropped_rows: Vec<String>,
@@ -160,7 +160,7 @@ pub struct SyncReply {
 
 /// What the remote did with a push.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PushVerdict {
+pub enum PushStatus {
     /// All commits are durable on a quorum, in this entry or earlier ones.
     Accepted(EntryReference),
     /// Nothing was merged. The conflicts are against the log up to [`SyncReply::tip`] at most.

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use anabranch_history::{Commit, Upgrade};
-use anabranch_protocol::{Failure, PushVerdict};
+use anabranch_protocol::{Failure, PushStatus};
 use anabranch_store::{ChunkHash, ChunkStore};
 use anabranch_tree::Tree;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore};
@@ -42,16 +42,16 @@ impl Default for PreparationLimits {
 enum Preparation {
     /// The push with its preparation, and the roots of the chunks that followers will need.
     Ready(Box<PushRequest>, Vec<ChunkHash>),
-    Decided(PushVerdict),
+    Decided(PushStatus),
 }
 
 impl Context {
-    pub(super) async fn judge_expensive_push(
+    pub(super) async fn process_expensive_push(
         self: Arc<Self>,
         mut request: PushRequest,
         branch_lock: Arc<RwLock<()>>,
         permit: OwnedSemaphorePermit,
-    ) -> Result<PushVerdict> {
+    ) -> Result<PushStatus> {
         let limits = &self.pipeline.preparations;
         let _waiting = limits.waiting.try_acquire().map_err(|_| {
             Failure::Overloaded(format!("{MAX_WAITING_COUNT} large pushes are pending"))
@@ -63,8 +63,8 @@ impl Context {
 
         let _guard = self.storage.get_disk().begin_write()?;
         let mut state = self.read_current_state().await?;
-        if let Some(verdict) = self.find_refusal(&state, &request)? {
-            return Ok(verdict);
+        if let Some(status) = self.find_refusal(&state, &request)? {
+            return Ok(status);
         }
         let path = request.path.clone();
         let get_basis = |state: &State| -> Result<_> {
@@ -92,7 +92,7 @@ impl Context {
             let (preparation, distribution) = tokio::join!(prepare, distribute);
             distribution?;
             match preparation? {
-                Preparation::Decided(verdict) => return Ok(verdict),
+                Preparation::Decided(status) => return Ok(status),
                 Preparation::Ready(prepared, roots) => {
                     request = *prepared;
                     self.distribute_chunks(roots, CopyScope::NewChunks).await?;
@@ -108,7 +108,7 @@ impl Context {
         self.submit_push(request, Some(basis), permit).await
     }
 
-    /// `state` is committed and newer than the request, so a verdict on it can be released at once.
+    /// `state` is committed and newer than the request, so a status on it can be released at once.
     /// An earlier preparation in `request` is brought up to `state`.
     fn prepare_push(&self, state: &State, mut request: PushRequest) -> Result<Preparation> {
         let log = state.get_log(&request.path)?;
@@ -126,7 +126,7 @@ impl Context {
                 request.push.prepared = Some(prepared);
                 Ok(Preparation::Ready(Box::new(request), roots))
             }
-            Err(verdict) => Ok(Preparation::Decided(self.convert_verdict(&log.branch, verdict)?)),
+            Err(status) => Ok(Preparation::Decided(self.convert_result(&log.branch, status)?)),
         }
     }
 }

@@ -1,12 +1,12 @@
-//! Judges pushes: first whether the client may push at all, then whether its commits merge.
+//! Processes pushes: first whether the client may push at all, then whether its commits merge.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_history::{Branch, HistoryError, Push, Verdict};
+use anabranch_history::{Branch, HistoryError, Push, PushResult};
 use anabranch_protocol::{
-    BranchPath, CloneIdentity, DatabaseId, Failure, PushVerdict, Role, TokenHash,
+    BranchPath, CloneIdentity, DatabaseId, Failure, PushStatus, Role, TokenHash,
 };
 use anabranch_tree::Direction;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
@@ -15,7 +15,7 @@ use super::throttle::throttle_push;
 use super::{Job, MAX_PENDING_LATE_COMMIT_COUNT, Reply, Round, catch_panic, wait_for_result};
 use crate::context::{Context, get_wall_time};
 use crate::error::{Result, ServerError};
-use crate::planted_fault::PlantedFault;
+use crate::injected_fault::InjectedFault;
 use crate::service::Reservation;
 use crate::state::{BranchLog, Command, EncodedEntries, LogId, State, UpgradeId};
 
@@ -39,18 +39,18 @@ pub(super) type PreparationBasis = (LogId, Option<UpgradeId>);
 pub(super) struct PushJob {
     pub request: PushRequest,
     pub basis: Option<PreparationBasis>,
-    pub reply: Reply<PushVerdict>,
+    pub reply: Reply<PushStatus>,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Context {
-    /// Returns the verdict of a push, once the head that it rests on is committed. `state` is any
+    /// Returns the status of a push, once the head that it rests on is committed. `state` is any
     /// committed state.
-    pub async fn judge_push(
+    pub async fn process_push(
         self: &Arc<Self>,
         state: &State,
         request: PushRequest,
-    ) -> Result<PushVerdict> {
+    ) -> Result<PushStatus> {
         self.cluster.get_leadership()?;
         throttle_push(self, request.reservation.decoded_size).await?;
         let permit = self.pipeline.admit_push()?;
@@ -58,9 +58,9 @@ impl Context {
             &**state.get_log(&request.path)?;
         // Versions only advance, so any committed state proves that a client is too old.
         if request.clone.version < branch.get_version()
-            && !PlantedFault::AcceptOldClient.is_active()
+            && !InjectedFault::AcceptOldClient.is_active()
         {
-            return Ok(PushVerdict::VersionMismatch);
+            return Ok(PushStatus::VersionMismatch);
         }
         let _switch_lock = switch_lock.read().await;
         if !self.storage.history.is_expensive(branch, &request.push)? {
@@ -76,7 +76,7 @@ impl Context {
         }
         // A task keeps the preparation's locks until its commit, even if the client disconnects.
         let lock = Arc::clone(preparation_lock);
-        tokio::spawn(Arc::clone(self).judge_expensive_push(request, lock, permit)).await?
+        tokio::spawn(Arc::clone(self).process_expensive_push(request, lock, permit)).await?
     }
 
     pub(super) async fn submit_push(
@@ -84,7 +84,7 @@ impl Context {
         request: PushRequest,
         basis: Option<PreparationBasis>,
         permit: OwnedSemaphorePermit,
-    ) -> Result<PushVerdict> {
+    ) -> Result<PushStatus> {
         let (reply, result) = oneshot::channel();
         let job = Job::Push(Box::new(PushJob { request, basis, reply, _permit: permit }));
         self.pipeline.queue_job(job)?;
@@ -93,12 +93,12 @@ impl Context {
         wait_for_result(result).await
     }
 
-    /// Returns the verdict or the error that keeps `request` from being merged into `state`.
+    /// Returns the status or the error that keeps `request` from being merged into `state`.
     pub(super) fn find_refusal(
         &self,
         state: &State,
         request: &PushRequest,
-    ) -> Result<Option<PushVerdict>> {
+    ) -> Result<Option<PushStatus>> {
         let PushRequest { path, clone, .. } = request;
         state.tokens.authorize(&request.token_hash, Role::Write, get_wall_time().as_secs())?;
         let database = state.get_database(&path.database)?;
@@ -108,33 +108,33 @@ impl Context {
         let branch = &state.get_log(path)?.branch;
         let is_current =
             (clone.version, clone.chain_hash) == (branch.get_version(), branch.get_chain_hash());
-        let is_planted =
-            clone.version < branch.get_version() && PlantedFault::AcceptOldClient.is_active();
-        if !is_current && !is_planted {
-            return Ok(Some(PushVerdict::VersionMismatch));
+        let is_injected =
+            clone.version < branch.get_version() && InjectedFault::AcceptOldClient.is_active();
+        if !is_current && !is_injected {
+            return Ok(Some(PushStatus::VersionMismatch));
         }
         self.pipeline.require_free_memory()?;
         state.check_unfrozen(&path.database)?;
         let push_epoch =
             database.clones.get_push_epoch(self.storage.get_nodes(), &clone.get_fence_id())?;
-        Ok((clone.push_epoch < push_epoch).then_some(PushVerdict::Fenced { push_epoch }))
+        Ok((clone.push_epoch < push_epoch).then_some(PushStatus::Fenced { push_epoch }))
     }
 
-    /// Converts the `verdict` of a merge whose result is `branch`.
-    pub(super) fn convert_verdict(&self, branch: &Branch, verdict: Verdict) -> Result<PushVerdict> {
-        match verdict {
-            Verdict::Accepted { entry_index } => {
+    /// Converts the `status` of a merge whose result is `branch`.
+    pub(super) fn convert_result(&self, branch: &Branch, status: PushResult) -> Result<PushStatus> {
+        match status {
+            PushResult::Accepted { entry_index } => {
                 let entry = branch.find_entry_reference(self.storage.get_nodes(), entry_index)?;
-                Ok(PushVerdict::Accepted(entry.unwrap_or(branch.get_tip())))
+                Ok(PushStatus::Accepted(entry.unwrap_or(branch.get_tip())))
             }
-            Verdict::Conflicted(conflicts) => Ok(PushVerdict::Conflicted(conflicts)),
-            Verdict::Failed(HistoryError::RetiredVersion(version)) => {
-                Ok(PushVerdict::RetiredVersion(version))
+            PushResult::Conflicted(conflicts) => Ok(PushStatus::Conflicted(conflicts)),
+            PushResult::Failed(HistoryError::RetiredVersion(version)) => {
+                Ok(PushStatus::RetiredVersion(version))
             }
-            Verdict::Failed(HistoryError::IrreproducibleMigration { version, .. }) => {
-                Ok(PushVerdict::IrreproducibleMigration(version))
+            PushResult::Failed(HistoryError::IrreproducibleMigration { version, .. }) => {
+                Ok(PushStatus::IrreproducibleMigration(version))
             }
-            Verdict::Failed(error) => Err(error.into()),
+            PushResult::Failed(error) => Err(error.into()),
         }
     }
 }
@@ -158,7 +158,7 @@ impl Round<'_> {
     fn merge_batch(&mut self, path: &BranchPath, jobs: Vec<PushJob>) {
         let upgrade_id = self.state.find_active_upgrade(path).map(|upgrade| upgrade.id);
         let log_id = self.state.get_log(path).map(|log| log.id).ok();
-        let skips_quorum = PlantedFault::AcknowledgeBeforeQuorum.is_active()
+        let skips_quorum = InjectedFault::AcknowledgeBeforeQuorum.is_active()
             && self.state.get_log(path).is_ok_and(|log| log.branch.get_commit_count() > 0);
         let (mut pushes, mut replies) = (Vec::new(), Vec::new());
         for PushJob { request: PushRequest { mut push, reservation, .. }, basis, reply, .. } in jobs
@@ -169,15 +169,15 @@ impl Round<'_> {
             pushes.push(push);
             replies.push(reply);
         }
-        let verdicts = catch_panic(|| self.merge_into_log(path, upgrade_id, &pushes));
+        let statuses = catch_panic(|| self.merge_into_log(path, upgrade_id, &pushes));
         // After a panic, merging each push alone confines the failure to the one that causes it.
-        let verdicts = verdicts.unwrap_or_else(|_| {
+        let statuses = statuses.unwrap_or_else(|_| {
             let merge_alone =
                 |push| catch_panic(|| self.merge_into_log(path, upgrade_id, push))?.remove(0);
             pushes.chunks(1).map(merge_alone).collect()
         });
-        for (reply, verdict) in replies.into_iter().zip(verdicts) {
-            match verdict.map_err(Failure::from) {
+        for (reply, status) in replies.into_iter().zip(statuses) {
+            match status.map_err(Failure::from) {
                 result if skips_quorum => drop(reply.send(result)),
                 result => self.add_result(reply, result),
             }
@@ -189,7 +189,7 @@ impl Round<'_> {
         path: &BranchPath,
         upgrade_id: Option<UpgradeId>,
         pushes: &[Push],
-    ) -> Result<Vec<Result<PushVerdict>>> {
+    ) -> Result<Vec<Result<PushStatus>>> {
         let context = self.context;
         let staged = upgrade_id.and_then(|id| self.staged.get(&id));
         let log = self.state.get_log_mut(path)?;
@@ -198,8 +198,8 @@ impl Round<'_> {
             || context.storage.history.merge_pushes(&log.branch, &log.index, pushes, staged, time);
         let is_pooled = pushes.len() >= POOLED_PUSH_COUNT;
         let outcome = if is_pooled { context.merge_threads.install(merge) } else { merge() };
-        let convert = |verdict| context.convert_verdict(&outcome.branch, verdict);
-        let verdicts = outcome.verdicts.into_iter().map(convert).collect();
+        let convert = |status| context.convert_result(&outcome.branch, status);
+        let statuses = outcome.results.into_iter().map(convert).collect();
         let (nodes, first_index) = (context.storage.get_nodes(), log.branch.get_tip().index + 1);
         let records = outcome.branch.read_encoded_entries(
             nodes,
@@ -218,6 +218,6 @@ impl Round<'_> {
             );
             self.add_applied(Command::AppendEntries { path: path.clone(), entries });
         }
-        Ok(verdicts)
+        Ok(statuses)
     }
 }

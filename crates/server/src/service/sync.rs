@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference, Parent, Push};
 use anabranch_protocol::{
-    BranchPath, CloneId, DatabaseId, Failure, MAX_HASH_COUNT, PullRequest, Pulled, PushVerdict,
+    BranchPath, CloneId, DatabaseId, Failure, MAX_HASH_COUNT, PullRequest, Pulled, PushStatus,
     Role, Settlement, SyncReply, SyncRequest, TokenHash,
 };
 use anabranch_table::SchemaVersion;
@@ -70,34 +70,34 @@ impl Context {
         let (path, sender) = (scope.path.clone(), clone.clone());
         let request =
             PushRequest { path, database_id, clone: sender, token_hash, push, reservation };
-        let verdict = self.judge_push(&state, request).await?;
-        scope.earlier_log = earlier_log.filter(|_| matches!(verdict, PushVerdict::Accepted(_)));
-        let refusal = self.record_verdict(&verdict, start_time);
+        let status = self.process_push(&state, request).await?;
+        scope.earlier_log = earlier_log.filter(|_| matches!(status, PushStatus::Accepted(_)));
+        let refusal = self.record_push_status(&status, start_time);
         self.contacts.record(&scope.path, &clone, refusal);
 
-        // Any other verdict was reached in a round that is now applied, or on a current state.
-        let state = match verdict {
-            PushVerdict::VersionMismatch => self.read_current_state().await,
+        // Any other status was reached in a round that is now applied, or on a current state.
+        let state = match status {
+            PushStatus::VersionMismatch => self.read_current_state().await,
             _ => self.replica.get_successor(&state),
         };
-        let reply = async { self.create_sync_reply(state?, scope, Some(verdict)).await }.await;
+        let reply = async { self.create_sync_reply(state?, scope, Some(status)).await }.await;
         reply.map_err(|error| Failure::OutcomeUnknown(error.to_string()).into())
     }
 
-    /// Counts `verdict`, and returns the class of the refusal if it is one.
-    fn record_verdict(&self, verdict: &PushVerdict, start_time: Instant) -> Option<ErrorCode> {
+    /// Counts `status`, and returns the class of the refusal if it is one.
+    fn record_push_status(&self, status: &PushStatus, start_time: Instant) -> Option<ErrorCode> {
         self.metrics.push_duration.record(start_time.elapsed());
-        let (counter, refusal) = match verdict {
-            PushVerdict::Accepted(_) => (&self.metrics.accepted_pushes, None),
-            PushVerdict::Conflicted(_) => {
+        let (counter, refusal) = match status {
+            PushStatus::Accepted(_) => (&self.metrics.accepted_pushes, None),
+            PushStatus::Conflicted(_) => {
                 (&self.metrics.conflicted_pushes, Some(ErrorCode::Conflict))
             }
-            PushVerdict::VersionMismatch
-            | PushVerdict::RetiredVersion(_)
-            | PushVerdict::IrreproducibleMigration(_) => {
+            PushStatus::VersionMismatch
+            | PushStatus::RetiredVersion(_)
+            | PushStatus::IrreproducibleMigration(_) => {
                 (&self.metrics.version_refused_pushes, Some(ErrorCode::SchemaVersion))
             }
-            PushVerdict::Fenced { .. } => return None,
+            PushStatus::Fenced { .. } => return None,
         };
         counter.add(1);
         refusal
@@ -162,7 +162,7 @@ impl Context {
         self: &Arc<Self>,
         state: Arc<State>,
         scope: SyncScope,
-        verdict: Option<PushVerdict>,
+        push_status: Option<PushStatus>,
     ) -> Result<Bytes> {
         let tip = state.get_log(&scope.path)?.branch.get_tip();
         let entry_count =
@@ -183,7 +183,7 @@ impl Context {
                 context.storage.history.list_copied_versions(&log.branch, pulled_versions)?;
             Ok(encode_reply(&SyncReply {
                 database_id: state.get_database(&scope.path.database)?.id,
-                verdict,
+                push_status,
                 dropped_rows: dropped_rows.transpose()?.unwrap_or_default(),
                 tip,
                 chain: log.branch.get_chain().to_vec(),

@@ -2,7 +2,7 @@
 //!
 //! Replay leaves runs behind, and a follower propagates them so that its first merge as the leader
 //! is short. Every node also checks, once, each migration that an earlier release computed. Nodes
-//! reach the same verdict without a command, because the inputs of a migration that fails the check
+//! reach the same status without a command, because the inputs of a migration that fails the check
 //! never change again.
 
 use std::sync::Arc;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anabranch_base::ErrorCode;
-use anabranch_protocol::{Credentials, DEFAULT_BRANCH, PushVerdict, Role};
+use anabranch_protocol::{Credentials, DEFAULT_BRANCH, PushStatus, Role};
 use anabranch_server::testing::TestCluster;
 use anabranch_server::{back_up_database, restore_database};
 use anabranch_table::RootHash;
@@ -48,7 +48,7 @@ fn backup_under_load_restores_root_and_history_and_missing_commits_are_pushed_ag
 
     (writer.client, behind.client) = (Arc::clone(&restored), Arc::clone(&restored));
     assert_eq!(writer.sync(&[]).unwrap_err().get_code(), ErrorCode::HistoryMismatch);
-    assert!(matches!(behind.push(&lost), PushVerdict::Accepted(_)));
+    assert!(matches!(behind.push(&lost), PushStatus::Accepted(_)));
     let error = restore_database(directory.path(), &restored).unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::Usage);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anabranch_history::{Branch, Commit, CommitContent, Entry, History, Parent};
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
 use anabranch_protocol::{
-    CloneId, CloneIdentity, DEFAULT_BRANCH, DatabaseId, EntryBlock, PullRequest, PushVerdict,
+    CloneId, CloneIdentity, DEFAULT_BRANCH, DatabaseId, EntryBlock, PullRequest, PushStatus,
     RemoteClient, RemoteError, SyncReply, SyncRequest, UpgradeState,
 };
 use anabranch_sql::{Engine, ResultSet, Transaction, parse_statements};
@@ -113,7 +113,7 @@ impl TestClone {
         self.client.sync(&self.branch_name, request, &**self.history.get_nodes().get_chunk_store())
     }
 
-    pub fn sync(&mut self, commits: &[Commit]) -> Result<Option<PushVerdict>, RemoteError> {
+    pub fn sync(&mut self, commits: &[Commit]) -> Result<Option<PushStatus>, RemoteError> {
         let reply = self.send(self.create_request(commits))?;
         let pulled = reply.pulled.unwrap();
         let mut entries = EntryBlock::decode_entries(&pulled.blocks).unwrap();
@@ -123,22 +123,22 @@ impl TestClone {
             let indexes = self.branch.get_tip().index + 1..=pulled.last_index;
             entries = self.client.get_entries(&self.branch_name, indexes)?;
         }
-        Ok(reply.verdict)
+        Ok(reply.push_status)
     }
 
     pub fn pull(&mut self) {
         self.sync(&[]).unwrap();
     }
 
-    pub fn push(&mut self, commit: &Commit) -> PushVerdict {
+    pub fn push(&mut self, commit: &Commit) -> PushStatus {
         self.sync(std::slice::from_ref(commit)).unwrap().unwrap()
     }
 
     /// Commits and pushes `sql`, which must be accepted.
     pub fn write(&mut self, sql: &str) -> Commit {
         let commit = self.commit(sql);
-        let verdict = self.push(&commit);
-        assert!(matches!(verdict, PushVerdict::Accepted(_)), "{sql}: {verdict:?}");
+        let status = self.push(&commit);
+        assert!(matches!(status, PushStatus::Accepted(_)), "{sql}: {status:?}");
         commit
     }
 

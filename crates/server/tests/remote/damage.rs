@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_base::compute_hash;
-use anabranch_protocol::{ClientOptions, NodeDamage, PushVerdict, RemoteClient, UpgradeState};
+use anabranch_protocol::{ClientOptions, NodeDamage, PushStatus, RemoteClient, UpgradeState};
 use anabranch_server::testing::TestCluster;
 use anabranch_server::{Limits, back_up_database, restore_database};
 use anabranch_store::{Chunk, ChunkHash, ChunkStore, DiskStore, OsFileSystem};
@@ -216,7 +216,7 @@ fn chunk_that_no_node_has_fails_only_the_requests_that_need_it() {
             read_metric(&cluster, index, "unrepairable_chunks") == 0
         });
     }
-    assert!(matches!(clone.push(&commit), PushVerdict::Accepted(_)));
+    assert!(matches!(clone.push(&commit), PushStatus::Accepted(_)));
     assert_eq!(clone_tracker(&cluster).query_integer("SELECT sum(views) FROM issues"), 2);
 }
 
@@ -290,7 +290,7 @@ fn sole_voter_rebuilds_a_damaged_write_index() {
     let index_key = [&b"C"[..], &accepted.id().0].concat();
     find_chunks(&cluster, 0, &index_key).iter().for_each(StoredChunk::flip_byte);
     cluster.start_node(0);
-    assert!(matches!(clone.push(&stale), PushVerdict::Conflicted(_)));
+    assert!(matches!(clone.push(&stale), PushStatus::Conflicted(_)));
     assert_eq!(wait_for_scrub(&cluster, 0), NodeDamage::default());
 }
 

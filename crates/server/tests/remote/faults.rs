@@ -49,7 +49,7 @@ fn acknowledged_pushes_survive_rolling_and_total_restarts() {
     (0..3).for_each(|index| cluster.start_node(index));
     (0..3).for_each(|index| assert_node_has_head(&cluster, index, &clone));
     // Only the checkpointed write index can show this conflict.
-    assert!(matches!(clone.push(&stale), anabranch_protocol::PushVerdict::Conflicted(_)));
+    assert!(matches!(clone.push(&stale), anabranch_protocol::PushStatus::Conflicted(_)));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use anabranch_base::{ErrorCode, encode};
 use anabranch_history::{Branch, Changeset, Commit, CommitContent, StoredWriteIndex, TableWrites};
 use anabranch_protocol::{
-    ClientOptions, DatabaseId, PushVerdict, RemoteClient, RemoteUrl, SyncRequest,
+    ClientOptions, DatabaseId, PushStatus, RemoteClient, RemoteUrl, SyncRequest,
 };
 use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
@@ -62,7 +62,7 @@ fn long_entry_is_left_out_of_a_page_and_served_alone() {
     let (mut writer, reader) = (create_tracker(&cluster), clone_tracker(&cluster));
     let commits = [create_long_commit(&writer, 2, 8 << 20)];
     writer.write("INSERT INTO issues (id) VALUES (1)");
-    let Some(PushVerdict::Accepted(long, ..)) = writer.sync(&commits).unwrap() else {
+    let Some(PushStatus::Accepted(long, ..)) = writer.sync(&commits).unwrap() else {
         panic!("the long commit was refused");
     };
     let get_page = |first| reader.client.get_entries("main", first..=long.index).unwrap();

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 
 use anabranch_base::ErrorCode;
-use anabranch_protocol::{NodeRole, PushVerdict};
+use anabranch_protocol::{NodeRole, PushStatus};
 use anabranch_server::cluster::{
     InitOptions, get_cluster_status, initialize_cluster, recover_cluster,
 };
@@ -92,7 +92,7 @@ fn frozen_database_serves_pulls_and_refuses_pushes() {
     assert_eq!(error.to_string(), "database \"tracker\" is frozen and accepts no pushes");
     clone.pull();
     clone.client.set_frozen(false).unwrap();
-    assert!(matches!(clone.push(&commit), PushVerdict::Accepted(_)));
+    assert!(matches!(clone.push(&commit), PushStatus::Accepted(_)));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{Commit, CommitContent, CommitId, EntryReference, Parent, TableWrites};
 use anabranch_protocol::{
-    DEFAULT_BRANCH, DatabaseId, EntryBlock, PushVerdict, Request, SyncRequest,
+    DEFAULT_BRANCH, DatabaseId, EntryBlock, PushStatus, Request, SyncRequest,
 };
 use anabranch_server::testing::TestCluster;
 use anabranch_store::{ChunkHash, PackedChunks};
@@ -66,7 +66,7 @@ fn concurrent_pushes_merge_and_each_race_has_one_winner() {
         let run = |(index, mut clone): (usize, TestClone)| {
             scope.spawn(move || {
                 let race = clone.commit(&format!("UPDATE issues SET title = '{index}'"));
-                let is_winner = matches!(clone.push(&race), PushVerdict::Accepted(_));
+                let is_winner = matches!(clone.push(&race), PushStatus::Accepted(_));
                 (0..10).for_each(|_| drop(clone.write("UPDATE issues SET views = views + 1")));
                 usize::from(is_winner)
             })
@@ -86,7 +86,7 @@ fn repeated_push_is_applied_once() {
     clone.write("INSERT INTO issues (id) VALUES (1)");
     let commit = clone.write("UPDATE issues SET views = views + 1");
     let tip = clone.branch.get_tip();
-    assert_eq!(clone.push(&commit), PushVerdict::Accepted(tip));
+    assert_eq!(clone.push(&commit), PushStatus::Accepted(tip));
     assert_eq!(clone.query_integer("SELECT views FROM issues"), 1);
 }
 
@@ -99,10 +99,10 @@ fn settlement_fences_delayed_attempts_but_not_deliberate_pushes() {
     let commits = [delivered.to_parent(), delayed.to_parent()];
     let settlement = clone.client.settle_commits(DEFAULT_BRANCH, clone.id, 0, &commits).unwrap();
     assert_eq!((&settlement.accepted[..], settlement.push_epoch), (&[delivered.id()][..], 1));
-    assert_eq!(clone.push(&delayed), PushVerdict::Fenced { push_epoch: 1 });
+    assert_eq!(clone.push(&delayed), PushStatus::Fenced { push_epoch: 1 });
     assert_eq!(clone.query_integer("SELECT count(*) FROM issues"), 1);
     clone.push_epoch = settlement.push_epoch;
-    assert!(matches!(clone.push(&delayed), PushVerdict::Accepted(_)));
+    assert!(matches!(clone.push(&delayed), PushStatus::Accepted(_)));
 }
 
 #[test]
@@ -148,7 +148,7 @@ fn bulk_commit_uploads_only_the_difference_and_reaches_every_node() {
     let bulk = writer.commit(&format_bulk_insert(1, 200_000));
     assert!(matches!(bulk.changesets[0].tables[0].1, TableWrites::Bulk(_)));
     other.write("INSERT INTO issues (id) VALUES (0)");
-    assert!(matches!(writer.push(&bulk), PushVerdict::Accepted(_)));
+    assert!(matches!(writer.push(&bulk), PushStatus::Accepted(_)));
     let first_length = writer.client.get_bytes_sent();
     writer.write(&format_bulk_insert(200_001, 230_000));
     assert!(writer.client.get_bytes_sent() - first_length < first_length / 3);
@@ -247,6 +247,6 @@ fn upload_whose_root_arrived_without_its_children_is_completed() {
         let mut connection = connect(&cluster, cluster.wait_until_serving(), &token);
         send(&mut connection, &request.to_record()).is_ok_and(|code| code.is_none())
     });
-    assert!(matches!(clone.push(&bulk), PushVerdict::Accepted(_)));
+    assert!(matches!(clone.push(&bulk), PushStatus::Accepted(_)));
     assert_eq!(clone_tracker(&cluster).query_integer("SELECT count(*) FROM issues"), 30_000);
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::ConflictKind;
-use anabranch_protocol::{DEFAULT_BRANCH, PushVerdict, SyncRequest, UpgradeState};
+use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncRequest, UpgradeState};
 use anabranch_server::testing::TestCluster;
 use anabranch_table::SchemaVersion;
 
@@ -27,14 +27,14 @@ fn older_client_is_refused_and_delivers_after_upgrading() {
     admin.upgrade(REKEY);
     admin.write("INSERT INTO issues (title) VALUES ('new')");
 
-    assert_eq!(old.push(&late), PushVerdict::VersionMismatch);
+    assert_eq!(old.push(&late), PushStatus::VersionMismatch);
     assert_eq!(old.query_integer("SELECT count(*) FROM issues"), 1);
     let old_copy = TestClone::download(Arc::clone(&old.client), Some(SchemaVersion(1)));
     assert_eq!(old_copy.branch.get_tip(), old.branch.get_tip());
     assert_eq!(old_copy.compute_root_hash(), old.compute_root_hash());
 
     old.migrate();
-    assert!(matches!(old.push(&late), PushVerdict::Accepted(_)));
+    assert!(matches!(old.push(&late), PushStatus::Accepted(_)));
     admin.pull();
     assert_eq!(admin.query_integer("SELECT count(*) FROM issues"), 3);
     assert_eq!(admin.compute_root_hash(), old.compute_root_hash());
@@ -68,7 +68,7 @@ fn switch_that_needs_recomputation_includes_every_acknowledged_push() {
         let pushes = scope.spawn(|| {
             (5001..).find(|id| {
                 let commit = writer.commit(&format!("INSERT INTO issues (id) VALUES ({id})"));
-                writer.push(&commit) == PushVerdict::VersionMismatch
+                writer.push(&commit) == PushStatus::VersionMismatch
             })
         });
         admin.upgrade(BACKFILL);
@@ -97,8 +97,8 @@ fn bulk_commit_merges_beside_late_and_ordinary_pushes() {
             scope.spawn(|| {
                 for commit in commits.chunks(1) {
                     let request = SyncRequest { pull: None, ..admin.create_request(commit) };
-                    let verdict = admin.send(request).unwrap().verdict;
-                    assert!(matches!(verdict, Some(PushVerdict::Accepted(_))), "{verdict:?}");
+                    let status = admin.send(request).unwrap().push_status;
+                    assert!(matches!(status, Some(PushStatus::Accepted(_))), "{status:?}");
                 }
             });
         }
@@ -133,10 +133,10 @@ fn staged_upgrade_refuses_pushes_that_break_it_until_it_is_cancelled() {
 
     admin.write("INSERT INTO issues (id, title) VALUES (2, 'b')");
     let duplicate = admin.commit("INSERT INTO issues (id, title) VALUES (3, 'b')");
-    let PushVerdict::Conflicted(conflicts) = admin.push(&duplicate) else { panic!("no conflict") };
+    let PushStatus::Conflicted(conflicts) = admin.push(&duplicate) else { panic!("no conflict") };
     assert_eq!(conflicts[0].kind, ConflictKind::Migration);
     admin.client.cancel_upgrade(DEFAULT_BRANCH).unwrap();
-    assert!(matches!(admin.push(&duplicate), PushVerdict::Accepted(_)));
+    assert!(matches!(admin.push(&duplicate), PushStatus::Accepted(_)));
 }
 
 #[test]
@@ -167,9 +167,9 @@ fn upgrade_under_load_survives_the_loss_of_the_leader() {
                 id -= 1;
                 let commit =
                     writer.commit(&format!("INSERT INTO issues (id, title) VALUES ({id}, '{id}')"));
-                if writer.push(&commit) == PushVerdict::VersionMismatch {
+                if writer.push(&commit) == PushStatus::VersionMismatch {
                     writer.migrate();
-                    assert!(matches!(writer.push(&commit), PushVerdict::Accepted(_)));
+                    assert!(matches!(writer.push(&commit), PushStatus::Accepted(_)));
                     break;
                 }
             }
@@ -201,7 +201,7 @@ fn version_with_known_clones_is_retired_only_by_force() {
     let mut old = TestClone::download(create_node_client(&cluster, follower), None);
     let late = old.commit("INSERT INTO issues (id) VALUES (1)");
     admin.upgrade(UNIQUE_TITLES);
-    assert_eq!(old.push(&late), PushVerdict::VersionMismatch);
+    assert_eq!(old.push(&late), PushStatus::VersionMismatch);
 
     let clones = admin.client.list_clones().unwrap();
     let record = clones.iter().find(|record| record.id == old.id).unwrap();
@@ -215,7 +215,7 @@ fn version_with_known_clones_is_retired_only_by_force() {
     retire(1, true).unwrap();
 
     old.migrate();
-    assert_eq!(old.push(&late), PushVerdict::RetiredVersion(SchemaVersion(1)));
+    assert_eq!(old.push(&late), PushStatus::RetiredVersion(SchemaVersion(1)));
     let error = old.client.get_branch(DEFAULT_BRANCH, Some(SchemaVersion(1))).unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::SchemaVersion);
 }

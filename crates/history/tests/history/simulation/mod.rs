@@ -126,14 +126,14 @@ impl Simulation {
         let published =
             indexes.iter().map(|&index| self.replicas[index].published).max().unwrap_or(0);
         trace!("clones {indexes:?} push to remote {remote_index}");
-        let verdicts = self.remotes[remote_index].merge_pushes(
+        let results = self.remotes[remote_index].merge_pushes(
             &mut self.checker,
             &mut self.random,
             &mut pushes,
             published,
         );
-        trace!("  accepted: {verdicts:?}");
-        for (index, push, is_accepted) in itertools::izip!(indexes, pushes, verdicts) {
+        trace!("  accepted: {results:?}");
+        for (index, push, is_accepted) in itertools::izip!(indexes, pushes, results) {
             if !is_accepted || push.claim_guard.is_some_and(|guard| !guard.has_matched_rows) {
                 self.replicas[index] = before_claims[index].clone();
             }

@@ -2,8 +2,8 @@
 
 use anabranch_base::Record;
 use anabranch_history::{
-    Branch, Commit, ConflictKind, Entry, MergeOutcome, MergeRequest, Push, SeparationOptions,
-    Upgrade, Verdict, WriteIndex,
+    Branch, Commit, ConflictKind, Entry, MergeOutcome, MergeRequest, Push, PushResult,
+    SeparationOptions, Upgrade, WriteIndex,
 };
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{VisitTrees, persist_trees};
@@ -189,17 +189,16 @@ impl Remote {
             self.append_entry(checker, entry, branch);
         }
         self.staged = outcome.staged;
-        let check_verdict =
-            |(push, verdict)| self.check_verdict(checker, push, verdict, first_index);
-        pushes.iter().zip(&outcome.verdicts).map(check_verdict).collect()
+        let check_result = |(push, result)| self.check_result(checker, push, result, first_index);
+        pushes.iter().zip(&outcome.results).map(check_result).collect()
     }
 
-    /// Asserts that `verdict` holds at one of the states from `first_index` on.
-    fn check_verdict(
+    /// Asserts that `result` holds at one of the states from `first_index` on.
+    fn check_result(
         &self,
         checker: &mut Checker,
         push: &Push,
-        verdict: &Verdict,
+        result: &PushResult,
         first_index: usize,
     ) -> bool {
         let (pushed, version) = (checker.list_numbers(&push.commits), self.get_version().0);
@@ -207,8 +206,8 @@ impl Remote {
         let list_earlier = |state: &RemoteState, claim: &Claim| {
             &(&state.commits | &pushed) - &[claim.number].into()
         };
-        let conflicts = match verdict {
-            Verdict::Accepted { entry_index } => {
+        let conflicts = match result {
+            PushResult::Accepted { entry_index } => {
                 let state = &self.states[*entry_index as usize];
                 let unlogged = claim.filter(|claim| !claim.guard.has_matched_rows);
                 assert_eq!(&pushed - &state.commits, unlogged.iter().map(|it| it.number).collect());
@@ -222,11 +221,13 @@ impl Remote {
                 }
                 return true;
             }
-            Verdict::Conflicted(conflicts) if conflicts[0].kind == ConflictKind::KeyCollision => {
+            PushResult::Conflicted(conflicts)
+                if conflicts[0].kind == ConflictKind::KeyCollision =>
+            {
                 assert!(push.prepared.is_some(), "the remote did not separate {conflicts:?}");
                 return false;
             }
-            Verdict::Conflicted(conflicts) if !conflicts[0].consequences.is_empty() => {
+            PushResult::Conflicted(conflicts) if !conflicts[0].consequences.is_empty() => {
                 let expected: Vec<_> = (self.states[first_index..].iter())
                     .map(|it| {
                         let commits =
@@ -248,8 +249,8 @@ impl Remote {
                 );
                 return false;
             }
-            Verdict::Conflicted(conflicts) => checker.convert_conflicts(conflicts),
-            Verdict::Failed(error) => panic!("a valid push failed: {error}"),
+            PushResult::Conflicted(conflicts) => checker.convert_conflicts(conflicts),
+            PushResult::Failed(error) => panic!("a valid push failed: {error}"),
         };
         let is_stale = conflicts.1.iter().all(|conflict| conflict.kind == ConflictKind::StaleRead);
         let list_conflicts = |state: &RemoteState| {

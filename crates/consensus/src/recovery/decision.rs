@@ -11,7 +11,7 @@ use crate::types::{LeaderId, LogId, MemberRole, NodeId, can_commit_alone, is_sol
 const OPERATOR_HINT: &str = "if no other node will return, `anabranch cluster recover` resumes";
 
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Verdict {
+pub(crate) enum Decision {
     /// The node may keep its ID. It has promised nothing beyond `bound`. That is not proven if some
     /// possible quorum has no other node with a log, so that waiting can reveal no more.
     Resume { bound: Position, is_proven: bool },
@@ -23,7 +23,7 @@ pub(crate) enum Verdict {
     Wait(String),
 }
 
-pub(super) fn decide_verdict(round: &ProbeRound) -> Verdict {
+pub(super) fn decide_recovery(round: &ProbeRound) -> Decision {
     let own = &round.own;
     // The greatest log holds every committed entry that any of these nodes holds.
     let rank = |report: &&NodeReport| (report.summary.last, report.is_leader);
@@ -31,16 +31,16 @@ pub(super) fn decide_verdict(round: &ProbeRound) -> Verdict {
     let own_member = newest.membership.get_node(&own.node_id);
     let own_index = own.summary.last.map(|log_id| log_id.index);
     if newest.is_leader && own_member.is_none() {
-        return Verdict::Rejoin(format!("node ID {} is no longer a member", own.node_id));
+        return Decision::Rejoin(format!("node ID {} is no longer a member", own.node_id));
     }
     if let Some(matched_index) = newest.matched_index.filter(|index| Some(*index) > own_index) {
         let reason =
             format!("the log was rolled back: it lacks acknowledged entry {matched_index}");
-        return Verdict::Rejoin(reason);
+        return Decision::Rejoin(reason);
     }
     let is_proven = match check_answers(round, newest) {
         Ok(is_proven) => is_proven,
-        Err(reason) => return Verdict::Wait(format!("{reason}; {OPERATOR_HINT}")),
+        Err(reason) => return Decision::Wait(format!("{reason}; {OPERATOR_HINT}")),
     };
 
     let get_position = |report: &NodeReport| Position {
@@ -55,9 +55,9 @@ pub(super) fn decide_verdict(round: &ProbeRound) -> Verdict {
         node_id == FENCE_NODE_ID || newest.has_voter(node_id)
     });
     if !may_have_voted || (list_silent_voters(round, newest).is_empty() && is_leader_known) {
-        Verdict::Resume { bound, is_proven }
+        Decision::Resume { bound, is_proven }
     } else {
-        Verdict::Fence { bound, is_proven }
+        Decision::Fence { bound, is_proven }
     }
 }
 
@@ -162,21 +162,23 @@ mod tests {
         ProbeRound { own_address: "1".into(), own, answers, diverged: Vec::new() }
     }
 
-    fn describe_verdict(round: &ProbeRound) -> String {
+    fn describe_decision(round: &ProbeRound) -> String {
         let get_index = |bound: Position| bound.last_log_id.unwrap().index;
-        match decide_verdict(round) {
-            Verdict::Resume { bound, is_proven: true } => format!("resume at {}", get_index(bound)),
-            Verdict::Resume { bound, .. } => format!("unproven at {}", get_index(bound)),
-            Verdict::Fence { bound, .. } => format!("fence at {}", get_index(bound)),
-            Verdict::Rejoin(_) => "rejoin".into(),
-            Verdict::Wait(_) => "wait".into(),
+        match decide_recovery(round) {
+            Decision::Resume { bound, is_proven: true } => {
+                format!("resume at {}", get_index(bound))
+            }
+            Decision::Resume { bound, .. } => format!("unproven at {}", get_index(bound)),
+            Decision::Fence { bound, .. } => format!("fence at {}", get_index(bound)),
+            Decision::Rejoin(_) => "rejoin".into(),
+            Decision::Wait(_) => "wait".into(),
         }
     }
 
     #[test]
     fn answers_must_intersect_every_quorum_of_the_newest_membership() {
         let decide = |sets: &[&[NodeId]], intact: &[NodeId], emptied: &[NodeId]| {
-            describe_verdict(&create_round(sets, intact, emptied))
+            describe_decision(&create_round(sets, intact, emptied))
         };
         assert_eq!(decide(&[&[1]], &[], &[]), "unproven at 0");
         assert_eq!(decide(&[&[1, 2, 3]], &[2, 3], &[]), "resume at 3");
@@ -184,7 +186,7 @@ mod tests {
         assert_eq!(decide(&[&[1, 2, 3]], &[2], &[3]), "unproven at 2");
         let own = create_report(1, 0, &[&[1, 2, 3]]);
         assert_eq!(
-            describe_verdict(&ProbeRound { own, ..create_round(&[], &[], &[2, 3]) }),
+            describe_decision(&ProbeRound { own, ..create_round(&[], &[], &[2, 3]) }),
             "wait"
         );
         assert_eq!(decide(&[&[1, 2]], &[2], &[]), "unproven at 2");
@@ -201,7 +203,7 @@ mod tests {
         let decide = |sets: &[&[NodeId]], intact: &[NodeId], emptied: &[NodeId], index| {
             let mut round = create_round(sets, intact, emptied);
             round.own.missing_entry = create_report(1, index, sets).summary.last;
-            describe_verdict(&round)
+            describe_decision(&round)
         };
         assert_eq!(decide(&[&[1]], &[], &[], 1), "wait");
         assert_eq!(decide(&[&[1, 2, 3]], &[2], &[3], 2), "unproven at 2");
@@ -215,7 +217,7 @@ mod tests {
         let decide = |voter_ids: &[NodeId], matched_index| {
             let report = create_report(2, 9, &[voter_ids]);
             let report = NodeReport { is_leader: true, matched_index, ..report };
-            describe_verdict(&ProbeRound {
+            describe_decision(&ProbeRound {
                 own: create_report(1, 5, &[&[1, 2]]),
                 answers: BTreeMap::from([("2".into(), Some(report))]),
                 ..create_round(&[], &[], &[])

@@ -1,10 +1,10 @@
 //! Deliberate violations of the remote's guarantees, which show that a checker detects them.
 //!
-//! Without the cargo feature `planted-faults`, every check below is the constant `false`.
+//! Without the cargo feature `injected-faults`, every check below is the constant `false`.
 
-/// A guarantee that `ANABRANCH_PLANTED_FAULT` can break.
+/// A guarantee that `ANABRANCH_INJECTED_FAULT` can break.
 #[derive(Clone, Copy)]
-pub(crate) enum PlantedFault {
+pub(crate) enum InjectedFault {
     /// The leader acknowledges a push as soon as it has merged it. The first push to a branch is
     /// exempt, so that a test can load its data.
     AcknowledgeBeforeQuorum,
@@ -14,7 +14,7 @@ pub(crate) enum PlantedFault {
     AcceptOldClient,
 }
 
-impl PlantedFault {
+impl InjectedFault {
     /// Returns whether this process commits the fault.
     pub fn is_active(self) -> bool {
         static SELECTED: std::sync::OnceLock<Option<String>> = std::sync::OnceLock::new();
@@ -23,8 +23,8 @@ impl PlantedFault {
             Self::StaleRead => "stale-read",
             Self::AcceptOldClient => "accept-old-client",
         };
-        cfg!(feature = "planted-faults")
-            && SELECTED.get_or_init(|| std::env::var("ANABRANCH_PLANTED_FAULT").ok()).as_deref()
+        cfg!(feature = "injected-faults")
+            && SELECTED.get_or_init(|| std::env::var("ANABRANCH_INJECTED_FAULT").ok()).as_deref()
                 == Some(name)
     }
 }

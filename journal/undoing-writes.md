@@ -114,7 +114,8 @@ insert at a newer version therefore added its counter to that of the moved row.
   revert conflicts.
 - *Without a losing write to undo, the winner's rows can be written again.* For a moved row, that is a delete and an
   insert without lineage. A concurrent delete then missed the row, and retracting the delete duplicated it. The winner's
-  writes now follow the row to its new key, and a side without such writes is refused.
+  writes now follow the row to its new key, and a side without such writes is refused. An increment that two branches
+  share first followed twice. It is now skipped if the commit that retracted it wrote the new row.
 - *Without a write of its own, `ours` has the base value.* It can also rely on a write that both sides have and that an
   earlier round restored. `ours` then wrote the loser's value. It now retracts the losing write. That is impossible for
   a computed cell, and too much for an insert, so `ours` then repeats the common write. Reading the value from the

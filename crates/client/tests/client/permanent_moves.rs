@@ -85,3 +85,20 @@ fn write_cannot_win_if_its_new_row_or_column_is_unknown() {
         run_after_move(select, sql, &script);
     }
 }
+
+#[test]
+fn write_that_two_branches_have_follows_its_row_once() {
+    for side in ["ours", "theirs"] {
+        let script = format!(
+            "a branch topic
+             a switch topic
+             a commit UPDATE issues SET body = 'topic', total = total + 10
+             a switch main
+             a pull {side}
+             a merge topic theirs
+             a sync
+             remote SELECT content, total FROM notes => topic|113"
+        );
+        run_after_move(MOVE_CLOSED, "UPDATE issues SET total = total + 2", &script);
+    }
+}

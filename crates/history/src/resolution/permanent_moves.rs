@@ -4,7 +4,7 @@
 //! The winner's writes then follow the row. Writing the row back under its old key would separate it
 //! from its lineage: a concurrent delete would miss it, and a retraction could duplicate it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{MergeRule, RowId, SchemaVersion, Snapshot};
 use itertools::Itertools;
@@ -15,6 +15,7 @@ use super::{AmendedPart, ConflictedMerge, Resolution, ResolvingWrites, Side};
 use crate::base_view::LineageView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
+use crate::merge::{WriteStatus, list_amended_writes};
 use crate::{AmendmentKind, CellChange, Result, RowDelta, add_difference};
 
 pub(super) struct PermanentMoves<'a> {
@@ -63,6 +64,7 @@ impl<'a> PermanentMoves<'a> {
         let Resolution { writes: resolving, amendments, .. } = resolution;
         let (schema, version) = (&self.merged_rows.schema, self.merged_rows.schema.version);
         let Some(target) = self.successors.find_row(row, targets)? else { return Ok(Vec::new()) };
+        let repeated = self.list_repeated_updates(row, target)?;
         let list_writes = |side, row: &RowId| {
             let cells = Cells { row: row.clone(), columns: None };
             self.sides.list_decisive_writes(side, version, &cells, false)
@@ -91,8 +93,9 @@ impl<'a> PermanentMoves<'a> {
         let (table, target_table) =
             (get_table(schema, row.table)?, get_table(schema, target.table)?);
         let restored = restored.into_iter().flatten();
+        let pending = restored.clone().filter(|(part, _)| !repeated.contains(part));
         // These are not in commit order, so the winner's row supplies the last values.
-        let mut deltas = restored.clone().map(|(_, it)| (it, winning_row.as_ref())).collect_vec();
+        let mut deltas = pending.map(|(_, it)| (it, winning_row.as_ref())).collect_vec();
         let earlier = resolving.find_delta(version, row);
         deltas.extend(writes.iter().map(|write| &write.delta).chain(earlier).map(|it| (it, None)));
         let mut indexes = Vec::new();
@@ -119,6 +122,27 @@ impl<'a> PermanentMoves<'a> {
             resolving.set_row(history, merged, version, target, Some(&chosen), Some(&indexes))?;
         }
         Ok(writes)
+    }
+
+    /// Returns those restored updates of `row` that a resolution of the losing side has already
+    /// repeated on `target`.
+    fn list_repeated_updates(&self, row: &RowId, target: &RowId) -> Result<BTreeSet<AmendedPart>> {
+        if !self.restored_updates.contains_key(row) {
+            return Ok(BTreeSet::new());
+        }
+        let (schema, loser) = (&self.merged_rows.schema, self.winner.to_opposite());
+        let (version, table) = (schema.version, get_table(schema, row.table)?);
+        let cells = Cells { row: target.clone(), columns: None };
+        let writes = self.sides.list_writes(loser, version, &cells)?;
+        let copies = writes.iter().filter(|write| write.is_own && write.kind.is_resolution());
+        let copying_ids: BTreeSet<_> = copies.map(|write| write.stamp.id).collect();
+        let (reader, first_position) =
+            (self.sides.get_reader(), self.sides.get_first_position(loser));
+        let mut amended = list_amended_writes(reader, version, table, &row.key, first_position)?;
+        amended.retain(|write| {
+            write.get_status_in_view(|it| copying_ids.contains(&it.id)) == WriteStatus::Retracted
+        });
+        Ok(amended.iter().map(|it| (version, it.target.id, row.clone(), it.column)).collect())
     }
 
     /// Writes the whole `row` as the winner has it, if the winner's rows are held.

@@ -81,6 +81,10 @@ impl<'a> Sides<'a> {
         Self { merge, writes, incoming_tips, resolving_ids }
     }
 
+    pub fn get_reader(&self) -> &TimelineReader<'_> {
+        self.writes.reader
+    }
+
     /// Returns a position below which no commit belongs to `side` alone.
     pub fn get_first_position(&self, side: Side) -> u64 {
         let end_position = self.merge.branch.end_position;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, IndexId, Key, KeyRange, Row, TableId, TableSchema, Value};
+use anabranch_table::{ColumnId, IndexId, Key, KeyRange, Row, RowId, TableId, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::range_set::{MAX_RANGE_COUNT, RangeSet};
@@ -123,8 +123,8 @@ impl TableReads {
     }
 
     /// Records that `columns` of the row `key` may have been assigned the values that they had.
-    pub(crate) fn record_assignment(&mut self, key: &Key, columns: impl Iterator<Item = ColumnId>) {
-        self.add_scan(Scan { is_assignment: true, ..Scan::from_prefix(key, columns) });
+    pub(crate) fn record_assignment(&mut self, key: &Key, columns: BTreeSet<ColumnId>) {
+        self.add_scan(Scan { is_assignment: true, columns, ..Scan::from_prefix(key, []) });
     }
 
     /// Records a search for the rows whose `columns` hold `values`.
@@ -159,11 +159,19 @@ impl TableReads {
 pub struct ReadSet {
     /// The reads of each table.
     pub tables: BTreeMap<TableId, TableReads>,
+    /// Assigned cells that may have kept their values. Unlike the scans, it has no other cells and
+    /// no size limit, so it is recorded only if the caller sets `Some`.
+    pub assigned_cells: Option<BTreeMap<RowId, BTreeSet<ColumnId>>>,
 }
 
 impl ReadSet {
     /// Adds the reads of `other`.
     pub(crate) fn merge(&mut self, other: Self) {
+        if let Some((cells, added)) = self.assigned_cells.as_mut().zip(other.assigned_cells) {
+            for (row, columns) in added {
+                cells.entry(row).or_default().extend(columns);
+            }
+        }
         for (table, added) in other.tables {
             let reads = self.tables.entry(table).or_default();
             added.scans.into_iter().for_each(|scan| reads.add_scan(scan));

@@ -3,10 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Conflict, ConflictKind};
+use anabranch_history::{Conflict, ConflictKind, Side};
 use anabranch_sql::{Engine, ReadSet, ResultSet, StatementKind, Transaction, parse_statements};
-use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableId, TableSchema};
-use itertools::Itertools;
+use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
 
 use super::Merging;
 use super::stop::Stop;
@@ -34,24 +33,22 @@ fn list_differing_columns(left: &Row, right: &Row) -> Vec<usize> {
 /// Returns whether the statements assigned a cell of `row` the value that it had. Unless `columns`
 /// is empty, the cell must be in one of them.
 fn has_unchanged_assignment(read_set: &ReadSet, row: &RowId, columns: &[ColumnId]) -> bool {
-    read_set.tables.get(&row.table).into_iter().flat_map(|reads| &reads.scans).any(|scan| {
-        scan.is_assignment
-            && scan.may_cover_key(&row.key)
-            && (columns.is_empty() || columns.iter().any(|column| scan.columns.contains(column)))
-    })
+    let assigned = read_set.assigned_cells.as_ref().and_then(|cells| cells.get(row));
+    assigned.is_some_and(|it| columns.is_empty() || columns.iter().any(|id| it.contains(id)))
 }
 
-/// Returns the tables that have one of `changed_rows` for each of their untraced moves. The new keys
-/// are unknown, so those changes count as the repeated writes.
-fn list_rewritten_tables<'a>(
-    conflicts: &[Conflict],
-    changed_rows: impl Iterator<Item = &'a RowId>,
-) -> Vec<TableId> {
-    let change_counts = changed_rows.counts_by(|row| row.table);
-    let moves = conflicts.iter().filter(|conflict| conflict.kind == ConflictKind::UntracedMove);
-    let mut move_counts = moves.counts_by(|conflict| conflict.rows[0].table);
-    move_counts.retain(|table, count| change_counts.get(table).is_some_and(|it| *it >= *count));
-    move_counts.into_keys().collect()
+/// Returns the error for a write to another row that has the former key of the untraced move
+/// `conflict`. That write would supersede the conflicting one.
+fn refuse_write_to_former_key(stop: &Stop, conflict: &Conflict) -> Error {
+    let message = format!(
+        "the statements write another row under the key of a conflict: {}",
+        conflict.message
+    );
+    let option = if stop.incoming_side == Side::Ours { "--theirs" } else { "--ours" };
+    let hint = format!(
+        "run `anabranch resolve {option} TABLE KEY...` for that conflict, and then repeat its write"
+    );
+    Error::refuse_with_hint(ErrorCode::Usage, message, hint)
 }
 
 impl Merging<'_> {
@@ -73,7 +70,10 @@ impl Merging<'_> {
         // A statement can choose the very value that the merged row shows. It then changes nothing,
         // but gives the same result when it starts from the other side's row.
         let other = self.build_other_side(stop, &merged)?;
-        let edited_other = self.run_statements(&other, sql).ok().map(|it| it.snapshot);
+        let (edited_other, other_read_set) = match self.run_statements(&other, sql) {
+            Ok(it) => (Some(it.snapshot), it.read_set.unwrap_or_default()),
+            Err(_) => Default::default(),
+        };
         let mut columns: BTreeMap<RowId, Option<Vec<usize>>> = BTreeMap::new();
         for (row, RowChange { before, after, .. }) in &changes {
             columns.insert(
@@ -83,10 +83,6 @@ impl Merging<'_> {
         }
         let (mut resolved_count, mut rejected_deletes) = (0, BTreeMap::new());
         let subjects = BTreeSet::from_iter(stop.conflicts.iter().filter_map(|it| it.rows.first()));
-        let rewritten_tables = list_rewritten_tables(
-            &stop.conflicts,
-            changes.keys().filter(|it| !subjects.contains(it)),
-        );
         for conflict in &stop.conflicts {
             let is_changed = conflict.rows.iter().any(|row| changes.contains_key(row));
             let is_write_conflict = conflict.kind.is_write_conflict();
@@ -110,10 +106,26 @@ impl Merging<'_> {
                 ConflictKind::Cell => {
                     result != merged_cells || (result == other_cells && is_assigned(row))
                 }
-                ConflictKind::UntracedMove
-                    if result == other_cells && rewritten_tables.contains(&row.table) =>
-                {
-                    true
+                // The new key is unknown, and in `merged` another row can have the former one.
+                ConflictKind::UntracedMove => {
+                    let get_row = |rows: &Snapshot| rows.get_row(nodes, row.table, &row.key);
+                    // Neither side has a deleted row, so a delete in its table counts as the
+                    // repeated one only if there is no other conflict that it could address.
+                    let repeats_delete = other_cells.is_none()
+                        && stop.conflicts.len() == 1
+                        && changes
+                            .iter()
+                            .any(|(id, it)| id.table == row.table && it.after.is_none());
+                    if repeats_delete
+                        || has_unchanged_assignment(&other_read_set, row, &[])
+                        || get_row(edited_other.as_ref().unwrap_or(&other))? != get_row(&other)?
+                    {
+                        true
+                    } else if is_changed {
+                        return Err(refuse_write_to_former_key(stop, conflict));
+                    } else {
+                        continue;
+                    }
                 }
                 // A write to a moved row that has a conflict of its own resolves only that one.
                 _ => (conflict.rows.iter())
@@ -214,6 +226,7 @@ impl Merging<'_> {
     fn run_statements(&self, rows: &Snapshot, sql: &str) -> Result<Transaction> {
         let mut engine = Engine::new(self.update.stores.get_nodes().clone());
         let mut transaction = Transaction::new(rows.clone(), &self.update.state.id.0);
+        transaction.read_set.get_or_insert_default().assigned_cells = Some(BTreeMap::new());
         for statement in parse_statements(sql)? {
             if !matches!(statement.kind(), StatementKind::Dml(_)) {
                 let message = format!(

@@ -1,6 +1,7 @@
 //! Clones and stores that other programs restore, replace, image and mount elsewhere.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -186,7 +187,13 @@ fn open_handle_of_a_recreated_clone_reads_no_stale_rows() {
 #[test]
 fn clone_in_another_container_keeps_its_data_until_its_lease_expires_and_then_repairs_itself() {
     let mut remote = start_remote();
-    let volumes = [(); 2].map(|()| tempfile::tempdir_in("/dev/shm").unwrap());
+    // On the store's file system, a hard link would keep the lease alive past its timeout.
+    let store_device = fs::metadata(remote.directory.path()).unwrap().dev();
+    let volume_parent = ["/dev/shm", env!("CARGO_TARGET_TMPDIR"), "/var/tmp"]
+        .into_iter()
+        .find(|path| fs::metadata(path).is_ok_and(|metadata| metadata.dev() != store_device))
+        .expect("the test needs a file system other than that of the temporary directory");
+    let volumes = [(); 2].map(|()| tempfile::tempdir_in(volume_parent).unwrap());
     let mount_point = remote.get_path("workspace");
     let mount = |index: usize| {
         fs::remove_file(&mount_point).ok();

@@ -1,8 +1,9 @@
 //! `resolve --sql` resolves only the conflicts whose cells or rows its statements write.
 
-use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode};
+use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode, SchemaVersion, Side};
+use anabranch_protocol::DEFAULT_BRANCH;
 
-use crate::support::{Remote, assert_converged, assert_fails};
+use crate::support::{Remote, TestClone, assert_converged, assert_fails};
 
 const MIGRATIONS: [&str; 2] = [
     "CREATE TABLE titles (id INTEGER PRIMARY KEY, title TEXT);
@@ -91,4 +92,95 @@ fn moved_row_is_not_kept_under_both_keys() {
     assert_eq!(resolve(&format!("{update}; DELETE FROM items WHERE name = 'nail'")).unwrap(), 0);
     assert_converged(&remote, &[&clone, &other]);
     assert_eq!(other.query("SELECT name, quantity FROM items"), "washer|7");
+}
+
+#[test]
+fn unchanged_assignments_resolve_no_conflict_of_a_neighboring_key() {
+    // A read set merges more than 1,024 ranges, and truncates keys to 256 bytes.
+    for (row_count, prefix) in [(3000, String::new()), (3, "x".repeat(300))] {
+        let rows = format!(
+            "INSERT INTO items WITH RECURSIVE numbers(n) AS
+                (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < {row_count})
+            SELECT '{prefix}' || n, 'item ' || n, iif(n = 2, 0, 1) FROM numbers"
+        );
+        let remote = Remote::start(&MIGRATIONS, &rows);
+        let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+        let increment = "UPDATE items SET quantity = quantity + 1 WHERE name = 'item 2'";
+        other.commit_sql(increment);
+        other.sync();
+        clone.commit_sql(increment);
+        assert_fails(clone.try_sync(), ErrorCode::Conflict);
+
+        let update = "UPDATE items SET quantity = 1";
+        let update_others = format!("{update} WHERE name <> 'item 2'");
+        assert_fails(clone.resolve_with_sql(&update_others), ErrorCode::Usage);
+        assert_eq!(clone.resolve_with_sql(update).unwrap().remaining_count, 0);
+        assert_converged(&remote, &[&clone, &other]);
+        assert_eq!(other.query("SELECT DISTINCT quantity FROM items"), "1");
+    }
+}
+
+const SELECT_QUANTITIES: &str = "SELECT quantity FROM items ORDER BY quantity";
+
+/// Stops a sync of `ours` at two untraced moves, which `theirs` causes at a retired version.
+fn stop_at_untraced_moves(theirs: &str, ours: &str) -> (Remote, TestClone) {
+    let rows =
+        "INSERT INTO items VALUES ('1', 'a', 1), ('2', 'b', 2), ('3', 'c', 3), ('4', 'd', 4)";
+    let remote = Remote::start(&MIGRATIONS, rows);
+    let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+    other.commit_sql(theirs);
+    other.sync();
+    clone.migrate_to(2);
+    clone.commit_sql(ours);
+    remote.upgrade_to(2);
+    let client = remote.cluster.create_client("tracker");
+    client.retire_version(DEFAULT_BRANCH, SchemaVersion(1), true).unwrap();
+    assert_fails(clone.try_sync(), ErrorCode::Conflict);
+    let kinds = clone.list_conflicts().unwrap().into_iter().map(|conflict| conflict.kind);
+    assert_eq!(Vec::from_iter(kinds), [ConflictKind::UntracedMove; 2]);
+    (remote, clone)
+}
+
+#[test]
+fn untraced_update_needs_a_statement_of_its_own() {
+    let (remote, clone) = stop_at_untraced_moves(
+        "UPDATE items SET name = substr('cdab', quantity, 1)",
+        "UPDATE items SET quantity = quantity + 10 WHERE quantity <= 2",
+    );
+    let resolve = |sql| clone.resolve_with_sql(sql).unwrap().remaining_count;
+    let script = "UPDATE items SET quantity = 11 WHERE quantity % 10 = 1;
+        INSERT INTO items (name, quantity) VALUES ('e', 5)";
+    assert_eq!(resolve(script), 1);
+    assert_eq!(resolve("UPDATE items SET quantity = 12 WHERE quantity % 10 = 2"), 0);
+    assert_converged(&remote, &[&clone]);
+    assert_eq!(clone.query(SELECT_QUANTITIES), "3, 4, 5, 11, 12");
+}
+
+#[test]
+fn untraced_deletes_remain_after_deletes_of_other_rows() {
+    let delete = "DELETE FROM items WHERE quantity <= 2";
+    let (remote, clone) = stop_at_untraced_moves("UPDATE items SET name = name || '+'", delete);
+    let report = clone.resolve_with_sql("DELETE FROM items WHERE quantity IN (1, 3)").unwrap();
+    assert_eq!(report.remaining_count, 2);
+    clone.resolve(Side::Theirs, None, &[]).unwrap();
+    assert_converged(&remote, &[&clone]);
+    assert_eq!(clone.query(SELECT_QUANTITIES), "2, 4");
+}
+
+#[test]
+fn untraced_write_is_not_superseded_by_a_write_to_the_row_that_took_its_key() {
+    let update = "UPDATE items SET quantity = 11 WHERE quantity % 10 = 1";
+    for write in ["DELETE FROM items", "UPDATE items SET quantity = 12"] {
+        let (remote, clone) = stop_at_untraced_moves(
+            "UPDATE items SET name = substr('bacd', quantity, 1)",
+            &format!("{update}; {write} WHERE quantity = 2"),
+        );
+        let hint = clone.resolve_with_sql(update).unwrap_err().get_hint().unwrap();
+        assert!(hint.contains("resolve --theirs"), "{hint}");
+        assert_eq!(clone.list_conflicts().unwrap().len(), 2);
+        clone.resolve(Side::Theirs, None, &[]).unwrap();
+        clone.commit_sql(update);
+        assert_converged(&remote, &[&clone]);
+        assert_eq!(clone.query(SELECT_QUANTITIES), "2, 3, 4, 11");
+    }
 }

@@ -1,9 +1,9 @@
 //! Records the reads of a DML statement that no scan makes, and finds the cells that the statement
 //! changes after an earlier statement of its transaction has read them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, Key, KeyRange, Row, TableId, TableSchema, Value};
+use anabranch_table::{ColumnId, Key, KeyRange, Row, RowId, TableId, TableSchema, Value};
 
 use crate::sqlite::Context;
 use crate::{RangeSet, ReadColumns, ReadLog, ReadSet};
@@ -55,8 +55,18 @@ impl<'a> ReadTracker<'a> {
     ) {
         let mut columns = indexes.map(|index| table.columns[index].id).peekable();
         if self.earlier_reads.is_some() && columns.peek().is_some() {
-            self.context.record_reads(table.id, |reads| reads.record_assignment(key, columns));
+            self.record_assignment(table.id, key, columns.collect());
         }
+    }
+
+    fn record_assignment(&self, table: TableId, key: &Key, columns: BTreeSet<ColumnId>) {
+        if self.earlier_reads.is_some_and(|reads| reads.assigned_cells.is_some())
+            && let Some(reads) = &mut self.context.lock().scope.read_set
+        {
+            let cells = reads.assigned_cells.get_or_insert_default();
+            cells.entry(RowId { table, key: key.clone() }).or_default().extend(&columns);
+        }
+        self.context.record_reads(table, |reads| reads.record_assignment(key, columns));
     }
 
     /// Records that an update from `before` to `after` moves a row to `new_key`.
@@ -102,12 +112,13 @@ impl<'a> ReadTracker<'a> {
             written_keys.contains_key(key)
                 || earlier_reads.is_some_and(|it| it.written_keys.contains_key(key))
         };
-        if before.is_none() && is_written() {
+        let is_reinsert = before.is_none() && is_written();
+        written_keys.add_range(KeyRange::from_encoded_prefix(key));
+        if is_reinsert {
             // A delete and an insert of one key commit only the cells in which they differ.
             let columns = table.columns.iter().map(|column| column.id);
-            self.context.record_reads(table.id, |reads| reads.record_assignment(key, columns));
+            self.record_assignment(table.id, key, columns.collect());
         }
-        written_keys.add_range(KeyRange::from_encoded_prefix(key));
         // Equal content from two clones is one row, even if both looked for it first.
         if before.is_none() && table.content_key.is_some() {
             let sources = table.content_key.iter().flat_map(|key| &key.source_columns);

@@ -10,8 +10,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, ServerError};
-use crate::witness::OBSOLETE_WITNESS_FILE;
 
+/// What `cluster init` of release 0.1.0 wrote. It is inside the node's directory, so it is ignored.
+const OBSOLETE_WITNESS_FILE: &str = "witness";
 /// With less, the pages and batches of ordinary clients would not fit.
 const MIN_REQUEST_MEMORY_MIB: usize = 128;
 /// The transport counts its bytes in 32 bits.

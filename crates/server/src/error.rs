@@ -96,6 +96,21 @@ pub(crate) fn is_damage(code: ErrorCode) -> bool {
     matches!(code, ErrorCode::Missing | ErrorCode::Corrupt)
 }
 
+/// Fails if `count` of `subject` exceeds `limit`.
+pub(crate) fn check_limit(subject: &str, count: usize, limit: usize) -> Result<()> {
+    if count > limit {
+        let message = format!("{count} {subject} exceed the limit of {limit}");
+        return Err(ServerError::refuse(ErrorCode::Limit, message));
+    }
+    Ok(())
+}
+
+impl From<tokio::task::JoinError> for ServerError {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Failure::OutcomeUnknown(format!("the request failed: {error}")).into()
+    }
+}
+
 impl From<ServerError> for Failure {
     fn from(error: ServerError) -> Self {
         match error {

@@ -2,35 +2,53 @@
 //!
 //! A push travels through these modules:
 //!
-//! 1. `service` authenticates and decodes it.
-//! 2. `pipeline` merges it, in a batch, on the leader's speculative head and proposes the entry.
-//! 3. `replica` applies the committed command to the in-memory `state` on every node.
-//! 4. `service` answers with the status and the entries that the client lacks.
+//! 1. `service` authorizes it, and `admission` decodes it and reserves its memory.
+//! 2. `push` delays or prepares it if it is large or expensive.
+//! 3. `pipeline` merges it, in a batch, on the leader's speculative head and proposes the entry.
+//! 4. `machine` applies the committed command to the in-memory `state` on every node.
+//! 5. `service` answers with the status and the entries that the client lacks.
 //!
-//! Only the Raft log is synced on that path. `maintenance` has the state checkpointed to `storage`
-//! in the background, `integrity` checks and repairs that store, and `upgrade` runs migrations.
+//! `state_store` owns the speculative and the applied states. Only the Raft log is synced on that
+//! path. In the background, `backlog` has the state checkpointed to `storage`, `collector` and
+//! `integrity` maintain that store, and `builds` and `upgrade` run migrations. `assembly` connects
+//! these components.
 
+mod admission;
+mod assembly;
+mod authorization;
+mod backlog;
 mod backup;
+mod builds;
+mod clock;
 pub mod cluster;
+mod cluster_handle;
+mod collector;
 mod config;
-mod context;
 mod error;
+#[cfg(feature = "injected-faults")]
 mod injected_fault;
 mod integrity;
-mod maintenance;
+mod last_seen;
+mod machine;
 mod metrics;
 mod monitoring;
 mod node;
 mod peer;
+mod peer_service;
 mod pipeline;
 mod process;
-mod replica;
+mod push;
+mod response;
 mod service;
 mod state;
+mod state_store;
+mod status;
 mod storage;
+mod task;
+#[cfg(feature = "testing")]
 pub mod testing;
 mod upgrade;
-mod witness;
+mod witness_file;
 
 pub use backup::{back_up_database, restore_database};
 pub use config::{Config, Limits, TlsFiles};

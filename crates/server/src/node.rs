@@ -5,28 +5,17 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use anabranch_base::ErrorCode;
-use anabranch_consensus::Node;
 use anabranch_protocol::{MAX_REQUEST_LENGTH, NodeStatus};
 use anabranch_store::{GcReport, IoResultExt};
 use anabranch_transport::{Channel, Server, ServiceLimits, TransportError};
 use tokio::runtime::Runtime;
 
-use crate::Config;
-use crate::context::Context;
-use crate::error::{Result, ServerError};
-use crate::integrity::maintain_integrity;
-use crate::maintenance::start_maintenance;
-use crate::monitoring::serve_monitoring;
-use crate::pipeline::{JobQueue, Pipeline};
-use crate::replica::{Machine, Replica};
-use crate::service::{Admission, ClientService};
-use crate::storage::{Repairer, Storage};
-use crate::upgrade::{Builds, coordinate_upgrades};
-use crate::witness::prepare_witness;
+use crate::assembly::{Components, get_core_count};
+use crate::cluster_handle::Node;
+use crate::config::Config;
+use crate::error::Result;
+use crate::witness_file::prepare_witness_file;
 
-const MAX_MERGE_THREAD_COUNT: usize = 8;
-const CHECKPOINT_THREAD_COUNT: usize = 2;
 const MAX_WORKER_COUNT: usize = 8;
 /// Bounds the requests that read the disk at once, and so their memory.
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
@@ -35,7 +24,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A node that runs on threads of this process. Dropping it shuts it down.
 pub struct RunningNode {
-    pub(crate) context: Arc<Context>,
+    pub(crate) components: Components,
     monitoring_address: Option<SocketAddr>,
     server: Option<Server>,
     pipeline_thread: Option<JoinHandle<()>>,
@@ -60,41 +49,43 @@ impl RunningNode {
         let server = Server::bind(listen_address, config.load_server_tls()?)?;
         let monitoring = config.monitoring_address.as_deref().map(bind_monitoring).transpose()?;
         let mut consensus_config = config.load_consensus_config()?;
-        consensus_config.witness = prepare_witness(&config);
-        let (context, jobs) = create_context(config)?;
+        consensus_config.witness = prepare_witness_file(&config);
+        let (components, queue) = Components::open(&config)?;
 
-        let machine = Arc::new(Machine(Arc::clone(&context)));
-        context.cluster.set_node(Some(Node::start(consensus_config, machine, &server)?));
-        let pipeline_thread = std::thread::Builder::new().name("pipeline".into()).spawn({
-            let (context, handle) = (Arc::clone(&context), handle.clone());
-            move || jobs.run_rounds(&context, &handle)
-        });
-        let pipeline_thread =
-            pipeline_thread.with_path("start a thread for", &context.config.data_directory)?;
+        let machine = Arc::new(components.create_machine());
+        components.cluster.set_node(Some(Node::start(consensus_config, machine, &server)?));
+        let runner = components.create_round_runner(queue);
+        let pipeline_thread = (std::thread::Builder::new().name("pipeline".into()))
+            .spawn(|| runner.run_rounds())
+            .with_path("start a thread for", &config.data_directory)?;
         let limits = ServiceLimits {
             max_request_length: MAX_REQUEST_LENGTH,
-            max_connection_count: context.config.limits.max_connection_count,
-            max_buffered_bytes: context.config.limits.get_request_memory() as u32,
+            max_connection_count: config.limits.max_connection_count,
+            max_buffered_bytes: config.limits.get_request_memory() as u32,
             ..ServiceLimits::default()
         };
-        server.register(Channel::Client, Arc::new(ClientService(Arc::clone(&context))), limits);
-        start_maintenance(&context);
-        tokio::spawn(maintain_integrity(Arc::clone(&context)));
-        tokio::spawn(coordinate_upgrades(Arc::clone(&context)));
+        let service = components.create_client_service(&config);
+        #[cfg(feature = "injected-faults")]
+        let service = crate::injected_fault::FaultyService {
+            applied: service.states.watch_applied(),
+            service,
+        };
+        server.register(Channel::Client, Arc::new(service), limits);
+        components.spawn_background_tasks(&config);
         let monitoring_address =
             monitoring.as_ref().and_then(|listener| listener.local_addr().ok());
         if let Some(listener) = monitoring {
-            tokio::spawn(serve_monitoring(Arc::clone(&context), listener));
+            tokio::spawn(Arc::new(components.create_monitoring_server()).serve_requests(listener));
         }
         tracing::info!(
-            address = context.config.address,
+            address = config.address,
             monitoring_address = monitoring_address.map(|address| address.to_string()),
             version = env!("CARGO_PKG_VERSION"),
             "started"
         );
         let (server, pipeline_thread, runtime) =
             (Some(server), Some(pipeline_thread), Some(runtime));
-        Ok(Self { context, monitoring_address, server, pipeline_thread, runtime })
+        Ok(Self { components, monitoring_address, server, pipeline_thread, runtime })
     }
 
     /// Returns the address of `/health` and `/metrics`.
@@ -104,13 +95,13 @@ impl RunningNode {
 
     /// Returns the node's view of itself.
     pub fn get_status(&self) -> NodeStatus {
-        self.context.get_node_status()
+        self.components.reporter.get_node_status()
     }
 
     /// Deletes all chunks that the node no longer needs, without waiting for the automatic
     /// collection, and closes the deleted files at once.
     pub fn collect_garbage(&self) -> Result<GcReport> {
-        self.context.collect_garbage(true)
+        self.components.create_collector().collect_garbage(true)
     }
 
     /// Lets pending pushes finish, hands the leadership over, and stops.
@@ -120,67 +111,24 @@ impl RunningNode {
 impl Drop for RunningNode {
     fn drop(&mut self) {
         let Some(runtime) = self.runtime.take() else { return };
-        let context = &self.context;
+        let components = &self.components;
         tracing::info!("shutting down");
-        context.is_stopping.store(true, std::sync::atomic::Ordering::Relaxed);
+        components.stop_signal.set();
         runtime.block_on(async {
             // The result of a job that is queued now follows those of all earlier ones.
-            let drain = context.pipeline.submit_change(|_| Ok(()));
+            let drain = components.pipeline.submit_change(|_| Ok(()));
             drop(tokio::time::timeout(SHUTDOWN_TIMEOUT, drain).await);
-            if let Ok(node) = context.cluster.get_node() {
+            if let Ok(node) = components.cluster.get_node() {
                 node.shutdown().await;
             }
         });
-        context.cluster.set_node(None);
+        components.cluster.set_node(None);
         self.server = None;
-        context.pipeline.stop();
-        context.builds.stop();
+        components.pipeline.stop();
+        components.builds.stop();
         runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
         self.pipeline_thread.take().map(JoinHandle::join);
     }
-}
-
-fn get_core_count() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-fn create_context(config: Config) -> Result<(Arc<Context>, JobQueue)> {
-    let initial_token_hash = config.initial_token_hash.parse().map_err(|_| {
-        ServerError::refuse(
-            ErrorCode::InvalidInput,
-            "initial_token_hash is not 64 hexadecimal digits",
-        )
-    })?;
-    let (cluster, metrics) = (Arc::default(), Arc::default());
-    let repairer = Repairer {
-        own_address: config.address.clone(),
-        cluster: Arc::clone(&cluster),
-        metrics: Arc::clone(&metrics),
-        damage: Default::default(),
-    };
-    let (pipeline, jobs) = Pipeline::new(config.limits.max_pending_push_count);
-    let create_pool = |name: &'static str, thread_count| {
-        let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
-        let pool = builder.thread_name(move |_| name.into()).build().map_err(std::io::Error::other);
-        pool.with_path("start threads for", &config.data_directory)
-    };
-    let context = Context {
-        merge_threads: create_pool("merge", get_core_count().min(MAX_MERGE_THREAD_COUNT))?,
-        checkpoint_threads: create_pool("checkpoint", CHECKPOINT_THREAD_COUNT)?,
-        storage: Storage::open(&config, repairer)?,
-        replica: Replica::new(initial_token_hash),
-        builds: Builds::new(config.data_directory.join("upgrades")),
-        admission: Admission::new(config.limits.get_request_memory()),
-        contacts: Default::default(),
-        entry_cache: Default::default(),
-        rewind_lock: Default::default(),
-        is_stopping: Default::default(),
-        config,
-        cluster,
-        pipeline,
-        metrics,
-    };
-    Ok((Arc::new(context), jobs))
 }
 
 fn bind_monitoring(address: &str) -> Result<tokio::net::TcpListener> {

@@ -91,7 +91,7 @@ impl TestCluster {
     pub fn block_checkpoints(&self, index: usize) -> OwnedMutexGuard<()> {
         let gate = Arc::new(Mutex::new(()));
         let guard = Arc::clone(&gate).blocking_lock_owned();
-        let threads = &self.get_node(index).context.checkpoint_threads;
+        let threads = &self.get_node(index).components.checkpointer.threads;
         threads.spawn_broadcast(move |_| drop(gate.blocking_lock()));
         guard
     }

@@ -12,8 +12,8 @@ use anabranch_base::Record;
 use openraft::EntryPayload;
 
 use super::image::{LogImage, LogRecord, Metadata, Owner, Position};
+use super::rollback_detector::{RollbackDetector, WitnessedState};
 use super::segments::Segments;
-use super::witness::{Witness, WitnessedState};
 use super::{Log, LogDirectory};
 use crate::error::WithPath;
 use crate::types::{Entry, LeaderId, LogId, Member, MemberRole, Membership, NodeId};
@@ -51,9 +51,9 @@ pub fn prepare_bootstrap(config: &Config) -> Result<(), ConsensusError> {
         config.file_system.create_directory_all(parent).with_path(parent)?;
     }
     config.file_system.write_file_atomically(path, &marker.to_record()).with_path(path)?;
-    if let Some(mut witness) = Witness::open(config, node_id)? {
+    if let Some(mut detector) = RollbackDetector::open(config, node_id)? {
         let promised_position = Some(Position::default());
-        witness.write_durably(WitnessedState { promised_position, committed: None }, false)?;
+        detector.write_durably(WitnessedState { promised_position, committed: None }, false)?;
     }
     Ok(())
 }

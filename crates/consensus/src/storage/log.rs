@@ -15,8 +15,8 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::image::{LogImage, LogRecord, Position};
+use super::rollback_detector::{LogAge, RollbackDetector};
 use super::segments::Segments;
-use super::witness::{LogAge, Witness};
 use super::writer::{LogState, Writer};
 use crate::error::WithPath;
 use crate::platform::WriterThread;
@@ -65,10 +65,10 @@ impl Log {
     ) -> Result<Self, LogError> {
         let node_id = image.metadata.node_id;
         image.raise_committed(image.get_committed_once_durable());
-        let mut witness = Witness::open(config, node_id)?;
-        let age = match &witness {
+        let mut detector = RollbackDetector::open(config, node_id)?;
+        let age = match &detector {
             _ if has_new_id => LogAge::Current,
-            Some(witness) => witness.determine_log_age(&image),
+            Some(detector) => detector.determine_log_age(&image),
             None => LogAge::Unknown,
         };
         // The log records the evidence before the witness is overwritten.
@@ -79,11 +79,11 @@ impl Log {
         }
         let is_verified = age == LogAge::Current && image.metadata.missing_entry.is_none();
         let state = LogState::new(image, is_verified);
-        if let Some(witness) = &mut witness {
-            witness.write_durably(state.get_witnessed_state(), false)?;
+        if let Some(detector) = &mut detector {
+            detector.write_durably(state.get_witnessed_state(), false)?;
         }
         let state = Arc::new(Mutex::new(state));
-        let mut writer = Writer::new(state.clone(), segments, witness);
+        let mut writer = Writer::new(state.clone(), segments, detector);
         let thread =
             WriterThread::start(move || writer.run_step()).with_path(&config.data_directory)?;
         Ok(Self { writer: Arc::new(WriterHandle { state, thread }), node_id })

@@ -7,17 +7,17 @@ mod bootstrap;
 mod format;
 mod image;
 mod log;
+mod rollback_detector;
 mod segments;
 #[cfg(test)]
 mod tests;
-mod witness;
 mod writer;
 
 pub use bootstrap::prepare_bootstrap;
 pub(crate) use bootstrap::{create_empty_log, open_log};
 pub(crate) use image::Position;
 pub(crate) use log::Log;
-pub(crate) use segments::LogDirectory;
 #[cfg(test)]
-pub(crate) use witness::BOOT_ID_PATH;
+pub(crate) use rollback_detector::BOOT_ID_PATH;
+pub(crate) use segments::LogDirectory;
 pub(crate) use writer::WriterStep;

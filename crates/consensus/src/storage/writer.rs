@@ -11,8 +11,8 @@ use openraft::storage::IOFlushed;
 use parking_lot::Mutex;
 
 use super::image::{LogImage, LogRecord, Metadata, Position};
+use super::rollback_detector::{RollbackDetector, WitnessedState};
 use super::segments::Segments;
-use super::witness::{Witness, WitnessedState};
 use crate::LogError;
 use crate::types::{LogId, RaftTypes};
 
@@ -72,7 +72,7 @@ pub(crate) enum WriterStep {
 pub(super) struct Writer {
     state: Arc<Mutex<LogState>>,
     segments: Segments,
-    witness: Option<Witness>,
+    detector: Option<RollbackDetector>,
     failed_batch: Option<Batch>,
     /// The committed entry that the last batch names, and the one that the seal names.
     durable_committed: Option<LogId>,
@@ -80,10 +80,14 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub fn new(state: Arc<Mutex<LogState>>, segments: Segments, witness: Option<Witness>) -> Self {
+    pub fn new(
+        state: Arc<Mutex<LogState>>,
+        segments: Segments,
+        detector: Option<RollbackDetector>,
+    ) -> Self {
         let (failed_batch, durable_committed) = (None, None);
         let sealed_committed = state.lock().image.metadata.committed;
-        Self { state, segments, witness, failed_batch, durable_committed, sealed_committed }
+        Self { state, segments, detector, failed_batch, durable_committed, sealed_committed }
     }
 
     /// Writes at most one batch.
@@ -127,10 +131,10 @@ impl Writer {
                 return Err(WriterStep::WaitForWork);
             }
             drop(state);
-            if let Some(witness) = &mut self.witness
-                && let Err(error) = witness.write_durably(witnessed, true)
+            if let Some(detector) = &mut self.detector
+                && let Err(error) = detector.write_durably(witnessed, true)
             {
-                tracing::warn!(%error, "cannot close the witness");
+                tracing::warn!(%error, "cannot close the detector");
             }
             return Err(WriterStep::Exit);
         }
@@ -151,6 +155,6 @@ impl Writer {
             state.sync_count += 1;
             state.written_bytes += length;
         }
-        self.witness.iter_mut().try_for_each(|witness| witness.write_state(batch.witnessed))
+        self.detector.iter_mut().try_for_each(|detector| detector.write_state(batch.witnessed))
     }
 }

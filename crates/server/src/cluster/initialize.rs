@@ -18,7 +18,7 @@ use super::{
 };
 use crate::config::{read_text, read_toml};
 use crate::error::{Result, ServerError};
-use crate::witness::prepare_witness;
+use crate::witness_file::prepare_witness_file;
 use crate::{Config, Limits, TlsFiles};
 
 const CA_KEY_FILE: &str = "ca.key";
@@ -149,7 +149,7 @@ fn write_node_files(
         let mut consensus_config = config.load_consensus_config()?;
         if config.initial_voters.len() == 1 {
             // Otherwise its first start would wait for the members of a cluster that has grown.
-            consensus_config.witness = prepare_witness(&config);
+            consensus_config.witness = prepare_witness_file(&config);
         }
         anabranch_consensus::prepare_bootstrap(&consensus_config)?;
     }

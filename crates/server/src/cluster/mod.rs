@@ -31,7 +31,7 @@ use crate::Config;
 use crate::config::{read_text, read_toml};
 use crate::error::{Result, ServerError};
 use crate::process::read_running_pid;
-use crate::witness::get_witness_location;
+use crate::witness_file::get_witness_location;
 
 const CLUSTER_FILE: &str = "cluster.toml";
 const TOKEN_FILE: &str = "admin.token";

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anabranch_protocol::{NodeDamage, NodeRole, NodeStatus};
 
-use crate::context::Context;
+use crate::cluster_handle::ClusterHandle;
 use crate::error::Result;
 use crate::peer::{PeerRequest, ask_peer};
 
@@ -21,14 +21,13 @@ enum Remedy {
     Rejoin,
 }
 
-pub(super) async fn replace_worse_state(context: &Context) -> Result<()> {
-    let own = context.get_node_status();
+pub(super) async fn replace_worse_state(cluster: &ClusterHandle, own: NodeStatus) -> Result<()> {
     if !is_less_damaged(&NodeDamage::default(), &own.damage) {
         return Ok(());
     }
-    let replies = context.ask_members::<NodeStatus>(&PeerRequest::GetNodeStatus).await?;
+    let replies = cluster.ask_members::<NodeStatus>(&PeerRequest::GetNodeStatus).await?;
     let voters = replies.into_iter().filter(|(member, _)| member.is_voting);
-    let node = context.cluster.get_node()?;
+    let node = cluster.get_node()?;
     match select_remedy(&own, &voters.map(|(_, status)| status).collect::<Vec<_>>()) {
         Some(Remedy::TransferLeadership) => node.transfer_leadership().await,
         Some(Remedy::Rejoin) => {

@@ -6,17 +6,26 @@ use anabranch_base::ErrorCode;
 use anabranch_history::EntryReference;
 use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, DatabaseId, validate_database_name};
 
-use super::check_limit;
-use crate::context::Context;
-use crate::error::{Result, ServerError};
-use crate::pipeline::Round;
+use crate::cluster_handle::ClusterHandle;
+use crate::error::{Result, ServerError, check_limit};
+use crate::pipeline::{Pipeline, Round};
 use crate::state::{Command, State};
+use crate::state_store::StateStore;
+use crate::storage::Storage;
+use crate::task::run_blocking;
 
 const MAX_DATABASE_COUNT: usize = 4096;
 const MAX_BRANCH_COUNT: usize = 4096;
 const MAX_BRANCH_NAME_LENGTH: usize = 255;
 
-impl Context {
+pub(crate) struct BranchHandler {
+    pub cluster: Arc<ClusterHandle>,
+    pub storage: Arc<Storage>,
+    pub states: Arc<StateStore>,
+    pub pipeline: Arc<Pipeline>,
+}
+
+impl BranchHandler {
     pub(super) async fn create_database(
         &self,
         database: String,
@@ -28,7 +37,7 @@ impl Context {
                 return Ok(existing.id);
             }
             check_limit("databases", round.state.databases.len() + 1, MAX_DATABASE_COUNT)?;
-            round.execute(Command::CreateDatabase { database, id }).map(|()| id)
+            round.execute_command(Command::CreateDatabase { database, id }).map(|()| id)
         };
         self.pipeline.submit_change(change).await
     }
@@ -36,14 +45,18 @@ impl Context {
     pub(super) async fn delete_database(&self, database: String, id: DatabaseId) -> Result<()> {
         let change = move |round: &mut Round| {
             let exists = round.state.find_database_id(&database) == Some(id);
-            if exists { round.execute(Command::DeleteDatabase { database }) } else { Ok(()) }
+            if exists {
+                round.execute_command(Command::DeleteDatabase { database })
+            } else {
+                Ok(())
+            }
         };
         self.pipeline.submit_change(change).await
     }
 
     pub(super) async fn set_frozen(&self, database: String, is_frozen: bool) -> Result<()> {
         let command = Command::SetFrozen { database, is_frozen };
-        self.pipeline.submit_change(move |round| round.execute(command)).await
+        self.pipeline.submit_change(move |round| round.execute_command(command)).await
     }
 
     pub(super) async fn create_branch(
@@ -57,15 +70,15 @@ impl Context {
         self.cluster.get_leadership()?;
         let _guard = self.storage.get_disk().begin_write()?;
         let source_path = BranchPath { database: path.database.clone(), branch: source };
-        let source = Arc::clone(self.replica.get_successor(&earlier)?.get_log(&source_path)?);
-        self.check_entry(&source_path, &source.branch, &entry)?;
+        let source = Arc::clone(self.states.get_successor(&earlier)?.get_log(&source_path)?);
+        source.require_entry(self.storage.get_nodes(), &source_path, &entry)?;
         let basis = (source.id, source.branch.get_first_live_version());
-        let fork = move |context: &Context| source.fork(&context.storage.history, entry.index);
-        let log = self.run_blocking(fork).await?;
+        let fork = move |storage: &Storage| source.fork(&storage.history, entry.index);
+        let log = run_blocking(&self.storage, fork).await?;
 
         let change = move |round: &mut Round| {
             if let Ok(existing) = round.state.get_log(&path) {
-                if existing.branch.contains_entry(round.context.storage.get_nodes(), &entry)? {
+                if existing.branch.contains_entry(round.history.get_nodes(), &entry)? {
                     return Ok(());
                 }
                 let message = format!("the remote's {path} exists and has another history");
@@ -95,7 +108,7 @@ impl Context {
         let change = move |round: &mut Round| {
             round.state.check_unfrozen(&path.database)?;
             match round.state.get_log(&path) {
-                Ok(_) => round.execute(Command::DeleteBranch { path }),
+                Ok(_) => round.execute_command(Command::DeleteBranch { path }),
                 Err(_) => Ok(()),
             }
         };

@@ -9,7 +9,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use crate::error::Result;
-use crate::state::{BranchLog, LogId};
+use crate::state::{BranchLog, BranchLogId};
 
 const BLOCK_ENTRY_COUNT: u64 = 64;
 /// The uncompressed size at which a block ends early.
@@ -22,7 +22,7 @@ const CACHE_BYTES: u64 = 128 << 20;
 const ESTIMATED_BLOCK_COUNT: usize = 8192;
 
 /// A log, and the first and the last index that the block may hold.
-type BlockKey = (LogId, u64, u64);
+type BlockKey = (BranchLogId, u64, u64);
 
 #[derive(Clone)]
 struct BlockWeighter;
@@ -33,7 +33,7 @@ impl Weighter<BlockKey, EntryBlock> for BlockWeighter {
     }
 }
 
-pub(crate) struct EntryCache(Cache<BlockKey, EntryBlock, BlockWeighter>);
+pub(super) struct EntryCache(Cache<BlockKey, EntryBlock, BlockWeighter>);
 
 impl Default for EntryCache {
     fn default() -> Self {

@@ -6,52 +6,128 @@
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::History;
-use anabranch_protocol::{BranchPath, EntryBlock, LeaseId, MAX_HASH_COUNT, Migrations};
+use anabranch_history::{Branch, History};
+use anabranch_protocol::{
+    BranchPath, EntryBlock, LeaseId, MAX_HASH_COUNT, Migrations, PullRequest, Pulled,
+};
 use anabranch_store::{ChunkHash, PackedChunks, StoreError};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 use bytes::Bytes;
 use serde::Serialize;
 
-use super::{check_limit, encode_reply, reply};
-use crate::context::Context;
-use crate::error::{Result, ServerError};
+use super::entry_cache::EntryCache;
+use crate::admission::Admission;
+use crate::error::{Result, ServerError, check_limit};
+use crate::response::{encode_reply, encode_result};
 use crate::state::{BranchLog, State};
 use crate::storage::Storage;
+use crate::task::run_blocking;
 
 /// The uncompressed size at which a page of chunks ends. It also ends before a chunk of this size.
 const CHUNK_PAGE_BYTES: usize = 4 << 20;
 /// The length of SQL text at which a page of migrations ends.
 const MIGRATION_PAGE_BYTES: usize = 4 << 20;
+/// Replaying one commit costs about as much as copying the chunks of this many rows.
+const COPIED_ROWS_PER_COMMIT: u64 = 50;
 
 pub(super) trait PageRequest: Send + 'static {
     type Page: Serialize;
 
     /// Returns `None` if the first item is long, or is not readable as it is.
-    fn read_short_items(&self, context: &Context) -> Result<Option<Self::Page>>;
+    fn read_short_items(&self, reader: &PageReader) -> Result<Option<Self::Page>>;
 
     /// Returns at least the first item.
-    fn read_any_items(&self, context: &Context) -> Result<Self::Page>;
+    fn read_any_items(&self, reader: &PageReader) -> Result<Self::Page>;
 }
 
-pub(super) async fn reply_with_page(
-    context: &Arc<Context>,
-    request: impl PageRequest,
-) -> Result<Bytes> {
-    let read_short = move |context: &Context| {
-        Ok((request.read_short_items(context)?.map(|page| encode_reply(&page)), request))
-    };
-    let (page, request) = context.run_blocking(read_short).await?;
-    if let Some(page) = page {
-        return Ok(page);
+pub(crate) struct PageReader {
+    storage: Arc<Storage>,
+    admission: Arc<Admission>,
+    entry_cache: EntryCache,
+    /// A pull of at most this many commits is always answered with entries.
+    tree_difference_commit_count: u64,
+}
+
+impl PageReader {
+    pub fn new(
+        storage: Arc<Storage>,
+        admission: Arc<Admission>,
+        tree_difference_commit_count: u64,
+    ) -> Self {
+        let entry_cache = EntryCache::default();
+        Self { storage, admission, entry_cache, tree_difference_commit_count }
     }
-    let permit = context.admission.admit_long_read().await;
-    let read_any = move |context: &Context| {
-        let _permit = permit;
-        reply(request.read_any_items(context))
-    };
-    context.run_blocking(read_any).await
+
+    pub(super) async fn reply_with_page(
+        self: &Arc<Self>,
+        request: impl PageRequest,
+    ) -> Result<Bytes> {
+        let read_short = move |reader: &Self| {
+            Ok((request.read_short_items(reader)?.map(|page| encode_reply(&page)), request))
+        };
+        let (page, request) = run_blocking(self, read_short).await?;
+        if let Some(page) = page {
+            return Ok(page);
+        }
+        let permit = self.admission.admit_long_read().await;
+        let read_any = move |reader: &Self| {
+            let _permit = permit;
+            encode_result(request.read_any_items(reader))
+        };
+        run_blocking(self, read_any).await
+    }
+
+    pub(super) async fn reply_with_migrations(
+        &self,
+        state: Arc<State>,
+        path: BranchPath,
+        after: SchemaVersion,
+    ) -> Result<Bytes> {
+        let permit = self.admission.admit_migration_read().await;
+        let read = move |storage: &Storage| {
+            let _permit = permit;
+            encode_result(read_migration_page(&storage.history, &state, &path, after))
+        };
+        run_blocking(&self.storage, read).await
+    }
+
+    /// Returns the first page of the entries that `pull` asks for.
+    pub(super) fn pull_entries(&self, log: &BranchLog, pull: &PullRequest) -> Result<Pulled> {
+        let (after, last_index) = (pull.after.index, get_last_index(&log.branch, pull));
+        let is_tree_difference_cheaper = pull.accepts_tree_difference
+            && last_index == log.branch.get_tip().index
+            && self.is_tree_difference_cheaper(&log.branch, after)?;
+        let is_too_long =
+            pull.max_entry_count.is_some_and(|count| last_index.saturating_sub(after) > count);
+        let blocks = match is_tree_difference_cheaper || is_too_long {
+            true => Vec::new(),
+            false => {
+                self.entry_cache.read_page(self.storage.get_nodes(), log, after + 1, last_index)?
+            }
+        };
+        Ok(Pulled { blocks, last_index, is_tree_difference_cheaper })
+    }
+
+    fn is_tree_difference_cheaper(&self, branch: &Branch, after_index: u64) -> Result<bool> {
+        let commit_count = branch.count_commits_after(self.storage.get_nodes(), after_index)?;
+        if commit_count <= self.tree_difference_commit_count {
+            return Ok(false);
+        }
+        let row_count = self.storage.history.get_head(branch)?.count_rows();
+        Ok(commit_count > row_count / COPIED_ROWS_PER_COMMIT)
+    }
+}
+
+/// Returns the index of the last entry that `pull` may receive.
+pub(super) fn get_last_index(branch: &Branch, pull: &PullRequest) -> u64 {
+    pull.max_version.map_or(branch.get_tip().index, |version| get_version_end(branch, version))
+}
+
+/// Returns the index of the last entry at which `version` or an older one was the newest.
+pub(super) fn get_version_end(branch: &Branch, version: SchemaVersion) -> u64 {
+    let next = branch.get_chain().get(version.0 as usize);
+    next.map_or(branch.get_tip().index, |next| next.entry_index - 1)
 }
 
 pub(super) struct EntryRequest {
@@ -75,14 +151,14 @@ impl EntryRequest {
 impl PageRequest for EntryRequest {
     type Page = Vec<EntryBlock>;
 
-    fn read_short_items(&self, context: &Context) -> Result<Option<Self::Page>> {
-        let nodes = context.storage.get_nodes();
-        let blocks = context.entry_cache.read_page(nodes, &self.log, self.first, self.last)?;
+    fn read_short_items(&self, reader: &PageReader) -> Result<Option<Self::Page>> {
+        let nodes = reader.storage.get_nodes();
+        let blocks = reader.entry_cache.read_page(nodes, &self.log, self.first, self.last)?;
         Ok(Some(blocks).filter(|blocks| !blocks.is_empty() || self.first > self.last))
     }
 
-    fn read_any_items(&self, context: &Context) -> Result<Self::Page> {
-        let (nodes, indexes) = (context.storage.get_nodes(), self.first..=self.first);
+    fn read_any_items(&self, reader: &PageReader) -> Result<Self::Page> {
+        let (nodes, indexes) = (reader.storage.get_nodes(), self.first..=self.first);
         let records = self.log.branch.read_encoded_entries(nodes, indexes, Direction::Forward)?;
         Ok(vec![EntryBlock::compress_records(&records.collect::<Result<Vec<_>, _>>()?)])
     }
@@ -96,17 +172,21 @@ pub(super) struct ChunkRequest {
 
 impl ChunkRequest {
     /// Renews `lease`.
-    pub fn new(storage: &Storage, hashes: Vec<ChunkHash>, lease: Option<LeaseId>) -> Result<Self> {
+    pub fn new(
+        reader: &PageReader,
+        hashes: Vec<ChunkHash>,
+        lease: Option<LeaseId>,
+    ) -> Result<Self> {
         check_limit("hashes", hashes.len(), MAX_HASH_COUNT)?;
-        Ok(Self { hashes, has_lease: lease.is_none_or(|lease| storage.leases.renew(lease)) })
+        Ok(Self { hashes, has_lease: lease.is_none_or(|lease| reader.storage.leases.renew(lease)) })
     }
 }
 
 impl PageRequest for ChunkRequest {
     type Page = PackedChunks;
 
-    fn read_short_items(&self, context: &Context) -> Result<Option<PackedChunks>> {
-        let (disk, mut chunks, mut byte_count) = (context.storage.get_disk(), Vec::new(), 0);
+    fn read_short_items(&self, reader: &PageReader) -> Result<Option<PackedChunks>> {
+        let (disk, mut chunks, mut byte_count) = (reader.storage.get_disk(), Vec::new(), 0);
         while byte_count < CHUNK_PAGE_BYTES
             && let Some(hash) = self.hashes.get(chunks.len())
             && let Some(chunk) = disk.find_short_chunk(hash, CHUNK_PAGE_BYTES)
@@ -117,8 +197,8 @@ impl PageRequest for ChunkRequest {
         Ok((!chunks.is_empty()).then(|| PackedChunks::pack(&chunks)))
     }
 
-    fn read_any_items(&self, context: &Context) -> Result<PackedChunks> {
-        let storage = &context.storage;
+    fn read_any_items(&self, reader: &PageReader) -> Result<PackedChunks> {
+        let storage = &reader.storage;
         storage.read_chunks_with_repair(&self.hashes, |error| {
             if matches!(error, StoreError::Missing(_)) && !self.has_lease {
                 let message = "the node that served the download has failed or restarted";
@@ -136,7 +216,7 @@ impl PageRequest for ChunkRequest {
 }
 
 /// Returns the first published migrations above version `after`. Only the last page has the staged one.
-pub(super) fn read_migration_page(
+fn read_migration_page(
     history: &History,
     state: &State,
     path: &BranchPath,

@@ -4,24 +4,31 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, EntryReference, Parent, Push};
+use anabranch_history::{Parent, Push};
 use anabranch_protocol::{
-    BranchPath, CloneId, DatabaseId, Failure, MAX_HASH_COUNT, PullRequest, Pulled, PushStatus,
-    Role, Settlement, SyncReply, SyncRequest, TokenHash,
+    BranchPath, CloneId, DatabaseId, Failure, MAX_HASH_COUNT, PullRequest, PushStatus, Role,
+    Settlement, SyncReply, SyncRequest, TokenHash,
 };
 use anabranch_table::SchemaVersion;
 use bytes::Bytes;
 
-use super::{Reservation, authorize, check_limit, encode_reply};
-use crate::context::Context;
-use crate::error::{Result, ServerError};
-use crate::pipeline::{PushRequest, Round};
+use super::pages::{PageReader, get_last_index};
+use crate::admission::Reservation;
+use crate::authorization::authorize_token;
+use crate::cluster_handle::ClusterHandle;
+use crate::error::{Result, ServerError, check_limit};
+use crate::last_seen::LastSeenTracker;
+use crate::metrics::Metrics;
+use crate::pipeline::{Pipeline, PushRequest, Round};
+use crate::push::PushScheduler;
+use crate::response::encode_reply;
 use crate::state::{BranchLog, Command, State};
+use crate::state_store::StateStore;
+use crate::storage::Storage;
+use crate::task::run_blocking;
 
 /// How long a pull with `should_wait` waits for an entry.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Replaying one commit costs about as much as copying the chunks of this many rows.
-const COPIED_ROWS_PER_COMMIT: u64 = 50;
 /// A pull of at most this many entries is read on the thread that serves its connection, because
 /// the end of the log is in memory.
 const MAX_INLINE_ENTRY_COUNT: u64 = 4;
@@ -37,8 +44,18 @@ struct SyncScope {
     earlier_log: Option<Arc<BranchLog>>,
 }
 
-impl Context {
-    pub(super) async fn sync(
+pub(crate) struct SyncHandler {
+    pub cluster: Arc<ClusterHandle>,
+    pub storage: Arc<Storage>,
+    pub states: Arc<StateStore>,
+    pub scheduler: PushScheduler,
+    pub pages: Arc<PageReader>,
+    pub last_seen: Arc<LastSeenTracker>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl SyncHandler {
+    pub(super) async fn handle_sync(
         self: &Arc<Self>,
         token_hash: TokenHash,
         path: BranchPath,
@@ -50,35 +67,36 @@ impl Context {
         let mut scope = SyncScope { path, database_id, pull, earlier_log: None };
         if commits.is_empty() {
             let state = self.read_pull_state(&scope).await?;
-            authorize(&state, &token_hash, Role::Read)?;
+            authorize_token(&state, token_hash, Role::Read)?;
             self.check_scope(&state, &scope)?;
-            clone.inspect(|clone| self.contacts.record(&scope.path, clone, None));
+            clone.inspect(|clone| self.last_seen.record_request(&scope.path, clone, None));
             return self.create_sync_reply(state, scope, None).await;
         }
 
         let start_time = Instant::now();
         let check = |state: &State| {
-            Ok((authorize(state, &token_hash, Role::Write)?, self.check_scope(state, &scope)?))
+            Ok((authorize_token(state, token_hash, Role::Write)?, self.check_scope(state, &scope)?))
         };
-        let (state, (token_id, database_id)) = self.check_state(check).await?;
+        let (state, (authorization, database_id)) = self.states.check_state(check).await?;
         let clone = clone.ok_or_else(|| {
             ServerError::refuse(ErrorCode::InvalidInput, "a push must identify its clone")
         })?;
-        let push = Push { commits, claim_guard, token_id: Some(token_id), prepared: None };
+        let token_id = Some(authorization.token_id);
+        let push = Push { commits, claim_guard, token_id, prepared: None };
         let log = state.get_log(&scope.path)?;
         let earlier_log = push.is_late(&log.branch).then(|| Arc::clone(log));
         let (path, sender) = (scope.path.clone(), clone.clone());
         let request =
-            PushRequest { path, database_id, clone: sender, token_hash, push, reservation };
-        let status = self.process_push(&state, request).await?;
+            PushRequest { path, database_id, clone: sender, authorization, push, reservation };
+        let status = self.scheduler.process_push(&state, request).await?;
         scope.earlier_log = earlier_log.filter(|_| matches!(status, PushStatus::Accepted(_)));
         let refusal = self.record_push_status(&status, start_time);
-        self.contacts.record(&scope.path, &clone, refusal);
+        self.last_seen.record_request(&scope.path, &clone, refusal);
 
         // Any other status was reached in a round that is now applied, or on a current state.
         let state = match status {
-            PushStatus::VersionMismatch => self.read_current_state().await,
-            _ => self.replica.get_successor(&state),
+            PushStatus::VersionMismatch => self.states.read_current().await,
+            _ => self.states.get_successor(&state),
         };
         let reply = async { self.create_sync_reply(state?, scope, Some(status)).await }.await;
         reply.map_err(|error| Failure::OutcomeUnknown(error.to_string()).into())
@@ -111,7 +129,7 @@ impl Context {
                     state.get_log(&scope.path).map(|log| get_last_index(&log.branch, pull));
                 last_index.is_ok_and(|last_index| last_index > pull.after.index)
             };
-            let mut states = self.replica.watch_state();
+            let mut states = self.states.watch_applied();
             let wait = async { states.wait_for(has_entry).await.map(|state| Arc::clone(&state)) };
             if let Ok(Ok(state)) = tokio::time::timeout(WAIT_TIMEOUT, wait).await
                 && self.check_scope(&state, scope).is_ok()
@@ -119,7 +137,7 @@ impl Context {
                 return Ok(state);
             }
         }
-        self.read_current_state().await
+        self.states.read_current().await
     }
 
     /// Checks that the caller's database and last entry are the remote's. Returns the database ID.
@@ -132,30 +150,11 @@ impl Context {
             );
             return Err(ServerError::refuse(ErrorCode::HistoryMismatch, message));
         }
-        let branch = &state.get_log(path)?.branch;
+        let log = state.get_log(path)?;
         if let Some(PullRequest { after, .. }) = &scope.pull {
-            self.check_entry(path, branch, after)?;
+            log.require_entry(self.storage.get_nodes(), path, after)?;
         }
         Ok(database_id)
-    }
-
-    pub(super) fn check_entry(
-        &self,
-        path: &BranchPath,
-        branch: &Branch,
-        entry: &EntryReference,
-    ) -> Result<()> {
-        if branch.contains_entry(self.storage.get_nodes(), entry)? {
-            return Ok(());
-        }
-        let message = format!(
-            "the remote's {path} lacks log entry {} ({:.12}) and ends at entry {}; it may have \
-             been restored from a backup",
-            entry.index,
-            entry.id,
-            branch.get_tip().index
-        );
-        Err(ServerError::refuse(ErrorCode::HistoryMismatch, message))
     }
 
     async fn create_sync_reply(
@@ -167,11 +166,12 @@ impl Context {
         let tip = state.get_log(&scope.path)?.branch.get_tip();
         let entry_count =
             scope.pull.as_ref().map_or(0, |p| tip.index.saturating_sub(p.after.index));
-        let create_reply = move |context: &Context| {
+        self.metrics.pulls.add(u64::from(scope.pull.is_some()));
+        let create_reply = move |handler: &Self| {
             let log = state.get_log(&scope.path)?;
             let staged = state.find_active_upgrade(&scope.path);
             let dropped_rows = scope.earlier_log.map(|earlier| {
-                let history = &context.storage.history;
+                let history = &handler.storage.history;
                 history.list_dropped_rows(&earlier.branch, &log.branch, MAX_DROPPED_ROW_COUNT)
             });
             let pulled_versions = scope.pull.iter().flat_map(|pull| {
@@ -180,7 +180,7 @@ impl Context {
                 (log.branch.get_version_at(pull.after.index).0 + 1..=last.0).map(SchemaVersion)
             });
             let irreproducible_versions =
-                context.storage.history.list_copied_versions(&log.branch, pulled_versions)?;
+                handler.storage.history.list_copied_versions(&log.branch, pulled_versions)?;
             Ok(encode_reply(&SyncReply {
                 database_id: state.get_database(&scope.path.database)?.id,
                 push_status,
@@ -190,78 +190,44 @@ impl Context {
                 first_live_version: log.branch.get_first_live_version(),
                 irreproducible_versions,
                 staged: staged.map(|upgrade| (upgrade.migration.version, upgrade.chain_hash)),
-                pulled: scope.pull.map(|pull| context.pull_entries(log, &pull)).transpose()?,
-                receipt: context.cluster.get_node()?.create_receipt().unwrap_or_default(),
+                pulled: scope
+                    .pull
+                    .map(|pull| handler.pages.pull_entries(log, &pull))
+                    .transpose()?,
+                receipt: handler.cluster.get_node()?.create_receipt().unwrap_or_default(),
                 has_unanswered_attempt: false,
             }))
         };
         match entry_count <= MAX_INLINE_ENTRY_COUNT {
             true => create_reply(self),
-            false => self.run_blocking(create_reply).await,
+            false => run_blocking(self, create_reply).await,
         }
-    }
-
-    fn pull_entries(&self, log: &BranchLog, pull: &PullRequest) -> Result<Pulled> {
-        self.metrics.pulls.add(1);
-        let (after, last_index) = (pull.after.index, get_last_index(&log.branch, pull));
-        let is_tree_difference_cheaper = pull.accepts_tree_difference
-            && last_index == log.branch.get_tip().index
-            && self.is_tree_difference_cheaper(&log.branch, after)?;
-        let is_too_long =
-            pull.max_entry_count.is_some_and(|count| last_index.saturating_sub(after) > count);
-        let blocks = match is_tree_difference_cheaper || is_too_long {
-            true => Vec::new(),
-            false => {
-                self.entry_cache.read_page(self.storage.get_nodes(), log, after + 1, last_index)?
-            }
-        };
-        Ok(Pulled { blocks, last_index, is_tree_difference_cheaper })
-    }
-
-    fn is_tree_difference_cheaper(&self, branch: &Branch, after_index: u64) -> Result<bool> {
-        let commit_count = branch.count_commits_after(self.storage.get_nodes(), after_index)?;
-        if commit_count <= self.config.limits.tree_difference_commit_count {
-            return Ok(false);
-        }
-        let row_count = self.storage.history.get_head(branch)?.count_rows();
-        Ok(commit_count > row_count / COPIED_ROWS_PER_COMMIT)
-    }
-
-    /// Raises the clone's push epoch and looks its commits up in the same round, so that no attempt
-    /// that the lookup misses can be merged afterwards.
-    pub(super) async fn settle_commits(
-        &self,
-        path: BranchPath,
-        clone: CloneId,
-        push_epoch: u64,
-        commits: Vec<Parent>,
-    ) -> Result<Settlement> {
-        check_limit("commits", commits.len(), MAX_HASH_COUNT)?;
-        let change = move |round: &mut Round| {
-            let (history, log) = (&round.context.storage.history, round.state.get_log(&path)?);
-            let mut accepted = Vec::new();
-            for commit in commits {
-                if history.contains_commit(&log.branch, &log.index, &commit)? {
-                    accepted.push(commit.get_id());
-                }
-            }
-            let clones = &round.state.get_database(&path.database)?.clones;
-            let known_epoch = clones.get_push_epoch(history.get_nodes(), &clone)?;
-            let epoch = known_epoch.max(push_epoch.saturating_add(1));
-            round.execute(Command::SetPushEpoch { database: path.database, clone, epoch })?;
-            Ok(Settlement { accepted, push_epoch: epoch })
-        };
-        self.pipeline.submit_change(change).await
     }
 }
 
-/// Returns the index of the last entry that `pull` may receive.
-fn get_last_index(branch: &Branch, pull: &PullRequest) -> u64 {
-    pull.max_version.map_or(branch.get_tip().index, |version| get_version_end(branch, version))
-}
-
-/// Returns the index of the last entry at which `version` or an older one was the newest.
-pub(super) fn get_version_end(branch: &Branch, version: SchemaVersion) -> u64 {
-    let next = branch.get_chain().get(version.0 as usize);
-    next.map_or(branch.get_tip().index, |next| next.entry_index - 1)
+/// Raises the clone's push epoch and looks its commits up in the same round, so that no attempt
+/// that the lookup misses can be merged afterwards.
+pub(super) async fn settle_commits(
+    pipeline: &Pipeline,
+    path: BranchPath,
+    clone: CloneId,
+    push_epoch: u64,
+    commits: Vec<Parent>,
+) -> Result<Settlement> {
+    check_limit("commits", commits.len(), MAX_HASH_COUNT)?;
+    let change = move |round: &mut Round| {
+        let (history, log) = (round.history, round.state.get_log(&path)?);
+        let mut accepted = Vec::new();
+        for commit in commits {
+            if history.contains_commit(&log.branch, &log.index, &commit)? {
+                accepted.push(commit.get_id());
+            }
+        }
+        let clones = &round.state.get_database(&path.database)?.clones;
+        let known_epoch = clones.get_push_epoch(history.get_nodes(), &clone)?;
+        let epoch = known_epoch.max(push_epoch.saturating_add(1));
+        round.execute_command(Command::SetPushEpoch { database: path.database, clone, epoch })?;
+        Ok(Settlement { accepted, push_epoch: epoch })
+    };
+    pipeline.submit_change(change).await
 }

@@ -9,18 +9,33 @@ use anabranch_migrate::{MigrationFile, compute_chain_hash};
 use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, Request, UpgradeState};
 use anabranch_table::{ChainHash, SchemaVersion};
 
-use crate::context::{Context, get_wall_time};
+use crate::builds::Builds;
+use crate::clock::get_wall_time;
+use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
-use crate::pipeline::Round;
+use crate::last_seen::LastSeenTracker;
+use crate::pipeline::{Pipeline, Round};
 use crate::state::{Command, Database, EncodedEntries, PendingUpgrade, State, UpgradeId};
+use crate::state_store::StateStore;
+use crate::storage::Storage;
+use crate::task::run_blocking;
 use crate::upgrade::require_no_pending_work;
 
 /// How long a poll waits before it reports progress.
 const POLL_TIMEOUT: Duration = Duration::from_millis(250);
 
-impl Context {
+pub(crate) struct UpgradeHandler {
+    pub cluster: Arc<ClusterHandle>,
+    pub storage: Arc<Storage>,
+    pub states: Arc<StateStore>,
+    pub builds: Arc<Builds>,
+    pub pipeline: Arc<Pipeline>,
+    pub last_seen: Arc<LastSeenTracker>,
+}
+
+impl UpgradeHandler {
     pub(super) async fn start_upgrade(
-        self: &Arc<Self>,
+        &self,
         state: Arc<State>,
         path: BranchPath,
         migration: MigrationFile,
@@ -31,14 +46,14 @@ impl Context {
         self.cluster.get_leadership()?;
         let branch = state.get_log(&path)?.branch.clone();
         let database = Arc::clone(state.get_database(&path.database)?);
-        let compile = move |context: &Context| {
+        let compile = move |storage: &Storage| {
             if is_next_version(&branch, &migration, chain_hash)? {
                 require_reproducible(&database, migration.version, chain_hash)?;
-                context.storage.history.compile_plan(&branch, &migration)?;
+                storage.history.compile_plan(&branch, &migration)?;
             }
             Ok(migration)
         };
-        let migration = self.run_blocking(compile).await?;
+        let migration = run_blocking(&self.storage, compile).await?;
         let change = move |round: &mut Round| {
             if !is_next_version(&round.state.get_log(&path)?.branch, &migration, chain_hash)? {
                 return Ok(());
@@ -61,7 +76,7 @@ impl Context {
                     PendingUpgrade { id, migration, chain_hash, should_switch, is_built, failure }
                 }
             };
-            round.execute(Command::SetUpgrade { path, upgrade: Some(upgrade) })
+            round.execute_command(Command::SetUpgrade { path, upgrade: Some(upgrade) })
         };
         self.pipeline.submit_change(change).await
     }
@@ -73,17 +88,16 @@ impl Context {
         chain_hash: ChainHash,
     ) -> Result<UpgradeState> {
         self.cluster.get_leadership()?;
-        let mut upgrades = self.replica.watch_upgrades();
+        let mut upgrades = self.states.watch_upgrades();
         let get_state = || {
-            let state = self.replica.get_successor(earlier)?;
+            let state = self.states.get_successor(earlier)?;
             let mut chain = state.get_log(path)?.branch.get_chain().iter();
             let pending =
                 state.upgrades.get(path).filter(|upgrade| upgrade.chain_hash == chain_hash);
             Ok(match chain.find(|info| info.chain_hash == chain_hash) {
                 Some(info) => UpgradeState::Switched { entry_index: info.entry_index },
-                None => {
-                    pending.map_or(UpgradeState::Absent, |upgrade| self.describe_upgrade(upgrade))
-                }
+                None => pending
+                    .map_or(UpgradeState::Absent, |upgrade| self.builds.describe_upgrade(upgrade)),
             })
         };
         if let Ok(UpgradeState::Building(_)) = get_state() {
@@ -92,27 +106,16 @@ impl Context {
         get_state()
     }
 
-    pub(super) fn describe_upgrade(&self, upgrade: &PendingUpgrade) -> UpgradeState {
-        match &upgrade.failure {
-            Some(failure) => UpgradeState::Failed(failure.clone()),
-            None if upgrade.is_built && !upgrade.should_switch => UpgradeState::Staged,
-            None => {
-                let status = self.builds.find_build(upgrade.id).map(|build| build.get_status());
-                UpgradeState::Building(status.unwrap_or_default().progress)
-            }
-        }
-    }
-
     pub(super) async fn cancel_upgrade(&self, path: BranchPath) -> Result<()> {
         let change = move |round: &mut Round| {
             round.state.get_log(&path)?;
-            round.execute(Command::SetUpgrade { path, upgrade: None })
+            round.execute_command(Command::SetUpgrade { path, upgrade: None })
         };
         self.pipeline.submit_change(change).await
     }
 
     pub(super) async fn retire_version(
-        self: &Arc<Self>,
+        &self,
         state: Arc<State>,
         path: BranchPath,
         version: SchemaVersion,
@@ -124,14 +127,14 @@ impl Context {
             return Err(ServerError::refuse(ErrorCode::Usage, message));
         }
         if !is_forced {
-            let clones = self.list_clones(Arc::clone(&state), path.database.clone()).await?;
-            let path = path.clone();
-            let check = move |context: &Context| {
-                let state = context.replica.get_successor(&state)?;
+            let clones =
+                self.last_seen.list_clones(Arc::clone(&state), path.database.clone()).await?;
+            let (path, state) = (path.clone(), self.states.get_successor(&state)?);
+            let check = move |storage: &Storage| {
                 let (database, log) = (state.get_database(&path.database)?, state.get_log(&path)?);
-                require_no_pending_work(&context.storage.history, database, log, version, &clones)
+                require_no_pending_work(&storage.history, database, log, version, &clones)
             };
-            self.run_blocking(check).await?;
+            run_blocking(&self.storage, check).await?;
         }
         let change = move |round: &mut Round| {
             let branch = &round.state.get_log(&path)?.branch;
@@ -139,10 +142,10 @@ impl Context {
                 return Ok(());
             }
             let time = get_wall_time().as_micros() as i64;
-            let (_, entry) = round.context.storage.history.retire_version(branch, version, time)?;
+            let (_, entry) = round.history.retire_version(branch, version, time)?;
             let entries =
                 EncodedEntries { records: vec![entry.to_record().into()], decoded: vec![entry] };
-            round.execute(Command::AppendEntries { path, entries })
+            round.execute_command(Command::AppendEntries { path, entries })
         };
         self.pipeline.submit_change(change).await
     }

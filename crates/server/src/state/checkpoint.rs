@@ -12,7 +12,7 @@ use anabranch_tree::{NodeStore, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BranchLog, CloneRegistry, Database, DatabaseReference, LogId, State, Tokens, Upgrades,
+    BranchLog, BranchLogId, CloneRegistry, Database, DatabaseReference, State, Tokens, Upgrades,
 };
 use crate::error::{Result, ServerError};
 
@@ -28,7 +28,7 @@ impl Record for Manifest {
 }
 
 /// The write indexes that a checkpoint has turned into trees.
-pub(crate) type FlushedIndexes = Vec<(LogId, StoredWriteIndex)>;
+pub(crate) type FlushedIndexes = Vec<(BranchLogId, StoredWriteIndex)>;
 
 #[derive(Serialize, Deserialize)]
 struct StoredState {

@@ -17,15 +17,15 @@ const MAX_CLONE_COUNT: u64 = 250_000;
 
 /// What one request told about its clone.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Contact {
+pub(crate) struct LastSeenUpdate {
     pub record: CloneRecord,
     pub former_ids: Vec<FormerId>,
 }
 
-impl Contact {
+impl LastSeenUpdate {
     /// Adds what an `earlier` request of the same clone told.
     pub fn merge(self, earlier: Option<Self>) -> Self {
-        Self { record: merge_records(earlier.map(|contact| contact.record), self.record), ..self }
+        Self { record: merge_records(earlier.map(|update| update.record), self.record), ..self }
     }
 }
 
@@ -33,7 +33,7 @@ impl Contact {
 pub(crate) type LegacyCloneRecord =
     (CloneId, String, String, SchemaVersion, u64, Option<PushRefusal>);
 
-impl From<LegacyCloneRecord> for Contact {
+impl From<LegacyCloneRecord> for LastSeenUpdate {
     fn from((id, name, branch, version, contact_time, last_refusal): LegacyCloneRecord) -> Self {
         let record = CloneRecord {
             id,
@@ -68,20 +68,24 @@ impl CloneRegistry {
         Ok(())
     }
 
-    pub fn add_contacts(&mut self, nodes: &NodeStore, contacts: &[Contact]) -> Result<()> {
+    pub fn update_last_seen(
+        &mut self,
+        nodes: &NodeStore,
+        updates: &[LastSeenUpdate],
+    ) -> Result<()> {
         let mut records = BTreeMap::<CloneId, Option<CloneRecord>>::new();
         let take_record = |records: &mut BTreeMap<_, _>, id: &CloneId| match records.remove(id) {
             Some(record) => Ok(record),
             None => self.records.get(nodes, &id.0)?.map(|value| decode_record(&value)).transpose(),
         };
-        for Contact { record, .. } in contacts {
+        for LastSeenUpdate { record, .. } in updates {
             let known = take_record(&mut records, &record.id)?;
             if known.is_some() || self.records.len() < MAX_CLONE_COUNT {
                 records.insert(record.id, Some(merge_records(known, record.clone())));
             }
         }
         // A later generation under a former ID shows that a copy of the clone still uses that ID.
-        for FormerId { id, last_generation } in contacts.iter().flat_map(|it| &it.former_ids) {
+        for FormerId { id, last_generation } in updates.iter().flat_map(|it| &it.former_ids) {
             let record = take_record(&mut records, id)?;
             records.insert(*id, record.filter(|record| record.generation > *last_generation));
         }
@@ -112,18 +116,19 @@ impl VisitTrees for CloneRegistry {
 }
 
 /// Returns the later of two records of one clone, with the later of their refusals.
-fn merge_records(known: Option<CloneRecord>, contact: CloneRecord) -> CloneRecord {
-    let Some(known) = known else { return contact };
-    let refusals = known.last_refusal.into_iter().chain(contact.last_refusal);
+fn merge_records(known: Option<CloneRecord>, update: CloneRecord) -> CloneRecord {
+    let Some(known) = known else { return update };
+    let refusals = known.last_refusal.into_iter().chain(update.last_refusal);
     let last_refusal = refusals.max_by_key(|refusal| refusal.time);
     let get_order = |record: &CloneRecord| (record.generation, record.contact_time, record.version);
-    CloneRecord { last_refusal, ..std::cmp::max_by_key(known, contact, get_order) }
+    CloneRecord { last_refusal, ..std::cmp::max_by_key(known, update, get_order) }
 }
 
 /// A stored record has no version byte. Those of release 0.1.0 end earlier.
 fn decode_record(value: &[u8]) -> Result<CloneRecord> {
     const NAME: &str = "clone record";
-    let decode_legacy = |_| Ok(Contact::from(decode::<LegacyCloneRecord>(NAME, value)?).record);
+    let decode_legacy =
+        |_| Ok(LastSeenUpdate::from(decode::<LegacyCloneRecord>(NAME, value)?).record);
     decode(NAME, value).or_else(decode_legacy)
 }
 

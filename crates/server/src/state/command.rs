@@ -15,7 +15,7 @@ use anabranch_tree::Tree;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
-use super::clones::{Contact, LegacyCloneRecord};
+use super::clones::{LastSeenUpdate, LegacyCloneRecord};
 use super::{BranchLog, CloneRegistry, Database, PendingUpgrade, State, UpgradeId};
 use crate::error::Result;
 
@@ -74,9 +74,9 @@ pub(crate) enum Command {
         path: BranchPath,
     },
     /// Only release 0.1.0 proposed this.
-    AddLegacyContacts {
+    UpdateLegacyLastSeen {
         database: String,
-        contacts: Vec<LegacyCloneRecord>,
+        updates: Vec<LegacyCloneRecord>,
     },
     SetPushEpoch {
         database: String,
@@ -87,9 +87,9 @@ pub(crate) enum Command {
         hash: TokenHash,
         record: TokenRecord,
     },
-    AddContacts {
+    UpdateLastSeen {
         database: String,
-        contacts: Vec<Contact>,
+        updates: Vec<LastSeenUpdate>,
     },
 }
 
@@ -121,7 +121,7 @@ impl Command {
     pub fn is_batchable(&self) -> bool {
         matches!(
             self,
-            Self::AppendEntries { .. } | Self::AddContacts { .. } | Self::SetPushEpoch { .. }
+            Self::AppendEntries { .. } | Self::UpdateLastSeen { .. } | Self::SetPushEpoch { .. }
         )
     }
 
@@ -134,8 +134,8 @@ impl Command {
             | Self::DeleteBranch { path } => Some(&path.database),
             Self::RestoreDatabase { database, .. }
             | Self::SetFrozen { database, .. }
-            | Self::AddLegacyContacts { database, .. }
-            | Self::AddContacts { database, .. }
+            | Self::UpdateLegacyLastSeen { database, .. }
+            | Self::UpdateLastSeen { database, .. }
             | Self::SetPushEpoch { database, .. } => Some(database),
             Self::SetUpgrade { .. }
             | Self::CreateDatabase { .. }
@@ -232,12 +232,12 @@ impl State {
                 self.get_database_mut(&path.database)?.branches.remove(&path.branch);
                 self.set_upgrade(path, None);
             }
-            Command::AddLegacyContacts { database, contacts } => {
-                let contacts: Vec<_> = contacts.iter().cloned().map(Contact::from).collect();
-                self.get_database_mut(database)?.clones.add_contacts(nodes, &contacts)?;
+            Command::UpdateLegacyLastSeen { database, updates } => {
+                let updates: Vec<_> = updates.iter().cloned().map(LastSeenUpdate::from).collect();
+                self.get_database_mut(database)?.clones.update_last_seen(nodes, &updates)?;
             }
-            Command::AddContacts { database, contacts } => {
-                self.get_database_mut(database)?.clones.add_contacts(nodes, contacts)?;
+            Command::UpdateLastSeen { database, updates } => {
+                self.get_database_mut(database)?.clones.update_last_seen(nodes, updates)?;
             }
             Command::SetPushEpoch { database, clone, epoch } => {
                 self.get_database_mut(database)?.clones.set_push_epoch(nodes, clone, *epoch)?;

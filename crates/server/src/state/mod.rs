@@ -14,15 +14,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, History, StoredWriteIndex, WriteIndex};
+use anabranch_history::{Branch, EntryReference, History, StoredWriteIndex, WriteIndex};
 use anabranch_migrate::MigrationFile;
 use anabranch_protocol::{BranchPath, DatabaseId, TokenHash, UpgradeFailure};
 use anabranch_table::ChainHash;
-use anabranch_tree::{Tree, VisitTrees};
+use anabranch_tree::{NodeStore, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::checkpoint::Manifest;
-pub(crate) use self::clones::{CloneRegistry, Contact};
+pub(crate) use self::clones::{CloneRegistry, LastSeenUpdate};
 pub(crate) use self::command::{Command, EncodedEntries, Proposal};
 pub(crate) use self::suspension::{DatabaseReference, replay_command};
 pub(crate) use self::tokens::Tokens;
@@ -52,12 +52,12 @@ pub(crate) struct Database {
 /// Identifies a [`BranchLog`] and its successors within this process. Of two committed values with
 /// the same ID, one log is a prefix of the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct LogId(u64);
+pub(crate) struct BranchLogId(u64);
 
 /// A branch with the index that merging needs.
 #[derive(Clone)]
 pub(crate) struct BranchLog {
-    pub id: LogId,
+    pub id: BranchLogId,
     pub branch: Branch,
     pub index: WriteIndex,
     /// Held exclusively by the one expensive push that is being prepared or merged, and shared by
@@ -89,12 +89,32 @@ impl BranchLog {
     pub fn new(branch: Branch, stored_index: StoredWriteIndex) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         Self {
-            id: LogId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
+            id: BranchLogId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
             branch,
             index: stored_index.into(),
             preparation_lock: Arc::default(),
             switch_lock: Arc::default(),
         }
+    }
+
+    /// Fails with `history_mismatch` unless this log, which is that of `path`, has `entry`.
+    pub fn require_entry(
+        &self,
+        nodes: &NodeStore,
+        path: &BranchPath,
+        entry: &EntryReference,
+    ) -> Result<()> {
+        if self.branch.contains_entry(nodes, entry)? {
+            return Ok(());
+        }
+        let message = format!(
+            "the remote's {path} lacks log entry {} ({:.12}) and ends at entry {}; it may have \
+             been restored from a backup",
+            entry.index,
+            entry.id,
+            self.branch.get_tip().index
+        );
+        Err(ServerError::refuse(ErrorCode::HistoryMismatch, message))
     }
 
     /// Returns a new log with the entries of this one up to `entry_index`.
@@ -178,7 +198,7 @@ impl State {
     }
 
     /// Edits the log with `id`, if this state has it.
-    pub fn amend_log(&mut self, id: LogId, amend: &dyn Fn(&mut BranchLog)) {
+    pub fn amend_log(&mut self, id: BranchLogId, amend: &dyn Fn(&mut BranchLog)) {
         for database in self.databases.values_mut() {
             if database.branches.values().any(|log| log.id == id) {
                 let logs = Arc::make_mut(database).branches.values_mut();

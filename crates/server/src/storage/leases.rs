@@ -9,7 +9,7 @@ use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
 use parking_lot::Mutex;
 
-use crate::state::LogId;
+use crate::state::BranchLogId;
 
 /// How long a lease lasts after its last use.
 const LEASE_DURATION: Duration = Duration::from_secs(120);
@@ -24,7 +24,7 @@ pub(crate) enum LeasePurpose {
     /// A scrub reads the chunks, some of which may be absent.
     Scrub,
     /// A client downloads this state of a log.
-    Branch(LogId, Box<Branch>),
+    Branch(BranchLogId, Box<Branch>),
 }
 
 struct Lease {
@@ -65,7 +65,7 @@ impl Leases {
     /// Extends and returns the lease of the log `log_id` at `entry_index`, if there is one.
     pub fn renew_branch(
         &self,
-        log_id: LogId,
+        log_id: BranchLogId,
         entry_index: u64,
         oldest_version: SchemaVersion,
     ) -> Option<(LeaseId, Branch)> {

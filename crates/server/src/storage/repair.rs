@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use anabranch_store::{Chunk, ChunkFetcher, ChunkHash, ChunkStore, StoreError};
 
-use super::DamageRegistry;
+use super::damage::DamageRegistry;
+use crate::cluster_handle::{ClusterHandle, count_quorum_peers};
 use crate::error::{Result, ServerError, is_damage};
 use crate::metrics::Metrics;
-use crate::peer::{ClusterHandle, PeerRequest, count_quorum_peers, request_chunks};
+use crate::peer::{PeerRequest, request_chunks};
 
 pub(crate) struct Repairer {
-    pub own_address: String,
     pub cluster: Arc<ClusterHandle>,
     pub metrics: Arc<Metrics>,
     pub damage: DamageRegistry,
@@ -21,7 +21,7 @@ impl ChunkFetcher for Repairer {
     /// fewer answers the result is `unavailable`, because a later attempt may succeed.
     fn fetch_chunks(&self, hashes: &[ChunkHash]) -> Result<Vec<Chunk>, StoreError> {
         let Some(&first) = hashes.first() else { return Ok(Vec::new()) };
-        let members = self.cluster.list_other_members(&self.own_address);
+        let members = self.cluster.list_other_members();
         let members = members.map_err(ServerError::into_store_error)?;
         let (request, mut answer_count) = (PeerRequest::GetLocalChunks(hashes.to_vec()), 0);
         for member in &members {

@@ -1,23 +1,26 @@
 //! The check that precedes a node's first vote.
 
-use std::sync::atomic::Ordering;
-
 use anabranch_store::{ChunkHash, ChunkStore, InventoryStatus, StoreError};
 
-use super::scrub::scrub_chunks;
-use crate::context::Context;
+use crate::builds::Builds;
 use crate::error::Result;
-use crate::replica::list_retained_roots;
+use crate::metrics::Metrics;
+use crate::storage::{Storage, scrub_chunks};
+use crate::task::StopSignal;
 
 /// The node serves nothing meanwhile, so the repair may occupy the disk.
 const THREAD_COUNT: usize = 16;
 
-/// Restores from the peers what the checkpoint at `root` and the Raft log need, unless the
-/// inventory shows that the store has all its files.
-pub(crate) fn repair_lost_files(context: &Context, root: Option<ChunkHash>) -> Result<()> {
-    let (storage, disk) = (&context.storage, context.storage.get_disk());
-    let mut roots = list_retained_roots(&context.cluster)?.dependencies;
-    roots.extend(root);
+/// Restores the chunks under `roots` from the peers, unless the inventory shows that the store has
+/// all its files.
+pub(super) fn repair_lost_files(
+    storage: &Storage,
+    builds: &Builds,
+    metrics: &Metrics,
+    stop_signal: &StopSignal,
+    roots: &[ChunkHash],
+) -> Result<()> {
+    let disk = storage.get_disk();
     // A store that was rolled back apart from the log has a complete inventory.
     let has_roots = || roots.iter().all(|root| disk.get_chunk(root).is_ok());
     match disk.check_inventory()? {
@@ -25,19 +28,15 @@ pub(crate) fn repair_lost_files(context: &Context, root: Option<ChunkHash>) -> R
         InventoryStatus::Absent => {}
         status => {
             tracing::error!(?status, "the store is damaged, and is repaired before the node votes");
-            context.builds.remove_files_except(&[]);
+            builds.remove_files_except(&[]);
             disk.remove_inventory()?;
         }
     }
     let pace = |chunk_count| {
-        context.metrics.scrub_progress.set(chunk_count);
-        if context.is_stopping.load(Ordering::Relaxed) {
-            Err(StoreError::Cancelled)
-        } else {
-            Ok(())
-        }
+        metrics.scrub_progress.set(chunk_count);
+        if stop_signal.is_set() { Err(StoreError::Cancelled) } else { Ok(()) }
     };
-    for hash in scrub_chunks(storage, &roots, THREAD_COUNT, &pace)? {
+    for hash in scrub_chunks(storage, roots, THREAD_COUNT, &pace)? {
         storage.repairer.damage.add_lost_chunk(hash);
     }
     // A node must also start on a full disk. Its next scrub tries again.

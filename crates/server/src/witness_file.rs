@@ -1,4 +1,4 @@
-//! Where a node keeps the witness that proves its disk current.
+//! Where a node keeps the witness file that proves its disk current.
 //!
 //! The default is in memory, so that no copy of the node's directory or disk includes it. Its path
 //! does not depend on the environment: a node that alternated between two paths could trust an
@@ -13,11 +13,9 @@ use anabranch_base::{compute_hash, encode, format_hash};
 use anabranch_consensus::WitnessLocation;
 use anabranch_store::{FileSystem, OpenMode, OsFileSystem};
 
-use crate::Config;
+use crate::config::Config;
 
 const VOLATILE_DIRECTORY: &str = "/dev/shm";
-/// What `cluster init` of release 0.1.0 wrote. It is inside the node's directory, so it is ignored.
-pub(crate) const OBSOLETE_WITNESS_FILE: &str = "witness";
 
 pub(crate) fn get_witness_location(config: &Config) -> WitnessLocation {
     if let Some(path) = &config.witness_file {
@@ -29,7 +27,7 @@ pub(crate) fn get_witness_location(config: &Config) -> WitnessLocation {
 }
 
 /// Returns the node's witness, or `None` if the default location cannot be used.
-pub(crate) fn prepare_witness(config: &Config) -> Option<WitnessLocation> {
+pub(crate) fn prepare_witness_file(config: &Config) -> Option<WitnessLocation> {
     let location = get_witness_location(config);
     if let WitnessLocation::Volatile(path) = &location
         && let Err(error) = create_private_file(path)

@@ -1,29 +1,38 @@
-//! This node's runs of the pending upgrades, as other threads see them.
+//! This node's runs of the pending upgrades.
+
+mod build;
+mod builder;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Entry, History, HistoryError};
+use anabranch_history::{Branch, Entry, HistoryError};
 use anabranch_migrate::MigrationRun;
-use anabranch_protocol::{UpgradeFailure, UpgradeProgress};
+use anabranch_protocol::UpgradeState;
 use anabranch_store::{FileSystem, OsFileSystem};
 use anabranch_table::RootHash;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
-use super::builder::Builder;
-use crate::context::Context;
+pub(crate) use self::build::describe_failure;
+use self::build::{Build, BuildStatus};
+use self::builder::Builder;
 use crate::error::{Result, ServerError};
-use crate::state::{State, UpgradeId};
+use crate::state::{PendingUpgrade, State, UpgradeId};
+use crate::state_store::StateStore;
+use crate::storage::Storage;
+use crate::task::StopSignal;
 
 /// How long one attempt to apply a switch waits for this node's run.
 const RUN_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub(crate) struct Builds {
+    storage: Arc<Storage>,
+    states: Arc<StateStore>,
+    stop_signal: StopSignal,
     /// Holds one directory for each upgrade. It outlives the upgrade until the next checkpoint, so
     /// that replaying the switch after a restart does not run the migration again.
     directory: PathBuf,
@@ -31,66 +40,30 @@ pub(crate) struct Builds {
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
-pub(crate) struct Build {
-    pub(super) directory: PathBuf,
-    pub(super) start_time: Instant,
-    pub(super) is_cancelled: Arc<AtomicBool>,
-    status: Mutex<BuildStatus>,
-    changed: Condvar,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct BuildStatus {
-    pub progress: UpgradeProgress,
-    /// The run on a recent head. Once it is set, a run on some head is durable.
-    pub run: Option<MigrationRun>,
-    /// The run that an earlier release saved. Only it may give the result of that release's switch.
-    pub outdated_run: Option<MigrationRun>,
-    /// The root of the last head that was tried, and why the migration fails on it.
-    pub failure: Option<(RootHash, UpgradeFailure)>,
-}
-
-impl Build {
-    pub fn get_status(&self) -> BuildStatus {
-        self.status.lock().clone()
-    }
-
-    pub fn is_durable(&self) -> bool {
-        self.status.lock().run.is_some()
-    }
-
-    pub(super) fn update_status(&self, update: impl FnOnce(&mut BuildStatus)) {
-        update(&mut self.status.lock());
-        self.changed.notify_all();
-    }
-
-    /// Waits for `duration` or a cancellation, and returns whether the build is still needed.
-    pub(super) fn wait_unless_cancelled(&self, duration: Duration) -> bool {
-        let is_needed = || !self.is_cancelled.load(Ordering::Relaxed);
-        self.changed.wait_while_for(&mut self.status.lock(), |_| is_needed(), duration);
-        is_needed()
-    }
-
-    /// Makes the builder start again from the current head.
-    pub(super) fn discard_result(&self) {
-        self.update_status(|status| status.run = None);
-        if let Err(error) = OsFileSystem.remove_directory_all(&self.directory) {
-            tracing::warn!(%error, directory = ?self.directory, "cannot discard a migration result");
-        }
-    }
-
-    fn cancel(&self) {
-        self.update_status(|_| self.is_cancelled.store(true, Ordering::Relaxed));
-    }
-}
-
 impl Builds {
-    pub fn new(directory: PathBuf) -> Self {
-        Self { directory, builds: Mutex::default(), threads: Mutex::default() }
+    pub fn new(
+        storage: Arc<Storage>,
+        states: Arc<StateStore>,
+        stop_signal: StopSignal,
+        directory: PathBuf,
+    ) -> Self {
+        let (builds, threads) = Default::default();
+        Self { storage, states, stop_signal, directory, builds, threads }
     }
 
     pub fn find_build(&self, id: UpgradeId) -> Option<Arc<Build>> {
         self.builds.lock().get(&id).cloned()
+    }
+
+    pub fn describe_upgrade(&self, upgrade: &PendingUpgrade) -> UpgradeState {
+        match &upgrade.failure {
+            Some(failure) => UpgradeState::Failed(failure.clone()),
+            None if upgrade.is_built && !upgrade.should_switch => UpgradeState::Staged,
+            None => {
+                let status = self.find_build(upgrade.id).map(|build| build.get_status());
+                UpgradeState::Building(status.unwrap_or_default().progress)
+            }
+        }
     }
 
     pub fn list_runs(&self) -> Vec<MigrationRun> {
@@ -112,11 +85,7 @@ impl Builds {
         id: UpgradeId,
         switched_root: Option<RootHash>,
     ) -> Result<MigrationRun> {
-        let status = self.find_build(id).map(|build| {
-            let mut status = build.status.lock();
-            build.changed.wait_while_for(&mut status, |status| status.run.is_none(), RUN_TIMEOUT);
-            status.clone()
-        });
+        let status = self.find_build(id).map(|build| build.wait_for_run(RUN_TIMEOUT));
         match status.unwrap_or_default() {
             BuildStatus { run: Some(run), .. } => Ok(run),
             BuildStatus { failure: Some((root, failure)), .. } if Some(root) == switched_root => {
@@ -130,11 +99,11 @@ impl Builds {
     /// `branch`.
     pub fn wait_for_switch_run(
         &self,
-        history: &History,
         id: UpgradeId,
         branch: &Branch,
         entry: &Entry,
     ) -> Result<MigrationRun> {
+        let history = &self.storage.history;
         let run = self.wait_for_run(id, Some(history.get_head(branch)?.compute_root_hash()));
         let outdated = self.find_build(id).and_then(|build| build.get_status().outdated_run);
         let candidates = match (history.compile_applied_plan(branch, &entry.upgrades[0]), outdated)
@@ -160,21 +129,14 @@ impl Builds {
     }
 
     /// Starts and cancels builds so that there is one for each active upgrade of `state`.
-    pub fn follow_state(&self, context: &Arc<Context>, state: &State) {
+    pub fn follow_state(&self, state: &State) {
         let mut builds = self.builds.lock();
         let mut previous = std::mem::take(&mut *builds);
-        for (path, upgrade) in
-            state.list_active_upgrades().filter(|_| !context.is_stopping.load(Ordering::Relaxed))
-        {
+        for (path, upgrade) in state.list_active_upgrades().filter(|_| !self.stop_signal.is_set()) {
             let build = previous.remove(&upgrade.id).unwrap_or_else(|| {
-                let build = Arc::new(Build {
-                    directory: self.directory.join(format_directory_name(upgrade.id)),
-                    start_time: Instant::now(),
-                    is_cancelled: Arc::default(),
-                    status: Mutex::default(),
-                    changed: Condvar::new(),
-                });
-                let builder = Builder::new(context, &build, path, upgrade);
+                let directory = self.directory.join(format_directory_name(upgrade.id));
+                let build = Arc::new(Build::new(directory));
+                let builder = Builder::new(&self.storage, &self.states, &build, path, upgrade);
                 let mut threads = self.threads.lock();
                 threads.retain(|thread| !thread.is_finished());
                 threads.push(std::thread::spawn(|| builder.run_until_cancelled()));

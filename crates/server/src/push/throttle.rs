@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use anabranch_protocol::Failure;
 
-use crate::context::Context;
+use crate::backlog::CheckpointBacklog;
+use crate::cluster_handle::ClusterHandle;
 use crate::error::Result;
 use crate::peer::PeerRequest;
 
@@ -18,19 +19,18 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// Another node delays a push for at most this long, since a quorum does not need it.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns whether this node has more than `checkpoint_mib` of unwritten data.
-pub(crate) fn is_checkpoint_behind(context: &Context) -> bool {
-    context.replica.get_state().get_unpersisted_bytes() > context.config.limits.checkpoint_mib << 20
-}
-
 /// Waits until the nodes have room for a push of `decoded_size` bytes.
-pub(super) async fn throttle_push(context: &Context, decoded_size: usize) -> Result<()> {
+pub(super) async fn throttle_push(
+    cluster: &ClusterHandle,
+    backlog: &CheckpointBacklog,
+    decoded_size: usize,
+) -> Result<()> {
     if decoded_size <= MAX_UNTHROTTLED_SIZE {
         return Ok(());
     }
     let start_time = Instant::now();
-    while is_checkpoint_behind(context)
-        || (start_time.elapsed() < FOLLOWER_TIMEOUT && is_any_follower_behind(context).await?)
+    while backlog.is_behind()
+        || (start_time.elapsed() < FOLLOWER_TIMEOUT && is_any_follower_behind(cluster).await?)
     {
         if start_time.elapsed() > LEADER_TIMEOUT {
             let message = format!("a large push has waited {LEADER_TIMEOUT:?} for a checkpoint");
@@ -41,7 +41,7 @@ pub(super) async fn throttle_push(context: &Context, decoded_size: usize) -> Res
     Ok(())
 }
 
-async fn is_any_follower_behind(context: &Context) -> Result<bool> {
-    let replies = context.ask_members(&PeerRequest::IsCheckpointBehind).await?;
+async fn is_any_follower_behind(cluster: &ClusterHandle) -> Result<bool> {
+    let replies = cluster.ask_members(&PeerRequest::IsCheckpointBehind).await?;
     Ok(replies.iter().any(|(_, is_behind)| *is_behind == Some(true)))
 }

@@ -15,12 +15,11 @@ use anabranch_store::{ChunkStore, FileSystem, IoResultExt, OsFileSystem, StateFi
 use anabranch_tree::{BulkContext, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
-use super::build::{Build, BuildStatus};
-use super::describe_failure;
-use crate::context::Context;
+use super::build::{Build, BuildStatus, describe_failure};
 use crate::error::{Result, ServerError, is_damage};
-use crate::integrity::scrub_chunks;
 use crate::state::PendingUpgrade;
+use crate::state_store::StateStore;
+use crate::storage::{Storage, scrub_chunks};
 
 const STATE_FILE_NAME: &str = "state";
 /// The pause between two propagations. The switch propagates what arrived during one pause.
@@ -53,7 +52,8 @@ impl VisitTrees for Milestone {
 }
 
 pub(super) struct Builder {
-    context: Arc<Context>,
+    storage: Arc<Storage>,
+    states: Arc<StateStore>,
     build: Arc<Build>,
     path: BranchPath,
     upgrade: PendingUpgrade,
@@ -65,13 +65,14 @@ pub(super) struct Builder {
 
 impl Builder {
     pub fn new(
-        context: &Arc<Context>,
+        storage: &Arc<Storage>,
+        states: &Arc<StateStore>,
         build: &Arc<Build>,
         path: &BranchPath,
         upgrade: &PendingUpgrade,
     ) -> Self {
         let observed = Arc::clone(build);
-        let bulk = (context.storage.history.get_context().clone())
+        let bulk = (storage.history.get_context().clone())
             .with_scratch_directory(Arc::new(OsFileSystem), build.directory.join("scratch"))
             .with_priority(anabranch_store::BulkPriority::Low)
             .with_cancellation(Arc::clone(&build.is_cancelled))
@@ -82,7 +83,8 @@ impl Builder {
                 });
             });
         Self {
-            context: Arc::clone(context),
+            storage: Arc::clone(storage),
+            states: Arc::clone(states),
             build: Arc::clone(build),
             path: path.clone(),
             upgrade: upgrade.clone(),
@@ -95,7 +97,7 @@ impl Builder {
     pub fn run_until_cancelled(mut self) {
         let mut pause = Duration::ZERO;
         while self.build.wait_unless_cancelled(pause) {
-            pause = self.advance().unwrap_or_else(|error| {
+            pause = self.advance_run().unwrap_or_else(|error| {
                 if self.build.wait_unless_cancelled(Duration::ZERO) {
                     tracing::warn!(%error, branch = %self.path, "retrying an upgrade");
                 }
@@ -107,10 +109,10 @@ impl Builder {
     }
 
     /// Brings the run up to the applied head, and returns the pause before the next call.
-    fn advance(&mut self) -> Result<Duration> {
+    fn advance_run(&mut self) -> Result<Duration> {
         let start_time = Instant::now();
         let branch = self.get_branch()?;
-        let history = &self.context.storage.history;
+        let history = &self.storage.history;
         let plan = history.compile_applied_plan(&branch, &self.upgrade.migration)?;
         let root = history.get_head(&branch)?.compute_root_hash();
         let BuildStatus { run, failure, .. } = self.build.get_status();
@@ -119,7 +121,7 @@ impl Builder {
         if known_roots.contains(&Some(root)) {
             return Ok(FOLLOW_INTERVAL);
         }
-        let _guard = self.context.storage.get_disk().begin_write()?;
+        let _guard = self.storage.get_disk().begin_write()?;
         let result = match run {
             Some(run) => self.follow_head(&plan, &run),
             None => self.create_run(&plan),
@@ -152,7 +154,7 @@ impl Builder {
     }
 
     fn get_branch(&self) -> Result<Branch> {
-        let state = self.context.replica.get_state();
+        let state = self.states.get_applied();
         match state.find_active_upgrade(&self.path) {
             Some(upgrade) if upgrade.id == self.upgrade.id => {
                 Ok(state.get_log(&self.path)?.branch.clone())
@@ -196,7 +198,7 @@ impl Builder {
     }
 
     fn run_migration(&mut self, plan: &Plan, input: &Branch) -> Result<MigrationRun> {
-        let storage = &self.context.storage;
+        let storage = &self.storage;
         let bulk = self.bulk.clone().with_checkpoints(&storage.get_disk());
         let run = plan.run(&bulk, &storage.history.get_head(input)?)?;
         self.save_milestone(&Milestone::Built(run.clone()))?;
@@ -213,7 +215,7 @@ impl Builder {
     }
 
     fn propagate(&self, plan: &Plan, run: &MigrationRun) -> Result<MigrationRun> {
-        let head = self.context.storage.history.get_head(&self.get_branch()?)?;
+        let head = self.storage.history.get_head(&self.get_branch()?)?;
         Ok(plan.propagate(&self.bulk, run, &head)?)
     }
 
@@ -222,7 +224,7 @@ impl Builder {
     fn load_milestone(&self) -> Option<Milestone> {
         let path = self.build.directory.join(STATE_FILE_NAME);
         let state = StateFile::open(Arc::new(OsFileSystem), &path).ok()?.read().ok()?;
-        let storage = &self.context.storage;
+        let storage = &self.storage;
         let chunk = storage.get_disk().find_chunk(state.references.first()?)?;
         let is_needed = || !self.build.is_cancelled.load(Ordering::Relaxed);
         let pace = |_| if is_needed() { Ok(()) } else { Err(StoreError::Cancelled) };
@@ -237,7 +239,7 @@ impl Builder {
     }
 
     fn save_milestone(&mut self, milestone: &Milestone) -> Result<()> {
-        let (storage, directory) = (&self.context.storage, &self.build.directory);
+        let (storage, directory) = (&self.storage, &self.build.directory);
         let references = [storage.get_nodes().put_object(milestone, &[])?];
         storage.get_disk().sync()?;
         let (file_system, path) = (Arc::new(OsFileSystem), directory.join(STATE_FILE_NAME));

@@ -60,7 +60,7 @@ pub(super) enum LogAge {
     Unknown,
 }
 
-pub(super) struct Witness {
+pub(super) struct RollbackDetector {
     path: PathBuf,
     file: Arc<dyn File>,
     is_persistent: bool,
@@ -68,7 +68,7 @@ pub(super) struct Witness {
     record: WitnessRecord,
 }
 
-impl Witness {
+impl RollbackDetector {
     pub fn open(config: &Config, node_id: NodeId) -> Result<Option<Self>, LogError> {
         let Some(location) = &config.witness else { return Ok(None) };
         let (file_system, path) = (&config.file_system, location.get_path());

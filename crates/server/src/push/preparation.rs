@@ -1,4 +1,4 @@
-//! The lane of expensive pushes: bulk commits, and late commits that need recomputation.
+//! The path of expensive pushes: bulk commits, and late commits that need recomputation.
 //!
 //! Such a push is merged into the committed state on its own thread and its chunks are copied to
 //! the followers. That thread then catches up with the commits that were accepted meanwhile, so the
@@ -13,11 +13,15 @@ use anabranch_store::{ChunkHash, ChunkStore};
 use anabranch_tree::Tree;
 use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore};
 
-use super::PushRequest;
-use crate::context::Context;
+use crate::backlog::CheckpointBacklog;
+use crate::cluster_handle::ClusterHandle;
 use crate::error::Result;
+use crate::peer::CopyScope;
+use crate::pipeline::{Pipeline, PushRequest, convert_result};
 use crate::state::State;
-use crate::storage::CopyScope;
+use crate::state_store::StateStore;
+use crate::storage::Storage;
+use crate::task::run_blocking;
 
 const MAX_WAITING_COUNT: usize = 256;
 const MAX_RUNNING_COUNT: usize = 4;
@@ -45,25 +49,33 @@ enum Preparation {
     Decided(PushStatus),
 }
 
-impl Context {
-    pub(super) async fn process_expensive_push(
+pub(super) struct Preparer {
+    pub cluster: Arc<ClusterHandle>,
+    pub storage: Arc<Storage>,
+    pub states: Arc<StateStore>,
+    pub backlog: Arc<CheckpointBacklog>,
+    pub pipeline: Arc<Pipeline>,
+    pub limits: PreparationLimits,
+}
+
+impl Preparer {
+    pub async fn process_push(
         self: Arc<Self>,
         mut request: PushRequest,
         branch_lock: Arc<RwLock<()>>,
         permit: OwnedSemaphorePermit,
     ) -> Result<PushStatus> {
-        let limits = &self.pipeline.preparations;
-        let _waiting = limits.waiting.try_acquire().map_err(|_| {
+        let _waiting = self.limits.waiting.try_acquire().map_err(|_| {
             Failure::Overloaded(format!("{MAX_WAITING_COUNT} large pushes are pending"))
         })?;
         // A second expensive push to the branch would invalidate the preparation of the first.
         let _lock = branch_lock.write().await;
-        let _running = limits.running.acquire().await;
+        let _running = self.limits.running.acquire().await;
         self.cluster.get_leadership()?;
 
         let _guard = self.storage.get_disk().begin_write()?;
-        let mut state = self.read_current_state().await?;
-        if let Some(status) = self.find_refusal(&state, &request)? {
+        let mut state = self.states.read_current().await?;
+        if let Some(status) = request.find_refusal(&state, &self.storage.history, &self.backlog)? {
             return Ok(status);
         }
         let path = request.path.clone();
@@ -77,35 +89,36 @@ impl Context {
         let mut uploaded = list_roots(trees.collect());
         if !uploaded.is_empty() {
             let roots = uploaded.clone();
-            self.run_blocking(move |context| {
-                context.storage.adopt_upload(roots, CopyScope::NewChunks)
+            run_blocking(&self.storage, move |storage| {
+                storage.adopt_upload(roots, CopyScope::NewChunks)
             })
             .await?;
         }
         for _ in 0..MAX_PASS_COUNT {
             let position = get_position(&state)?;
             let input = Arc::clone(&state);
-            let prepare = self.run_blocking(move |context| context.prepare_push(&input, request));
+            let prepare =
+                run_blocking(&self, move |preparer| preparer.prepare_push(&input, request));
             // Followers only store the upload. No entry names it before it has been validated.
             let distribute =
-                self.distribute_chunks(std::mem::take(&mut uploaded), CopyScope::NewChunks);
+                self.cluster.distribute_chunks(std::mem::take(&mut uploaded), CopyScope::NewChunks);
             let (preparation, distribution) = tokio::join!(prepare, distribute);
             distribution?;
             match preparation? {
                 Preparation::Decided(status) => return Ok(status),
                 Preparation::Ready(prepared, roots) => {
                     request = *prepared;
-                    self.distribute_chunks(roots, CopyScope::NewChunks).await?;
+                    self.cluster.distribute_chunks(roots, CopyScope::NewChunks).await?;
                 }
             }
-            state = self.replica.get_successor(&state)?;
+            state = self.states.get_successor(&state)?;
             if get_basis(&state)? != basis
                 || get_position(&state)? <= position + MAX_LAG_COMMIT_COUNT
             {
                 break;
             }
         }
-        self.submit_push(request, Some(basis), permit).await
+        self.pipeline.submit_push(request, Some(basis), permit).await
     }
 
     /// `state` is committed and newer than the request, so a status on it can be released at once.
@@ -114,7 +127,7 @@ impl Context {
         let log = state.get_log(&request.path)?;
         let staged: Option<Upgrade> = state
             .find_active_upgrade(&request.path)
-            .and_then(|upgrade| self.pipeline.find_staged(upgrade.id));
+            .and_then(|upgrade| self.states.find_staged(upgrade.id));
         let history = &self.storage.history;
         let prepare =
             || history.prepare_push(&log.branch, &log.index, &request.push, staged.as_ref());
@@ -126,7 +139,9 @@ impl Context {
                 request.push.prepared = Some(prepared);
                 Ok(Preparation::Ready(Box::new(request), roots))
             }
-            Err(status) => Ok(Preparation::Decided(self.convert_result(&log.branch, status)?)),
+            Err(result) => {
+                convert_result(history.get_nodes(), &log.branch, result).map(Preparation::Decided)
+            }
         }
     }
 }

@@ -10,8 +10,8 @@ use anabranch_store::{
 };
 use parking_lot::Mutex;
 
+use super::store::Storage;
 use crate::error::Result;
-use crate::storage::Storage;
 
 /// Is called before each read with the number of chunks so far. It may sleep or stop the scrub.
 pub(crate) type Pace<'a> = &'a (dyn Fn(u64) -> Result<(), StoreError> + Sync);

@@ -1,0 +1,304 @@
+//! Creates the components of a node and passes each one the others that it uses.
+//!
+//! Only [`crate::node`] holds the [`Components`], to start and stop them. Logic belongs in a
+//! component, whose fields list everything that it can reach.
+
+use std::sync::Arc;
+
+use anabranch_base::ErrorCode;
+use anabranch_store::IoResultExt;
+use rayon::ThreadPool;
+use tokio::runtime::Handle;
+
+use crate::admission::Admission;
+use crate::backlog::CheckpointBacklog;
+use crate::builds::Builds;
+use crate::cluster_handle::ClusterHandle;
+use crate::collector::GarbageCollector;
+use crate::config::Config;
+use crate::error::{Result, ServerError};
+use crate::integrity::{DamageRecovery, Scrubber};
+use crate::last_seen::LastSeenTracker;
+use crate::machine::{Checkpointer, Machine, ProposalApplier};
+use crate::metrics::Metrics;
+use crate::monitoring::MonitoringServer;
+use crate::peer_service::PeerService;
+use crate::pipeline::{JobQueue, Pipeline, PushMerger, RoundRunner};
+use crate::push::PushScheduler;
+use crate::service::{
+    BranchHandler, ClientService, DownloadHandler, Handlers, PageReader, SyncHandler,
+    UpgradeHandler, UploadHandler,
+};
+use crate::state::State;
+use crate::state_store::StateStore;
+use crate::status::StatusReporter;
+use crate::storage::{Repairer, Storage};
+use crate::task::StopSignal;
+use crate::upgrade::{RunRefresher, UpgradeCoordinator};
+
+const MAX_MERGE_THREAD_COUNT: usize = 8;
+/// It is small, so that checkpoints leave processors and the disk to pushes.
+const CHECKPOINT_THREAD_COUNT: usize = 2;
+
+/// The components that several others share.
+pub(crate) struct Components {
+    pub cluster: Arc<ClusterHandle>,
+    pub pipeline: Arc<Pipeline>,
+    pub builds: Arc<Builds>,
+    pub reporter: Arc<StatusReporter>,
+    pub checkpointer: Arc<Checkpointer>,
+    pub stop_signal: StopSignal,
+    storage: Arc<Storage>,
+    states: Arc<StateStore>,
+    backlog: Arc<CheckpointBacklog>,
+    last_seen: Arc<LastSeenTracker>,
+    /// Merges pushes on the leader and replays entries on a follower. No background work runs on
+    /// these threads.
+    merge_threads: Arc<ThreadPool>,
+    metrics: Arc<Metrics>,
+}
+
+impl Components {
+    /// Opens the store. The queue is the argument of [`Self::create_round_runner`].
+    pub fn open(config: &Config) -> Result<(Self, JobQueue)> {
+        let initial_token_hash = config.initial_token_hash.parse().map_err(|_| {
+            let message = "initial_token_hash is not 64 hexadecimal digits";
+            ServerError::refuse(ErrorCode::InvalidInput, message)
+        })?;
+        let (directory, limits) = (&config.data_directory, &config.limits);
+        let create_pool = |name: &'static str, thread_count| {
+            let builder = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+            let pool = builder.thread_name(move |_| name.into()).build();
+            pool.map_err(std::io::Error::other).with_path("start threads for", directory)
+        };
+        let (metrics, stop_signal) = (Arc::<Metrics>::default(), StopSignal::default());
+        let cluster = Arc::new(ClusterHandle::new(config.address.clone()));
+        let repairer = Repairer {
+            cluster: cluster.clone(),
+            metrics: metrics.clone(),
+            damage: Default::default(),
+        };
+        let storage = Arc::new(Storage::open(config, repairer)?);
+        let states = Arc::new(StateStore::new(cluster.clone(), State::new(initial_token_hash)));
+        let builds = Arc::new(Builds::new(
+            storage.clone(),
+            states.clone(),
+            stop_signal.clone(),
+            directory.join("upgrades"),
+        ));
+        let (pipeline, queue) = Pipeline::new(cluster.clone(), limits.max_pending_push_count);
+        let pipeline = Arc::new(pipeline);
+        let last_seen = LastSeenTracker::new(
+            cluster.clone(),
+            storage.clone(),
+            states.clone(),
+            pipeline.clone(),
+        );
+        let reporter = StatusReporter {
+            cluster: cluster.clone(),
+            storage: storage.clone(),
+            states: states.clone(),
+            builds: builds.clone(),
+        };
+        let checkpointer = Checkpointer {
+            cluster: cluster.clone(),
+            storage: storage.clone(),
+            states: states.clone(),
+            builds: builds.clone(),
+            metrics: metrics.clone(),
+            stop_signal: stop_signal.clone(),
+            threads: create_pool("checkpoint", CHECKPOINT_THREAD_COUNT)?,
+            initial_token_hash,
+        };
+        let merge_thread_count = get_core_count().min(MAX_MERGE_THREAD_COUNT);
+        let components = Self {
+            merge_threads: Arc::new(create_pool("merge", merge_thread_count)?),
+            backlog: Arc::new(CheckpointBacklog::new(states.clone(), limits.checkpoint_mib << 20)),
+            last_seen: Arc::new(last_seen),
+            reporter: Arc::new(reporter),
+            checkpointer: Arc::new(checkpointer),
+            cluster,
+            pipeline,
+            builds,
+            stop_signal,
+            storage,
+            states,
+            metrics,
+        };
+        Ok((components, queue))
+    }
+
+    pub fn create_machine(&self) -> Machine {
+        let applier = ProposalApplier {
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            builds: self.builds.clone(),
+            backlog: self.backlog.clone(),
+            merge_threads: self.merge_threads.clone(),
+            metrics: self.metrics.clone(),
+        };
+        let peer_service = PeerService {
+            cluster: self.cluster.clone(),
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            builds: self.builds.clone(),
+            backlog: self.backlog.clone(),
+            last_seen: self.last_seen.clone(),
+            reporter: self.reporter.clone(),
+        };
+        Machine {
+            checkpointer: self.checkpointer.clone(),
+            storage: self.storage.clone(),
+            applier,
+            peer_service,
+        }
+    }
+
+    pub fn create_round_runner(&self, queue: JobQueue) -> RoundRunner {
+        let merger = PushMerger {
+            backlog: self.backlog.clone(),
+            merge_threads: self.merge_threads.clone(),
+            metrics: self.metrics.clone(),
+        };
+        RoundRunner {
+            cluster: self.cluster.clone(),
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            merge_threads: self.merge_threads.clone(),
+            runtime: Handle::current(),
+            queue,
+            merger,
+        }
+    }
+
+    pub fn create_client_service(&self, config: &Config) -> ClientService {
+        let admission = Arc::new(Admission::new(config.limits.get_request_memory()));
+        let handlers = self.create_handlers(config, &admission);
+        ClientService {
+            cluster: self.cluster.clone(),
+            states: self.states.clone(),
+            pipeline: self.pipeline.clone(),
+            metrics: self.metrics.clone(),
+            admission,
+            handlers,
+        }
+    }
+
+    fn create_handlers(&self, config: &Config, admission: &Arc<Admission>) -> Handlers {
+        let commit_count = config.limits.tree_difference_commit_count;
+        let pages =
+            Arc::new(PageReader::new(self.storage.clone(), admission.clone(), commit_count));
+        let scheduler = PushScheduler::new(
+            self.cluster.clone(),
+            self.storage.clone(),
+            self.states.clone(),
+            self.backlog.clone(),
+            self.pipeline.clone(),
+        );
+        Handlers {
+            sync: Arc::new(SyncHandler {
+                cluster: self.cluster.clone(),
+                storage: self.storage.clone(),
+                states: self.states.clone(),
+                last_seen: self.last_seen.clone(),
+                metrics: self.metrics.clone(),
+                pages: pages.clone(),
+                scheduler,
+            }),
+            downloads: Arc::new(DownloadHandler {
+                storage: self.storage.clone(),
+                states: self.states.clone(),
+                reporter: self.reporter.clone(),
+                rewind_lock: Default::default(),
+            }),
+            uploads: Arc::new(UploadHandler {
+                cluster: self.cluster.clone(),
+                storage: self.storage.clone(),
+                pipeline: self.pipeline.clone(),
+                admission: admission.clone(),
+                data_directory: config.data_directory.clone(),
+            }),
+            branches: Arc::new(BranchHandler {
+                cluster: self.cluster.clone(),
+                storage: self.storage.clone(),
+                states: self.states.clone(),
+                pipeline: self.pipeline.clone(),
+            }),
+            upgrades: UpgradeHandler {
+                cluster: self.cluster.clone(),
+                storage: self.storage.clone(),
+                states: self.states.clone(),
+                builds: self.builds.clone(),
+                pipeline: self.pipeline.clone(),
+                last_seen: self.last_seen.clone(),
+            },
+            last_seen: self.last_seen.clone(),
+            reporter: self.reporter.clone(),
+            pages,
+        }
+    }
+
+    pub fn create_monitoring_server(&self) -> MonitoringServer {
+        MonitoringServer {
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            pipeline: self.pipeline.clone(),
+            reporter: self.reporter.clone(),
+            metrics: self.metrics.clone(),
+        }
+    }
+
+    pub fn create_collector(&self) -> GarbageCollector {
+        GarbageCollector {
+            cluster: self.cluster.clone(),
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            builds: self.builds.clone(),
+            metrics: self.metrics.clone(),
+            stop_signal: self.stop_signal.clone(),
+        }
+    }
+
+    /// Starts the background tasks, which end with the current runtime.
+    pub fn spawn_background_tasks(&self, config: &Config) {
+        let refresher = RunRefresher {
+            cluster: self.cluster.clone(),
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+        };
+        let coordinator = UpgradeCoordinator {
+            cluster: self.cluster.clone(),
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            builds: self.builds.clone(),
+            pipeline: self.pipeline.clone(),
+        };
+        let scrubber = Scrubber {
+            cluster: self.cluster.clone(),
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            metrics: self.metrics.clone(),
+            stop_signal: self.stop_signal.clone(),
+            chunks_per_second: config.limits.scrub_chunks_per_second,
+        };
+        let recovery = DamageRecovery {
+            cluster: self.cluster.clone(),
+            storage: self.storage.clone(),
+            states: self.states.clone(),
+            reporter: self.reporter.clone(),
+        };
+        let collector = Arc::new(self.create_collector());
+        tokio::spawn(self.backlog.clone().request_checkpoints(self.cluster.clone()));
+        tokio::spawn(self.last_seen.clone().replicate_periodically());
+        tokio::spawn(collector.clone().collect_periodically());
+        tokio::spawn(collector.request_collections());
+        tokio::spawn(Arc::new(refresher).refresh_periodically());
+        tokio::spawn(coordinator.coordinate_upgrades());
+        tokio::spawn(Arc::new(scrubber).scrub_repeatedly());
+        tokio::spawn(Arc::new(recovery).recover_repeatedly());
+    }
+}
+
+pub(crate) fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

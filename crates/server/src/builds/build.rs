@@ -1,0 +1,88 @@
+//! This node's run of one pending upgrade, as other threads see it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anabranch_migrate::{MigrateError, MigrationRun};
+use anabranch_protocol::{UpgradeFailure, UpgradeProgress};
+use anabranch_store::{FileSystem, OsFileSystem};
+use anabranch_table::RootHash;
+use parking_lot::{Condvar, Mutex};
+
+use crate::error::ServerError;
+
+pub(crate) struct Build {
+    pub(super) directory: PathBuf,
+    pub start_time: Instant,
+    pub(super) is_cancelled: Arc<AtomicBool>,
+    status: Mutex<BuildStatus>,
+    changed: Condvar,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct BuildStatus {
+    pub progress: UpgradeProgress,
+    /// The run on a recent head. Once it is set, a run on some head is durable.
+    pub run: Option<MigrationRun>,
+    /// The run that an earlier release saved. Only it may give the result of that release's switch.
+    pub outdated_run: Option<MigrationRun>,
+    /// The root of the last head that was tried, and why the migration fails on it.
+    pub failure: Option<(RootHash, UpgradeFailure)>,
+}
+
+impl Build {
+    pub(super) fn new(directory: PathBuf) -> Self {
+        let (is_cancelled, status, changed) = Default::default();
+        Self { directory, start_time: Instant::now(), is_cancelled, status, changed }
+    }
+
+    pub fn get_status(&self) -> BuildStatus {
+        self.status.lock().clone()
+    }
+
+    /// Returns the status once it has a run, or after `timeout`.
+    pub(super) fn wait_for_run(&self, timeout: Duration) -> BuildStatus {
+        let mut status = self.status.lock();
+        self.changed.wait_while_for(&mut status, |status| status.run.is_none(), timeout);
+        status.clone()
+    }
+
+    pub fn is_durable(&self) -> bool {
+        self.status.lock().run.is_some()
+    }
+
+    pub(super) fn update_status(&self, update: impl FnOnce(&mut BuildStatus)) {
+        update(&mut self.status.lock());
+        self.changed.notify_all();
+    }
+
+    /// Waits for `duration` or a cancellation, and returns whether the build is still needed.
+    pub(super) fn wait_unless_cancelled(&self, duration: Duration) -> bool {
+        let is_needed = || !self.is_cancelled.load(Ordering::Relaxed);
+        self.changed.wait_while_for(&mut self.status.lock(), |_| is_needed(), duration);
+        is_needed()
+    }
+
+    /// Makes the builder start again from the current head.
+    pub(super) fn discard_result(&self) {
+        self.update_status(|status| status.run = None);
+        if let Err(error) = OsFileSystem.remove_directory_all(&self.directory) {
+            tracing::warn!(%error, directory = ?self.directory, "cannot discard a migration result");
+        }
+    }
+
+    pub(super) fn cancel(&self) {
+        self.update_status(|_| self.is_cancelled.store(true, Ordering::Relaxed));
+    }
+}
+
+pub(crate) fn describe_failure(error: ServerError) -> UpgradeFailure {
+    let (code, message) = (error.get_code(), error.to_string());
+    let failures = match error {
+        ServerError::Migrate(MigrateError::RowsRejected { failures, .. }) => failures,
+        _ => Vec::new(),
+    };
+    UpgradeFailure { code, message, failures }
+}

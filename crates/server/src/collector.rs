@@ -1,0 +1,143 @@
+//! Schedules the garbage collection of the node's store and lists its roots. No request waits for it.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_base::ErrorCode;
+use anabranch_store::{ChunkHash, GcOptions, GcReport, StoreError};
+
+use crate::builds::Builds;
+use crate::cluster_handle::{ClusterHandle, RetainedRoots};
+use crate::error::{Result, ServerError};
+use crate::metrics::Metrics;
+use crate::state_store::StateStore;
+use crate::storage::Storage;
+use crate::task::{StopSignal, run_blocking};
+
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
+/// The longest that uploads can postpone a collection.
+const MAX_COLLECTION_DELAY: Duration = Duration::from_secs(3600);
+/// How long requests that read an older state keep the segments that a collection has deleted.
+const SEGMENT_RELEASE_DELAY: Duration = Duration::from_secs(20);
+const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// How long checkpoints and leases keep the trees of a version that the state has released.
+const VERSION_RELEASE_DELAY: Duration = Duration::from_secs(150);
+const COLLECTION_BYTES_PER_SECOND: u64 = 200 << 20;
+
+pub(crate) struct GarbageCollector {
+    pub cluster: Arc<ClusterHandle>,
+    pub storage: Arc<Storage>,
+    pub states: Arc<StateStore>,
+    pub builds: Arc<Builds>,
+    pub metrics: Arc<Metrics>,
+    pub stop_signal: StopSignal,
+}
+
+impl GarbageCollector {
+    /// Collects whenever the store asks for it, until the runtime stops.
+    pub async fn collect_periodically(self: Arc<Self>) {
+        let mut idle_time = Instant::now();
+        loop {
+            tokio::time::sleep(COLLECTION_INTERVAL).await;
+            if !self.storage.leases.has_recent_upload() {
+                idle_time = Instant::now();
+            } else if idle_time.elapsed() < MAX_COLLECTION_DELAY {
+                continue;
+            }
+            let collect = |collector: &Self| {
+                let is_due = collector.cluster.is_serving()
+                    && collector.storage.get_disk().should_collect_garbage()?;
+                is_due.then(|| collector.collect_garbage(false)).transpose()
+            };
+            match run_blocking(&self, collect).await {
+                Ok(None) => {}
+                Ok(Some(_)) => idle_time = Instant::now(),
+                Err(error)
+                    if matches!(
+                        error.get_code(),
+                        ErrorCode::Unavailable | ErrorCode::Cancelled
+                    ) => {}
+                Err(error) => tracing::warn!(%error, "cannot collect garbage"),
+            }
+        }
+    }
+
+    /// Retiring a version or deleting a branch shrinks the live size without growing the store.
+    pub async fn request_collections(self: Arc<Self>) {
+        let mut previous_versions = HashSet::new();
+        loop {
+            let versions: HashSet<_> = self
+                .states
+                .get_applied()
+                .list_logs()
+                .map(|log| (log.id, log.branch.get_oldest_held_version()))
+                .collect();
+            let is_released = !previous_versions.is_subset(&versions);
+            previous_versions = versions;
+            if is_released {
+                tokio::time::sleep(VERSION_RELEASE_DELAY).await;
+                drop(self.storage.get_disk().request_garbage_collection());
+            }
+            tokio::time::sleep(COLLECTION_INTERVAL).await;
+        }
+    }
+
+    /// Deletes the chunks that this node no longer needs. Unless `is_exhaustive`, running requests
+    /// get time to finish before the deleted files are closed.
+    pub fn collect_garbage(&self, is_exhaustive: bool) -> Result<GcReport> {
+        let start_time = Instant::now();
+        let list_roots = || self.list_live_roots().map_err(ServerError::into_store_error);
+        let is_cancelled = || self.stop_signal.is_set();
+        let release_views = || {
+            let deadline = Instant::now() + SEGMENT_RELEASE_DELAY;
+            while !is_exhaustive && !is_cancelled() && Instant::now() < deadline {
+                std::thread::sleep(STOP_CHECK_INTERVAL);
+            }
+            if !is_cancelled() {
+                self.storage.view.release_removed_segments();
+            }
+        };
+        let is_lost = |hash: &ChunkHash| self.storage.repairer.damage.is_lost(hash);
+        let options = GcOptions {
+            is_lost: Some(&is_lost),
+            is_cancelled: Some(&is_cancelled),
+            extra_roots: Some(&list_roots),
+            is_exhaustive,
+            writer_timeout: COLLECTION_INTERVAL,
+            release_views: Some(&release_views),
+            reader_timeout: COLLECTION_INTERVAL,
+            max_bytes_per_second: Some(COLLECTION_BYTES_PER_SECOND),
+            ..GcOptions::default()
+        };
+        let store = self.storage.get_disk().reopen()?;
+        let report = store.collect_garbage(&options).inspect_err(|error| {
+            // Reading the chunk repairs it for the next collection.
+            if let StoreError::Corrupt { hash, .. } = error {
+                drop(self.storage.get_nodes().get_chunk_store().get_chunk(hash));
+            }
+        })?;
+        self.metrics.garbage_collection_duration.record(start_time.elapsed());
+        tracing::info!(report.bytes_before, report.bytes_after, "collected garbage");
+        Ok(report)
+    }
+
+    /// Writes what is in memory, so that the collector can trace it. Trees move from builds and
+    /// leases into states, and are read in that order.
+    fn list_live_roots(&self) -> Result<Vec<ChunkHash>> {
+        let mut runs = self.builds.list_runs();
+        let mut roots = self.storage.leases.list_roots();
+        let (states, staged_runs) = self.states.list_live_states();
+        runs.extend(staged_runs);
+        for state in states {
+            roots.extend(self.storage.persist_state_trees(&state)?);
+        }
+        for run in &runs {
+            roots.extend(self.storage.persist_trees(run)?);
+        }
+        let RetainedRoots { checkpoints, dependencies } = self.cluster.list_retained_roots()?;
+        roots.extend(checkpoints.into_iter().chain(dependencies));
+        roots.extend(*self.storage.checkpoint_root.lock());
+        Ok(roots)
+    }
+}

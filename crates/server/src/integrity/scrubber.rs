@@ -1,0 +1,174 @@
+//! Scrubs a running node's state, at a bounded rate.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_base::ErrorCode;
+use anabranch_history::WriteIndex;
+use anabranch_store::{ChunkHash, ChunkStore, InventoryStatus, StoreError};
+use parking_lot::Mutex;
+
+use crate::cluster_handle::ClusterHandle;
+use crate::error::Result;
+use crate::metrics::Metrics;
+use crate::state_store::StateStore;
+use crate::storage::{LeasePurpose, Storage, scrub_chunks};
+use crate::task::{StopSignal, run_blocking};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The pause between the end of one routine scrub and the start of the next.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+/// How many times faster a scrub reads after a sign of damage.
+const REQUESTED_RATE_FACTOR: u32 = 10;
+
+pub(crate) struct Scrubber {
+    pub cluster: Arc<ClusterHandle>,
+    pub storage: Arc<Storage>,
+    pub states: Arc<StateStore>,
+    pub metrics: Arc<Metrics>,
+    pub stop_signal: StopSignal,
+    pub chunks_per_second: NonZeroU32,
+}
+
+impl Scrubber {
+    /// Runs until the runtime stops.
+    pub async fn scrub_repeatedly(self: Arc<Self>) {
+        let mut due_time = Instant::now();
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let damage = &self.storage.repairer.damage;
+            if damage.is_scrub_requested()
+                || Instant::now() >= due_time && self.cluster.is_serving()
+            {
+                match run_blocking(&self, Self::scrub_store).await {
+                    Ok(()) => due_time = Instant::now() + SCRUB_INTERVAL,
+                    Err(error) if error.get_code() == ErrorCode::Cancelled => {}
+                    Err(error) => tracing::warn!(%error, "cannot scrub the store"),
+                }
+            }
+        }
+    }
+
+    fn scrub_store(&self) -> Result<()> {
+        let (storage, damage) = (&self.storage, &self.storage.repairer.damage);
+        let (request_count, is_requested) =
+            (damage.get_request_count(), damage.is_scrub_requested());
+        // Only a scrub that starts after the loss of a file shows that the loss is repaired.
+        let lacks_inventory = storage.get_disk().check_inventory()? == InventoryStatus::Absent;
+        let initial_state = self.states.get_applied();
+        if initial_state.generation == 0 {
+            // The state is not loaded yet, so its roots are unknown.
+            return Err(StoreError::Cancelled.into());
+        }
+        let list_roots = || {
+            let mut roots = storage.persist_state_trees(&self.states.get_applied())?;
+            // A routine scrub would take a dependency that is still being copied for a lost one.
+            if is_requested {
+                roots.extend(self.cluster.list_retained_roots()?.dependencies);
+            }
+            Ok(roots)
+        };
+        let generation = initial_state.generation;
+        drop(initial_state);
+        let mut lost_chunks = self.run_paced_scrub(is_requested, &list_roots)?;
+        if !lost_chunks.is_empty() && self.rebuild_damaged_indexes()? {
+            lost_chunks = self.run_paced_scrub(true, &list_roots)?;
+        }
+        let (disk, node) = (storage.get_disk(), self.cluster.get_node()?);
+        let (_guard, state) = (disk.begin_write()?, self.states.get_applied());
+        if state.generation != generation {
+            return Err(StoreError::Cancelled.into());
+        }
+        // The last checkpoint may need damaged chunks that the state no longer does. If the state has
+        // not changed since, there is no new one, and this writes the same objects again.
+        let status = node.get_status();
+        if status.applied_index == status.checkpoint_index {
+            drop(state.persist(storage.get_nodes(), &mut Vec::new()));
+            disk.sync()?;
+        } else if is_requested {
+            node.request_checkpoint();
+        }
+        if lacks_inventory && is_requested {
+            disk.create_inventory()?;
+        }
+        if !lost_chunks.is_empty() {
+            let (chunk_count, first) = (lost_chunks.len(), lost_chunks.first());
+            tracing::error!(
+                chunk_count,
+                ?first,
+                "the store is damaged, and no peer has these chunks"
+            );
+        }
+        damage.record_scrub(request_count, lost_chunks);
+        if self.states.get_applied().generation != generation {
+            damage.recheck_lost_chunks();
+        }
+        let chunk_count = self.metrics.scrub_progress.get();
+        tracing::info!(chunk_count, "scrubbed the store");
+        self.metrics.last_scrub_size.set(chunk_count);
+        self.metrics.completed_scrubs.add(1);
+        Ok(())
+    }
+
+    /// Scrubs the result of `list_roots` at the configured rate. A request ends a routine scrub.
+    fn run_paced_scrub(
+        &self,
+        is_requested: bool,
+        list_roots: &dyn Fn() -> Result<Vec<ChunkHash>>,
+    ) -> Result<BTreeSet<ChunkHash>> {
+        let storage = &self.storage;
+        let guard = storage.get_disk().begin_write()?;
+        let roots = list_roots()?;
+        let lease = storage.leases.grant(LeasePurpose::Scrub, roots.clone());
+        drop(guard);
+        let factor = if is_requested { REQUESTED_RATE_FACTOR } else { 1 };
+        let interval = Duration::from_secs(1) / self.chunks_per_second.get() / factor;
+        let due_time = Mutex::new(Instant::now());
+        let pace = |chunk_count| {
+            self.metrics.scrub_progress.set(chunk_count);
+            let (mut due_time, now) = (due_time.lock(), Instant::now());
+            // Time that a slow disk has cost is not made up for by a burst.
+            *due_time = now.max(*due_time + interval);
+            std::thread::sleep(*due_time - now);
+            let is_superseded = !is_requested && storage.repairer.damage.is_scrub_requested();
+            let is_stopping = self.stop_signal.is_set();
+            if is_superseded || is_stopping || !storage.leases.renew(lease) {
+                return Err(StoreError::Cancelled);
+            }
+            Ok(())
+        };
+        let result = scrub_chunks(storage, &roots, 1, &pace);
+        storage.leases.release(lease);
+        result
+    }
+
+    /// Rebuilds each write index that lacks a chunk, and returns whether there was one.
+    fn rebuild_damaged_indexes(&self) -> Result<bool> {
+        let (storage, mut has_rebuilt) = (&self.storage, false);
+        let ids: Vec<_> = self.states.get_applied().list_logs().map(|log| log.id).collect();
+        for id in ids {
+            let find_log =
+                || self.states.get_applied().list_logs().find(|log| log.id == id).cloned();
+            let list_roots = || {
+                find_log()
+                    .map_or(Ok(Vec::new()), |log| storage.persist_trees(log.index.get_stored()))
+            };
+            if self.run_paced_scrub(true, &list_roots)?.is_empty() {
+                continue;
+            }
+            let _guard = storage.get_disk().begin_write()?;
+            let Some(log) = find_log() else { continue };
+            match WriteIndex::rebuild(storage.get_nodes(), &log.branch) {
+                Ok(index) => {
+                    tracing::warn!("rebuilt a damaged write index");
+                    self.states.amend_log(id, &|log| log.index.adopt_flushed(&index));
+                    has_rebuilt = true;
+                }
+                Err(error) => tracing::error!(%error, "cannot rebuild a damaged write index"),
+            }
+        }
+        Ok(has_rebuilt)
+    }
+}

@@ -1,0 +1,131 @@
+//! The record of when each clone was last seen.
+//!
+//! One request is not worth a Raft entry. Each node collects its own in memory, and the leader
+//! gathers and replicates them periodically and before it reports them. A crash can therefore lose
+//! the last few seconds.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_base::ErrorCode;
+use anabranch_protocol::{
+    BranchPath, CloneId, CloneIdentity, CloneRecord, MAX_FORMER_ID_COUNT, PushRefusal,
+};
+use parking_lot::Mutex;
+
+use crate::clock::get_wall_time;
+use crate::cluster_handle::ClusterHandle;
+use crate::error::Result;
+use crate::peer::PeerRequest;
+use crate::pipeline::{Pipeline, Round};
+use crate::state::{Command, LastSeenUpdate, State};
+use crate::state_store::StateStore;
+use crate::storage::Storage;
+use crate::task::run_blocking;
+
+const REPLICATION_INTERVAL: Duration = Duration::from_secs(2);
+/// Further updates are dropped until the leader has taken these.
+const MAX_PENDING_COUNT: usize = 65_536;
+const MAX_NAME_LENGTH: usize = 128;
+const MAX_WORK_VERSION_COUNT: usize = 256;
+
+pub(crate) struct LastSeenTracker {
+    cluster: Arc<ClusterHandle>,
+    storage: Arc<Storage>,
+    states: Arc<StateStore>,
+    pipeline: Arc<Pipeline>,
+    /// By database name and clone ID.
+    pending: Mutex<HashMap<(String, CloneId), LastSeenUpdate>>,
+    /// Held from taking updates until they are applied, so that a report misses none in transit.
+    transfer_lock: tokio::sync::Mutex<()>,
+}
+
+impl LastSeenTracker {
+    pub fn new(
+        cluster: Arc<ClusterHandle>,
+        storage: Arc<Storage>,
+        states: Arc<StateStore>,
+        pipeline: Arc<Pipeline>,
+    ) -> Self {
+        let (pending, transfer_lock) = Default::default();
+        Self { cluster, storage, states, pipeline, pending, transfer_lock }
+    }
+
+    pub fn record_request(
+        &self,
+        path: &BranchPath,
+        clone: &CloneIdentity,
+        refusal: Option<ErrorCode>,
+    ) {
+        let time = get_wall_time().as_secs();
+        let work_versions = clone.work_versions.iter().rev().take(MAX_WORK_VERSION_COUNT);
+        let record = CloneRecord {
+            id: clone.id,
+            name: clone.name.chars().filter(|c| !c.is_control()).take(MAX_NAME_LENGTH).collect(),
+            branch: path.branch.clone(),
+            version: clone.version,
+            contact_time: time,
+            last_refusal: refusal.map(|code| PushRefusal { time, code }),
+            work_versions: Some(work_versions.copied().collect()),
+            generation: clone.ancestry.generation,
+        };
+        let former_ids =
+            clone.ancestry.former_ids.iter().copied().take(MAX_FORMER_ID_COUNT).collect();
+        let key = (path.database.clone(), clone.id);
+        let mut pending = self.pending.lock();
+        let known = pending.remove(&key);
+        if pending.len() < MAX_PENDING_COUNT {
+            pending.insert(key, LastSeenUpdate { record, former_ids }.merge(known));
+        }
+    }
+
+    pub fn take_updates(&self) -> Vec<(String, LastSeenUpdate)> {
+        let pending = std::mem::take(&mut *self.pending.lock());
+        pending.into_iter().map(|((database, _), update)| (database, update)).collect()
+    }
+
+    /// Runs until the runtime stops.
+    pub async fn replicate_periodically(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(REPLICATION_INTERVAL).await;
+            // This fails on every node but the leader, which takes their updates from them.
+            drop(self.replicate_updates().await);
+        }
+    }
+
+    /// Adds the updates of all nodes that answer to the replicated state. Only the leader can.
+    async fn replicate_updates(&self) -> Result<()> {
+        self.cluster.get_leadership()?;
+        let _lock = self.transfer_lock.lock().await;
+        let replies = self.cluster.ask_members::<Vec<_>>(&PeerRequest::TakeLastSeen).await?;
+        let remote_updates = replies.into_iter().filter_map(|(_, reply)| reply).flatten();
+        let mut updates = HashMap::<_, Vec<_>>::new();
+        for (database, update) in remote_updates.chain(self.take_updates()) {
+            updates.entry(database).or_default().push(update);
+        }
+        if updates.is_empty() {
+            return Ok(());
+        }
+        let change = move |round: &mut Round| {
+            updates.retain(|database, _| round.state.databases.contains_key(database));
+            updates.into_iter().try_for_each(|(database, updates)| {
+                round.execute_command(Command::UpdateLastSeen { database, updates })
+            })
+        };
+        self.pipeline.submit_change(change).await
+    }
+
+    pub async fn list_clones(
+        &self,
+        earlier: Arc<State>,
+        database: String,
+    ) -> Result<Vec<CloneRecord>> {
+        self.replicate_updates().await?;
+        let state = self.states.get_successor(&earlier)?;
+        run_blocking(&self.storage, move |storage| {
+            state.get_database(&database)?.clones.list_records(storage.get_nodes())
+        })
+        .await
+    }
+}

@@ -1,0 +1,80 @@
+//! Writes the applied state to the store, and loads it again.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anabranch_base::Record;
+use anabranch_consensus::{ApplicationError, CheckpointWriter};
+use anabranch_protocol::TokenHash;
+use anabranch_store::WriteGuard;
+use bytes::Bytes;
+use rayon::ThreadPool;
+
+use super::startup::repair_lost_files;
+use crate::builds::Builds;
+use crate::cluster_handle::ClusterHandle;
+use crate::error::{Result, ServerError};
+use crate::metrics::Metrics;
+use crate::state::{Manifest, State};
+use crate::state_store::StateStore;
+use crate::storage::Storage;
+use crate::task::StopSignal;
+
+pub(crate) struct Checkpointer {
+    pub cluster: Arc<ClusterHandle>,
+    pub storage: Arc<Storage>,
+    pub states: Arc<StateStore>,
+    pub builds: Arc<Builds>,
+    pub metrics: Arc<Metrics>,
+    pub threads: ThreadPool,
+    pub initial_token_hash: TokenHash,
+    pub stop_signal: StopSignal,
+}
+
+impl Checkpointer {
+    pub(super) fn capture_checkpoint(self: Arc<Self>) -> CheckpointWriter {
+        let guard = self.storage.get_disk().begin_write().map_err(ServerError::from);
+        let state = self.states.get_applied();
+        // Only a write index is read, and a damaged one is rebuilt.
+        let convert = |error: ServerError| ApplicationError::Transient(error.to_string());
+        Box::new(move || self.write_checkpoint(&state, guard?).map_err(convert))
+    }
+
+    fn write_checkpoint(&self, state: &State, _guard: WriteGuard) -> Result<Bytes> {
+        let start_time = Instant::now();
+        let mut flushed = Vec::new();
+        let persist = || state.persist(self.storage.get_nodes(), &mut flushed);
+        let manifest = self.threads.install(persist)?;
+        self.storage.sync_chunks()?;
+        for (id, index) in &flushed {
+            self.states.amend_log(*id, &|log| log.index.adopt_flushed(index));
+        }
+        if self.states.get_successor(state).is_ok() {
+            *self.storage.checkpoint_root.lock() = Some(manifest.root);
+        }
+        if self.cluster.is_serving() {
+            self.builds.remove_finished_files(state);
+        }
+        self.metrics.checkpoint_duration.record(start_time.elapsed());
+        tracing::debug!(duration = ?start_time.elapsed(), "wrote a checkpoint");
+        Ok(manifest.to_record().into())
+    }
+
+    /// Returns the state of `manifest`, or the initial state. The caller holds a write guard.
+    pub(super) fn load_checkpoint(&self, manifest: Option<&Bytes>) -> Result<State> {
+        let manifest = manifest.map(|manifest| Manifest::from_record(manifest)).transpose()?;
+        let root = manifest.as_ref().map(|manifest| manifest.root);
+        let mut roots = self.cluster.list_retained_roots()?.dependencies;
+        roots.extend(root);
+        repair_lost_files(&self.storage, &self.builds, &self.metrics, &self.stop_signal, &roots)?;
+        let state = match &manifest {
+            Some(manifest) => State::load(self.storage.get_nodes(), manifest)?,
+            None => {
+                self.storage.leases.clear();
+                State::new(self.initial_token_hash)
+            }
+        };
+        *self.storage.checkpoint_root.lock() = root;
+        Ok(state)
+    }
+}

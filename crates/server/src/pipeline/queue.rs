@@ -1,0 +1,177 @@
+//! The queue of jobs, from the tasks that serve requests to the thread that runs rounds.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anabranch_consensus::BusyPoller;
+use anabranch_protocol::{Failure, PushStatus};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use super::push::{PreparationBasis, PushJob, PushRequest};
+use super::round::{Round, catch_panic};
+use crate::cluster_handle::ClusterHandle;
+use crate::error::{Result, ServerError};
+
+const MAX_ROUND_JOB_COUNT: usize = 512;
+/// The decoded size of the pushes at which a round is full.
+const MAX_ROUND_BYTES: usize = 16 << 20;
+/// How long a caller waits for its round. The job may still take effect afterwards.
+const RESULT_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The sending end of the queue.
+pub(crate) struct Pipeline {
+    /// `None` ends the queue.
+    jobs: mpsc::Sender<Option<Job>>,
+    job_permits: Arc<Semaphore>,
+    max_pending_count: usize,
+    cluster: Arc<ClusterHandle>,
+    /// Polls the runtime that serves clients.
+    poller: BusyPoller,
+}
+
+/// The receiving end of a [`Pipeline`].
+pub(crate) struct JobQueue {
+    jobs: mpsc::Receiver<Option<Job>>,
+    is_stopped: bool,
+}
+
+pub(super) enum Job {
+    Push(Box<PushJob>),
+    Change(Change),
+}
+
+/// Runs with the round, or with the reason why there is none.
+type Change = Box<dyn FnOnce(Result<&mut Round, &Failure>) + Send>;
+
+impl Pipeline {
+    pub fn new(cluster: Arc<ClusterHandle>, max_pending_count: usize) -> (Self, JobQueue) {
+        let (sender, receiver) = mpsc::channel();
+        let pipeline = Self {
+            jobs: sender,
+            job_permits: Arc::new(Semaphore::new(max_pending_count)),
+            max_pending_count,
+            cluster,
+            poller: BusyPoller::new(Handle::current()),
+        };
+        (pipeline, JobQueue { jobs: receiver, is_stopped: false })
+    }
+
+    /// Runs `change` on the speculative head, and returns its result once that is committed.
+    ///
+    /// Every push waits for `change`, so it must be short. If it fails, it must not have edited
+    /// the round.
+    pub async fn submit_change<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Round) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit = self.admit_job()?;
+        let (reply, result) = oneshot::channel();
+        let job = Job::Change(Box::new(move |round| match round {
+            Ok(round) => {
+                let result = catch_panic(|| change(round)).map_err(Failure::from);
+                round.add_result(reply, result);
+                drop(permit);
+            }
+            Err(failure) => drop(reply.send(Err(failure.clone()))),
+        }));
+        self.queue_job(job)?;
+        wait_for_result(result).await
+    }
+
+    /// Merges `request` into the speculative head, and returns its status once that is committed.
+    /// `permit` is a result of [`Self::admit_job`].
+    pub async fn submit_push(
+        &self,
+        request: PushRequest,
+        basis: Option<PreparationBasis>,
+        permit: OwnedSemaphorePermit,
+    ) -> Result<PushStatus> {
+        let (reply, result) = oneshot::channel();
+        let job = Job::Push(Box::new(PushJob { request, basis, reply, _permit: permit }));
+        self.queue_job(job)?;
+        let _raft_polling = self.cluster.get_node().ok().and_then(|node| node.start_polling());
+        let _service_polling = self.poller.start_polling();
+        wait_for_result(result).await
+    }
+
+    /// Reserves a slot of the queue, or fails with `overloaded`.
+    pub fn admit_job(&self) -> Result<OwnedSemaphorePermit> {
+        Arc::clone(&self.job_permits).try_acquire_owned().map_err(|_| {
+            Failure::Overloaded(format!("{} pushes are pending", self.max_pending_count)).into()
+        })
+    }
+
+    fn queue_job(&self, job: Job) -> Result<()> {
+        let result = self.jobs.send(Some(job));
+        result.map_err(|_| ServerError::create_unavailable("the node is stopping"))
+    }
+
+    pub fn get_pending_count(&self) -> u64 {
+        (self.max_pending_count - self.job_permits.available_permits()) as u64
+    }
+
+    /// Ends the queue after the jobs that are already in it.
+    pub fn stop(&self) {
+        drop(self.jobs.send(None));
+    }
+}
+
+impl JobQueue {
+    /// Waits for one job and returns it with those behind it, or `None` at the end of the queue.
+    pub(super) fn take_jobs(&mut self) -> Option<Vec<Job>> {
+        if self.is_stopped {
+            return None;
+        }
+        let (mut jobs, mut byte_count) = (Vec::new(), 0);
+        for job in self.jobs.recv().into_iter().chain(self.jobs.try_iter()) {
+            let Some(job) = job else {
+                self.is_stopped = true;
+                break;
+            };
+            if let Job::Push(push) = &job {
+                byte_count += push.request.reservation.decoded_size;
+            }
+            jobs.push(job);
+            if jobs.len() == MAX_ROUND_JOB_COUNT || byte_count >= MAX_ROUND_BYTES {
+                break;
+            }
+        }
+        Some(jobs).filter(|jobs| !jobs.is_empty())
+    }
+}
+
+impl Job {
+    pub fn send_failure(self, failure: &Failure) {
+        match self {
+            Self::Push(push) => drop(push.reply.send(Err(failure.clone()))),
+            Self::Change(change) => change(Err(failure)),
+        }
+    }
+}
+
+async fn wait_for_result<T>(result: oneshot::Receiver<Result<T, Failure>>) -> Result<T> {
+    let message = match tokio::time::timeout(RESULT_TIMEOUT, result).await {
+        Ok(Ok(result)) => return Ok(result?),
+        Ok(Err(_)) => "the leader stopped before it committed the request".to_owned(),
+        Err(_) => format!("the leader did not commit the request in {RESULT_TIMEOUT:?}"),
+    };
+    Err(Failure::OutcomeUnknown(message).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn queue_ends_after_the_jobs_that_precede_the_stop() {
+        let (pipeline, mut queue) = Pipeline::new(Arc::new(ClusterHandle::new(String::new())), 8);
+        let queue_job = || pipeline.queue_job(Job::Change(Box::new(|_| ()))).unwrap();
+        queue_job();
+        queue_job();
+        pipeline.stop();
+        queue_job();
+        assert_eq!(queue.take_jobs().map(|jobs| jobs.len()), Some(2));
+        assert!(queue.take_jobs().is_none());
+    }
+}

@@ -1,0 +1,107 @@
+//! The thread that runs rounds and proposes them.
+
+use std::sync::Arc;
+
+use anabranch_base::Record;
+use anabranch_consensus::Leadership;
+use anabranch_protocol::Failure;
+use rayon::ThreadPool;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::merge::PushMerger;
+use super::queue::{Job, JobQueue};
+use super::round::{Completion, Round};
+use crate::cluster_handle::{ClusterHandle, Node};
+use crate::state::Proposal;
+use crate::state_store::{HeadGuard, StateStore};
+use crate::storage::Storage;
+
+/// The most uncommitted rounds. Jobs that arrive beyond it join the next round, which makes fewer
+/// and larger entries under load.
+const MAX_PENDING_ROUND_COUNT: usize = 3;
+/// The commits of a longer proposal are freed on another thread.
+const LARGE_PROPOSAL_LENGTH: usize = 32 << 10;
+
+pub(crate) struct RoundRunner {
+    pub queue: JobQueue,
+    pub merger: PushMerger,
+    pub cluster: Arc<ClusterHandle>,
+    pub storage: Arc<Storage>,
+    pub states: Arc<StateStore>,
+    pub merge_threads: Arc<ThreadPool>,
+    pub runtime: Handle,
+}
+
+impl RoundRunner {
+    /// Runs rounds on the calling thread until the queue ends.
+    pub fn run_rounds(mut self) {
+        let round_permits = Arc::new(Semaphore::new(MAX_PENDING_ROUND_COUNT));
+        while let Ok(permit) = self.runtime.block_on(Arc::clone(&round_permits).acquire_owned())
+            && let Some(jobs) = self.queue.take_jobs()
+        {
+            match (self.cluster.get_node(), self.cluster.get_leadership()) {
+                (Ok(node), Ok(leadership)) => self.run_round(&node, leadership, jobs, permit),
+                (Err(error), _) | (_, Err(error)) => {
+                    let failure = Failure::from(error);
+                    jobs.into_iter().for_each(|job| job.send_failure(&failure));
+                }
+            }
+        }
+    }
+
+    fn run_round(
+        &self,
+        node: &Node,
+        leadership: Leadership,
+        jobs: Vec<Job>,
+        permit: OwnedSemaphorePermit,
+    ) {
+        let head = self.states.lock_head(leadership);
+        let (history, (state, staged)) = (&self.storage.history, head.copy_head());
+        let completions: Vec<Completion> = vec![Box::new(|_| drop(permit))];
+        let mut round = Round { history, state, staged, commands: Vec::new(), completions };
+        let mut pushes = Vec::new();
+        for job in jobs {
+            match job {
+                Job::Push(push) => pushes.push(*push),
+                Job::Change(change) => change(Ok(&mut round)),
+            }
+        }
+        self.merger.merge_pushes(&mut round, pushes);
+        self.propose_round(node, leadership, head, round);
+    }
+
+    fn propose_round(
+        &self,
+        node: &Node,
+        leadership: Leadership,
+        mut head: HeadGuard,
+        round: Round,
+    ) {
+        let Round { state, mut staged, commands, completions, .. } = round;
+        let complete_jobs =
+            |outcome| completions.into_iter().for_each(|complete| complete(&outcome));
+        let proposal = Proposal { id: rand::random(), commands };
+        let has_dependencies = !proposal.list_dependencies().is_empty();
+        if has_dependencies && let Err(error) = self.storage.sync_chunks() {
+            return complete_jobs(Err(error.into()));
+        }
+        staged.retain(|id, _| state.list_active_upgrades().any(|(_, upgrade)| upgrade.id == *id));
+        head.add_proposal(proposal.id, state, staged);
+        let payload = proposal.to_record();
+        let is_large = payload.len() >= LARGE_PROPOSAL_LENGTH;
+        let commit = node.propose(leadership, payload.into(), has_dependencies);
+        let states = Arc::clone(&self.states);
+        self.runtime.spawn(async move {
+            let result = commit.await;
+            complete_jobs(
+                result.map(drop).map_err(|error| Failure::OutcomeUnknown(error.to_string())),
+            );
+            states.notify_watchers();
+        });
+        if is_large {
+            self.merge_threads.spawn(|| drop(proposal));
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The one owner of a node's versions of the replicated state.
+//!
+//! On the leader a version is first the speculative *head*, then *proposed*, and *applied* once it
+//! is committed. Other nodes have only the applied state. Invariants:
+//!
+//! - The applied state holds only committed commands.
+//! - The head is the applied state at the start of a leadership plus that leadership's proposals,
+//!   of which the consensus module applies a gapless prefix.
+//! - The lock order is `head`, then `proposed`. `applied` is replaced only under the latter.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_consensus::Leadership;
+use anabranch_history::Upgrade;
+use anabranch_migrate::MigrationRun;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::sync::watch;
+
+use crate::cluster_handle::ClusterHandle;
+use crate::error::{Result, ServerError};
+use crate::state::{BranchLog, BranchLogId, State, Tokens, UpgradeId, Upgrades};
+
+/// A node that lags or is cut off gives up after this long, and its client tries another.
+const READ_BARRIER_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The built upgrades, propagated to the head. A push must not make one of them fail.
+pub(crate) type StagedUpgrades = HashMap<UpgradeId, Upgrade>;
+/// The ID and the result of each proposal of this node that is not applied yet, oldest first.
+type ProposedStates = VecDeque<(u128, Arc<State>)>;
+
+pub(crate) struct StateStore {
+    cluster: Arc<ClusterHandle>,
+    head: Mutex<Option<Head>>,
+    proposed: Mutex<ProposedStates>,
+    applied: watch::Sender<Arc<State>>,
+    /// Parts of `applied` whose watchers must not wake for every push.
+    tokens: watch::Sender<Arc<Tokens>>,
+    upgrades: watch::Sender<Arc<Upgrades>>,
+}
+
+struct Head {
+    leadership: Leadership,
+    state: Arc<State>,
+    staged: StagedUpgrades,
+}
+
+/// The right to advance the speculative head.
+pub(crate) struct HeadGuard<'a> {
+    store: &'a StateStore,
+    head: MappedMutexGuard<'a, Head>,
+}
+
+/// The right to advance the applied state.
+pub(crate) struct ApplyGuard<'a> {
+    store: &'a StateStore,
+    proposed: MutexGuard<'a, ProposedStates>,
+    /// Dropped last, so that the replaced tree nodes are freed after the lock is released.
+    _replaced: Arc<State>,
+}
+
+impl StateStore {
+    pub fn new(cluster: Arc<ClusterHandle>, state: State) -> Self {
+        Self {
+            cluster,
+            head: Mutex::default(),
+            proposed: Mutex::default(),
+            tokens: watch::Sender::new(Arc::clone(&state.tokens)),
+            upgrades: watch::Sender::new(Arc::clone(&state.upgrades)),
+            applied: watch::Sender::new(Arc::new(state)),
+        }
+    }
+
+    /// Returns the applied state, which may lack commands that other nodes have applied.
+    pub fn get_applied(&self) -> Arc<State> {
+        Arc::clone(&self.applied.borrow())
+    }
+
+    /// Returns the applied state, which includes every command of the applied state `earlier` and
+    /// all that were applied since.
+    pub fn get_successor(&self, earlier: &State) -> Result<Arc<State>> {
+        let state = Some(self.get_applied()).filter(|state| state.generation == earlier.generation);
+        state.ok_or_else(|| ServerError::create_unavailable("the node has loaded a checkpoint"))
+    }
+
+    /// Returns a state that includes every command that was committed before this call.
+    pub async fn read_current(&self) -> Result<Arc<State>> {
+        let node = self.cluster.get_node()?;
+        let earlier = self.get_applied();
+        node.wait_for_read_barrier(READ_BARRIER_TIMEOUT).await?;
+        self.get_successor(&earlier)
+    }
+
+    /// Returns an applied state and the result of `check` on it. A refusal may only mean that this node
+    /// lags, so it is returned only after `check` has also failed on a current state.
+    pub async fn check_state<T>(
+        &self,
+        check: impl Fn(&State) -> Result<T>,
+    ) -> Result<(Arc<State>, T)> {
+        let state = self.get_applied();
+        if let Ok(value) = check(&state) {
+            return Ok((state, value));
+        }
+        let state = self.read_current().await?;
+        check(&state).map(|value| (state, value))
+    }
+
+    pub fn watch_applied(&self) -> watch::Receiver<Arc<State>> {
+        self.applied.subscribe()
+    }
+
+    /// Wakes the receivers of [`Self::watch_applied`]. For its own proposals the leader calls this
+    /// after it has released their results, so that no push queues behind the waiting pulls.
+    pub fn notify_watchers(&self) {
+        self.applied.send_modify(|_| ());
+    }
+
+    pub fn watch_tokens(&self) -> watch::Receiver<Arc<Tokens>> {
+        self.tokens.subscribe()
+    }
+
+    pub fn watch_upgrades(&self) -> watch::Receiver<Arc<Upgrades>> {
+        self.upgrades.subscribe()
+    }
+
+    /// Locks the head of `leadership`. The first call discards what an earlier leadership left.
+    pub fn lock_head(&self, leadership: Leadership) -> HeadGuard<'_> {
+        let create_head = || {
+            let mut proposed = self.proposed.lock();
+            proposed.clear();
+            Head { leadership, state: self.get_applied(), staged: HashMap::new() }
+        };
+        let head = MutexGuard::map(self.head.lock(), |head| {
+            head.take_if(|head| head.leadership != leadership);
+            head.get_or_insert_with(create_head)
+        });
+        HeadGuard { store: self, head }
+    }
+
+    pub fn lock_applied(&self) -> ApplyGuard<'_> {
+        ApplyGuard { store: self, proposed: self.proposed.lock(), _replaced: self.get_applied() }
+    }
+
+    /// Returns the run that pushes are checked against for the upgrade with `id`.
+    pub fn find_staged(&self, id: UpgradeId) -> Option<Upgrade> {
+        self.head.lock().as_ref()?.staged.get(&id).cloned()
+    }
+
+    /// Frees the head of a leadership that has ended, unless it is locked.
+    pub fn release_stale_head(&self) {
+        if let Some(mut head) = self.head.try_lock() {
+            head.take_if(|head| self.cluster.get_leadership().ok() != Some(head.leadership));
+        }
+    }
+
+    /// Returns the applied state and all that can become it without being computed again, and the
+    /// runs of the staged upgrades.
+    pub fn list_live_states(&self) -> (Vec<Arc<State>>, Vec<MigrationRun>) {
+        let (head, proposed) = (self.head.lock(), self.proposed.lock());
+        let speculative = head.iter().map(|head| &head.state);
+        let states = speculative.chain(proposed.iter().map(|(_, state)| state)).cloned();
+        let staged = head.iter().flat_map(|head| head.staged.values());
+        let runs = staged.map(|upgrade| upgrade.run.clone()).collect();
+        (states.chain([self.get_applied()]).collect(), runs)
+    }
+
+    /// Changes how the applied state and the head represent the log `id`, not what it holds.
+    pub fn amend_log(&self, id: BranchLogId, amend: &dyn Fn(&mut BranchLog)) {
+        self.amend_states(&|state| state.amend_log(id, amend));
+    }
+
+    /// Like [`Self::amend_log`] for whole states. Pending proposals keep the old form.
+    pub fn amend_states(&self, amend: &dyn Fn(&mut State)) {
+        if let Some(head) = &mut *self.head.lock() {
+            amend(Arc::make_mut(&mut head.state));
+        }
+        let mut guard = self.lock_applied();
+        let mut state = self.get_applied();
+        amend(Arc::make_mut(&mut state));
+        guard.publish_state(state);
+    }
+}
+
+impl HeadGuard<'_> {
+    /// Returns a copy of the head for the next proposal to edit.
+    pub fn copy_head(&self) -> (State, StagedUpgrades) {
+        (State::clone(&self.head.state), self.head.staged.clone())
+    }
+
+    /// Records that applying the proposal with `id` to the head gives `state`, the new head.
+    pub fn add_proposal(&mut self, id: u128, state: State, staged: StagedUpgrades) {
+        let state = Arc::new(state);
+        self.store.proposed.lock().push_back((id, Arc::clone(&state)));
+        (self.head.state, self.head.staged) = (state, staged);
+    }
+}
+
+impl ApplyGuard<'_> {
+    /// Returns the result of the proposal with `id`, if that is this node's oldest one.
+    pub fn take_proposed(&mut self, id: u128) -> Option<Arc<State>> {
+        self.proposed.pop_front_if(|(proposed_id, _)| *proposed_id == id).map(|(_, state)| state)
+    }
+
+    /// Discards the results of all proposals, because another state will precede them.
+    pub fn discard_proposed(&mut self) {
+        self.proposed.clear();
+    }
+
+    /// Replaces the applied state, and returns whether its upgrades have changed. The caller must
+    /// have [`StateStore::notify_watchers`] called if the state has new entries.
+    pub fn publish_state(&mut self, state: Arc<State>) -> bool {
+        let mut previous = Arc::clone(&state);
+        self.store.applied.send_if_modified(|applied| {
+            std::mem::swap(applied, &mut previous);
+            false
+        });
+        if !Arc::ptr_eq(&previous.tokens, &state.tokens) {
+            self.store.tokens.send_replace(Arc::clone(&state.tokens));
+        }
+        let has_new_upgrades = !Arc::ptr_eq(&previous.upgrades, &state.upgrades);
+        if has_new_upgrades {
+            self.store.upgrades.send_replace(Arc::clone(&state.upgrades));
+        }
+        has_new_upgrades
+    }
+}

@@ -1,0 +1,179 @@
+//! Opens the store, writes trees to it, and copies chunks into it.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anabranch_history::History;
+use anabranch_protocol::{Failure, MAX_HASH_COUNT};
+use anabranch_store::{
+    Chunk, ChunkFetcher, ChunkHash, ChunkStore, CopyOptions, DiskStore, FileSystem, IoResultExt,
+    OsFileSystem, PackedChunks, StoreError, copy_missing_chunks,
+};
+use anabranch_tree::{BulkContext, NodeStore, Tree, VisitTrees, persist_trees};
+use parking_lot::Mutex;
+
+use super::leases::{LeasePurpose, Leases};
+use super::repair::{Repairer, RepairingStore};
+use super::view::SharedView;
+use crate::config::Config;
+use crate::error::{Result, ServerError};
+use crate::peer::CopyScope;
+use crate::state::{DatabaseReference, State};
+
+/// One merge may hold this fraction of `request_memory_mib` in rows. Five merges can run at once, and
+/// each also has its rows encoded in tree nodes.
+const MERGE_MEMORY_DIVISOR: usize = 4;
+
+pub(crate) struct Storage {
+    pub view: SharedView,
+    /// Reads and writes trees through a store that repairs damaged chunks.
+    pub history: History,
+    pub repairer: Arc<Repairer>,
+    pub leases: Leases,
+    /// The root of the newest checkpoint.
+    pub checkpoint_root: Mutex<Option<ChunkHash>>,
+}
+
+impl Storage {
+    pub fn open(config: &Config, repairer: Repairer) -> Result<Self> {
+        let view = SharedView::new(open_store(&config.data_directory.join("store"))?);
+        let scratch_directory = config.data_directory.join("scratch");
+        let file_system = Arc::new(OsFileSystem);
+        let removal = file_system.remove_directory_all(&scratch_directory);
+        removal.with_path("remove", &scratch_directory)?;
+
+        let repairer = Arc::new(repairer);
+        let chunks = RepairingStore::new(Arc::new(view.clone()), Arc::clone(&repairer));
+        let nodes = NodeStore::with_cache_size(Arc::new(chunks), config.limits.cache_mib << 20);
+        let bulk = BulkContext::new(&nodes)
+            .with_scratch_directory(file_system, scratch_directory)
+            .with_memory_limit(config.limits.upgrade_memory_mib << 20);
+        let default_thread_count = bulk.get_thread_count().div_ceil(2);
+        let bulk = bulk
+            .with_thread_count(config.limits.upgrade_thread_count.unwrap_or(default_thread_count));
+        let (leases, checkpoint_root) = Default::default();
+        Ok(Self {
+            view,
+            history: History::new(bulk)
+                .with_max_merge_size(config.limits.get_request_memory() / MERGE_MEMORY_DIVISOR),
+            repairer,
+            leases,
+            checkpoint_root,
+        })
+    }
+
+    /// Returns the store itself, whose reads are never repaired. Untrusted hashes are looked up here.
+    pub fn get_disk(&self) -> DiskStore {
+        self.view.get_store()
+    }
+
+    pub fn get_nodes(&self) -> &NodeStore {
+        self.history.get_nodes()
+    }
+
+    /// Reads a non-empty prefix of `hashes`. `repair` stores the chunk that its argument names.
+    pub fn read_chunks_with_repair(
+        &self,
+        hashes: &[ChunkHash],
+        repair: impl Fn(StoreError) -> Result<Chunk>,
+    ) -> Result<PackedChunks> {
+        let disk = self.get_disk();
+        loop {
+            match disk.fetch_chunks(hashes) {
+                Ok(chunks) => return Ok(PackedChunks::pack(&chunks)),
+                // Reading it back ends the loop if the repair had no effect.
+                Err(error) => drop(disk.get_chunk(&repair(error)?.hash())?),
+            }
+        }
+    }
+
+    /// Writes the trees of `value` without a sync, and returns their roots.
+    pub fn persist_trees(&self, value: &impl VisitTrees) -> Result<Vec<ChunkHash>> {
+        let mut trees = Vec::new();
+        value.visit_trees(&mut |tree| trees.push(tree.clone()));
+        persist_trees(self.get_nodes(), &trees)?;
+        Ok(trees.iter().filter_map(Tree::root_hash).collect())
+    }
+
+    /// Like [`Storage::persist_trees`], and also returns the roots of the suspended databases.
+    pub fn persist_state_trees(&self, state: &State) -> Result<Vec<ChunkHash>> {
+        let mut roots = self.persist_trees(state)?;
+        roots.extend(state.suspended.values().map(DatabaseReference::get_root));
+        Ok(roots)
+    }
+
+    /// Writes the data that `state` holds only in memory, without a sync, so that it can be freed.
+    /// A failure is transient, because this reads only write indexes, which are rebuilt if damaged.
+    pub fn spill_state(&self, state: &mut State) -> Result<()> {
+        let mut flushed = Vec::new();
+        let result = state.persist(self.get_nodes(), &mut flushed);
+        result.map_err(|error| ServerError::create_unavailable(error.to_string()))?;
+        for (id, index) in &flushed {
+            state.amend_log(*id, &|log| log.index.adopt_flushed(index));
+        }
+        Ok(())
+    }
+
+    /// Makes the written chunks durable and lists their files, before the Raft log refers to them.
+    pub fn sync_chunks(&self) -> Result<()> {
+        let disk = self.get_disk();
+        disk.sync()?;
+        disk.update_inventory().map_err(|error| match error {
+            // The scrubber finds the same loss and repairs it.
+            StoreError::CorruptFile { .. } => ServerError::create_unavailable(error.to_string()),
+            error => error.into(),
+        })
+    }
+
+    /// Makes the chunks under `roots` present and durable, and keeps them for the time of a lease.
+    /// A chunk that `source` reports as missing is lost on every node, and is left out.
+    pub fn copy_chunks(
+        &self,
+        source: &dyn ChunkFetcher,
+        roots: Vec<ChunkHash>,
+        scope: CopyScope,
+    ) -> Result<()> {
+        let _guard = self.get_disk().begin_write()?;
+        let mut complete_roots = self.leases.list_copied_roots();
+        complete_roots.extend(*self.checkpoint_root.lock());
+        let skip_missing = |hash| self.repairer.damage.add_lost_chunk(hash);
+        let options = CopyOptions {
+            complete_roots: if scope == CopyScope::NewChunks { &complete_roots } else { &[] },
+            skip_missing: Some(&skip_missing),
+            ..CopyOptions::default()
+        };
+        copy_missing_chunks(source, &self.view, &roots, &options)?;
+        self.sync_chunks()?;
+        self.leases.grant(LeasePurpose::Copy, roots);
+        Ok(())
+    }
+
+    /// Like [`Storage::copy_chunks`] for chunks that a client has uploaded. Fails with the hashes
+    /// of some absent chunks if the upload is incomplete.
+    pub fn adopt_upload(&self, roots: Vec<ChunkHash>, scope: CopyScope) -> Result<()> {
+        let fetcher = MissingChunkRecorder::default();
+        let result = self.copy_chunks(&fetcher, roots, scope);
+        let mut missing = fetcher.0.into_inner();
+        missing.sort();
+        missing.truncate(MAX_HASH_COUNT);
+        if missing.is_empty() { result } else { Err(Failure::MissingChunks(missing).into()) }
+    }
+}
+
+/// Opens or creates the store, and replaces whatever it has lost other than chunks.
+fn open_store(directory: &Path) -> Result<DiskStore> {
+    // Opening writes nothing, so a node also starts on a full disk.
+    let open = |error| DiskStore::open(Arc::new(OsFileSystem), directory).or(Err(error));
+    Ok(DiskStore::open_for_repair(Arc::new(OsFileSystem), directory).or_else(open)?)
+}
+
+/// A source that has no chunk and records which ones it was asked for.
+#[derive(Default)]
+struct MissingChunkRecorder(Mutex<Vec<ChunkHash>>);
+
+impl ChunkFetcher for MissingChunkRecorder {
+    fn fetch_chunks(&self, hashes: &[ChunkHash]) -> Result<Vec<Chunk>, StoreError> {
+        self.0.lock().extend(hashes);
+        Ok(Vec::new())
+    }
+}

@@ -138,9 +138,14 @@ insert at a newer version therefore added its counter to that of the moved row.
   A write to the new key of a moved row also kept the row under its old key, which is now refused.
 - *Every later write to a cell builds on an update of it.* A reinsert does not. It conflicted with a revert of that update,
   and `theirs` then retracted the whole new row.
+- *A write that the losing side made and retracted has nothing to undo.* A third clone's increment was retracted with the
+  move of its row. Restoring the move restored the increment only if the winner had pulled it. Dependence is now derived
+  from ancestry: the update descends from the restored write, and each of its retractions saw that write retracted. It is
+  restored in the same round as its cause, since a round in between would retract it again.
 
 ## Open
 
+- Restoring a row does not restore the children that other commits inserted and that were retracted with it.
 - `ours` on a late edit that moves a rekeyed parent stops if the other side added a child. Nothing repoints the child.
 - A migration reports at most 1,000 failing rows, so resolving more takes one merge for each thousand.
 - Each written row costs one more lookup, for its amendments. That cost was not measured.

@@ -527,6 +527,61 @@ fn equal_resolutions_on_two_branches_count_once_and_opposite_ones_conflict() {
 }
 
 #[test]
+fn restoring_a_move_restores_the_writes_that_were_retracted_with_it() {
+    for [first_pull, second_pull] in [["c pull"; 2], ["b pull", "c pull"], ["b pull"; 2]] {
+        let script = format!(
+            "c commit UPDATE issues SET title = 'moved'
+             a publish ALTER TABLE issues REKEY id FROM (title)
+             a branch topic
+             c migrate
+             c sync
+             b migrate
+             b sync
+             c push UPDATE issues SET total = total + 10
+             {first_pull}
+             c push UPDATE issues SET total = total + 100
+             {second_pull}
+             b commit UPDATE issues SET priority = 9
+             a switch topic
+             a commit UPDATE issues SET body = 'topic'
+             a switch main
+             a sync
+             a merge topic theirs
+             a sync
+             remote SELECT title, body, total FROM issues => old|topic|1
+             b choose ours
+             remote SELECT title, body, priority, total FROM issues => moved|text|9|111"
+        );
+        run_scenario(ISSUES, ISSUE, &script);
+        for line in ["a switch topic", "c push UPDATE issues SET total = total + 100"] {
+            run_scenario(ISSUES, ISSUE, &script.replace(line, &format!("all migrate\n{line}")));
+        }
+    }
+}
+
+#[test]
+fn restoring_an_insert_restores_a_dependent_write_unless_its_author_retracted_it() {
+    for (retraction, expected_total) in [
+        ("c sync\na revert HEAD\na choose ours", 11),
+        ("c sync\nb pull\na revert HEAD\na choose ours", 11),
+        ("a revert HEAD\na sync\nc choose theirs", 1),
+        ("c revert HEAD\nc sync\na revert HEAD\na sync", 1),
+    ] {
+        let script = format!(
+            "a push INSERT INTO issues (id, total) VALUES ('2', 1)
+             b sync
+             c sync
+             c commit UPDATE issues SET total = total + 10 WHERE id = '2'
+             {retraction}
+             b commit UPDATE issues SET priority = 9 WHERE id = '2'
+             b choose ours
+             remote SELECT priority, total FROM issues WHERE id = '2' => 9|{expected_total}"
+        );
+        run_scenario(ISSUES, ISSUE, &script);
+    }
+}
+
+#[test]
 fn concurrent_resolutions_with_theirs_do_not_conflict_with_each_other() {
     let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, owner INTEGER, n INTEGER)";
     let remote = Remote::start(&[schema], "INSERT INTO t VALUES (1, NULL, 0)");

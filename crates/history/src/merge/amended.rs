@@ -69,6 +69,12 @@ impl AmendedWrite {
         self.is_stale_in_view(|stamp| write.stamp.includes(stamp))
     }
 
+    /// Returns this write with only the amendments that `has_seen` accepts.
+    pub fn select_amendments(&self, has_seen: impl Fn(&Stamp) -> bool) -> Self {
+        let amendments = self.amendments.iter().filter(|it| has_seen(&it.0)).cloned().collect();
+        Self { target: self.target.clone(), amendments, ..*self }
+    }
+
     pub fn remove_amendments_after(&mut self, position: u64) {
         self.amendments.retain(|(stamp, _)| stamp.position <= position);
     }

@@ -12,6 +12,7 @@ use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
 
 use super::cascades::list_cascaded_cells;
 use super::causes::CauseSearch;
+use super::dependents::DependencyIndex;
 use super::permanent_moves::PermanentMoves;
 use super::sides::{Cells, SideWrite, Sides};
 use super::{ConflictedMerge, Resolution, Side};
@@ -19,7 +20,9 @@ use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{index_commits, visit_entries};
 use crate::record::BULK_BYTE_COUNT;
-use crate::{AmendmentKind, CommitKind, Conflict, ConflictKind, Result, RowDelta, WriteKind};
+use crate::{
+    AmendmentKind, CommitKind, Conflict, ConflictKind, Entry, Result, RowDelta, WriteKind,
+};
 
 /// Adds to `resolution` what makes `winner` win `conflicts`, as far as that is possible.
 pub(super) fn choose_side(
@@ -34,6 +37,7 @@ pub(super) fn choose_side(
     let mut commits = entry.commits.iter().map(|accepted| &accepted.commit);
     let choice = Choice {
         merge,
+        incoming: &entry,
         sides: Sides::new(merge, &reader, &entry),
         merged_rows: merge.history.get_head_at(merge.merged, version)?,
         version,
@@ -46,6 +50,7 @@ pub(super) fn choose_side(
 
 struct Choice<'a> {
     merge: &'a ConflictedMerge<'a>,
+    incoming: &'a Entry,
     sides: Sides<'a>,
     /// The version of the conflicts.
     version: SchemaVersion,
@@ -131,6 +136,7 @@ impl Choice<'_> {
                 false => it.kind == WriteKind::Provisional,
             }));
         }
+        undone.extend(self.list_dependent_writes(conflicts, &undone, side_position)?);
         for write in &undone {
             resolution.writes.remove_provisional(write.version, &write.row);
         }
@@ -146,6 +152,44 @@ impl Choice<'_> {
         }
         undone.into_iter().for_each(|write| resolution.amend_write(write.undo, write));
         Ok(())
+    }
+
+    /// Returns the loser's retracted updates of the rows of `conflicts` that depend on a write which
+    /// `undone` restores. The winner keeps its row, so a delete, a reinsert and its updates stay retracted.
+    fn list_dependent_writes(
+        &self,
+        conflicts: &[Conflict],
+        undone: &[SideWrite],
+        side_position: u64,
+    ) -> Result<Vec<SideWrite>> {
+        let restored = Vec::from_iter(undone.iter().filter(|it| it.undo == AmendmentKind::Restore));
+        if restored.is_empty() {
+            return Ok(Vec::new());
+        }
+        let identities: BTreeSet<_> = restored.iter().map(|it| it.encode_identity()).collect();
+        let index = DependencyIndex::new(self.merge, self.incoming, side_position)?;
+        let mut dependents = Vec::new();
+        for conflict in conflicts {
+            for cells in self.list_cells(conflict)?.iter().filter(|it| it.columns.is_none()) {
+                let version = self.sides.find_last_version(self.version, &cells.row)?;
+                let writes =
+                    self.sides.list_all_writes(self.winner.to_opposite(), version, cells)?;
+                let (retracted, traced): (Vec<_>, _) =
+                    writes.into_iter().partition(SideWrite::is_own_and_retracted);
+                let causes = traced.iter().filter(|it| identities.contains(&it.encode_identity()));
+                // The lineage does not lead to a write that moved the row through a lookup.
+                let causes = if traced.is_empty() { &restored } else { &causes.collect() };
+                let (updates, replacements): (Vec<_>, _) =
+                    retracted.into_iter().partition(SideWrite::is_update);
+                let is_dependent = |write: &SideWrite| {
+                    !replacements.iter().any(|it| {
+                        matches!(it.delta, RowDelta::Insert(_)) && write.stamp.includes(&it.stamp)
+                    }) && causes.iter().any(|it| index.is_dependent(write, it))
+                };
+                dependents.extend(updates.into_iter().filter(is_dependent));
+            }
+        }
+        Ok(dependents)
     }
 
     /// Superseding writes cannot be stored as trees, so `byte_budget` limits the avoidable ones.
@@ -218,12 +262,10 @@ impl Choice<'_> {
             return Ok(Vec::new());
         }
         let (conflicts, updates): (Vec<_>, Vec<_>) = moves.into_iter().unzip();
-        let encode_identity =
-            |it: &SideWrite| encode(&(it.stamp.position, it.version, &it.row, &it.delta));
         let causes = self.search_causes(&conflicts, SearchScope::Key)?;
-        let causes: BTreeSet<_> = causes.iter().map(encode_identity).collect();
+        let causes: BTreeSet<_> = causes.iter().map(SideWrite::encode_identity).collect();
         let (moving, others): (Vec<_>, _) =
-            updates.into_iter().flatten().partition(|it| causes.contains(&encode_identity(it)));
+            updates.into_iter().flatten().partition(|it| causes.contains(&it.encode_identity()));
         Ok(if moving.is_empty() { others } else { moving })
     }
 

@@ -9,6 +9,7 @@ mod cascades;
 mod causes;
 mod choice;
 mod compaction;
+mod dependents;
 mod flatten;
 mod key_updates;
 mod obsolete;

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_base::encode;
 use anabranch_table::{ColumnId, RowId, SchemaVersion};
 
 use super::{ConflictedMerge, Side};
 use crate::base_view::LineageView;
 use crate::history::get_table;
-use crate::merge::{WriteReader, WriteStatus, list_amended_writes};
+use crate::merge::{AmendedWrite, WriteReader, WriteStatus, list_amended_writes};
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{TimelineReader, WriteFilter};
 use crate::{AmendmentKind, Commit, CommitId, Entry, Origin, Result, RowDelta, WriteKind};
@@ -33,6 +34,8 @@ pub(super) struct SideWrite {
     pub is_own: bool,
     /// The amendment that undoes what the side did.
     pub undo: AmendmentKind,
+    /// Its amendments before this resolution, if they retract it or disagree.
+    pub amended: Option<AmendedWrite>,
     /// Whether the write follows an insert or a delete of the row that the resolution has undone.
     follows_undone_write: bool,
     /// Whether the other side has amended the write in the opposite way.
@@ -40,8 +43,17 @@ pub(super) struct SideWrite {
 }
 
 impl SideWrite {
+    pub fn encode_identity(&self) -> Vec<u8> {
+        encode(&(self.stamp.position, self.version, &self.row, &self.delta))
+    }
+
     pub fn is_update(&self) -> bool {
         matches!(self.delta, RowDelta::Update(_))
+    }
+
+    /// Returns whether the side made the write and it is retracted, so that it has no effect to undo.
+    pub fn is_own_and_retracted(&self) -> bool {
+        self.is_own && self.undo == AmendmentKind::Restore
     }
 
     /// Returns whether the side removed the row with this write or with its retraction.
@@ -104,6 +116,18 @@ impl<'a> Sides<'a> {
     /// Returns the writes of `side` to `cells` of `version` and to the cells of older live versions
     /// that they were migrated from. Newer versions are first, and each is in position order.
     pub fn list_writes(
+        &self,
+        side: Side,
+        version: SchemaVersion,
+        cells: &Cells,
+    ) -> Result<Vec<SideWrite>> {
+        let mut writes = self.list_all_writes(side, version, cells)?;
+        writes.retain(|write| !write.is_own_and_retracted());
+        Ok(writes)
+    }
+
+    /// Like [`Self::list_writes`], with the writes that `side` made and that are retracted.
+    pub fn list_all_writes(
         &self,
         side: Side,
         mut version: SchemaVersion,
@@ -203,6 +227,7 @@ impl<'a> Sides<'a> {
         let filter = WriteFilter::from_position(positions.fold(first_position, u64::min));
         let is_requested = |column| columns.as_ref().is_none_or(|all| all.contains(&column));
         let is_own = |stamp: &Stamp| self.find_side(stamp) == Some(side);
+        let is_merged = |stamp: &Stamp| !self.resolving_ids.contains(&stamp.id);
         for write in self.writes.select_all(version, table, &row.key, filter)? {
             for origin in write.write.observed_base.iter().flat_map(|base| &base.origins) {
                 if !origins.contains(origin) {
@@ -213,11 +238,14 @@ impl<'a> Sides<'a> {
                 let amended = amended.get(&(write.stamp.position, column));
                 let status = amended.map_or(WriteStatus::Live, |it| it.get_status());
                 let other_status = amended.map(|it| it.get_status_in_view(|it| !is_own(it)));
-                let (undo, undone_status) =
-                    match is_own(&write.stamp) || other_status == Some(WriteStatus::Retracted) {
-                        true => (AmendmentKind::Retract, WriteStatus::Retracted),
-                        false => (AmendmentKind::Restore, WriteStatus::Live),
-                    };
+                let is_made_live = match is_own(&write.stamp) {
+                    true => status != WriteStatus::Retracted,
+                    false => other_status == Some(WriteStatus::Retracted),
+                };
+                let (undo, undone_status) = match is_made_live {
+                    true => (AmendmentKind::Retract, WriteStatus::Retracted),
+                    false => (AmendmentKind::Restore, WriteStatus::Live),
+                };
                 // An earlier resolution can have left the write disputed without this side.
                 let is_affected = is_own(&write.stamp) || other_status != Some(status);
                 if is_affected && status != undone_status && column.is_none_or(is_requested) {
@@ -230,11 +258,13 @@ impl<'a> Sides<'a> {
                         kind: write.write.kind,
                         is_own: is_own(&write.stamp),
                         undo,
+                        amended: amended
+                            .map(|it| it.select_amendments(is_merged))
+                            .filter(|it| it.get_status() != WriteStatus::Live),
                         follows_undone_write: false,
                         is_disputed: status == WriteStatus::Disputed && !is_own(&write.stamp),
                     });
                 }
-                let is_merged = |stamp: &Stamp| !self.resolving_ids.contains(&stamp.id);
                 if column.is_none()
                     && let Some(amended) =
                         amended.filter(|it| it.get_status_in_view(is_merged) != status)

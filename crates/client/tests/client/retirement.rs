@@ -633,3 +633,22 @@ fn write_of_a_retired_version_wins_a_branch_merge() {
         assert_eq!(admin.query("SELECT state, notes.id FROM users, notes"), "old|n");
     }
 }
+
+#[test]
+fn winning_delete_follows_a_retired_move_that_defeated_its_earlier_update() {
+    let (remote, admin) = start_remote();
+    let late = remote.create_clone("late");
+    publish_version(&admin, 2);
+    admin.commit_sql("UPDATE users SET state = 'closed'");
+    admin.sync();
+    admin.commit_sql("DELETE FROM users");
+    late.commit_sql("UPDATE users SET name = 'grace'");
+    late.migrate_from_remote();
+    late.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+    late.sync();
+    assert!(try_retire(&remote, true));
+    admin.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+    admin.sync();
+    assert_converged(&remote, &[&admin, &late]);
+    assert_eq!(late.query("SELECT name FROM users"), "");
+}

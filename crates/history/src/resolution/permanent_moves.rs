@@ -69,6 +69,11 @@ impl<'a> PermanentMoves<'a> {
             let cells = Cells { row: row.clone(), columns: None };
             self.sides.list_decisive_writes(side, version, &cells, false)
         };
+        let mut retract_restored_updates = || {
+            for (part, delta) in self.restored_updates.get(row).into_iter().flatten() {
+                amendments.insert(part.clone(), (AmendmentKind::Retract, delta.clone()));
+            }
+        };
         let mut writes = list_writes(self.winner, row)?;
         writes.retain(|it| it.version == version && it.undo == AmendmentKind::Retract);
         if writes.last().is_some_and(|write| matches!(write.delta, RowDelta::Insert(_))) {
@@ -78,6 +83,8 @@ impl<'a> PermanentMoves<'a> {
         }
         if writes.iter().any(SideWrite::is_removal) {
             resolving.set_row(history, merged, version, target, None, None)?;
+            // Without the delete, they would conflict with the move again.
+            retract_restored_updates();
             return Ok(writes);
         }
         let winning_row = self.merge.find_side_row(self.winner, version, row)?.flatten();
@@ -92,8 +99,7 @@ impl<'a> PermanentMoves<'a> {
         };
         let (table, target_table) =
             (get_table(schema, row.table)?, get_table(schema, target.table)?);
-        let restored = restored.into_iter().flatten();
-        let pending = restored.clone().filter(|(part, _)| !repeated.contains(part));
+        let pending = restored.into_iter().flatten().filter(|(part, _)| !repeated.contains(part));
         // These are not in commit order, so the winner's row supplies the last values.
         let mut deltas = pending.map(|(_, it)| (it, winning_row.as_ref())).collect_vec();
         let earlier = resolving.find_delta(version, row);
@@ -115,8 +121,8 @@ impl<'a> PermanentMoves<'a> {
             }
         }
         resolving.take_update(version, row);
-        for (part, delta) in restored {
-            amendments.insert(part.clone(), (AmendmentKind::Retract, delta.clone()));
+        if restored.is_some() {
+            retract_restored_updates();
         }
         if !indexes.is_empty() {
             resolving.set_row(history, merged, version, target, Some(&chosen), Some(&indexes))?;

@@ -1,9 +1,13 @@
-//! Committing the working set.
+//! Committing the working set, and adding commits to a branch.
 
-use anabranch_history::{Commit, CommitContent, CommitId, CommitKind};
+use anabranch_history::{
+    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, History, LogTimeline,
+    MergeOutcome, MergeRequest, Upgrade,
+};
 
-use crate::storage::{Update, Workspace};
-use crate::{Repository, Result};
+use crate::Result;
+use crate::commit_factory::CommitFactory;
+use crate::storage::{CloneStorage, Update, Workspace};
 
 impl Workspace {
     /// Makes `commit`, which records the whole working set, the tip of the branch.
@@ -40,20 +44,35 @@ impl Workspace {
     }
 }
 
-impl Repository {
-    /// Commits all uncommitted changes. Returns `None`, and makes no commit, if there are none.
-    pub fn commit(&self, message: &str) -> Result<Option<CommitId>> {
-        let mut update = Update::begin(self)?;
-        let id = self.commit_workspace(&mut update, message)?;
-        update.finish()?;
-        Ok(id)
-    }
+/// Implements [`crate::Repository::commit`].
+pub(crate) fn commit_changes(storage: &CloneStorage, message: &str) -> Result<Option<CommitId>> {
+    let mut update = Update::begin(storage)?;
+    let id = commit_workspace(&CommitFactory::new(storage.get_options()), &mut update, message)?;
+    update.finish()?;
+    Ok(id)
+}
 
-    pub(crate) fn commit_workspace(
-        &self,
-        workspace: &mut Workspace,
-        message: &str,
-    ) -> Result<Option<CommitId>> {
-        workspace.commit(self.describe_commit(workspace.get_head(), CommitKind::Regular, message))
-    }
+pub(crate) fn commit_workspace(
+    factory: &CommitFactory,
+    workspace: &mut Workspace,
+    message: &str,
+) -> Result<Option<CommitId>> {
+    workspace.commit(factory.describe_commit(workspace.get_head(), CommitKind::Regular, message))
+}
+
+/// Returns `start` with `commits` and `upgrades` merged in, or else the first conflict.
+pub(crate) fn merge_commits(
+    factory: &CommitFactory,
+    history: &History,
+    start: &Branch,
+    commits: &[Commit],
+    upgrades: &[Upgrade],
+) -> Result<Result<Branch, Conflict>> {
+    let request =
+        MergeRequest { commits, upgrades, time: factory.get_time(), ..MergeRequest::default() };
+    Ok(match history.merge(start, &LogTimeline::default(), request)? {
+        MergeOutcome::Merged(merged) => Ok(merged.branch),
+        MergeOutcome::Unchanged => Ok(start.clone()),
+        MergeOutcome::Conflicted(mut conflicted) => Err(conflicted.conflicts.swap_remove(0)),
+    })
 }

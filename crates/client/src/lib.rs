@@ -23,6 +23,8 @@
 //! ```
 
 mod commit;
+mod commit_factory;
+mod connections;
 mod error;
 mod maintenance;
 mod merging;

@@ -1,44 +1,37 @@
-//! Creating and opening a clone, and reading its current state.
+//! The public handle to a clone. It holds no logic: each method calls one function of the module
+//! that owns the operation, with the parts of the handle that the operation needs.
 
-use std::collections::{BTreeMap, HashMap};
-use std::path::{Path, PathBuf};
+use std::io::{Read, Write};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
-use anabranch_base::{ErrorCode, Record};
-use anabranch_history::{Branch, CommitContent, CommitKind};
-use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH, RemoteClient};
-use anabranch_store::{ChunkStore, DiskStore, IoResultExt, StateFile};
-use parking_lot::Mutex;
+use anabranch_protocol::RemoteClient;
+use anabranch_sql::Transaction;
+use anabranch_store::DiskStore;
+use anabranch_table::Snapshot;
+use anabranch_tree::BulkContext;
 
-use crate::storage::{
-    BranchState, CloneCache, CloneLock, CloneState, Location, MissingChunkPolicy, OpenStore,
-    Stores, Workspace, register_complete_clone, try_register_clone,
+use crate::connections::ConnectionCache;
+use crate::maintenance::RemoteMaintenance;
+use crate::revisions::{ReadView, Visitor};
+use crate::storage::{CloneStorage, Maintenance};
+use crate::{
+    AbortReport, BranchInfo, CheckedMigration, CloneRequest, CommitId, CommitInfo, ConflictPolicy,
+    ConflictReport, Connection, Format, GarbageReport, ImportOptions, ImportReport, MergeReport,
+    MigrateReport, MigrationFile, MigrationSource, MigrationStatus, Options, PushOptions,
+    ResetMode, ResolveReport, Result, RowDifference, RowRevision, SchemaVersion, Side,
+    SqliteImportReport, Status, SyncReport, VerifyReport, commit, maintenance, merging, revisions,
+    sql, status, sync, transfer, upgrade,
 };
-use crate::{Error, Options, Result};
-
-/// The subdirectory of a clone that holds all of its data.
-pub(crate) const METADATA_DIRECTORY: &str = ".anabranch";
-const STATE_FILE: &str = "state";
 
 /// A handle to a clone. Any number of handles, threads and processes may use one clone at once.
 ///
 /// Cloning the handle is cheap. Opening takes constant time and never migrates.
 #[derive(Clone)]
-pub struct Repository(
-    Arc<Inner>,
-    /// The state that this handle reads instead of the current one.
-    Option<Arc<Workspace>>,
-);
-
-struct Inner {
-    directory: PathBuf,
-    options: Options,
-    cache: CloneCache,
-    /// Open connections, by URL.
-    remote_clients: Mutex<HashMap<String, Arc<RemoteClient>>>,
-    is_collecting_garbage: AtomicBool,
+pub struct Repository {
+    storage: CloneStorage,
+    connections: ConnectionCache,
 }
 
 impl Repository {
@@ -49,233 +42,386 @@ impl Repository {
         store_directory: Option<&Path>,
         options: Options,
     ) -> Result<Self> {
-        let stores = Self::create_stores(directory, store_directory, &options)?;
-        let _guards = stores.begin_write()?;
-        let branch = Branch::default();
-        let hash = stores.shared_history.get_nodes().put_object(&branch, &[])?;
-        stores.shared.sync()?;
-        let branch = BranchState::from_published(&branch, hash, None);
-        Self::create(directory, stores, options, |state| state.branch = branch)
+        Self::assemble(options, |options, _, maintenance| {
+            CloneStorage::create_empty(directory, store_directory, options, maintenance)
+        })
     }
 
     /// Opens the clone in `directory`, or in the nearest directory above it that is a clone.
     pub fn open(directory: &Path, options: Options) -> Result<Self> {
-        Self::open_stores(directory, options, DiskStore::open)
+        Self::assemble(options, |options, _, maintenance| {
+            CloneStorage::open(directory, options, maintenance, DiskStore::open)
+        })
     }
 
     /// Like [`Repository::open`], but also opens a store that is deleted or damaged, so that
     /// [`Repository::repair`] can fill it.
     pub fn open_for_repair(directory: &Path, options: Options) -> Result<Self> {
-        Self::open_stores(directory, options, DiskStore::open_for_repair)
+        Self::assemble(options, |options, _, maintenance| {
+            CloneStorage::open(directory, options, maintenance, DiskStore::open_for_repair)
+        })
     }
 
-    fn open_stores(directory: &Path, options: Options, open_store: OpenStore) -> Result<Self> {
-        let file_system = &options.file_system;
-        let absolute = std::path::absolute(directory).with_path("resolve", directory)?;
-        let mut candidates = absolute.ancestors();
-        let is_clone =
-            |directory: &&Path| file_system.exists(&get_state_path(directory)).unwrap_or(true);
-        let exists = || file_system.exists(&absolute).unwrap_or(false);
-        let directory = candidates.find(is_clone).filter(|found| *found == absolute || exists());
-        let directory = directory.ok_or_else(|| {
-            Error::refuse_with_hint(
-                ErrorCode::NotFound,
-                format!("{} is not inside a clone", absolute.display()),
-                "pass `-C DIRECTORY`, or create a clone with `anabranch init` or `anabranch clone`",
-            )
-        })?;
-        let state_file = StateFile::open(Arc::clone(file_system), &get_state_path(directory))?;
-        let state = CloneState::from_record(&state_file.read()?.payload)?;
-        let metadata_directory = directory.join(METADATA_DIRECTORY);
-        let stores = Stores::open(
-            &options,
-            &metadata_directory,
-            state.store_directory.as_deref(),
-            open_store,
-        );
-        let stores = stores.map_err(|error| match error.get_code() {
-            ErrorCode::NotFound => {
-                Error::refuse(ErrorCode::Missing, format!("the clone's store is gone: {error}"))
-            }
-            _ => error,
-        })?;
-        Ok(Self::assemble(directory, stores, state_file, options))
-    }
-
-    /// Creates the directories and stores of a new clone. A repeat continues an unfinished one.
-    pub(crate) fn create_stores(
+    /// Creates a clone of the database at `url` in `directory`. A repeat after an interruption
+    /// downloads only what is still missing.
+    pub fn clone_from(
+        url: &str,
         directory: &Path,
-        store_directory: Option<&Path>,
-        options: &Options,
-    ) -> Result<Stores> {
-        let file_system = &options.file_system;
-        let state_path = get_state_path(directory);
-        if file_system.exists(&state_path).with_path("examine", &state_path)? {
-            return Err(Error::refuse(
-                ErrorCode::Usage,
-                format!("{} is already a clone", directory.display()),
-            ));
-        }
-        let resolve = |path: &Path| std::path::absolute(path).with_path("resolve", path);
-        let metadata_directory = resolve(directory)?.join(METADATA_DIRECTORY);
-        let store_directory = store_directory.map(resolve).transpose()?;
-        file_system
-            .create_directory_all(&metadata_directory)
-            .with_path("create", &metadata_directory)?;
-        Stores::open(options, &metadata_directory, store_directory.as_deref(), DiskStore::create)
-    }
-
-    /// Writes the state file, which turns `directory` into a clone. The caller holds write guards,
-    /// and `initialize` sets a branch whose chunks are durable.
-    pub(crate) fn create(
-        directory: &Path,
-        stores: Stores,
+        request: CloneRequest,
         options: Options,
-        initialize: impl FnOnce(&mut CloneState),
     ) -> Result<Self> {
-        let directory = std::path::absolute(directory).with_path("resolve", directory)?;
-        let mut state = CloneState {
-            id: CloneId::default(),
-            name: directory.file_name().unwrap_or_default().to_string_lossy().into_owned(),
-            ancestry: CloneAncestry::default(),
-            location: Location::Unrecorded,
-            store_directory: stores.private.as_ref().map(|_| stores.shared.directory().to_owned()),
-            remotes: BTreeMap::new(),
-            branch_name: DEFAULT_BRANCH.to_owned(),
-            branch: BranchState::default(),
-            saved_branches: None,
-            working_set: None,
-            stopped_merge: None,
-            claim_in_doubt: None,
-            migration: None,
-            pushed_commits: None,
-            disjoint_branches: None,
-        };
-        initialize(&mut state);
-        let file_system = Arc::clone(&options.file_system);
-        let path = get_state_path(&directory);
-        let state_file =
-            StateFile::create(file_system, &path, &state.list_roots(), &state.to_record())?;
-        let repository = Self::assemble(&directory, stores, state_file, options);
-        let lock = CloneLock::acquire(&repository);
-        lock.and_then(|lock| register_complete_clone(&repository, &lock)).inspect_err(|_| {
-            // The first error is the one to report.
-            let _ = repository.remove_unused_state(&state);
-        })?;
-        Ok(repository)
+        Self::assemble(options, |_, connections, maintenance| {
+            sync::create_clone(url, directory, request, connections, maintenance)
+        })
     }
 
-    /// Lets a failed `init` or `clone` be repeated, unless another process has written to the clone.
-    fn remove_unused_state(&self, initial_state: &CloneState) -> Result<()> {
-        let state_file = self.get_state_file();
-        if let Some(_lock) = state_file.lock(Duration::ZERO)?
-            && self.read_state()?.list_roots() == initial_state.list_roots()
-        {
-            let path = state_file.path();
-            self.get_options().file_system.remove_file(path).with_path("remove", path)?;
-        }
-        Ok(())
+    fn assemble(
+        options: Options,
+        open_storage: impl FnOnce(
+            Arc<Options>,
+            &ConnectionCache,
+            Box<dyn Maintenance>,
+        ) -> Result<CloneStorage>,
+    ) -> Result<Self> {
+        let options = Arc::new(options);
+        let connections = ConnectionCache::new(Arc::clone(&options));
+        let maintenance = Box::new(RemoteMaintenance { connections: connections.clone() });
+        Ok(Self { storage: open_storage(options, &connections, maintenance)?, connections })
     }
 
-    fn assemble(directory: &Path, stores: Stores, state_file: StateFile, options: Options) -> Self {
-        let inner = Inner {
-            directory: directory.to_owned(),
-            options,
-            cache: CloneCache::new(stores, state_file),
-            remote_clients: Mutex::default(),
-            is_collecting_garbage: AtomicBool::new(false),
-        };
-        Self(Arc::new(inner), None)
-    }
-
-    /// Returns a handle that always reads `workspace`. It must not be used to write.
-    pub(crate) fn pin_workspace(&self, workspace: Arc<Workspace>) -> Self {
-        Self(Arc::clone(&self.0), Some(workspace))
+    fn create_read_view(&self) -> Result<ReadView> {
+        Ok(ReadView {
+            workspace: self.storage.load_workspace()?,
+            connections: self.connections.clone(),
+        })
     }
 
     /// Returns the clone's directory.
     pub fn get_directory(&self) -> &Path {
-        &self.0.directory
+        self.storage.get_directory()
     }
 
     /// Returns the settings of this handle.
     pub fn get_options(&self) -> &Options {
-        &self.0.options
+        self.storage.get_options()
     }
 
     /// Returns whether an operation of this handle, or of a clone of it, has changed the clone.
     pub fn has_written(&self) -> bool {
-        self.0.cache.has_written.load(Ordering::Relaxed)
+        self.storage.get_cache().has_written.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn get_state_file(&self) -> &StateFile {
-        &self.0.cache.state_file
+    /// Returns the state of the clone.
+    pub fn get_status(&self) -> Result<Status> {
+        status::get_status(&*self.storage.load_workspace()?)
     }
 
-    pub(crate) fn get_stores(&self) -> Stores {
-        self.0.cache.get_stores()
+    /// Returns a connection to the working set.
+    pub fn connect_sql(&self) -> Result<Connection> {
+        sql::connect_sql(&self.storage, &self.connections)
     }
 
-    pub(crate) fn get_cache(&self) -> &CloneCache {
-        &self.0.cache
+    /// Returns a read-only connection to the rows of `revision`.
+    pub fn connect_sql_at(&self, revision: &str) -> Result<Connection> {
+        sql::connect_sql_at(&self.storage, &self.connections, revision)
     }
 
-    pub(crate) fn get_remote_clients(&self) -> &Mutex<HashMap<String, Arc<RemoteClient>>> {
-        &self.0.remote_clients
-    }
-
-    pub(crate) fn get_garbage_collection_flag(&self) -> &AtomicBool {
-        &self.0.is_collecting_garbage
-    }
-
-    pub(crate) fn read_state(&self) -> Result<CloneState> {
-        Ok(CloneState::from_record(&self.get_state_file().read()?.payload)?)
-    }
-
-    /// Returns the clone's current state. It stays readable however the clone changes later.
-    pub(crate) fn load_workspace(&self) -> Result<Arc<Workspace>> {
-        if let Some(workspace) = &self.1 {
-            return Ok(Arc::clone(workspace));
-        }
-        match self.0.cache.find_current_workspace()? {
-            Some(workspace) => Ok(workspace),
-            None => {
-                self.0.cache.load_workspace(try_register_clone(self, MissingChunkPolicy::Download)?)
-            }
-        }
-    }
-
-    /// Returns the fields of a commit at the newest version of `branch`, without parents or writes.
-    pub(crate) fn describe_commit(
+    /// Runs `edit` as one exclusive transaction on the working set, for edits that are not SQL
+    /// statements. `edit` must keep the constraints. If it fails, nothing changes.
+    pub fn edit_rows<T>(
         &self,
-        branch: &Branch,
-        kind: CommitKind,
-        message: &str,
-    ) -> CommitContent {
-        let options = self.get_options();
-        CommitContent {
-            kind,
-            schema_version: branch.get_version(),
-            chain_hash: branch.get_chain_hash(),
-            author: options.get_author(),
-            time: self.get_time(),
-            nonce: options.file_system.generate_nonce(),
-            message: message.to_owned(),
-            ..CommitContent::default()
-        }
+        edit: impl FnOnce(&BulkContext, &mut Transaction) -> Result<T>,
+    ) -> Result<T> {
+        sql::edit_rows(&self.storage, edit)
     }
 
-    pub(crate) fn get_time(&self) -> i64 {
-        (self.get_options().clock)()
+    /// Commits all uncommitted changes. Returns `None`, and makes no commit, if there are none.
+    pub fn commit(&self, message: &str) -> Result<Option<CommitId>> {
+        commit::commit_changes(&self.storage, message)
+    }
+
+    /// Inserts all rows of `input` into `table` as uncommitted changes, or none of them.
+    pub fn import_rows(
+        &self,
+        table: &str,
+        input: impl Read + Send,
+        options: &ImportOptions,
+    ) -> Result<ImportReport> {
+        self.edit_rows(|context, transaction| {
+            Ok(anabranch_transfer::import_rows(context, transaction, table, input, options)?)
+        })
+    }
+
+    /// Writes the rows of `table` at `revision`, or in the working set, to `output` in key order.
+    /// Returns the number of rows.
+    pub fn export_rows(
+        &self,
+        table: &str,
+        revision: Option<&str>,
+        output: impl Write,
+        format: Format,
+    ) -> Result<u64> {
+        let (nodes, snapshot) = self.read_snapshot(revision)?;
+        Ok(anabranch_transfer::export_rows(&nodes, &snapshot, table, output, format)?)
+    }
+
+    /// Imports the SQLite database at `path` into a clone at schema version 0. Its schema becomes
+    /// migration 1 and its rows become uncommitted changes, in one atomic step.
+    pub fn import_sqlite(&self, path: &Path) -> Result<SqliteImportReport> {
+        transfer::import_sqlite(&self.storage, path)
+    }
+
+    /// Returns the rows at `revision`, or the working set without one.
+    pub fn read_snapshot(
+        &self,
+        revision: Option<&str>,
+    ) -> Result<(anabranch_tree::NodeStore, Snapshot)> {
+        revisions::read_snapshot(&self.create_read_view()?, revision)
+    }
+
+    /// Returns the commits of `revision`, or of the current branch, newest first. History that the
+    /// clone does not hold is fetched from the remote as the iterator reaches it.
+    pub fn read_log(
+        &self,
+        revision: Option<&str>,
+    ) -> Result<impl Iterator<Item = Result<CommitInfo>> + use<>> {
+        revisions::read_log(&self.create_read_view()?, revision)
+    }
+
+    /// Returns the writes to one row in the commits of `revision` or of the current branch, newest
+    /// first. `key` has the text of each primary key value at the revision's schema version. If a
+    /// migration merged identical rows into this one, the writes to all of them are listed.
+    ///
+    /// The iterator reads the whole log, and fetches the part that the clone does not hold.
+    pub fn read_row_history(
+        &self,
+        revision: Option<&str>,
+        table: &str,
+        key: &[impl AsRef<str>],
+    ) -> Result<Box<dyn Iterator<Item = Result<RowRevision>>>> {
+        revisions::read_row_history(&self.create_read_view()?, revision, table, key)
+    }
+
+    /// Lists the rows that differ from `from` (by default `HEAD`) to `to` (by default the working
+    /// set), in all synced tables or in `table`. The older of two schema versions is migrated
+    /// first, so a migration by itself makes no difference.
+    pub fn diff(
+        &self,
+        from: Option<&str>,
+        to: Option<&str>,
+        table: Option<&str>,
+        visit: Visitor,
+    ) -> Result<()> {
+        self.read_diff(from, to, table)?.try_for_each(|difference| visit(difference?))
+    }
+
+    /// Returns the rows that [`Repository::diff`] lists, computing each on demand.
+    pub fn read_diff(
+        &self,
+        from: Option<&str>,
+        to: Option<&str>,
+        table: Option<&str>,
+    ) -> Result<impl Iterator<Item = Result<RowDifference>> + use<>> {
+        revisions::read_diff(&self.create_read_view()?, from, to, table)
+    }
+
+    /// Returns the last commit of `revision`, and lists its writes as its author made them.
+    pub fn show(&self, revision: &str, visit: Visitor) -> Result<CommitInfo> {
+        revisions::show_commit(&self.create_read_view()?, revision, visit)
+    }
+
+    /// Returns the local branches, ordered by name.
+    pub fn list_branches(&self) -> Result<Vec<BranchInfo>> {
+        revisions::list_branches(&*self.storage.load_workspace()?)
+    }
+
+    /// Creates a branch at `revision`, or at `HEAD`, and makes it current if `should_switch`.
+    pub fn create_branch(
+        &self,
+        name: &str,
+        revision: Option<&str>,
+        should_switch: bool,
+    ) -> Result<()> {
+        revisions::create_branch(&self.storage, &self.connections, name, revision, should_switch)
+    }
+
+    /// Deletes a local branch. Unless `is_forced`, the remote or the current branch must have all
+    /// of its commits.
+    pub fn delete_branch(&self, name: &str, is_forced: bool) -> Result<()> {
+        revisions::delete_branch(&self.storage, name, is_forced)
+    }
+
+    /// Makes `name` the current branch. If only the remote has it, a local branch is created.
+    pub fn switch_branch(&self, name: &str) -> Result<()> {
+        revisions::switch_branch(&self.storage, &self.connections, name)
+    }
+
+    /// Moves the current branch to `revision`. The schema version does not change. Commits in doubt
+    /// are settled with the remote first, so that none can be applied twice.
+    pub fn reset(&self, revision: &str, mode: ResetMode) -> Result<()> {
+        revisions::reset_branch(&self.storage, &self.connections, revision, mode)
+    }
+
+    /// Makes a commit that undoes the last commit of `revision`. The rows become those of a
+    /// history without that commit's writes. Returns `None` if that changes no row.
+    pub fn revert(&self, revision: &str) -> Result<Option<CommitId>> {
+        revisions::revert_commit(&self.storage, &self.connections, revision)
+    }
+
+    /// Merges the commits of `revision` into the current branch. They may have been written at
+    /// older schema versions, but `revision` must not be at a newer one.
+    pub fn merge(&self, revision: &str, policy: ConflictPolicy) -> Result<MergeReport> {
+        merging::merge_revision(&self.storage, &self.connections, revision, policy)
+    }
+
+    /// Returns the conflicts of the stopped merge, or nothing if there is none.
+    pub fn list_conflicts(&self) -> Result<Vec<ConflictReport>> {
+        merging::list_conflicts(&*self.storage.load_workspace()?)
+    }
+
+    /// Resolves conflicts with the rows of `side`: all of them, those of `table`, or those of the
+    /// rows of `table` whose primary key values are `keys`.
+    pub fn resolve(
+        &self,
+        side: Side,
+        table: Option<&str>,
+        keys: &[String],
+    ) -> Result<ResolveReport> {
+        merging::resolve_conflicts(&self.storage, &self.connections, side, table, keys)
+    }
+
+    /// Resolves conflicts with the rows that `sql` writes. It runs at the conflicts' schema version
+    /// on the merged rows, where a conflicting cell has the remote's value in a pull and the
+    /// current branch's value in a merge.
+    pub fn resolve_with_sql(&self, sql: &str) -> Result<ResolveReport> {
+        merging::resolve_with_sql(&self.storage, &self.connections, sql)
+    }
+
+    /// Forgets the stopped merge and the resolutions made so far. Returns whether there was one.
+    pub fn abort_merge(&self) -> Result<bool> {
+        merging::abort_merge(&self.storage)
+    }
+
+    /// Adds a remote. Nothing is sent until the first push or pull.
+    pub fn add_remote(&self, name: &str, url: &str) -> Result<()> {
+        sync::add_remote(&self.storage, name, url)
+    }
+
+    /// Changes the address of a remote that still serves the same database.
+    pub fn set_remote_url(&self, name: &str, url: &str) -> Result<()> {
+        sync::set_remote_url(&self.storage, name, url)
+    }
+
+    /// Returns the name and the URL of each remote.
+    pub fn list_remotes(&self) -> Result<Vec<(String, String)>> {
+        Ok(sync::list_remotes(&self.storage.read_state()?))
+    }
+
+    /// Returns the total length of the responses that this handle has received from remotes.
+    pub fn get_bytes_received(&self) -> u64 {
+        self.connections.get_bytes_received()
+    }
+
+    /// Returns a client of the named remote, or of the current branch's, for administration.
+    pub fn get_remote_client(&self, remote: Option<&str>) -> Result<Arc<RemoteClient>> {
+        Ok(self.connections.get_remote_branch(&*self.storage.load_workspace()?, remote)?.client)
+    }
+
+    /// Pushes the unacknowledged commits, and then pulls everything that the remote acknowledged
+    /// before this call. A refused push ends the call.
+    pub fn sync(&self, remote: Option<&str>, policy: ConflictPolicy) -> Result<SyncReport> {
+        sync::sync_branch(&self.storage, &self.connections, remote, policy)
+    }
+
+    /// Pushes the unacknowledged commits. What the clone reads does not change.
+    pub fn push(&self, options: PushOptions) -> Result<SyncReport> {
+        sync::push_branch(&self.storage, &self.connections, options)
+    }
+
+    /// Merges everything that the remote acknowledged before this call with the clone's own
+    /// commits and uncommitted changes. A clone on an older schema version pulls up to the upgrade
+    /// and then gets a version error.
+    pub fn pull(&self, remote: Option<&str>, policy: ConflictPolicy) -> Result<SyncReport> {
+        sync::pull_branch(&self.storage, &self.connections, remote, policy)
+    }
+
+    /// Brings the store up to date with the remote. What the clone reads does not change.
+    pub fn fetch(&self, remote: Option<&str>) -> Result<SyncReport> {
+        sync::fetch_entries(&self.storage, &self.connections, remote)
+    }
+
+    /// Applies entries to the store as the remote accepts them, until `should_stop` is set, which
+    /// takes that work out of every sync on the store. It also lends its TLS connections to those
+    /// syncs. It moves to a new schema version once the store has that migration's result. It
+    /// outlasts an unavailable remote and a full disk; any other error ends it.
+    pub fn follow(&self, remote: Option<&str>, should_stop: &AtomicBool) -> Result<()> {
+        sync::run_fetch_daemon(&self.storage, &self.connections, remote, should_stop)
+    }
+
+    /// Applies the migrations that the clone lacks, up to `target` or to the last one. Unpushed
+    /// commits and uncommitted changes pass through them. Any number of processes may call this at
+    /// once: one does the work and the others wait.
+    pub fn migrate(
+        &self,
+        source: MigrationSource,
+        target: Option<SchemaVersion>,
+    ) -> Result<MigrateReport> {
+        upgrade::migrate_clone(&self.storage, &self.connections, source, target)
+    }
+
+    /// Builds the next version in the store without switching to it, so that a later
+    /// [`Repository::migrate`] of any clone of the store is quick. From the remote, that is the next
+    /// published version or else the staged one. Returns the version, if there is a next one.
+    pub fn prepare_migration(&self, source: MigrationSource) -> Result<Option<SchemaVersion>> {
+        upgrade::prepare_migration(&self.storage, &self.connections, source)
+    }
+
+    /// Checks that `files` compile, are deterministic, and agree with the chains of the clone and
+    /// of its remote. With `should_run`, also runs them on the clone's rows and discards the result.
+    pub fn check_migrations(
+        &self,
+        files: &[MigrationFile],
+        should_run: bool,
+    ) -> Result<Vec<CheckedMigration>> {
+        upgrade::check_migrations(&self.storage, &self.connections, files, should_run)
+    }
+
+    /// Returns the applied migrations and the progress of a pending one.
+    pub fn get_migration_status(&self) -> Result<MigrationStatus> {
+        upgrade::get_migration_status(&*self.storage.load_workspace()?)
+    }
+
+    /// Stops a running or interrupted migration, or else undoes the clone's newest migration if the
+    /// remote does not have it.
+    pub fn abort_migration(&self) -> Result<AbortReport> {
+        upgrade::abort_migration(&self.storage, &self.connections)
+    }
+
+    /// Checks the hash of every chunk in the clone's stores, and every row, index and constraint of
+    /// the working set. Any damage is an error that names it.
+    pub fn verify(&self) -> Result<VerifyReport> {
+        maintenance::verify_clone(&self.storage)
+    }
+
+    /// Verifies the clone and, if data is damaged or missing, downloads it again and rebuilds the
+    /// clone's own work on it. The rows that the clone reads do not change.
+    pub fn repair(&self) -> Result<VerifyReport> {
+        maintenance::repair_clone(&self.storage, &self.connections)
+    }
+
+    /// Compacts the clone's stores as far as possible. With `is_dry_run`, only estimates the result.
+    pub fn collect_garbage(&self, is_dry_run: bool) -> Result<GarbageReport> {
+        maintenance::collect_garbage(&self.storage, is_dry_run)
+    }
+
+    /// Collects, at a limited rate, those of the clone's stores that have enough garbage.
+    pub fn collect_due_garbage(&self) -> Result<GarbageReport> {
+        maintenance::collect_due_garbage(&self.storage)
     }
 }
 
 impl std::fmt::Debug for Repository {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_tuple("Repository").field(&self.0.directory).finish()
+        formatter.debug_tuple("Repository").field(&self.get_directory()).finish()
     }
-}
-
-fn get_state_path(directory: &Path) -> PathBuf {
-    directory.join(METADATA_DIRECTORY).join(STATE_FILE)
 }

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 use anabranch_history::CommitId;
 use anabranch_table::{ChainHash, RootHash, SchemaVersion};
 
-use crate::{Repository, Result};
+use crate::Result;
+use crate::storage::Workspace;
 
 /// The state of a clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,38 +41,34 @@ pub struct Status {
     pub store_directory: Option<PathBuf>,
 }
 
-impl Repository {
-    /// Returns the state of the clone.
-    pub fn get_status(&self) -> Result<Status> {
-        let workspace = self.load_workspace()?;
-        let (state, head) = (&workspace.state, workspace.get_head());
-        let (snapshot, committed) =
-            (workspace.get_snapshot()?, workspace.get_history().get_head(head)?);
-        let tables = snapshot.schema.tables.values().filter(|table| !table.is_local);
-        let changed =
-            tables.filter(|t| snapshot.get_rows_tree(t.id) != committed.get_rows_tree(t.id));
-        let claim_in_doubt = workspace.read_claim()?.map(|claim| claim.commit.id());
-        let unpushed_count =
-            head.get_commit_count().saturating_sub(state.branch.progress.pushed_commit_count);
-        Ok(Status {
-            name: state.name.clone(),
-            branch: state.branch_name.clone(),
-            schema_version: head.get_version(),
-            schema_hash: head.get_chain_hash(),
-            root_hash: snapshot.compute_root_hash(),
-            is_dirty: workspace.get_working_set().is_dirty(),
-            changed_tables: changed.map(|table| table.name.clone()).collect(),
-            commit_count: head.get_commit_count(),
-            unpushed_commit_count: unpushed_count + u64::from(claim_in_doubt.is_some()),
-            conflict_count: workspace.read_stopped_merge()?.map_or(0, |merge| merge.reports.len()),
-            remote_schema_version: state
-                .branch
-                .upstream
-                .as_ref()
-                .map(|_| state.branch.progress.upstream_version),
-            claim_in_doubt,
-            migrating_to: state.migration.as_ref().map(|marker| marker.version),
-            store_directory: state.store_directory.clone(),
-        })
-    }
+/// Implements [`crate::Repository::get_status`].
+pub(crate) fn get_status(workspace: &Workspace) -> Result<Status> {
+    let (state, head) = (&workspace.state, workspace.get_head());
+    let (snapshot, committed) =
+        (workspace.get_snapshot()?, workspace.get_history().get_head(head)?);
+    let tables = snapshot.schema.tables.values().filter(|table| !table.is_local);
+    let changed = tables.filter(|t| snapshot.get_rows_tree(t.id) != committed.get_rows_tree(t.id));
+    let claim_in_doubt = workspace.read_claim()?.map(|claim| claim.commit.id());
+    let unpushed_count =
+        head.get_commit_count().saturating_sub(state.branch.progress.pushed_commit_count);
+    Ok(Status {
+        name: state.name.clone(),
+        branch: state.branch_name.clone(),
+        schema_version: head.get_version(),
+        schema_hash: head.get_chain_hash(),
+        root_hash: snapshot.compute_root_hash(),
+        is_dirty: workspace.get_working_set().is_dirty(),
+        changed_tables: changed.map(|table| table.name.clone()).collect(),
+        commit_count: head.get_commit_count(),
+        unpushed_commit_count: unpushed_count + u64::from(claim_in_doubt.is_some()),
+        conflict_count: workspace.read_stopped_merge()?.map_or(0, |merge| merge.reports.len()),
+        remote_schema_version: state
+            .branch
+            .upstream
+            .as_ref()
+            .map(|_| state.branch.progress.upstream_version),
+        claim_in_doubt,
+        migrating_to: state.migration.as_ref().map(|marker| marker.version),
+        store_directory: state.store_directory.clone(),
+    })
 }

@@ -3,44 +3,42 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Commit, Parent};
-use anabranch_store::{ChunkStore, CopyOptions, copy_missing_chunks};
+use anabranch_store::ChunkStore;
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
-use super::verify::verify_clone;
+use super::verify::verify_stores;
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
 use crate::merging::{MergeSource, Merging};
+use crate::revisions::merge_selection;
 use crate::storage::{
-    BranchState, CloneLock, CloneState, Stores, Update, WorkingSet, Workspace,
-    register_complete_clone,
+    BranchState, CloneLock, CloneState, CloneStorage, Stores, Update, WorkingSet, Workspace,
+    has_shared_chunks, is_data_loss, register_complete_clone,
 };
 use crate::sync::{Mirror, MissingHistory, list_mirrors};
 use crate::upgrade::RunCache;
-use crate::{ConflictPolicy, Repository, Result, VerifyReport};
+use crate::{ConflictPolicy, Result, VerifyReport};
 
-impl Repository {
-    /// Verifies the clone and, if data is damaged or missing, downloads it again and rebuilds the
-    /// clone's own work on it. The rows that the clone reads do not change.
-    pub fn repair(&self) -> Result<VerifyReport> {
-        let lock = CloneLock::acquire(self)?;
-        let verify = || verify_clone(&lock.stores, self.get_state_file());
-        let report = match verify() {
-            Err(error) if is_data_loss(error.get_code()) => {
-                remove_caches(&lock.stores)?;
-                rebuild_branches(self, &lock)?;
-                VerifyReport { is_repaired: true, ..verify()? }
-            }
-            result => result?,
-        };
-        // This rewrites chunks that a running collection is about to remove.
-        has_shared_chunks(&lock.stores, &self.read_state()?)?;
-        register_complete_clone(self, &lock).map(|()| report)
-    }
-}
-
-fn is_data_loss(code: ErrorCode) -> bool {
-    matches!(code, ErrorCode::Corrupt | ErrorCode::Missing)
+/// Implements [`crate::Repository::repair`].
+pub(crate) fn repair_clone(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+) -> Result<VerifyReport> {
+    let lock = CloneLock::acquire(storage)?;
+    let verify = || verify_stores(&lock.stores, storage.get_state_file());
+    let report = match verify() {
+        Err(error) if is_data_loss(error.get_code()) => {
+            remove_caches(&lock.stores)?;
+            rebuild_branches(storage, connections, &lock)?;
+            VerifyReport { is_repaired: true, ..verify()? }
+        }
+        result => result?,
+    };
+    // This rewrites chunks that a running collection is about to remove.
+    has_shared_chunks(&lock.stores, &storage.read_state()?)?;
+    register_complete_clone(storage, &lock).map(|()| report)
 }
 
 /// Removes the shared store's mirrors and migration results.
@@ -60,41 +58,29 @@ pub(crate) fn remove_damaged_caches(stores: &Stores) -> Result<()> {
     Ok(fingerprint.map_or(Ok(()), |it| stores.shared.write_verified_fingerprint(it))?)
 }
 
-/// Returns whether the shared store has every chunk that `state` needs there. They then stay for as
-/// long as the caller holds its write guards. Subtrees of the store's references are not read.
-pub(crate) fn has_shared_chunks(stores: &Stores, state: &CloneState) -> Result<bool> {
-    if stores.private.is_none() {
-        return Ok(true);
-    }
-    let references = stores.shared.list_references("")?;
-    let complete_roots: Vec<_> = references.into_iter().map(|(_, hash)| hash).collect();
-    let options = CopyOptions { complete_roots: &complete_roots, ..CopyOptions::default() };
-    let (source, roots) = (stores.get_nodes().get_chunk_store(), state.list_shared_roots());
-    match copy_missing_chunks(source, &*stores.shared as &dyn ChunkStore, &roots, &options) {
-        Err(error) if is_data_loss(error.get_code()) => Ok(false),
-        result => Ok(result.map(|_| true)?),
-    }
-}
-
 /// Downloads the remote's states that the clone's branches continue, and rebuilds its work on them.
-pub(crate) fn rebuild_branches(repository: &Repository, lock: &Arc<CloneLock>) -> Result<()> {
-    let (stores, saved_state) = (lock.stores.get_current_view(), repository.read_state()?);
+pub(super) fn rebuild_branches(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    lock: &Arc<CloneLock>,
+) -> Result<()> {
+    let (stores, saved_state) = (lock.stores.get_current_view(), storage.read_state()?);
     let mut state = CloneState { stopped_merge: None, ..saved_state.clone() };
-    let mirror = repository.restore_published(&stores, &saved_state, &mut state.branch)?;
+    let mirror = restore_published(connections, &stores, &saved_state, &mut state.branch)?;
     let workspace = Workspace::load(stores, state)?;
-    let mut update = Update::new(repository, Arc::clone(lock), saved_state, workspace);
-    repository.rebuild_on(&mut update, &mirror)?;
+    let mut update = Update::new(storage, Arc::clone(lock), saved_state, workspace);
+    rebuild_on(connections, &mut update, &mirror)?;
     update.store_objects()?;
     let mut current = Workspace::clone(&update);
     let mut branches = current.read_saved_branches()?;
     for branch in branches.0.values_mut() {
-        let mirror = repository.restore_published(&current.stores, &current.state, branch)?;
+        let mirror = restore_published(connections, &current.stores, &current.state, branch)?;
         update.set_stored_branch(
             branch.clone(),
             current.stores.get_nodes().get_object(&branch.head)?,
         );
         *update.edit_working_set() = WorkingSet::default();
-        repository.rebuild_on(&mut update, &mirror)?;
+        rebuild_on(connections, &mut update, &mirror)?;
         update.store_objects()?;
         *branch = update.state.branch.clone();
     }
@@ -103,94 +89,99 @@ pub(crate) fn rebuild_branches(repository: &Repository, lock: &Arc<CloneLock>) -
     update.save()
 }
 
-impl Repository {
-    /// Restores the remote's state that `branch` continues. A branch with nothing of its own
-    /// becomes that state.
-    fn restore_published(
-        &self,
-        stores: &Stores,
-        state: &CloneState,
-        branch: &mut BranchState,
-    ) -> Result<Mirror> {
-        let mirror = self.restore_entry(stores, state, branch, MissingHistory::default())?;
-        if branch.pins.contains(&branch.head) {
-            branch.head = mirror.hash;
-        }
-        branch.pins = vec![mirror.hash];
-        Ok(mirror)
+/// Restores the remote's state that `branch` continues. A branch with nothing of its own
+/// becomes that state.
+fn restore_published(
+    connections: &ConnectionCache,
+    stores: &Stores,
+    state: &CloneState,
+    branch: &mut BranchState,
+) -> Result<Mirror> {
+    let mirror = restore_entry(connections, stores, state, branch, MissingHistory::default())?;
+    if branch.pins.contains(&branch.head) {
+        branch.head = mirror.hash;
     }
+    branch.pins = vec![mirror.hash];
+    Ok(mirror)
+}
 
-    /// Returns the remote's state at the last published entry of `branch`.
-    fn restore_entry(
-        &self,
-        stores: &Stores,
-        state: &CloneState,
-        branch: &BranchState,
-        missing: MissingHistory,
-    ) -> Result<Mirror> {
-        if branch.published.index > 0 {
-            let mirrors = self.open_origin_mirrors(stores, state, branch)?;
-            return mirrors.load_state(branch.published, branch.published_version, missing);
-        }
-        let hash = stores.shared_history.get_nodes().put_object(&Branch::default(), &[])?;
-        stores.shared.sync()?;
-        Ok(Mirror { branch: Branch::default(), hash })
+/// Returns the remote's state at the last published entry of `branch`.
+fn restore_entry(
+    connections: &ConnectionCache,
+    stores: &Stores,
+    state: &CloneState,
+    branch: &BranchState,
+    missing: MissingHistory,
+) -> Result<Mirror> {
+    if branch.published.index > 0 {
+        let mirrors = connections.open_origin_mirrors(stores, state, branch)?;
+        return mirrors.load_state(branch.published, branch.published_version, missing);
     }
+    let hash = stores.shared_history.get_nodes().put_object(&Branch::default(), &[])?;
+    stores.shared.sync()?;
+    Ok(Mirror { branch: Branch::default(), hash })
+}
 
-    /// Merges the clone's own work into `mirror` again, without its stored migration results.
-    fn rebuild_on(&self, update: &mut Update, mirror: &Mirror) -> Result<()> {
-        let mut head = update.get_head().clone();
-        head.release_versions_below(head.get_version());
-        let state = &update.state.branch;
-        let mut own_commits = list_commits_after(update, &head, state.published.index)?;
-        own_commits.extend_from_slice(update.get_working_set().get_carried_commits());
-        update.set_head(head);
-        for (index, commit) in own_commits.iter().enumerate() {
-            if !commit.list_trees().is_empty() {
-                self.rebuild_parent_state(update, commit, &own_commits[..index])?;
+/// Merges the clone's own work into `mirror` again, without its stored migration results.
+fn rebuild_on(connections: &ConnectionCache, update: &mut Update, mirror: &Mirror) -> Result<()> {
+    let mut head = update.get_head().clone();
+    head.release_versions_below(head.get_version());
+    let state = &update.state.branch;
+    let mut own_commits = list_commits_after(update, &head, state.published.index)?;
+    own_commits.extend_from_slice(update.get_working_set().get_carried_commits());
+    update.set_head(head);
+    for (index, commit) in own_commits.iter().enumerate() {
+        if !commit.list_trees().is_empty() {
+            rebuild_parent_state(connections, update, commit, &own_commits[..index])?;
+        }
+    }
+    let source = MergeSource::from_mirror(mirror.hash);
+    Merging::new(update, connections, source).run(ConflictPolicy::Stop).map(drop)
+}
+
+/// The trees of a bulk `commit` share chunks with the rows that its author saw. Trees depend
+/// only on their rows, so computing that state again restores those chunks.
+fn rebuild_parent_state(
+    connections: &ConnectionCache,
+    update: &mut Update,
+    commit: &Commit,
+    earlier_commits: &[Commit],
+) -> Result<()> {
+    let entries = commit.parents.iter().filter_map(|parent| match parent {
+        Parent::Entry(entry) => Some(*entry),
+        Parent::Commit(_) => None,
+    });
+    let entry = entries.max_by_key(|entry| entry.index).unwrap_or_default();
+    let (stores, state, head) = (&update.stores, &update.state, update.get_head());
+    // Ancestors that have been pushed since are in the remote's entries after `entry`.
+    let missing =
+        MissingHistory { first_index: Some(entry.index + 1), ..MissingHistory::default() };
+    let published = restore_entry(connections, stores, state, &state.branch, missing)?;
+    let candidates = list_commits_after(update, &published.branch, entry.index)?;
+    let ancestors = select_ancestors(commit, [&candidates[..], earlier_commits].concat());
+
+    let published_version = head.get_version_at(entry.index);
+    let start = BranchState { published: entry, published_version, ..state.branch.clone() };
+    let mut missing = MissingHistory::default();
+    let pins = loop {
+        let mirror = restore_entry(connections, stores, state, &start, missing)?;
+        let version = commit.schema_version;
+        match merge_selection(
+            &CommitFactory::new(connections.get_options()),
+            update,
+            &mirror.branch,
+            head,
+            &ancestors,
+            version,
+        ) {
+            Ok((branch, pins)) => {
+                stores.get_nodes().put_object(&branch, &[])?;
+                break pins.into_iter().chain([mirror.hash, published.hash]);
             }
+            Err(error) => missing.add(error)?,
         }
-        let source = MergeSource::from_mirror(mirror.hash);
-        Merging::new(update, source).run(ConflictPolicy::Stop).map(drop)
-    }
-
-    /// The trees of a bulk `commit` share chunks with the rows that its author saw. Trees depend
-    /// only on their rows, so computing that state again restores those chunks.
-    fn rebuild_parent_state(
-        &self,
-        update: &mut Update,
-        commit: &Commit,
-        earlier_commits: &[Commit],
-    ) -> Result<()> {
-        let entries = commit.parents.iter().filter_map(|parent| match parent {
-            Parent::Entry(entry) => Some(*entry),
-            Parent::Commit(_) => None,
-        });
-        let entry = entries.max_by_key(|entry| entry.index).unwrap_or_default();
-        let (stores, state, head) = (&update.stores, &update.state, update.get_head());
-        // Ancestors that have been pushed since are in the remote's entries after `entry`.
-        let missing =
-            MissingHistory { first_index: Some(entry.index + 1), ..MissingHistory::default() };
-        let published = self.restore_entry(stores, state, &state.branch, missing)?;
-        let candidates = list_commits_after(update, &published.branch, entry.index)?;
-        let ancestors = select_ancestors(commit, [&candidates[..], earlier_commits].concat());
-
-        let published_version = head.get_version_at(entry.index);
-        let start = BranchState { published: entry, published_version, ..state.branch.clone() };
-        let mut missing = MissingHistory::default();
-        let pins = loop {
-            let mirror = self.restore_entry(stores, state, &start, missing)?;
-            let version = commit.schema_version;
-            match self.merge_selection(update, &mirror.branch, head, &ancestors, version) {
-                Ok((branch, pins)) => {
-                    stores.get_nodes().put_object(&branch, &[])?;
-                    break pins.into_iter().chain([mirror.hash, published.hash]);
-                }
-                Err(error) => missing.add(error)?,
-            }
-        };
-        update.add_pins(pins)
-    }
+    };
+    update.add_pins(pins)
 }
 
 fn list_commits_after(workspace: &Workspace, branch: &Branch, index: u64) -> Result<Vec<Commit>> {

@@ -5,8 +5,10 @@ use anabranch_store::StateFile;
 use anabranch_table::RootHash;
 
 use crate::sql::find_first_violation;
-use crate::storage::{CloneState, MissingChunkPolicy, Stores, Workspace, try_register_clone};
-use crate::{Error, Repository, Result};
+use crate::storage::{
+    CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, try_register_clone,
+};
+use crate::{Error, Result};
 
 /// What a verification covered.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,16 +25,13 @@ pub struct VerifyReport {
     pub is_repaired: bool,
 }
 
-impl Repository {
-    /// Checks the hash of every chunk in the clone's stores, and every row, index and constraint of
-    /// the working set. Any damage is an error that names it.
-    pub fn verify(&self) -> Result<VerifyReport> {
-        try_register_clone(self, MissingChunkPolicy::Download)?;
-        verify_clone(&self.get_stores(), self.get_state_file())
-    }
+/// Implements [`crate::Repository::verify`].
+pub(crate) fn verify_clone(storage: &CloneStorage) -> Result<VerifyReport> {
+    try_register_clone(storage, MissingChunkPolicy::Download)?;
+    verify_stores(&storage.get_stores(), storage.get_state_file())
 }
 
-pub(super) fn verify_clone(stores: &Stores, state_file: &StateFile) -> Result<VerifyReport> {
+pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<VerifyReport> {
     let stores = stores.get_current_view();
     let _guards = stores.begin_write()?;
     let state = CloneState::from_record(&state_file.read()?.payload)?;

@@ -44,7 +44,7 @@ impl Merging<'_> {
                 }
                 Err(error) => missing.add(error)?,
             }
-            widen_merge_target(self.update, &mut self.source, missing)?;
+            widen_merge_target(self.update, self.connections, &mut self.source, missing)?;
         }
     }
 
@@ -53,6 +53,7 @@ impl Merging<'_> {
         loop {
             let merger = StageMerger {
                 update: self.update,
+                connections: self.connections,
                 resolutions: &self.resolutions,
                 signature: &self.signature,
                 lists_all_conflicts: self.lists_all_conflicts,
@@ -67,7 +68,7 @@ impl Merging<'_> {
                     && state.tips.is_empty()
                     && has_pulled_further(state, &self.update.state.branch)
                 {
-                    self.source = convert_to_pull(self.update, state)?;
+                    self.source = convert_to_pull(self.update, self.connections, state)?;
                     continue;
                 }
                 keep_undeliverable_source(self.update, state, error)?;

@@ -13,12 +13,10 @@ mod widening;
 
 use std::collections::HashSet;
 
+pub(crate) use self::resolve::{resolve_conflicts, resolve_with_sql};
 use anabranch_base::ErrorCode;
 pub use anabranch_history::Side;
-use anabranch_history::{
-    Branch, Commit, CommitId, Conflict, History, LogTimeline, MergeOutcome, MergeRequest,
-    Resolution, Upgrade,
-};
+use anabranch_history::{CommitId, Conflict, Resolution};
 use anabranch_store::ChunkHash;
 use serde::{Deserialize, Serialize};
 
@@ -29,9 +27,11 @@ pub use self::resolve::ResolveReport;
 use self::stages::STAGE_COUNT;
 use self::stop::{Signature, Stop, StoppedMerge};
 pub(crate) use self::widening::widen_branch;
-use crate::storage::{BranchState, Update};
+use crate::connections::ConnectionCache;
+use crate::revisions::RevisionReader;
+use crate::storage::{BranchState, CloneStorage, Update, Workspace};
 use crate::upgrade::{finish_merge, list_work_versions};
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
 /// What a merge does with conflicts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,6 +81,7 @@ impl MergeSource {
 /// One merge in a locked clone.
 pub(crate) struct Merging<'a> {
     update: &'a mut Update,
+    connections: &'a ConnectionCache,
     source: MergeSource,
     resolutions: [Resolution; STAGE_COUNT],
     signature: Signature,
@@ -88,10 +89,15 @@ pub(crate) struct Merging<'a> {
 }
 
 impl<'a> Merging<'a> {
-    pub fn new(update: &'a mut Update, source: MergeSource) -> Self {
+    pub fn new(
+        update: &'a mut Update,
+        connections: &'a ConnectionCache,
+        source: MergeSource,
+    ) -> Self {
         let signature = Signature::new(update);
         Self {
             update,
+            connections,
             source,
             resolutions: Default::default(),
             signature,
@@ -100,13 +106,13 @@ impl<'a> Merging<'a> {
     }
 
     /// Continues the stopped merge. Its resolutions are discarded if the clone has changed since.
-    fn resume(update: &'a mut Update) -> Result<Self> {
+    fn resume(update: &'a mut Update, connections: &'a ConnectionCache) -> Result<Self> {
         let stopped = update.read_stopped_merge()?;
         let stopped = stopped
             .ok_or_else(|| Error::refuse(ErrorCode::Usage, "there is no conflict to resolve"))?;
         let is_current =
             stopped.resolved_objects == (update.state.branch.head, update.state.working_set);
-        let mut merging = Self::new(update, stopped.source);
+        let mut merging = Self::new(update, connections, stopped.source);
         if is_current {
             merging.resolutions = stopped.resolutions;
             merging.signature = stopped.signature.unwrap_or(merging.signature);
@@ -174,50 +180,31 @@ impl<'a> Merging<'a> {
     }
 }
 
-impl Repository {
-    /// Merges the commits of `revision` into the current branch. They may have been written at
-    /// older schema versions, but `revision` must not be at a newer one.
-    pub fn merge(&self, revision: &str, policy: ConflictPolicy) -> Result<MergeReport> {
-        let mut update = Update::begin(self)?;
-        let work_versions = list_work_versions(&update)?;
-        let mut checkout = self.check_out(&update, revision)?;
-        checkout.store(&mut update)?;
-        let source =
-            MergeSource::Branch { name: revision.to_owned(), state: Box::new(checkout.state) };
-        let result = Merging::new(&mut update, source).run(policy);
-        finish_merge(update, &work_versions)?;
-        result
-    }
+/// Implements [`crate::Repository::merge`].
+pub(crate) fn merge_revision(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    revision: &str,
+    policy: ConflictPolicy,
+) -> Result<MergeReport> {
+    let mut update = Update::begin(storage)?;
+    let work_versions = list_work_versions(&update)?;
+    let mut checkout = RevisionReader::new(&update, connections).check_out(revision)?;
+    checkout.store(&mut update)?;
+    let source = MergeSource::Branch { name: revision.to_owned(), state: Box::new(checkout.state) };
+    let result = Merging::new(&mut update, connections, source).run(policy);
+    finish_merge(update, &work_versions)?;
+    result
+}
 
-    /// Returns `start` with `commits` and `upgrades` merged in, or else the first conflict.
-    pub(crate) fn merge_commits(
-        &self,
-        history: &History,
-        start: &Branch,
-        commits: &[Commit],
-        upgrades: &[Upgrade],
-    ) -> Result<Result<Branch, Conflict>> {
-        let request =
-            MergeRequest { commits, upgrades, time: self.get_time(), ..MergeRequest::default() };
-        Ok(match history.merge(start, &LogTimeline::default(), request)? {
-            MergeOutcome::Merged(merged) => Ok(merged.branch),
-            MergeOutcome::Unchanged => Ok(start.clone()),
-            MergeOutcome::Conflicted(mut conflicted) => Err(conflicted.conflicts.swap_remove(0)),
-        })
-    }
+/// Implements [`crate::Repository::list_conflicts`].
+pub(crate) fn list_conflicts(workspace: &Workspace) -> Result<Vec<ConflictReport>> {
+    Ok(workspace.read_stopped_merge()?.map_or(Vec::new(), |stopped| stopped.reports))
+}
 
-    /// Returns the conflicts of the stopped merge, or nothing if there is none.
-    pub fn list_conflicts(&self) -> Result<Vec<ConflictReport>> {
-        Ok(self
-            .load_workspace()?
-            .read_stopped_merge()?
-            .map_or(Vec::new(), |stopped| stopped.reports))
-    }
-
-    /// Forgets the stopped merge and the resolutions made so far. Returns whether there was one.
-    pub fn abort_merge(&self) -> Result<bool> {
-        let mut update = Update::begin(self)?;
-        let had_merge = update.state.stopped_merge.take().is_some();
-        update.finish().map(|()| had_merge)
-    }
+/// Implements [`crate::Repository::abort_merge`].
+pub(crate) fn abort_merge(storage: &CloneStorage) -> Result<bool> {
+    let mut update = Update::begin(storage)?;
+    let had_merge = update.state.stopped_merge.take().is_some();
+    update.finish().map(|()| had_merge)
 }

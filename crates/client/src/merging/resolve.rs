@@ -7,9 +7,10 @@ use anabranch_table::RowId;
 use super::attempt::Attempt;
 use super::stop::Stop;
 use super::{Merging, Side};
-use crate::storage::Update;
+use crate::connections::ConnectionCache;
+use crate::storage::{CloneStorage, Update};
 use crate::upgrade::{finish_merge, list_work_versions};
-use crate::{ConflictPolicy, Error, Repository, Result};
+use crate::{ConflictPolicy, Error, Result};
 
 /// What a resolution did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -22,65 +23,66 @@ pub struct ResolveReport {
     pub commit: Option<CommitId>,
 }
 
-impl Repository {
-    /// Resolves conflicts with the rows of `side`: all of them, those of `table`, or those of the
-    /// rows of `table` whose primary key values are `keys`.
-    pub fn resolve(
-        &self,
-        side: Side,
-        table: Option<&str>,
-        keys: &[String],
-    ) -> Result<ResolveReport> {
-        let Some(table) = table else {
-            let mut update = Update::begin(self)?;
-            let work_versions = list_work_versions(&update)?;
-            let result = Merging::resume(&mut update)?.run(ConflictPolicy::Choose(side));
-            finish_merge(update, &work_versions)?;
-            let report = result?;
-            return Ok(ResolveReport {
-                resolved_count: report.resolved_conflict_count,
-                remaining_count: 0,
-                commit: report.commit,
-            });
-        };
-        self.resolve_once(|merging, stop| {
-            let conflicts = select_conflicts(merging, stop, table, keys)?;
-            merging.choose_side(stop, &conflicts, side).map(|()| conflicts.len())
-        })
-    }
-
-    /// Resolves conflicts with the rows that `sql` writes. It runs at the conflicts' schema version
-    /// on the merged rows, where a conflicting cell has the remote's value in a pull and the
-    /// current branch's value in a merge.
-    pub fn resolve_with_sql(&self, sql: &str) -> Result<ResolveReport> {
-        self.resolve_once(|merging, stop| merging.apply_sql(stop, sql))
-    }
-
-    fn resolve_once(
-        &self,
-        resolve: impl Fn(&mut Merging, &Stop) -> Result<usize>,
-    ) -> Result<ResolveReport> {
-        let mut update = Update::begin(self)?;
+/// Implements [`crate::Repository::resolve`].
+pub(crate) fn resolve_conflicts(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    side: Side,
+    table: Option<&str>,
+    keys: &[String],
+) -> Result<ResolveReport> {
+    let Some(table) = table else {
+        let mut update = Update::begin(storage)?;
         let work_versions = list_work_versions(&update)?;
-        let mut merging = Merging::resume(&mut update)?;
-        let (mut attempt, resolved_count) = merging.fetch_and_retry(|merging| {
-            let attempt = merging.attempt_merge()?;
-            let Attempt::Stopped(stop) = &attempt else { return Ok((attempt, 0)) };
-            resolve(merging, stop).map(|resolved_count| (attempt, resolved_count))
-        })?;
-        if let Attempt::Stopped(_) = attempt {
-            attempt = merging.fetch_and_retry(Merging::attempt_merge)?;
-        }
-        let mut report = ResolveReport { resolved_count, ..ResolveReport::default() };
-        match attempt {
-            Attempt::Merged(merged) => report.commit = merged.commit,
-            Attempt::Stopped(stop) => {
-                merging.record_stop(&stop)?;
-                report.remaining_count = stop.conflicts.len();
-            }
-        }
-        finish_merge(update, &work_versions).map(|()| report)
+        let result = Merging::resume(&mut update, connections)?.run(ConflictPolicy::Choose(side));
+        finish_merge(update, &work_versions)?;
+        let report = result?;
+        return Ok(ResolveReport {
+            resolved_count: report.resolved_conflict_count,
+            remaining_count: 0,
+            commit: report.commit,
+        });
+    };
+    resolve_once(storage, connections, |merging, stop| {
+        let conflicts = select_conflicts(merging, stop, table, keys)?;
+        merging.choose_side(stop, &conflicts, side).map(|()| conflicts.len())
+    })
+}
+
+/// Implements [`crate::Repository::resolve_with_sql`].
+pub(crate) fn resolve_with_sql(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    sql: &str,
+) -> Result<ResolveReport> {
+    resolve_once(storage, connections, |merging, stop| merging.apply_sql(stop, sql))
+}
+
+fn resolve_once(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    resolve: impl Fn(&mut Merging, &Stop) -> Result<usize>,
+) -> Result<ResolveReport> {
+    let mut update = Update::begin(storage)?;
+    let work_versions = list_work_versions(&update)?;
+    let mut merging = Merging::resume(&mut update, connections)?;
+    let (mut attempt, resolved_count) = merging.fetch_and_retry(|merging| {
+        let attempt = merging.attempt_merge()?;
+        let Attempt::Stopped(stop) = &attempt else { return Ok((attempt, 0)) };
+        resolve(merging, stop).map(|resolved_count| (attempt, resolved_count))
+    })?;
+    if let Attempt::Stopped(_) = attempt {
+        attempt = merging.fetch_and_retry(Merging::attempt_merge)?;
     }
+    let mut report = ResolveReport { resolved_count, ..ResolveReport::default() };
+    match attempt {
+        Attempt::Merged(merged) => report.commit = merged.commit,
+        Attempt::Stopped(stop) => {
+            merging.record_stop(&stop)?;
+            report.remaining_count = stop.conflicts.len();
+        }
+    }
+    finish_merge(update, &work_versions).map(|()| report)
 }
 
 fn select_conflicts(

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::stages::STAGE_COUNT;
 use super::{ConflictReport, MergeSource, Side};
 use crate::Result;
+use crate::commit_factory::CommitFactory;
 use crate::storage::{BranchState, Update, Workspace};
 
 /// The conflicts of one stage, with the merge that found them. See [`ConflictedMerge`].
@@ -66,8 +67,10 @@ pub(super) struct Signature {
 
 impl Signature {
     pub fn new(update: &Update) -> Self {
-        let CommitContent { author, time, nonce, .. } =
-            update.repository.describe_commit(update.get_head(), CommitKind::Regular, "");
+        let CommitContent { author, time, nonce, .. } = CommitFactory::new(
+            update.storage.get_options(),
+        )
+        .describe_commit(update.get_head(), CommitKind::Regular, "");
         Self { author, time, nonce }
     }
 

@@ -3,6 +3,7 @@
 use anabranch_history::Branch;
 
 use super::{MergeSource, Merging};
+use crate::connections::ConnectionCache;
 use crate::storage::{BranchState, Update};
 use crate::sync::{Mirrors, MissingHistory};
 use crate::upgrade::keep_undeliverable_commits;
@@ -11,41 +12,57 @@ use crate::{ConflictPolicy, Result};
 /// Makes the branch that a merge with `source` starts from hold what `missing` lists.
 pub(super) fn widen_merge_target(
     update: &mut Update,
+    connections: &ConnectionCache,
     source: &mut MergeSource,
     missing: MissingHistory,
 ) -> Result<()> {
-    let MergeSource::Remote { mirror, .. } = source else { return widen_branch(update, missing) };
+    let MergeSource::Remote { mirror, .. } = source else {
+        return widen_branch(update, connections, missing);
+    };
     let target: Branch = update.stores.get_nodes().get_object(mirror)?;
     let missing = add_held_versions(missing, &target);
-    *mirror =
-        open_mirrors(update)?.load_state(target.get_tip(), target.get_version(), missing)?.hash;
+    *mirror = open_mirrors(update, connections)?
+        .load_state(target.get_tip(), target.get_version(), missing)?
+        .hash;
     Ok(())
 }
 
 /// Rebuilds the current branch so that it holds what `missing` lists. Its rows do not change.
-pub(crate) fn widen_branch(update: &mut Update, missing: MissingHistory) -> Result<()> {
+pub(crate) fn widen_branch(
+    update: &mut Update,
+    connections: &ConnectionCache,
+    missing: MissingHistory,
+) -> Result<()> {
     let (state, missing) = (&update.state.branch, add_held_versions(missing, update.get_head()));
-    let mirror =
-        open_mirrors(update)?.load_state(state.published, state.published_version, missing)?;
+    let mirror = open_mirrors(update, connections)?.load_state(
+        state.published,
+        state.published_version,
+        missing,
+    )?;
     let stopped_merge = update.state.stopped_merge.clone();
     let source = MergeSource::from_mirror(mirror.hash);
-    Merging::new(update, source).run(ConflictPolicy::Stop)?;
+    Merging::new(update, connections, source).run(ConflictPolicy::Stop)?;
     update.state.stopped_merge = stopped_merge;
     Ok(())
 }
 
 /// Returns the source that pulls `source`, a later state of the upstream. Its rows have the effects
 /// of the commits at retired versions, which the current branch can no longer compute.
-pub(super) fn convert_to_pull(update: &mut Update, source: &BranchState) -> Result<MergeSource> {
+pub(super) fn convert_to_pull(
+    update: &mut Update,
+    connections: &ConnectionCache,
+    source: &BranchState,
+) -> Result<MergeSource> {
     let (entry, version) = (source.published, source.published_version);
-    let mirror = open_mirrors(update)?.load_state(entry, version, MissingHistory::default())?;
+    let mirror =
+        open_mirrors(update, connections)?.load_state(entry, version, MissingHistory::default())?;
     let pending = update.list_unacknowledged_commits()?.into_iter().map(|it| it.commit);
     keep_undeliverable_commits(update, &mirror.branch, &Vec::from_iter(pending))?;
     Ok(MergeSource::from_mirror(mirror.hash))
 }
 
-fn open_mirrors(update: &Update) -> Result<Mirrors> {
-    update.repository.open_origin_mirrors(&update.stores, &update.state, &update.state.branch)
+fn open_mirrors(update: &Update, connections: &ConnectionCache) -> Result<Mirrors> {
+    connections.open_origin_mirrors(&update.stores, &update.state, &update.state.branch)
 }
 
 fn add_held_versions(missing: MissingHistory, branch: &Branch) -> MissingHistory {

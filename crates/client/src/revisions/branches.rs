@@ -4,10 +4,13 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Commit, HistoryError, LogTimeline};
 use anabranch_table::SchemaVersion;
 
-use super::validate_name;
-use crate::storage::{BranchState, Update, Upstream, Workspace};
+use super::{RevisionReader, validate_name};
+use crate::commit::commit_workspace;
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
+use crate::storage::{BranchState, CloneStorage, Update, Upstream, Workspace};
 use crate::sync::list_pending_commits;
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
 /// One local branch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,121 +27,121 @@ pub struct BranchInfo {
     pub unpushed_commit_count: u64,
 }
 
-impl Repository {
-    /// Returns the local branches, ordered by name.
-    pub fn list_branches(&self) -> Result<Vec<BranchInfo>> {
-        let workspace = self.load_workspace()?;
-        let mut branches = workspace.read_saved_branches()?.0;
-        branches.insert(workspace.state.branch_name.clone(), workspace.state.branch.clone());
-        let describe = |(name, state): (String, BranchState)| -> Result<BranchInfo> {
-            let branch: Branch = workspace.stores.get_nodes().get_object(&state.head)?;
-            Ok(BranchInfo {
-                is_current: name == workspace.state.branch_name,
-                name,
-                schema_version: branch.get_version(),
-                commit_count: branch.get_commit_count(),
-                unpushed_commit_count: branch
-                    .get_commit_count()
-                    .saturating_sub(state.progress.pushed_commit_count),
-            })
-        };
-        branches.into_iter().map(describe).collect()
-    }
+/// Implements [`crate::Repository::list_branches`].
+pub(crate) fn list_branches(workspace: &Workspace) -> Result<Vec<BranchInfo>> {
+    let mut branches = workspace.read_saved_branches()?.0;
+    branches.insert(workspace.state.branch_name.clone(), workspace.state.branch.clone());
+    let describe = |(name, state): (String, BranchState)| -> Result<BranchInfo> {
+        let branch: Branch = workspace.stores.get_nodes().get_object(&state.head)?;
+        Ok(BranchInfo {
+            is_current: name == workspace.state.branch_name,
+            name,
+            schema_version: branch.get_version(),
+            commit_count: branch.get_commit_count(),
+            unpushed_commit_count: branch
+                .get_commit_count()
+                .saturating_sub(state.progress.pushed_commit_count),
+        })
+    };
+    branches.into_iter().map(describe).collect()
+}
 
-    /// Creates a branch at `revision`, or at `HEAD`, and makes it current if `should_switch`.
-    pub fn create_branch(
-        &self,
-        name: &str,
-        revision: Option<&str>,
-        should_switch: bool,
-    ) -> Result<()> {
-        validate_name("branch", name)?;
-        let mut update = Update::begin(self)?;
-        let mut branches = update.read_saved_branches()?;
-        if name == update.state.branch_name || branches.0.contains_key(name) {
-            return Err(Error::refuse(
-                ErrorCode::Usage,
-                format!("the branch {name:?} already exists"),
-            ));
-        }
-        // Only the branch that sent a commit can settle it, so none may be in doubt on two.
-        update.settle_commits()?;
-        let state = match revision {
-            None => update.state.branch.clone(),
-            Some(revision) => {
-                let mut checkout = self.check_out(&update, revision)?;
-                checkout.store(&mut update)?;
-                checkout.state
-            }
-        };
-        branches.0.insert(name.to_owned(), state);
-        update.write_saved_branches(&branches)?;
-        if should_switch {
-            update.switch_branch(name)?;
-        }
-        update.finish()
+/// Implements [`crate::Repository::create_branch`].
+pub(crate) fn create_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    name: &str,
+    revision: Option<&str>,
+    should_switch: bool,
+) -> Result<()> {
+    validate_name("branch", name)?;
+    let mut update = Update::begin(storage)?;
+    let mut branches = update.read_saved_branches()?;
+    if name == update.state.branch_name || branches.0.contains_key(name) {
+        return Err(Error::refuse(ErrorCode::Usage, format!("the branch {name:?} already exists")));
     }
-
-    /// Deletes a local branch. Unless `is_forced`, the remote or the current branch must have all
-    /// of its commits.
-    pub fn delete_branch(&self, name: &str, is_forced: bool) -> Result<()> {
-        let mut update = Update::begin(self)?;
-        if name == update.state.branch_name {
-            return Err(Error::refuse(ErrorCode::Usage, format!("{name:?} is the current branch")));
+    // Only the branch that sent a commit can settle it, so none may be in doubt on two.
+    update.settle_commits(connections)?;
+    let state = match revision {
+        None => update.state.branch.clone(),
+        Some(revision) => {
+            let mut checkout = RevisionReader::new(&update, connections).check_out(revision)?;
+            checkout.store(&mut update)?;
+            checkout.state
         }
-        let mut branches = update.read_saved_branches()?;
-        let state = branches.0.remove(name).ok_or_else(|| create_unknown_branch_error(name))?;
-        if !is_forced && update.has_unmerged_commits(&state)? {
-            return Err(Error::refuse_with_hint(
-                ErrorCode::Usage,
-                format!("the branch {name:?} has commits that are neither pushed nor merged"),
-                format!(
-                    "run `anabranch merge {name}`, or `anabranch branch -D {name}` to discard them"
-                ),
-            ));
-        }
-        update.write_saved_branches(&branches)?;
-        update.finish()
-    }
-
-    /// Makes `name` the current branch. If only the remote has it, a local branch is created.
-    pub fn switch_branch(&self, name: &str) -> Result<()> {
-        let mut update = Update::begin(self)?;
-        let mut branches = update.read_saved_branches()?;
-        if name == update.state.branch_name {
-            return Ok(());
-        }
-        if !branches.0.contains_key(name) {
-            if update.state.remotes.is_empty() {
-                return Err(create_unknown_branch_error(name));
-            }
-            let upstream =
-                Upstream { branch: name.to_owned(), ..self.connect(&update, None)?.upstream };
-            let checkout = self.check_out_remote_branch(&update, upstream).map_err(|error| {
-                match error.get_code() {
-                    ErrorCode::NotFound => create_unknown_branch_error(name),
-                    _ => error,
-                }
-            })?;
-            branches.0.insert(name.to_owned(), checkout.state);
-            update.write_saved_branches(&branches)?;
-        }
+    };
+    branches.0.insert(name.to_owned(), state);
+    update.write_saved_branches(&branches)?;
+    if should_switch {
         update.switch_branch(name)?;
-        update.finish()
     }
+    update.finish()
+}
 
-    /// Commits the uncommitted changes of `kept`, and saves its branch in `workspace` under a new name
-    /// that starts with `prefix`. Returns that name.
-    pub(crate) fn keep_on_new_branch(
-        &self,
-        workspace: &mut Workspace,
-        mut kept: Workspace,
-        prefix: &str,
-    ) -> Result<String> {
-        self.commit_workspace(&mut kept, "Keep uncommitted changes")?;
-        kept.store_objects()?;
-        workspace.add_branch(prefix, kept.state.branch)
+/// Implements [`crate::Repository::delete_branch`].
+pub(crate) fn delete_branch(storage: &CloneStorage, name: &str, is_forced: bool) -> Result<()> {
+    let mut update = Update::begin(storage)?;
+    if name == update.state.branch_name {
+        return Err(Error::refuse(ErrorCode::Usage, format!("{name:?} is the current branch")));
     }
+    let mut branches = update.read_saved_branches()?;
+    let state = branches.0.remove(name).ok_or_else(|| create_unknown_branch_error(name))?;
+    if !is_forced && update.has_unmerged_commits(&state)? {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            format!("the branch {name:?} has commits that are neither pushed nor merged"),
+            format!(
+                "run `anabranch merge {name}`, or `anabranch branch -D {name}` to discard them"
+            ),
+        ));
+    }
+    update.write_saved_branches(&branches)?;
+    update.finish()
+}
+
+/// Implements [`crate::Repository::switch_branch`].
+pub(crate) fn switch_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    name: &str,
+) -> Result<()> {
+    let mut update = Update::begin(storage)?;
+    let mut branches = update.read_saved_branches()?;
+    if name == update.state.branch_name {
+        return Ok(());
+    }
+    if !branches.0.contains_key(name) {
+        if update.state.remotes.is_empty() {
+            return Err(create_unknown_branch_error(name));
+        }
+        let upstream = Upstream {
+            branch: name.to_owned(),
+            ..connections.get_remote_branch(&update, None)?.upstream
+        };
+        let checkout = RevisionReader::new(&update, connections)
+            .check_out_remote_branch(upstream)
+            .map_err(|error| match error.get_code() {
+                ErrorCode::NotFound => create_unknown_branch_error(name),
+                _ => error,
+            })?;
+        branches.0.insert(name.to_owned(), checkout.state);
+        update.write_saved_branches(&branches)?;
+    }
+    update.switch_branch(name)?;
+    update.finish()
+}
+
+/// Commits the uncommitted changes of `kept`, and saves its branch in `workspace` under a new name
+/// that starts with `prefix`. Returns that name.
+pub(crate) fn keep_on_new_branch(
+    factory: &CommitFactory,
+    workspace: &mut Workspace,
+    mut kept: Workspace,
+    prefix: &str,
+) -> Result<String> {
+    commit_workspace(factory, &mut kept, "Keep uncommitted changes")?;
+    kept.store_objects()?;
+    workspace.add_branch(prefix, kept.state.branch)
 }
 
 impl Workspace {

@@ -9,13 +9,16 @@ use anabranch_store::ChunkHash;
 use anabranch_table::{SchemaVersion, Snapshot};
 
 use super::entries::EntryReader;
-use super::record_pushed_commits;
+use super::{ReadView, record_pushed_commits};
+use crate::commit::merge_commits;
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
 use crate::storage::{BranchState, Upstream, Workspace};
 use crate::sync::{
     Mirrors, MissingHistory, VersionRange, fetch_version, find_tips, list_pending_commits,
 };
 use crate::upgrade::find_upgrades;
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
 /// A shorter prefix of a commit ID is not accepted.
 const MIN_PREFIX_LENGTH: usize = 4;
@@ -66,88 +69,84 @@ impl FoundCommit {
     }
 }
 
-impl Repository {
-    /// Returns the rows at `revision`, or the working set without one.
-    pub fn read_snapshot(
-        &self,
-        revision: Option<&str>,
-    ) -> Result<(anabranch_tree::NodeStore, Snapshot)> {
-        let workspace = self.load_workspace()?;
-        let snapshot = match revision {
-            Some(revision) => {
-                workspace.get_history().get_head(&self.check_out(&workspace, revision)?.branch)?
-            }
-            None => workspace.get_snapshot()?,
-        };
-        Ok((workspace.stores.get_nodes().clone(), snapshot))
+/// Resolves revisions in one workspace. It fetches the history that the clone does not hold.
+pub(crate) struct RevisionReader<'a> {
+    workspace: &'a Workspace,
+    connections: &'a ConnectionCache,
+    factory: CommitFactory,
+}
+
+impl<'a> RevisionReader<'a> {
+    pub fn new(workspace: &'a Workspace, connections: &'a ConnectionCache) -> Self {
+        Self { workspace, connections, factory: CommitFactory::new(connections.get_options()) }
     }
 
-    pub(crate) fn check_out(&self, workspace: &Workspace, revision: &str) -> Result<Checkout> {
-        let _guards = workspace.stores.begin_write()?;
+    pub fn check_out(&self, revision: &str) -> Result<Checkout> {
+        let _guards = self.workspace.stores.begin_write()?;
         let (name, skipped_count) = parse_revision(revision)?;
-        let checkout = match self.check_out_branch(workspace, name)? {
+        let checkout = match self.check_out_branch(name)? {
             Some(checkout) => checkout,
             None => {
                 let FoundCommit { source, entry, offset, older_entries } =
-                    self.find_commit_by_id(workspace, name)?;
+                    self.find_commit_by_id(name)?;
                 let selection = select_ancestors(&source.branch, entry, offset, older_entries)?;
-                self.build_selection(workspace, &source, selection)?
+                self.build_selection(&source, selection)?
             }
         };
         if skipped_count == 0 {
             return Ok(checkout);
         }
-        let found = self.find_recent_commit(workspace, checkout, skipped_count - 1, revision)?;
+        let found = self.find_recent_commit(checkout, skipped_count - 1, revision)?;
         let FoundCommit { source, entry, offset, older_entries } = found;
         let selection = select_earlier_commits(&source.branch, entry, offset, older_entries)?;
-        self.build_selection(workspace, &source, selection)
+        self.build_selection(&source, selection)
     }
 
     /// Returns the last commit of `revision`.
-    pub(super) fn find_commit(&self, workspace: &Workspace, revision: &str) -> Result<FoundCommit> {
-        let _guards = workspace.stores.begin_write()?;
+    pub(super) fn find_commit(&self, revision: &str) -> Result<FoundCommit> {
+        let _guards = self.workspace.stores.begin_write()?;
         let (name, skipped_count) = parse_revision(revision)?;
-        let checkout = match self.check_out_branch(workspace, name)? {
+        let checkout = match self.check_out_branch(name)? {
             Some(checkout) => checkout,
-            None if skipped_count == 0 => return self.find_commit_by_id(workspace, name),
-            None => self.check_out(workspace, name)?,
+            None if skipped_count == 0 => return self.find_commit_by_id(name),
+            None => self.check_out(name)?,
         };
-        self.find_recent_commit(workspace, checkout, skipped_count, revision)
+        self.find_recent_commit(checkout, skipped_count, revision)
     }
 
-    fn check_out_branch(&self, workspace: &Workspace, name: &str) -> Result<Option<Checkout>> {
-        if name.eq_ignore_ascii_case("HEAD") || name == workspace.state.branch_name {
+    fn check_out_branch(&self, name: &str) -> Result<Option<Checkout>> {
+        if name.eq_ignore_ascii_case("HEAD") || name == self.workspace.state.branch_name {
             return Ok(Some(Checkout {
-                branch: workspace.get_head().clone(),
-                state: workspace.state.branch.clone(),
+                branch: self.workspace.get_head().clone(),
+                state: self.workspace.state.branch.clone(),
             }));
         }
-        if let Some(state) = workspace.read_saved_branches()?.0.remove(name) {
+        if let Some(state) = self.workspace.read_saved_branches()?.0.remove(name) {
             return Ok(Some(Checkout {
-                branch: workspace.stores.get_nodes().get_object(&state.head)?,
+                branch: self.workspace.stores.get_nodes().get_object(&state.head)?,
                 state,
             }));
         }
         match name
             .split_once('/')
-            .filter(|(remote, _)| workspace.state.remotes.contains_key(*remote))
+            .filter(|(remote, _)| self.workspace.state.remotes.contains_key(*remote))
         {
             Some((remote, branch)) => {
                 let upstream = Upstream { remote: remote.to_owned(), branch: branch.to_owned() };
-                self.check_out_remote_branch(workspace, upstream).map(Some)
+                self.check_out_remote_branch(upstream).map(Some)
             }
             None => Ok(None),
         }
     }
 
     /// Returns the current state of a remote branch, or its last fetched one if the remote is down.
-    pub(super) fn check_out_remote_branch(
-        &self,
-        workspace: &Workspace,
-        upstream: Upstream,
-    ) -> Result<Checkout> {
-        let mut remote = self.connect_to(&workspace.state, upstream.clone())?;
-        let (stores, options) = (&workspace.stores, self.get_options());
+    pub(super) fn check_out_remote_branch(&self, upstream: Upstream) -> Result<Checkout> {
+        let mut remote = self.connections.get_anonymous_branch(
+            &self.workspace.stores,
+            &self.workspace.state,
+            upstream.clone(),
+        )?;
+        let (stores, options) = (&self.workspace.stores, self.connections.get_options());
         let mirror = match remote.find_newest_version() {
             Err(error)
                 if error.get_code() == ErrorCode::Unavailable && remote.database_id.is_some() =>
@@ -165,7 +164,6 @@ impl Repository {
     /// Returns the commit that has `skipped_count` users' commits after it in the log of `source`.
     fn find_recent_commit(
         &self,
-        workspace: &Workspace,
         source: Checkout,
         skipped_count: u64,
         revision: &str,
@@ -178,14 +176,14 @@ impl Repository {
         };
         let commit_count = source.branch.get_commit_count();
         let found = match skipped_count < commit_count {
-            true => self.search_log(workspace, source, is_selected)?,
+            true => self.search_log(source, is_selected)?,
             false => None,
         };
         let message = format!("{revision} does not exist: the branch has {commit_count} commit(s)");
         found.ok_or_else(|| Error::refuse(ErrorCode::NotFound, message))
     }
 
-    fn find_commit_by_id(&self, workspace: &Workspace, prefix: &str) -> Result<FoundCommit> {
+    fn find_commit_by_id(&self, prefix: &str) -> Result<FoundCommit> {
         let create_error = || {
             let message = format!("{prefix:?} is neither a branch nor a commit");
             Error::refuse_with_hint(
@@ -201,16 +199,17 @@ impl Repository {
         }
         let is_match =
             |commit: &Commit| commit.is_visible() && commit.id().to_string().starts_with(&prefix);
-        let other_names = workspace.read_saved_branches()?.0.into_keys();
-        for name in [workspace.state.branch_name.clone()].into_iter().chain(other_names) {
-            let Some(source) = self.check_out_branch(workspace, &name)? else { continue };
-            let Some(found) = self.search_log(workspace, source, is_match)? else { continue };
+        let other_names = self.workspace.read_saved_branches()?.0.into_keys();
+        for name in [self.workspace.state.branch_name.clone()].into_iter().chain(other_names) {
+            let Some(source) = self.check_out_branch(&name)? else { continue };
+            let Some(found) = self.search_log(source, is_match)? else { continue };
             if prefix.len() < UNIQUE_PREFIX_LENGTH {
                 let branch = &found.source.branch;
-                let first_index = branch.find_first_held_index(workspace.stores.get_nodes())?;
+                let first_index =
+                    branch.find_first_held_index(self.workspace.stores.get_nodes())?;
                 let indexes = first_index..=found.entry.get_index();
                 for entry in branch.read_entries(
-                    workspace.stores.get_nodes(),
+                    self.workspace.stores.get_nodes(),
                     indexes,
                     anabranch_tree::Direction::Backward,
                 )? {
@@ -233,11 +232,11 @@ impl Repository {
     /// Returns the newest commit of `source` that `is_selected` accepts.
     fn search_log(
         &self,
-        workspace: &Workspace,
         source: Checkout,
         mut is_selected: impl FnMut(&Commit) -> bool,
     ) -> Result<Option<FoundCommit>> {
-        let mut older_entries = EntryReader::new(self, workspace, &source.branch, &source.state)?;
+        let mut older_entries =
+            EntryReader::new(self.connections, self.workspace, &source.branch, &source.state)?;
         while let Some(entry) = older_entries.next().transpose()? {
             if let Some(offset) =
                 entry.commits.iter().rposition(|accepted| is_selected(&accepted.commit))
@@ -249,27 +248,23 @@ impl Repository {
     }
 
     /// Returns `checkout` migrated to the newest version of `newer`, whose chain continues its own.
-    pub(super) fn upgrade_checkout(
-        &self,
-        workspace: &Workspace,
-        checkout: Checkout,
-        newer: &Branch,
-    ) -> Result<Checkout> {
+    pub(super) fn upgrade_checkout(&self, checkout: Checkout, newer: &Branch) -> Result<Checkout> {
         crate::sync::require_common_chain(newer, checkout.branch.get_chain(), "the revision")?;
-        let (branch, pins) =
-            self.merge_selection(workspace, &checkout.branch, newer, &[], newer.get_version())?;
+        let (branch, pins) = merge_selection(
+            &self.factory,
+            self.workspace,
+            &checkout.branch,
+            newer,
+            &[],
+            newer.get_version(),
+        )?;
         let mut state = checkout.state;
         state.pins.extend(pins);
         Ok(Checkout { branch, state })
     }
 
-    fn build_selection(
-        &self,
-        workspace: &Workspace,
-        source: &Checkout,
-        mut selection: Selection,
-    ) -> Result<Checkout> {
-        let (history, mut state) = (workspace.get_history(), source.state.clone());
+    fn build_selection(&self, source: &Checkout, mut selection: Selection) -> Result<Checkout> {
+        let (history, mut state) = (self.workspace.get_history(), source.state.clone());
         if selection.entry.index < state.published.index {
             state.published = selection.entry;
             state.published_version = source.branch.get_version_at(selection.entry.index);
@@ -281,8 +276,9 @@ impl Repository {
             let commits: Vec<_> =
                 selection.commits.iter().map(|(_, commit)| commit.clone()).collect();
             let merged = start.and_then(|start| {
-                let (branch, pins) = self.merge_selection(
-                    workspace,
+                let (branch, pins) = merge_selection(
+                    &self.factory,
+                    self.workspace,
                     &start,
                     &source.branch,
                     &commits,
@@ -305,7 +301,11 @@ impl Repository {
                 let entry = entry?;
                 selection.prepend(&entry, |_, _| true);
             }
-            let mirrors = self.open_origin_mirrors(&workspace.stores, &workspace.state, &state)?;
+            let mirrors = self.connections.open_origin_mirrors(
+                &self.workspace.stores,
+                &self.workspace.state,
+                &state,
+            )?;
             let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
             state.pins.push(mirror.hash);
             start = Ok(mirror.branch);
@@ -330,28 +330,43 @@ impl Repository {
             find_tips(&pending.into_iter().map(|pending| pending.commit).collect::<Vec<_>>());
         Ok(Checkout { branch, state })
     }
+}
 
-    /// Merges `commits` into `start` and migrates it to `version` of the chain of `source`. Also
-    /// returns the pins of the migration results that it used.
-    pub(crate) fn merge_selection(
-        &self,
-        workspace: &Workspace,
-        start: &Branch,
-        source: &Branch,
-        commits: &[Commit],
-        version: SchemaVersion,
-    ) -> Result<(Branch, Vec<ChunkHash>)> {
-        let (upgrades, pins) = find_upgrades(&workspace.stores, start, source, version)?;
-        let merged = self.merge_commits(workspace.get_history(), start, commits, &upgrades)?;
-        let branch = merged.map_err(|conflict| {
-            let message = format!(
-                "the revision has no merged state, because a later commit resolves this: {}",
-                conflict.message
-            );
-            Error::refuse_with_hint(ErrorCode::Conflict, message, "name a commit by its ID")
-        })?;
-        Ok((branch, pins))
-    }
+/// Implements [`crate::Repository::read_snapshot`].
+pub(crate) fn read_snapshot(
+    view: &ReadView,
+    revision: Option<&str>,
+) -> Result<(anabranch_tree::NodeStore, Snapshot)> {
+    let workspace = &view.workspace;
+    let snapshot = match revision {
+        Some(revision) => workspace
+            .get_history()
+            .get_head(&view.get_revision_reader().check_out(revision)?.branch)?,
+        None => workspace.get_snapshot()?,
+    };
+    Ok((workspace.stores.get_nodes().clone(), snapshot))
+}
+
+/// Merges `commits` into `start` and migrates it to `version` of the chain of `source`. Also
+/// returns the pins of the migration results that it used.
+pub(crate) fn merge_selection(
+    factory: &CommitFactory,
+    workspace: &Workspace,
+    start: &Branch,
+    source: &Branch,
+    commits: &[Commit],
+    version: SchemaVersion,
+) -> Result<(Branch, Vec<ChunkHash>)> {
+    let (upgrades, pins) = find_upgrades(&workspace.stores, start, source, version)?;
+    let merged = merge_commits(factory, workspace.get_history(), start, commits, &upgrades)?;
+    let branch = merged.map_err(|conflict| {
+        let message = format!(
+            "the revision has no merged state, because a later commit resolves this: {}",
+            conflict.message
+        );
+        Error::refuse_with_hint(ErrorCode::Conflict, message, "name a commit by its ID")
+    })?;
+    Ok((branch, pins))
 }
 
 impl Selection {

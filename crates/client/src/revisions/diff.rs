@@ -7,12 +7,15 @@ use anabranch_sql::SqlError;
 use anabranch_table::{Key, Schema, SchemaVersion, Snapshot, TableSchema};
 use anabranch_tree::{Difference, NodeStore};
 
-use super::CommitInfo;
 use super::checkout::FoundCommit;
+use super::{CommitInfo, ReadView};
+use crate::commit::commit_workspace;
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
 use crate::merging::{name_key, name_row};
 use crate::storage::Workspace;
 use crate::sync::Downloader;
-use crate::{NamedRow, Repository, Result};
+use crate::{NamedRow, Result};
 
 /// One inserted, updated or deleted row.
 #[derive(Clone, Debug, PartialEq)]
@@ -87,134 +90,117 @@ impl RowDifference {
 }
 
 /// Receives differences in order of table and key. An error ends the listing.
-type Visitor<'a> = &'a mut dyn FnMut(RowDifference) -> Result<()>;
+pub(crate) type Visitor<'a> = &'a mut dyn FnMut(RowDifference) -> Result<()>;
 
-impl Repository {
-    /// Lists the rows that differ from `from` (by default `HEAD`) to `to` (by default the working
-    /// set), in all synced tables or in `table`. The older of two schema versions is migrated
-    /// first, so a migration by itself makes no difference.
-    pub fn diff(
-        &self,
-        from: Option<&str>,
-        to: Option<&str>,
-        table: Option<&str>,
-        visit: Visitor,
-    ) -> Result<()> {
-        self.read_diff(from, to, table)?.try_for_each(|difference| visit(difference?))
-    }
-
-    /// Returns the rows that [`Repository::diff`] lists, computing each on demand.
-    pub fn read_diff(
-        &self,
-        from: Option<&str>,
-        to: Option<&str>,
-        table: Option<&str>,
-    ) -> Result<impl Iterator<Item = Result<RowDifference>> + use<>> {
-        let workspace = self.load_workspace()?;
-        let guards = workspace.stores.begin_write()?;
-        let history = workspace.get_history();
-        let mut before = self.check_out(&workspace, from.unwrap_or("HEAD"))?;
-        let mut after = self.check_out(&workspace, to.unwrap_or("HEAD"))?;
-        let is_working_set =
-            to.is_none() && after.branch.get_version() >= before.branch.get_version();
-        if before.branch.get_version() <= after.branch.get_version() {
-            before = self.upgrade_checkout(&workspace, before, &after.branch)?;
-        } else {
-            if to.is_none() {
-                let mut committed = Workspace::clone(&workspace);
-                self.commit_workspace(&mut committed, "")?;
-                after.branch = committed.get_head().clone();
-            }
-            after = self.upgrade_checkout(&workspace, after, &before.branch)?;
+/// Implements [`crate::Repository::read_diff`].
+pub(crate) fn read_diff(
+    view: &ReadView,
+    from: Option<&str>,
+    to: Option<&str>,
+    table: Option<&str>,
+) -> Result<impl Iterator<Item = Result<RowDifference>> + use<>> {
+    let workspace = &view.workspace;
+    let guards = workspace.stores.begin_write()?;
+    let history = workspace.get_history();
+    let mut before = view.get_revision_reader().check_out(from.unwrap_or("HEAD"))?;
+    let mut after = view.get_revision_reader().check_out(to.unwrap_or("HEAD"))?;
+    let is_working_set = to.is_none() && after.branch.get_version() >= before.branch.get_version();
+    if before.branch.get_version() <= after.branch.get_version() {
+        before = view.get_revision_reader().upgrade_checkout(before, &after.branch)?;
+    } else {
+        if to.is_none() {
+            let mut committed = Workspace::clone(workspace);
+            commit_workspace(
+                &CommitFactory::new(view.connections.get_options()),
+                &mut committed,
+                "",
+            )?;
+            after.branch = committed.get_head().clone();
         }
-        let after = if is_working_set {
-            workspace.get_snapshot()?
-        } else {
-            history.get_head(&after.branch)?
-        };
-        let nodes = workspace.stores.get_nodes().clone();
-        let differences = diff_snapshots(nodes, history.get_head(&before.branch)?, after, table)?;
-        // No root pins the chunks of the two states, so the iterator owns the guards.
-        Ok(differences.inspect(move |_| {
-            let _guards = &guards;
-        }))
+        after = view.get_revision_reader().upgrade_checkout(after, &before.branch)?;
     }
+    let after =
+        if is_working_set { workspace.get_snapshot()? } else { history.get_head(&after.branch)? };
+    let nodes = workspace.stores.get_nodes().clone();
+    let differences = diff_snapshots(nodes, history.get_head(&before.branch)?, after, table)?;
+    // No root pins the chunks of the two states, so the iterator owns the guards.
+    Ok(differences.inspect(move |_| {
+        let _guards = &guards;
+    }))
+}
 
-    /// Returns the last commit of `revision`, and lists its writes as its author made them.
-    pub fn show(&self, revision: &str, visit: Visitor) -> Result<CommitInfo> {
-        let workspace = self.load_workspace()?;
-        let _guards = workspace.stores.begin_write()?;
-        let found = self.find_commit(&workspace, revision)?;
-        let position = found.entry.first_position + found.offset as u64;
-        let info = CommitInfo::new(
-            &found.entry.commits[found.offset],
-            position < found.source.state.progress.pushed_position,
-        );
-        let branch = found.source.branch.clone();
-        for commit in self.list_commit_parts(&workspace, found)? {
-            for changeset in commit.list_displayed_changesets() {
-                let schema = workspace.get_history().get_schema(&branch, changeset.version)?;
-                for (table, writes) in &changeset.tables {
-                    let table = schema.require_table(*table)?;
-                    for item in writes.list_deltas(workspace.stores.get_nodes(), table) {
-                        let (key, delta) = item?;
-                        visit(RowDifference::new(changeset.version, table, &key, delta)?)?;
-                    }
+/// Implements [`crate::Repository::show`].
+pub(crate) fn show_commit(view: &ReadView, revision: &str, visit: Visitor) -> Result<CommitInfo> {
+    let workspace = &view.workspace;
+    let _guards = workspace.stores.begin_write()?;
+    let found = view.get_revision_reader().find_commit(revision)?;
+    let position = found.entry.first_position + found.offset as u64;
+    let info = CommitInfo::new(
+        &found.entry.commits[found.offset],
+        position < found.source.state.progress.pushed_position,
+    );
+    let branch = found.source.branch.clone();
+    for commit in list_commit_parts(&view.connections, workspace, found)? {
+        for changeset in commit.list_displayed_changesets() {
+            let schema = workspace.get_history().get_schema(&branch, changeset.version)?;
+            for (table, writes) in &changeset.tables {
+                let table = schema.require_table(*table)?;
+                for item in writes.list_deltas(workspace.stores.get_nodes(), table) {
+                    let (key, delta) = item?;
+                    visit(RowDifference::new(changeset.version, table, &key, delta)?)?;
                 }
             }
         }
-        Ok(info)
     }
+    Ok(info)
+}
 
-    /// Returns the changes that the commit carried, oldest first, and then the commit. The chunks
-    /// of their bulk writes are present afterwards.
-    pub(super) fn list_commit_parts(
-        &self,
-        workspace: &Workspace,
-        found: FoundCommit,
-    ) -> Result<Vec<Commit>> {
-        let commit = found.get_commit().clone();
-        let prefix = found.entry.commits[found.offset].ancestors.get_prefix();
-        let position = found.entry.first_position + found.offset as u64;
-        let mut unseen_count = commit
-            .parents
-            .iter()
-            .filter(|parent| matches!(parent, anabranch_history::Parent::Commit(_)))
-            .count();
-        let mut parts = vec![commit.clone()];
-        let mut entries = [Ok(found.entry)].into_iter().chain(found.older_entries);
-        while unseen_count > 0
-            && let Some(entry) = entries.next().transpose()?
+/// Returns the changes that the commit carried, oldest first, and then the commit. The chunks
+/// of their bulk writes are present afterwards.
+pub(super) fn list_commit_parts(
+    connections: &ConnectionCache,
+    workspace: &Workspace,
+    found: FoundCommit,
+) -> Result<Vec<Commit>> {
+    let commit = found.get_commit().clone();
+    let prefix = found.entry.commits[found.offset].ancestors.get_prefix();
+    let position = found.entry.first_position + found.offset as u64;
+    let mut unseen_count = commit
+        .parents
+        .iter()
+        .filter(|parent| matches!(parent, anabranch_history::Parent::Commit(_)))
+        .count();
+    let mut parts = vec![commit.clone()];
+    let mut entries = [Ok(found.entry)].into_iter().chain(found.older_entries);
+    while unseen_count > 0
+        && let Some(entry) = entries.next().transpose()?
+    {
+        for parent in
+            entry.commits.iter().rev().filter(|a| commit.parents.contains(&a.commit.to_parent()))
         {
-            for parent in entry
-                .commits
-                .iter()
-                .rev()
-                .filter(|a| commit.parents.contains(&a.commit.to_parent()))
-            {
-                unseen_count = unseen_count.saturating_sub(1);
-                if parent.commit.kind == CommitKind::Carried {
-                    parts.push(parent.commit.clone());
-                }
-            }
-            if entry.first_position <= prefix && prefix < position {
-                break;
+            unseen_count = unseen_count.saturating_sub(1);
+            if parent.commit.kind == CommitKind::Carried {
+                parts.push(parent.commit.clone());
             }
         }
-        parts.reverse();
-        let roots: Vec<_> =
-            parts.iter().flat_map(Commit::list_trees).filter_map(|tree| tree.root_hash()).collect();
-        let state = &found.source.state;
-        if !roots.is_empty()
-            && position < state.progress.pushed_position
-            && state.upstream.is_some()
-        {
-            let remote = self.connect_to_origin(&workspace.state, state)?;
-            Downloader { stores: &workspace.stores, options: self.get_options(), remote: &remote }
-                .download_chunks(&roots, &[])?;
+        if entry.first_position <= prefix && prefix < position {
+            break;
         }
-        Ok(parts)
     }
+    parts.reverse();
+    let roots: Vec<_> =
+        parts.iter().flat_map(Commit::list_trees).filter_map(|tree| tree.root_hash()).collect();
+    let state = &found.source.state;
+    if !roots.is_empty() && position < state.progress.pushed_position && state.upstream.is_some() {
+        let remote = connections.get_origin_branch(&workspace.stores, &workspace.state, state)?;
+        Downloader {
+            stores: &workspace.stores,
+            options: connections.get_options(),
+            remote: &remote,
+        }
+        .download_chunks(&roots, &[])?;
+    }
+    Ok(parts)
 }
 
 fn diff_snapshots(

@@ -6,16 +6,17 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Entry, EntryReference};
 use anabranch_tree::Direction;
 
+use crate::connections::ConnectionCache;
 use crate::storage::{BranchState, Workspace};
 use crate::sync::Downloader;
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
 /// The number of entries that one request fetches.
 const PAGE_ENTRY_COUNT: u64 = 4096;
 
 /// Yields every entry of a branch, newest first. Fetched entries are verified and not stored.
 pub(super) struct EntryReader {
-    repository: Repository,
+    connections: ConnectionCache,
     workspace: Arc<Workspace>,
     state: BranchState,
     held: Box<dyn Iterator<Item = anabranch_history::Result<Entry>>>,
@@ -26,7 +27,7 @@ pub(super) struct EntryReader {
 
 impl EntryReader {
     pub fn new(
-        repository: &Repository,
+        connections: &ConnectionCache,
         workspace: &Workspace,
         branch: &Branch,
         state: &BranchState,
@@ -34,7 +35,7 @@ impl EntryReader {
         let nodes = workspace.stores.get_nodes();
         let indexes = branch.find_first_held_index(nodes)?..=branch.get_tip().index;
         Ok(Self {
-            repository: repository.clone(),
+            connections: connections.clone(),
             workspace: Arc::new(workspace.clone()),
             state: state.clone(),
             held: Box::new(branch.read_entries(nodes, indexes, Direction::Backward)?),
@@ -45,8 +46,12 @@ impl EntryReader {
 
     fn fetch_next(&mut self) -> Result<Entry> {
         if self.fetched.is_empty() {
-            let remote = self.repository.connect_to_origin(&self.workspace.state, &self.state)?;
-            let (stores, options) = (&self.workspace.stores, self.repository.get_options());
+            let remote = self.connections.get_origin_branch(
+                &self.workspace.stores,
+                &self.workspace.state,
+                &self.state,
+            )?;
+            let (stores, options) = (&self.workspace.stores, self.connections.get_options());
             let first_index = self.next.index.saturating_sub(PAGE_ENTRY_COUNT) + 1;
             self.fetched = Downloader { stores, options, remote: &remote }
                 .fetch_entries(first_index, self.next.index)?;

@@ -3,8 +3,9 @@
 use anabranch_history::{AcceptedCommit, CommitId, CommitKind, Parent};
 use anabranch_table::SchemaVersion;
 
+use super::ReadView;
 use super::entries::EntryReader;
-use crate::{Repository, Result};
+use crate::Result;
 
 /// A commit without its writes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,29 +47,27 @@ impl CommitInfo {
     }
 }
 
-impl Repository {
-    /// Returns the commits of `revision`, or of the current branch, newest first. History that the
-    /// clone does not hold is fetched from the remote as the iterator reaches it.
-    pub fn read_log(
-        &self,
-        revision: Option<&str>,
-    ) -> Result<impl Iterator<Item = Result<CommitInfo>> + use<>> {
-        let workspace = self.load_workspace()?;
-        let checkout = self.check_out(&workspace, revision.unwrap_or("HEAD"))?;
-        let pushed_position = checkout.state.progress.pushed_position;
-        let entries = EntryReader::new(self, &workspace, &checkout.branch, &checkout.state)?;
-        let commits = entries.flat_map(move |entry| match entry {
-            Err(error) => vec![Err(error)],
-            Ok(entry) => {
-                let commits =
-                    entry.commits.iter().enumerate().rev().filter(|(_, a)| a.commit.is_visible());
-                let is_pushed = |offset| entry.first_position + (offset as u64) < pushed_position;
-                commits
-                    .map(|(offset, accepted)| Ok(CommitInfo::new(accepted, is_pushed(offset))))
-                    .collect()
-            }
-        });
-        // Entries before the first commit need not be fetched.
-        Ok(commits.take(usize::try_from(checkout.branch.get_commit_count()).unwrap_or(usize::MAX)))
-    }
+/// Implements [`crate::Repository::read_log`].
+pub(crate) fn read_log(
+    view: &ReadView,
+    revision: Option<&str>,
+) -> Result<impl Iterator<Item = Result<CommitInfo>> + use<>> {
+    let workspace = &view.workspace;
+    let checkout = view.get_revision_reader().check_out(revision.unwrap_or("HEAD"))?;
+    let pushed_position = checkout.state.progress.pushed_position;
+    let entries =
+        EntryReader::new(&view.connections, workspace, &checkout.branch, &checkout.state)?;
+    let commits = entries.flat_map(move |entry| match entry {
+        Err(error) => vec![Err(error)],
+        Ok(entry) => {
+            let commits =
+                entry.commits.iter().enumerate().rev().filter(|(_, a)| a.commit.is_visible());
+            let is_pushed = |offset| entry.first_position + (offset as u64) < pushed_position;
+            commits
+                .map(|(offset, accepted)| Ok(CommitInfo::new(accepted, is_pushed(offset))))
+                .collect()
+        }
+    });
+    // Entries before the first commit need not be fetched.
+    Ok(commits.take(usize::try_from(checkout.branch.get_commit_count()).unwrap_or(usize::MAX)))
 }

@@ -9,6 +9,7 @@ mod checkout;
 mod diff;
 mod entries;
 mod log;
+mod read_view;
 mod reset;
 mod revert;
 mod rewrite;
@@ -18,11 +19,21 @@ mod shared_commits;
 use anabranch_base::ErrorCode;
 
 pub use branches::BranchInfo;
+pub(crate) use branches::{
+    create_branch, delete_branch, keep_on_new_branch, list_branches, switch_branch,
+};
+pub(crate) use checkout::{RevisionReader, merge_selection, read_snapshot};
 pub use diff::RowDifference;
+pub(crate) use diff::{Visitor, read_diff, show_commit};
 pub use log::CommitInfo;
+pub(crate) use log::read_log;
+pub(crate) use read_view::ReadView;
 pub use reset::ResetMode;
+pub(crate) use reset::reset_branch;
+pub(crate) use revert::revert_commit;
 pub(crate) use rewrite::{CommitRewriter, record_reads, set_uncommitted_changes};
 pub use row_history::RowRevision;
+pub(crate) use row_history::read_row_history;
 pub(crate) use shared_commits::{list_shared_commits, record_pushed_commits, record_sent_commits};
 
 use crate::{Error, Result};

@@ -10,13 +10,19 @@ use anabranch_history::{
 use itertools::Itertools;
 
 use super::rewrite::merge_separated;
-use super::{CommitRewriter, list_shared_commits, record_pushed_commits, set_uncommitted_changes};
+use super::{
+    CommitRewriter, RevisionReader, list_shared_commits, merge_selection, record_pushed_commits,
+    set_uncommitted_changes,
+};
+use crate::commit::merge_commits;
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
-use crate::storage::{BranchState, Update, Workspace};
+use crate::storage::{BranchState, CloneStorage, Update, Workspace};
 use crate::sync::{MissingHistory, PendingCommit, find_tips, list_pending_commits};
 use crate::uncommitted::carry_earlier_deletes;
 use crate::upgrade::find_upgrades;
-use crate::{Error, Repository, Result, VersionError};
+use crate::{Error, Result, VersionError};
 
 /// What a reset does with the rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,72 +34,77 @@ pub enum ResetMode {
     Hard,
 }
 
-impl Repository {
-    /// Moves the current branch to `revision`. The schema version does not change. Commits in doubt
-    /// are settled with the remote first, so that none can be applied twice.
-    pub fn reset(&self, revision: &str, mode: ResetMode) -> Result<()> {
-        let mut update = Update::begin(self)?;
-        update.state.stopped_merge = None;
-        if revision.eq_ignore_ascii_case("HEAD") {
-            if mode == ResetMode::Hard {
-                update.edit_working_set().clear();
-            }
-            return update.finish();
+/// Implements [`crate::Repository::reset`].
+pub(crate) fn reset_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    revision: &str,
+    mode: ResetMode,
+) -> Result<()> {
+    let mut update = Update::begin(storage)?;
+    update.state.stopped_merge = None;
+    if revision.eq_ignore_ascii_case("HEAD") {
+        if mode == ResetMode::Hard {
+            update.edit_working_set().clear();
         }
-        update.settle_commits()?;
-        let old = Workspace::clone(&update);
-        let checkout = self.check_out(&update, revision)?;
-        if checkout.branch.get_version() > old.get_version() {
-            let (local, other_version) = (old.get_version(), checkout.branch.get_version());
-            return Err(
-                VersionError::Older { local, other: revision.to_owned(), other_version }.into()
-            );
-        }
-        let checkout = self.upgrade_checkout(&update, checkout, old.get_head())?;
-        update.state.branch = checkout.state;
-        update.set_head(checkout.branch);
-        update.edit_working_set().clear();
-        let pending = old.list_unacknowledged_commits()?;
-        // The revision can lie between two identical inserts and the commit that moves or reverts one.
-        let may_fuse_rows =
-            old.get_snapshot()?.schema.tables.values().any(|it| it.content_key.is_some())
-                && pending
-                    .iter()
-                    .any(|it| it.commit.moves_rows() || !it.commit.amendments.is_empty());
-        let mut removed = Vec::new();
-        if mode == ResetMode::KeepChanges {
-            let separating = pending.into_iter().map(|it| it.commit).filter(Commit::moves_rows);
-            keep_mergeable_commits(&mut update, separating.collect())?;
-            removed = list_removed_commits(&old, &update)?.ok_or_else(|| {
-                Error::refuse_with_hint(
-                    ErrorCode::Usage,
-                    format!(
-                        "{revision} differs from this branch in pushed commits, whose changes must not be committed again"
-                    ),
-                    "run `anabranch revert` to undo a pushed commit, or `anabranch reset --hard`",
-                )
-            })?;
-            restore_published_entries(&mut update, &old, &removed)?;
-        }
-        if may_fuse_rows && let Err(error) = separate_rows(&mut update) {
-            let mut missing = MissingHistory::default();
-            missing.add(error)?;
-            widen_branch(&mut update, missing)?;
-        }
-        if mode == ResetMode::KeepChanges {
-            keep_changes(&mut update, &old, &removed)?;
-        }
-        record_pushed_commits(&mut update, old.get_clean_branch(), &old.state.branch)?;
-        update.add_pins([])?;
-        update.finish()
+        return update.finish();
     }
+    update.settle_commits(connections)?;
+    let old = Workspace::clone(&update);
+    let checkout = RevisionReader::new(&update, connections).check_out(revision)?;
+    if checkout.branch.get_version() > old.get_version() {
+        let (local, other_version) = (old.get_version(), checkout.branch.get_version());
+        return Err(VersionError::Older { local, other: revision.to_owned(), other_version }.into());
+    }
+    let checkout =
+        RevisionReader::new(&update, connections).upgrade_checkout(checkout, old.get_head())?;
+    update.state.branch = checkout.state;
+    update.set_head(checkout.branch);
+    update.edit_working_set().clear();
+    let pending = old.list_unacknowledged_commits()?;
+    // The revision can lie between two identical inserts and the commit that moves or reverts one.
+    let may_fuse_rows =
+        old.get_snapshot()?.schema.tables.values().any(|it| it.content_key.is_some())
+            && pending.iter().any(|it| it.commit.moves_rows() || !it.commit.amendments.is_empty());
+    let mut removed = Vec::new();
+    if mode == ResetMode::KeepChanges {
+        let separating = pending.into_iter().map(|it| it.commit).filter(Commit::moves_rows);
+        keep_mergeable_commits(&mut update, separating.collect())?;
+        removed = list_removed_commits(&old, &update)?.ok_or_else(|| {
+            Error::refuse_with_hint(
+                ErrorCode::Usage,
+                format!(
+                    "{revision} differs from this branch in pushed commits, whose changes must not be committed again"
+                ),
+                "run `anabranch revert` to undo a pushed commit, or `anabranch reset --hard`",
+            )
+        })?;
+        restore_published_entries(&mut update, connections, &old, &removed)?;
+    }
+    if may_fuse_rows && let Err(error) = separate_rows(&mut update) {
+        let mut missing = MissingHistory::default();
+        missing.add(error)?;
+        widen_branch(&mut update, connections, missing)?;
+    }
+    if mode == ResetMode::KeepChanges {
+        keep_changes(&mut update, connections, &old, &removed)?;
+    }
+    record_pushed_commits(&mut update, old.get_clean_branch(), &old.state.branch)?;
+    update.add_pins([])?;
+    update.finish()
 }
 
 /// Adds those of `commits` that merge into the head. One whose parents it lacks does not.
 fn keep_mergeable_commits(update: &mut Update, commits: Vec<Commit>) -> Result<()> {
     for commit in commits {
         let (history, head) = (update.get_history(), update.get_head());
-        let Ok(Ok(merged)) = update.repository.merge_commits(history, head, &[commit], &[]) else {
+        let Ok(Ok(merged)) = merge_commits(
+            &CommitFactory::new(update.storage.get_options()),
+            history,
+            head,
+            &[commit],
+            &[],
+        ) else {
             continue;
         };
         let state = &update.state.branch;
@@ -117,7 +128,7 @@ fn separate_rows(update: &mut Update) -> Result<()> {
     let request = MergeRequest {
         commits: &commits,
         upgrades: &upgrades,
-        time: update.repository.get_time(),
+        time: CommitFactory::new(update.storage.get_options()).get_time(),
         separation: Some(&separation),
         ..MergeRequest::default()
     };
@@ -156,6 +167,7 @@ fn list_removed_commits(old: &Workspace, new: &Workspace) -> Result<Option<Vec<C
 /// has anyway, and the `removed` commits can descend from them.
 fn restore_published_entries(
     update: &mut Update,
+    connections: &ConnectionCache,
     old: &Workspace,
     removed: &[Commit],
 ) -> Result<()> {
@@ -172,7 +184,8 @@ fn restore_published_entries(
         (old.get_history().rewind(old.get_head(), state.published.index)?, Vec::new());
     let mut missing = MissingHistory::default();
     let (head, run_pins) = loop {
-        match update.repository.merge_selection(
+        match merge_selection(
+            &CommitFactory::new(update.storage.get_options()),
             old,
             &start,
             old.get_head(),
@@ -182,7 +195,7 @@ fn restore_published_entries(
             Ok(merged) => break merged,
             Err(error) => missing.add(error)?,
         }
-        let mirrors = update.repository.open_origin_mirrors(&old.stores, &old.state, state)?;
+        let mirrors = connections.open_origin_mirrors(&old.stores, &old.state, state)?;
         let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
         (start, pins) = (mirror.branch, vec![mirror.hash]);
     };
@@ -192,7 +205,12 @@ fn restore_published_entries(
 }
 
 /// Makes the `removed` commits and the uncommitted changes of `old` those of the clean `update`.
-fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Result<()> {
+fn keep_changes(
+    update: &mut Update,
+    connections: &ConnectionCache,
+    old: &Workspace,
+    removed: &[Commit],
+) -> Result<()> {
     let originals = [removed, old.get_working_set().get_carried_commits()].concat();
     let shared_ids = list_shared_commits(old, &originals, &[])?;
     let (mut rewriter, mut commits) = (CommitRewriter::default(), Vec::new());
@@ -216,13 +234,14 @@ fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Res
             commits.push(rewriter.replace_commit(commit.id(), content));
         }
     }
-    let (repository, mut missing) = (update.repository.clone(), MissingHistory::default());
+    let factory = CommitFactory::new(update.storage.get_options());
+    let mut missing = MissingHistory::default();
     loop {
         // A revert among `commits` must also retract a copy that the head has of the reverted row.
         let result =
             merge_separated(update, commits.clone(), CommitKind::Carried).and_then(|merged| {
                 match merged {
-                    Ok((commits, _)) => set_uncommitted_changes(&repository, update, &commits),
+                    Ok((commits, _)) => set_uncommitted_changes(&factory, update, &commits),
                     Err(conflict) => Ok(Err(conflict)),
                 }
             });
@@ -237,10 +256,10 @@ fn keep_changes(update: &mut Update, old: &Workspace, removed: &[Commit]) -> Res
             }
             Err(error) => missing.add(error)?,
         }
-        widen_branch(update, missing)?;
+        widen_branch(update, connections, missing)?;
     }
     update.add_pins(old.state.branch.pins.iter().copied())?;
     let rows = old.get_snapshot()?;
-    carry_earlier_deletes(&repository, update, &rows)?;
+    carry_earlier_deletes(&factory, update, &rows)?;
     update.set_snapshot(&rows, &old.get_working_set().reads)
 }

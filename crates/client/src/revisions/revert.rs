@@ -7,60 +7,69 @@ use anabranch_history::{
 };
 use anabranch_table::SchemaVersion;
 
+use super::RevisionReader;
+use super::diff::list_commit_parts;
 use super::rewrite::merge_separated;
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
-use crate::storage::Update;
+use crate::storage::{CloneStorage, Update};
 use crate::sync::{MissingHistory, find_tips};
 use crate::upgrade::{finish_merge, list_work_versions};
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
-impl Repository {
-    /// Makes a commit that undoes the last commit of `revision`. The rows become those of a
-    /// history without that commit's writes. Returns `None` if that changes no row.
-    pub fn revert(&self, revision: &str) -> Result<Option<CommitId>> {
-        let mut update = Update::begin(self)?;
-        update.require_clean("a revert")?;
-        let work_versions = list_work_versions(&update)?;
-        let found = self.find_commit(&update, revision)?;
-        let reverted = found.get_commit().clone();
-        let info = update.get_head().get_version_info(reverted.schema_version);
-        if info.map(|info| info.chain_hash) != Some(reverted.chain_hash) {
-            let message = format!(
-                "commit {:.12} was written on a schema that this branch does not have",
-                reverted.id()
-            );
-            return Err(Error::refuse(ErrorCode::SchemaVersion, message));
-        }
-        let parts = self.list_commit_parts(&update, found)?;
-        let subject = reverted.message.lines().next().unwrap_or_default();
-        let message = format!("Revert \"{subject}\"\n\nThis reverts commit {}.", reverted.id());
-        let header = self.describe_commit(update.get_head(), CommitKind::Regular, &message);
-        let mut missing = MissingHistory::default();
-        let merged = loop {
-            match merge_revert(&update, &parts, &header) {
-                Ok(merged) => break merged,
-                Err(error) => missing.add(error)?,
-            }
-            widen_branch(&mut update, missing)?;
-        };
-        let (commits, head) = merged.map_err(|conflict| {
-            let message = format!(
-                "commit {:.12} cannot be reverted, because other writes depend on it: {}",
-                reverted.id(),
-                conflict.message
-            );
-            let hint = "revert those commits first, or make the change with `anabranch sql`";
-            Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
-        })?;
-        let commit = &commits[0];
-        let oldest_version = commit.get_oldest_written_version().unwrap_or(head.get_version());
-        if has_equal_rows(update.get_history(), [update.get_head(), &head], oldest_version)? {
-            return Ok(None);
-        }
-        update.set_head(head);
-        update.state.branch.tips = find_tips(&commits);
-        finish_merge(update, &work_versions).map(|()| Some(commit.id()))
+/// Implements [`crate::Repository::revert`].
+pub(crate) fn revert_commit(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    revision: &str,
+) -> Result<Option<CommitId>> {
+    let mut update = Update::begin(storage)?;
+    update.require_clean("a revert")?;
+    let work_versions = list_work_versions(&update)?;
+    let found = RevisionReader::new(&update, connections).find_commit(revision)?;
+    let reverted = found.get_commit().clone();
+    let info = update.get_head().get_version_info(reverted.schema_version);
+    if info.map(|info| info.chain_hash) != Some(reverted.chain_hash) {
+        let message = format!(
+            "commit {:.12} was written on a schema that this branch does not have",
+            reverted.id()
+        );
+        return Err(Error::refuse(ErrorCode::SchemaVersion, message));
     }
+    let parts = list_commit_parts(connections, &update, found)?;
+    let subject = reverted.message.lines().next().unwrap_or_default();
+    let message = format!("Revert \"{subject}\"\n\nThis reverts commit {}.", reverted.id());
+    let header = CommitFactory::new(storage.get_options()).describe_commit(
+        update.get_head(),
+        CommitKind::Regular,
+        &message,
+    );
+    let mut missing = MissingHistory::default();
+    let merged = loop {
+        match merge_revert(&update, &parts, &header) {
+            Ok(merged) => break merged,
+            Err(error) => missing.add(error)?,
+        }
+        widen_branch(&mut update, connections, missing)?;
+    };
+    let (commits, head) = merged.map_err(|conflict| {
+        let message = format!(
+            "commit {:.12} cannot be reverted, because other writes depend on it: {}",
+            reverted.id(),
+            conflict.message
+        );
+        let hint = "revert those commits first, or make the change with `anabranch sql`";
+        Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
+    })?;
+    let commit = &commits[0];
+    let oldest_version = commit.get_oldest_written_version().unwrap_or(head.get_version());
+    if has_equal_rows(update.get_history(), [update.get_head(), &head], oldest_version)? {
+        return Ok(None);
+    }
+    update.set_head(head);
+    update.state.branch.tips = find_tips(&commits);
+    finish_merge(update, &work_versions).map(|()| Some(commit.id()))
 }
 
 /// Returns the commit that reverts `parts`, followed by the separating commits that the restored

@@ -14,9 +14,11 @@ use anabranch_sql::{ReadColumns, ReadLog};
 use itertools::Itertools;
 
 use super::list_shared_commits;
+use crate::Result;
+use crate::commit::merge_commits;
+use crate::commit_factory::CommitFactory;
 use crate::storage::{Update, Workspace};
 use crate::uncommitted::count_carried_commits;
-use crate::{Repository, Result};
 
 /// Tracks what has become of each commit. Commits are given to it ancestors first.
 #[derive(Default)]
@@ -100,7 +102,7 @@ pub(super) fn merge_separated(
         SeparationOptions { kind, ..SeparationOptions::for_clone(update.list_parents()) };
     let request = MergeRequest {
         commits: &commits,
-        time: update.repository.get_time(),
+        time: CommitFactory::new(update.storage.get_options()).get_time(),
         separation: Some(&separation),
         ..MergeRequest::default()
     };
@@ -117,12 +119,12 @@ pub(super) fn merge_separated(
 /// carried, because as edits of the merged rows they would merge differently. So is a commit that
 /// another branch has, which must keep its ID.
 pub(crate) fn set_uncommitted_changes(
-    repository: &Repository,
+    factory: &CommitFactory,
     workspace: &mut Workspace,
     commits: &[Commit],
 ) -> Result<Result<(), Conflict>> {
     let (history, head) = (workspace.get_history().clone(), workspace.get_head().clone());
-    let merge_commits = |commits| repository.merge_commits(&history, &head, commits, &[]);
+    let merge_commits = |commits| merge_commits(factory, &history, &head, commits, &[]);
     let merged = match merge_commits(commits)? {
         Ok(merged) => merged,
         Err(conflict) => return Ok(Err(conflict)),

@@ -15,9 +15,10 @@ use itertools::Itertools;
 
 use super::diff::find_table;
 use super::entries::EntryReader;
-use super::{CommitInfo, RowDifference};
+use super::{CommitInfo, ReadView, RowDifference};
+use crate::connections::ConnectionCache;
 use crate::storage::{BranchState, Workspace};
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
 /// One commit's write to a row.
 #[derive(Clone, Debug, PartialEq)]
@@ -28,45 +29,40 @@ pub struct RowRevision {
     pub difference: RowDifference,
 }
 
-impl Repository {
-    /// Returns the writes to one row in the commits of `revision` or of the current branch, newest
-    /// first. `key` has the text of each primary key value at the revision's schema version. If a
-    /// migration merged identical rows into this one, the writes to all of them are listed.
-    ///
-    /// The iterator reads the whole log, and fetches the part that the clone does not hold.
-    pub fn read_row_history(
-        &self,
-        revision: Option<&str>,
-        table: &str,
-        key: &[impl AsRef<str>],
-    ) -> Result<Box<dyn Iterator<Item = Result<RowRevision>>>> {
-        let workspace = self.load_workspace()?;
-        let checkout = self.check_out(&workspace, revision.unwrap_or("HEAD"))?;
-        let version = checkout.branch.get_version();
-        let schema = workspace.get_history().get_schema(&checkout.branch, version)?;
-        let table = find_table(&schema, table)?;
-        if table.is_local {
-            let message = format!("table {} is local, so its rows have no history", table.name);
-            return Err(Error::refuse(ErrorCode::Usage, message));
-        }
-        let row = RowId { table: table.id, key: table.parse_key(key)? };
-        let entries = EntryReader::new(self, &workspace, &checkout.branch, &checkout.state)?;
-        let store = FetchingStore {
-            repository: self.clone(),
-            workspace: Arc::clone(&workspace),
-            state: checkout.state.clone(),
-        };
-        let mut tracer = RowTracer {
-            nodes: workspace.stores.get_nodes().with_chunk_store(Arc::new(store)),
-            workspace,
-            branch: checkout.branch,
-            pushed_position: checkout.state.progress.pushed_position,
-            rows: BTreeSet::new(),
-            children: HashMap::new(),
-        };
-        tracer.add_row(version, row)?;
-        Ok(Box::new(entries.map(move |entry| tracer.read_entry(&entry?)).flatten_ok()))
+/// Implements [`crate::Repository::read_row_history`].
+pub(crate) fn read_row_history(
+    view: &ReadView,
+    revision: Option<&str>,
+    table: &str,
+    key: &[impl AsRef<str>],
+) -> Result<Box<dyn Iterator<Item = Result<RowRevision>>>> {
+    let workspace = &view.workspace;
+    let checkout = view.get_revision_reader().check_out(revision.unwrap_or("HEAD"))?;
+    let version = checkout.branch.get_version();
+    let schema = workspace.get_history().get_schema(&checkout.branch, version)?;
+    let table = find_table(&schema, table)?;
+    if table.is_local {
+        let message = format!("table {} is local, so its rows have no history", table.name);
+        return Err(Error::refuse(ErrorCode::Usage, message));
     }
+    let row = RowId { table: table.id, key: table.parse_key(key)? };
+    let entries =
+        EntryReader::new(&view.connections, workspace, &checkout.branch, &checkout.state)?;
+    let store = FetchingStore {
+        connections: view.connections.clone(),
+        workspace: Arc::clone(workspace),
+        state: checkout.state.clone(),
+    };
+    let mut tracer = RowTracer {
+        nodes: workspace.stores.get_nodes().with_chunk_store(Arc::new(store)),
+        workspace: Arc::clone(workspace),
+        branch: checkout.branch,
+        pushed_position: checkout.state.progress.pushed_position,
+        rows: BTreeSet::new(),
+        children: HashMap::new(),
+    };
+    tracer.add_row(version, row)?;
+    Ok(Box::new(entries.map(move |entry| tracer.read_entry(&entry?)).flatten_ok()))
 }
 
 /// Finds the writes to one row in entries that arrive newest first.
@@ -152,7 +148,7 @@ impl RowTracer {
 /// Reads a chunk that the clone lacks from the remote, without storing it. One row of an old bulk
 /// write then costs one path of its tree instead of the whole table.
 struct FetchingStore {
-    repository: Repository,
+    connections: ConnectionCache,
     workspace: Arc<Workspace>,
     state: BranchState,
 }
@@ -167,7 +163,11 @@ impl ChunkStore for FetchingStore {
     fn get_chunk(&self, hash: &ChunkHash) -> Result<Chunk, StoreError> {
         match self.get_local_store().get_chunk(hash) {
             Err(StoreError::Missing(_)) if self.state.upstream.is_some() => {
-                let remote = self.repository.connect_to_origin(&self.workspace.state, &self.state);
+                let remote = self.connections.get_origin_branch(
+                    &self.workspace.stores,
+                    &self.workspace.state,
+                    &self.state,
+                );
                 let remote = remote.map_err(|error| StoreError::External {
                     code: error.get_code(),
                     message: error.to_string(),

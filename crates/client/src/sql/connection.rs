@@ -14,8 +14,12 @@ use parking_lot::Mutex;
 use super::procedures::{Call, explain_error, has_side_effects};
 use super::system_tables::register_system_tables;
 use super::transaction::OpenTransaction;
-use crate::storage::Workspace;
-use crate::{CommitId, Error, Repository, Result, SyncReport, VersionError};
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
+use crate::revisions::RevisionReader;
+use crate::storage::{CloneStorage, Workspace};
+use crate::upgrade::apply_ddl;
+use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
 const VERSION_SETTING: &str = "schema_version";
 
@@ -33,7 +37,8 @@ pub enum TransactionStatus {
 /// An SQL session on a clone. It belongs to the schema version that it started with: after a
 /// migration, its next transaction fails until it runs `SET schema_version = N`.
 pub struct Connection {
-    pub(super) repository: Repository,
+    pub(super) storage: CloneStorage,
+    pub(super) connections: ConnectionCache,
     engine: Engine,
     /// The workspace whose stores `engine` reads, and which the system tables describe.
     engine_workspace: Arc<Mutex<Arc<Workspace>>>,
@@ -45,24 +50,31 @@ pub struct Connection {
     is_failed: bool,
 }
 
-impl Repository {
-    /// Returns a connection to the working set.
-    pub fn connect_sql(&self) -> Result<Connection> {
-        Ok(Connection::new(self, self.load_workspace()?, None))
-    }
+/// Implements [`crate::Repository::connect_sql`].
+pub(crate) fn connect_sql(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+) -> Result<Connection> {
+    Ok(Connection::new(storage, connections, storage.load_workspace()?, None))
+}
 
-    /// Returns a read-only connection to the rows of `revision`.
-    pub fn connect_sql_at(&self, revision: &str) -> Result<Connection> {
-        let workspace = self.load_workspace()?;
-        let rows =
-            workspace.get_history().get_head(&self.check_out(&workspace, revision)?.branch)?;
-        Ok(Connection::new(self, workspace, Some(rows)))
-    }
+/// Implements [`crate::Repository::connect_sql_at`].
+pub(crate) fn connect_sql_at(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    revision: &str,
+) -> Result<Connection> {
+    let workspace = storage.load_workspace()?;
+    let rows = workspace
+        .get_history()
+        .get_head(&RevisionReader::new(&workspace, connections).check_out(revision)?.branch)?;
+    Ok(Connection::new(storage, connections, workspace, Some(rows)))
 }
 
 impl Connection {
     fn new(
-        repository: &Repository,
+        storage: &CloneStorage,
+        connections: &ConnectionCache,
         workspace: Arc<Workspace>,
         revision_rows: Option<Snapshot>,
     ) -> Self {
@@ -73,9 +85,15 @@ impl Connection {
             None => (workspace.get_version(), workspace.get_head().get_chain_hash()),
         };
         let engine_workspace = Arc::new(Mutex::new(workspace));
-        register_system_tables(&mut engine, repository, &engine_workspace, revision_rows.is_none());
+        register_system_tables(
+            &mut engine,
+            connections,
+            &engine_workspace,
+            revision_rows.is_none(),
+        );
         Self {
-            repository: repository.clone(),
+            storage: storage.clone(),
+            connections: connections.clone(),
             engine,
             engine_workspace,
             version,
@@ -95,7 +113,7 @@ impl Connection {
     pub fn set_schema_version(&mut self, version: SchemaVersion) -> Result<()> {
         let current = match (&self.revision_rows, &self.transaction) {
             (None, None) => {
-                let workspace = self.repository.load_workspace()?;
+                let workspace = self.storage.load_workspace()?;
                 (workspace.get_version(), workspace.get_head().get_chain_hash())
             }
             (None, Some(transaction)) if !transaction.is_used => transaction.get_version(),
@@ -167,7 +185,7 @@ impl Connection {
             return Err(Error::FailedTransaction);
         }
         let create_error = || Error::refuse(ErrorCode::Usage, "a claim needs an open transaction");
-        self.transaction.take().ok_or_else(create_error)?.push_as_claim(message)
+        self.transaction.take().ok_or_else(create_error)?.push_as_claim(&self.connections, message)
     }
 
     /// Fails the open transaction, if there is one, as a failed statement does.
@@ -191,7 +209,8 @@ impl Connection {
             Some(_) => Arc::clone(&self.engine_workspace.lock()),
             None => Arc::clone(transaction.get_workspace()),
         };
-        let reader = Self::new(&self.repository, workspace, self.revision_rows.clone());
+        let reader =
+            Self::new(&self.storage, &self.connections, workspace, self.revision_rows.clone());
         let version = transaction.get_version();
         Ok(Self { transaction: Some(transaction), version, is_read_only: true, ..reader })
     }
@@ -293,7 +312,7 @@ impl Connection {
     /// that begins transactions by itself also sends `BEGIN` before `SET schema_version`.
     fn begin_at_any_version(&self, is_exclusive: bool) -> Result<OpenTransaction> {
         let mut transaction =
-            OpenTransaction::begin(&self.repository, is_exclusive && self.revision_rows.is_none())?;
+            OpenTransaction::begin(&self.storage, is_exclusive && self.revision_rows.is_none())?;
         if let Some(rows) = &self.revision_rows {
             transaction.rows = Transaction::new(rows.clone(), &[]);
         }
@@ -372,7 +391,11 @@ impl Connection {
         let Some(transaction) = &mut self.transaction else { return Ok(()) };
         require_version(transaction, self.version)?;
         transaction.change_workspace(|workspace| {
-            self.repository.apply_ddl(workspace, &format!("{ddl};\n"))
+            apply_ddl(
+                &CommitFactory::new(self.storage.get_options()),
+                workspace,
+                &format!("{ddl};\n"),
+            )
         })
     }
 

@@ -12,7 +12,8 @@ mod system_tables;
 mod transaction;
 
 pub use connection::{Connection, TransactionStatus};
+pub(crate) use connection::{connect_sql, connect_sql_at};
 pub use json::{JsonCell, JsonRow};
 pub use procedures::has_side_effects;
 pub use script::{ScriptOptions, ScriptReport};
-pub(crate) use transaction::{OpenTransaction, find_first_violation};
+pub(crate) use transaction::{OpenTransaction, edit_rows, find_first_violation};

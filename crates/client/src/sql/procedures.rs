@@ -16,9 +16,13 @@ use serde_json::json;
 use super::Connection;
 use super::connection::is_write;
 use super::json::convert_json;
+use crate::commit::commit_workspace;
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
+use crate::storage::CloneStorage;
 use crate::{
-    CommitId, ConflictPolicy, Error, MigrationSource, PushOptions, Repository, ResetMode,
-    ResolveReport, Result, Side, SyncReport, UpgradeMode,
+    CommitId, ConflictPolicy, Error, MigrationSource, PushOptions, ResetMode, ResolveReport,
+    Result, Side, SyncReport, UpgradeMode, merging, revisions, sync, upgrade,
 };
 
 const NAME_PREFIX: &str = "anabranch_";
@@ -43,7 +47,7 @@ enum Action {
     ChangeVersion(Body),
 }
 
-type Body = fn(&Repository, &Arguments) -> Result<Value>;
+type Body = fn(&CloneStorage, &ConnectionCache, &Arguments) -> Result<Value>;
 
 const PROCEDURES: [Procedure; 15] = {
     use Action::{ChangeVersion, Commit, Run};
@@ -160,14 +164,18 @@ impl Connection {
             (Action::Commit, Some(transaction)) => {
                 let message = arguments.require_text(0)?;
                 convert_commit(transaction.change_workspace(|workspace| {
-                    self.repository.commit_workspace(workspace, message)
+                    commit_workspace(
+                        &CommitFactory::new(self.storage.get_options()),
+                        workspace,
+                        message,
+                    )
                 })?)
             }
             (Action::Run(body) | Action::ChangeVersion(body), Some(transaction)) if !was_used => {
                 let is_exclusive = transaction.release_lock();
-                let value = body(&self.repository, &arguments)?;
+                let value = body(&self.storage, &self.connections, &arguments)?;
                 if matches!(call.procedure.action, Action::ChangeVersion(_)) {
-                    let workspace = self.repository.load_workspace()?;
+                    let workspace = self.storage.load_workspace()?;
                     self.version = (workspace.get_version(), workspace.get_head().get_chain_hash());
                 }
                 let fresh = self.begin(is_exclusive)?;
@@ -273,80 +281,142 @@ fn convert_resolve_report(report: ResolveReport) -> Value {
     }))
 }
 
-fn sync_clone(repository: &Repository, arguments: &Arguments) -> Result<Value> {
-    repository.sync(arguments.get_text(1), arguments.parse_policy(0)?).map(convert_sync_report)
+fn sync_clone(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
+    sync::sync_branch(storage, connections, arguments.get_text(1), arguments.parse_policy(0)?)
+        .map(convert_sync_report)
 }
 
-fn pull_commits(repository: &Repository, arguments: &Arguments) -> Result<Value> {
-    repository.pull(arguments.get_text(1), arguments.parse_policy(0)?).map(convert_sync_report)
+fn pull_commits(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
+    sync::pull_branch(storage, connections, arguments.get_text(1), arguments.parse_policy(0)?)
+        .map(convert_sync_report)
 }
 
-fn push_commits(repository: &Repository, arguments: &Arguments) -> Result<Value> {
+fn push_commits(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
     let modes = [("upgrade", UpgradeMode::Switch), ("stage", UpgradeMode::Stage)];
     let upgrade = arguments.parse_choice(0, &modes)?.unwrap_or_default();
     let options = PushOptions { remote: arguments.get_text(1), upgrade, ..PushOptions::default() };
-    repository.push(options).map(convert_sync_report)
+    sync::push_branch(storage, connections, options).map(convert_sync_report)
 }
 
-fn fetch_commits(repository: &Repository, arguments: &Arguments) -> Result<Value> {
-    repository.fetch(arguments.get_text(0)).map(convert_sync_report)
+fn fetch_commits(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
+    sync::fetch_entries(storage, connections, arguments.get_text(0)).map(convert_sync_report)
 }
 
-fn migrate_clone(repository: &Repository, arguments: &Arguments) -> Result<Value> {
+fn migrate_clone(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
     let parse_version = |text: &str| {
         let create_error = |_| arguments.create_error(format!("takes a number, not {text:?}"));
         text.parse().map(SchemaVersion).map_err(create_error)
     };
     let target = arguments.get_text(0).map(parse_version).transpose()?;
-    let report = repository.migrate(MigrationSource::Remote, target)?;
+    let report = upgrade::migrate_clone(storage, connections, MigrationSource::Remote, target)?;
     Ok(omit_fields(report.to_json(), &["dropped_row_count", "dropped_rows"]))
 }
 
-fn merge_revision(repository: &Repository, arguments: &Arguments) -> Result<Value> {
-    let report = repository.merge(arguments.require_text(0)?, arguments.parse_policy(1)?)?;
+fn merge_revision(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
+    let report = merging::merge_revision(
+        storage,
+        connections,
+        arguments.require_text(0)?,
+        arguments.parse_policy(1)?,
+    )?;
     Ok(convert_json(report.to_json()))
 }
 
-fn abort_merge(repository: &Repository, _: &Arguments) -> Result<Value> {
-    repository.abort_merge().map(Value::from)
+fn abort_merge(storage: &CloneStorage, _: &ConnectionCache, _: &Arguments) -> Result<Value> {
+    merging::abort_merge(storage).map(Value::from)
 }
 
-fn resolve_with_side(repository: &Repository, arguments: &Arguments) -> Result<Value> {
+fn resolve_with_side(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
     let side = arguments.parse_choice(0, &SIDES)?;
     let side = side.ok_or_else(|| arguments.create_error("needs a value for side".into()))?;
     // A NULL must not widen the selection to a whole table, or to all tables.
     let selection: Option<Vec<String>> = arguments.texts.iter().skip(1).cloned().collect();
     let selection = selection.ok_or_else(|| arguments.create_error("does not take NULL".into()))?;
     let keys = selection.get(1..).unwrap_or_default();
-    repository.resolve(side, arguments.get_text(1), keys).map(convert_resolve_report)
+    merging::resolve_conflicts(storage, connections, side, arguments.get_text(1), keys)
+        .map(convert_resolve_report)
 }
 
-fn resolve_with_sql(repository: &Repository, arguments: &Arguments) -> Result<Value> {
-    repository.resolve_with_sql(arguments.require_text(0)?).map(convert_resolve_report)
+fn resolve_with_sql(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
+    merging::resolve_with_sql(storage, connections, arguments.require_text(0)?)
+        .map(convert_resolve_report)
 }
 
-fn create_branch(repository: &Repository, arguments: &Arguments) -> Result<Value> {
+fn create_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
     let name = arguments.require_text(0)?;
-    repository.create_branch(name, arguments.get_text(1), false).map(|()| name.into())
+    revisions::create_branch(storage, connections, name, arguments.get_text(1), false)
+        .map(|()| name.into())
 }
 
-fn delete_branch(repository: &Repository, arguments: &Arguments) -> Result<Value> {
+fn delete_branch(
+    storage: &CloneStorage,
+    _: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
     let name = arguments.require_text(0)?;
     let is_forced = arguments.parse_choice(1, &[("force", ())])?.is_some();
-    repository.delete_branch(name, is_forced).map(|()| name.into())
+    revisions::delete_branch(storage, name, is_forced).map(|()| name.into())
 }
 
-fn switch_branch(repository: &Repository, arguments: &Arguments) -> Result<Value> {
+fn switch_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
     let name = arguments.require_text(0)?;
-    repository.switch_branch(name).map(|()| name.into())
+    revisions::switch_branch(storage, connections, name).map(|()| name.into())
 }
 
-fn reset_branch(repository: &Repository, arguments: &Arguments) -> Result<Value> {
+fn reset_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
     let revision = arguments.require_text(0)?;
     let mode = arguments.parse_choice(1, &[("hard", ResetMode::Hard)])?.unwrap_or_default();
-    repository.reset(revision, mode).map(|()| revision.into())
+    revisions::reset_branch(storage, connections, revision, mode).map(|()| revision.into())
 }
 
-fn revert_commit(repository: &Repository, arguments: &Arguments) -> Result<Value> {
-    repository.revert(arguments.require_text(0)?).map(convert_commit)
+fn revert_commit(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    arguments: &Arguments,
+) -> Result<Value> {
+    revisions::revert_commit(storage, connections, arguments.require_text(0)?).map(convert_commit)
 }

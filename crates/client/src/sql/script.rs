@@ -9,6 +9,9 @@ use super::connection::is_write;
 use super::procedures::Call;
 use super::transaction::OpenTransaction;
 use super::{Connection, has_side_effects};
+use crate::commit::commit_workspace;
+use crate::commit_factory::CommitFactory;
+use crate::sync::pull_branch;
 use crate::{ConflictPolicy, Error, Result, SyncReport};
 
 /// The savepoint that a `ROLLBACK` inside a script returns to. No identifier can spell it.
@@ -94,8 +97,9 @@ impl Connection {
         let (Some(message), Some(transaction)) = (message, &mut self.transaction) else {
             return Ok(None);
         };
-        transaction
-            .change_workspace(|workspace| self.repository.commit_workspace(workspace, message))
+        transaction.change_workspace(|workspace| {
+            commit_workspace(&CommitFactory::new(self.storage.get_options()), workspace, message)
+        })
     }
 
     /// Runs `statements` as a claim, and again on the remote's current rows while it is only stale.
@@ -109,7 +113,7 @@ impl Connection {
         let (mut first_row_counts, mut rerun_count) = (None, 0);
         loop {
             let transaction = self.begin(true)?;
-            transaction.require_claimable()?;
+            transaction.require_claimable(&self.connections)?;
             let row_counts = self.run_script(transaction, statements, expected_row_count, sink);
             let result = row_counts.and_then(|row_counts| {
                 require_same_row_counts(
@@ -131,7 +135,7 @@ impl Connection {
             }
             rerun_count += 1;
             sink.discard_results();
-            self.repository.pull(None, ConflictPolicy::Stop)?;
+            pull_branch(&self.storage, &self.connections, None, ConflictPolicy::Stop)?;
         }
     }
 

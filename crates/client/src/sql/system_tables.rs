@@ -14,8 +14,14 @@ use serde_json::json;
 
 use super::json::{JsonRow, convert_json};
 use super::procedures::convert_to_text;
+use crate::connections::ConnectionCache;
+use crate::merging::list_conflicts;
+use crate::revisions::{ReadView, list_branches};
+use crate::status::get_status;
 use crate::storage::Workspace;
-use crate::{Error, NamedRow, Repository, Result, RowDifference};
+use crate::sync::list_remotes;
+use crate::upgrade::get_migration_status;
+use crate::{Error, NamedRow, Result, RowDifference, revisions};
 
 type Columns = &'static [(&'static str, ColumnType)];
 type Rows = Box<dyn Iterator<Item = Result<Row>>>;
@@ -24,7 +30,7 @@ struct SystemTable {
     name: &'static str,
     columns: &'static [Columns],
     parameters: &'static [&'static str],
-    read: fn(&Repository, &[Option<String>]) -> Result<Rows>,
+    read: fn(&ReadView, &[Option<String>]) -> Result<Rows>,
 }
 
 const DIFFERENCE_COLUMNS: Columns = &[
@@ -113,19 +119,19 @@ const SYSTEM_TABLES: [SystemTable; 8] = [
 /// transaction. If `is_working_set`, a statement's snapshot is an edit of that workspace.
 pub(super) fn register_system_tables(
     engine: &mut Engine,
-    repository: &Repository,
+    connections: &ConnectionCache,
     workspace: &Arc<Mutex<Arc<Workspace>>>,
     is_working_set: bool,
 ) {
     for SystemTable { name, columns, parameters, read } in SYSTEM_TABLES {
-        let (repository, workspace) = (repository.clone(), Arc::clone(workspace));
+        let (connections, workspace) = (connections.clone(), Arc::clone(workspace));
         let start_scan = move |snapshot: &Snapshot, arguments: &[Value]| -> Result<Rows> {
             let mut workspace = Arc::clone(&workspace.lock());
             if is_working_set && snapshot.tables != workspace.get_snapshot()?.tables {
                 Arc::make_mut(&mut workspace).set_snapshot(snapshot, &ReadLog::default())?;
             }
             let arguments = arguments.iter().map(convert_to_text).collect_vec();
-            read(&repository.pin_workspace(workspace), &arguments)
+            read(&ReadView { workspace, connections: connections.clone() }, &arguments)
         };
         let columns = columns.iter().copied().flatten();
         engine.register_table(ExternalTable {
@@ -171,8 +177,8 @@ fn list_rows<T: 'static>(items: Vec<T>, convert: impl Fn(T) -> Row + 'static) ->
     Ok(Box::new(items.into_iter().map(convert).map(Ok)))
 }
 
-fn read_status(repository: &Repository, _: &[Option<String>]) -> Result<Rows> {
-    list_rows(vec![repository.get_status()?], |status| {
+fn read_status(view: &ReadView, _: &[Option<String>]) -> Result<Rows> {
+    list_rows(vec![get_status(&view.workspace)?], |status| {
         vec![
             status.name.into(),
             status.branch.into(),
@@ -189,8 +195,8 @@ fn read_status(repository: &Repository, _: &[Option<String>]) -> Result<Rows> {
     })
 }
 
-fn read_log(repository: &Repository, arguments: &[Option<String>]) -> Result<Rows> {
-    Ok(Box::new(repository.read_log(arguments[0].as_deref())?.map_ok(|commit| {
+fn read_log(view: &ReadView, arguments: &[Option<String>]) -> Result<Rows> {
+    Ok(Box::new(revisions::read_log(view, arguments[0].as_deref())?.map_ok(|commit| {
         vec![
             commit.id.to_string().into(),
             commit.author.into(),
@@ -205,19 +211,19 @@ fn read_log(repository: &Repository, arguments: &[Option<String>]) -> Result<Row
     })))
 }
 
-fn read_diff(repository: &Repository, arguments: &[Option<String>]) -> Result<Rows> {
+fn read_diff(view: &ReadView, arguments: &[Option<String>]) -> Result<Rows> {
     let [table, from, to] = [0, 1, 2].map(|index| arguments[index].as_deref());
-    let differences = repository.read_diff(from, to, table)?;
+    let differences = revisions::read_diff(view, from, to, table)?;
     Ok(Box::new(differences.map_ok(|difference| convert_difference(&difference))))
 }
 
-fn read_row_history(repository: &Repository, arguments: &[Option<String>]) -> Result<Rows> {
+fn read_row_history(view: &ReadView, arguments: &[Option<String>]) -> Result<Rows> {
     let arguments = arguments.iter().map_while(Option::as_deref).collect_vec();
     let [table, key @ ..] = &arguments[..] else {
         let message = "anabranch_history(table, key...) needs a table and a primary key";
         return Err(SqlError::Invalid(message.into()).into());
     };
-    Ok(Box::new(repository.read_row_history(None, table, key)?.map_ok(|revision| {
+    Ok(Box::new(revisions::read_row_history(view, None, table, key)?.map_ok(|revision| {
         let commit = revision.commit;
         let (id, time) = (commit.id.to_string(), Value::Timestamp(commit.time));
         let header = vec![id.into(), commit.author.into(), time, commit.message.into()];
@@ -225,8 +231,8 @@ fn read_row_history(repository: &Repository, arguments: &[Option<String>]) -> Re
     })))
 }
 
-fn read_conflicts(repository: &Repository, _: &[Option<String>]) -> Result<Rows> {
-    list_rows(repository.list_conflicts()?, |conflict| {
+fn read_conflicts(view: &ReadView, _: &[Option<String>]) -> Result<Rows> {
+    list_rows(list_conflicts(&view.workspace)?, |conflict| {
         vec![
             convert_version(conflict.schema_version),
             conflict.table.into(),
@@ -240,8 +246,8 @@ fn read_conflicts(repository: &Repository, _: &[Option<String>]) -> Result<Rows>
     })
 }
 
-fn read_migrations(repository: &Repository, _: &[Option<String>]) -> Result<Rows> {
-    let status = repository.get_migration_status()?;
+fn read_migrations(view: &ReadView, _: &[Option<String>]) -> Result<Rows> {
+    let status = get_migration_status(&view.workspace)?;
     list_rows(status.applied, move |(file, chain_hash)| {
         vec![
             convert_version(file.version),
@@ -253,8 +259,8 @@ fn read_migrations(repository: &Repository, _: &[Option<String>]) -> Result<Rows
     })
 }
 
-fn read_branches(repository: &Repository, _: &[Option<String>]) -> Result<Rows> {
-    list_rows(repository.list_branches()?, |branch| {
+fn read_branches(view: &ReadView, _: &[Option<String>]) -> Result<Rows> {
+    list_rows(list_branches(&view.workspace)?, |branch| {
         vec![
             branch.name.into(),
             branch.is_current.into(),
@@ -265,6 +271,6 @@ fn read_branches(repository: &Repository, _: &[Option<String>]) -> Result<Rows> 
     })
 }
 
-fn read_remotes(repository: &Repository, _: &[Option<String>]) -> Result<Rows> {
-    list_rows(repository.list_remotes()?, |(name, url)| vec![name.into(), url.into()])
+fn read_remotes(view: &ReadView, _: &[Option<String>]) -> Result<Rows> {
+    list_rows(list_remotes(&view.workspace.state), |(name, url)| vec![name.into(), url.into()])
 }

@@ -10,16 +10,18 @@ use anabranch_table::{ChainHash, RowChange, SchemaVersion, Snapshot, Violation, 
 use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
 
-use crate::storage::{Update, Workspace};
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
+use crate::storage::{CloneStorage, Update, Workspace};
 use crate::uncommitted::{CounterResets, cancel_undone_writes, carry_earlier_deletes};
-use crate::{CommitId, Error, Repository, Result, SyncReport, VersionError};
+use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
 /// The number of changed rows that are checked or applied together.
 const BATCH_ROW_COUNT: usize = 16_384;
 
 /// A transaction that has begun.
 pub(crate) struct OpenTransaction {
-    repository: Repository,
+    storage: CloneStorage,
     /// The workspace that `rows` started from.
     start: Arc<Workspace>,
     pub rows: Transaction,
@@ -45,16 +47,16 @@ struct Savepoint {
 
 impl OpenTransaction {
     /// Begins on the clone's current state, holding its lock if `is_exclusive`.
-    pub fn begin(repository: &Repository, is_exclusive: bool) -> Result<Self> {
-        let update = is_exclusive.then(|| Update::begin(repository)).transpose()?;
-        let start = repository.load_workspace()?;
+    pub fn begin(storage: &CloneStorage, is_exclusive: bool) -> Result<Self> {
+        let update = is_exclusive.then(|| Update::begin(storage)).transpose()?;
+        let start = storage.load_workspace()?;
         let rows = Transaction::new(start.get_snapshot()?, &start.state.id.0);
-        Ok(Self { update, ..Self::new(repository, start, rows) })
+        Ok(Self { update, ..Self::new(storage, start, rows) })
     }
 
-    fn new(repository: &Repository, start: Arc<Workspace>, rows: Transaction) -> Self {
+    fn new(storage: &CloneStorage, start: Arc<Workspace>, rows: Transaction) -> Self {
         Self {
-            repository: repository.clone(),
+            storage: storage.clone(),
             start,
             rows,
             update: None,
@@ -68,7 +70,7 @@ impl OpenTransaction {
 
     /// Returns a transaction that reads what this one reads now. It must not be committed.
     pub fn fork(&self) -> Self {
-        Self::new(&self.repository, Arc::clone(&self.start), self.rows.clone())
+        Self::new(&self.storage, Arc::clone(&self.start), self.rows.clone())
     }
 
     /// Releases the clone's lock, and returns whether it was held. The transaction must be unused.
@@ -78,7 +80,7 @@ impl OpenTransaction {
 
     /// Releases the clone's lock, unless the transaction has changed more than rows.
     pub fn continue_without_lock(&mut self) -> Result<()> {
-        if Arc::ptr_eq(&self.start, &self.repository.load_workspace()?) {
+        if Arc::ptr_eq(&self.start, &self.storage.load_workspace()?) {
             // The lock's write guards must overlap the transaction's own.
             let _update = self.update.take();
             self.prepare_write()?;
@@ -142,8 +144,8 @@ impl OpenTransaction {
     /// Takes the lock, and returns the clone's state with the transaction's writes.
     fn lock(&mut self) -> Result<Workspace> {
         if self.update.is_none() {
-            let update = Update::begin(&self.repository)?;
-            let current = self.repository.load_workspace()?;
+            let update = Update::begin(&self.storage)?;
+            let current = self.storage.load_workspace()?;
             if !Arc::ptr_eq(&current, &self.start) {
                 // A savepoint's rows would undo what others wrote before the lock was taken.
                 let saved_snapshots: Vec<_> = (self.savepoints.iter())
@@ -164,10 +166,11 @@ impl OpenTransaction {
         }
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
-            carry_earlier_deletes(&self.repository, &mut workspace, &self.rows.snapshot)?;
+            let factory = CommitFactory::new(self.storage.get_options());
+            carry_earlier_deletes(&factory, &mut workspace, &self.rows.snapshot)?;
             workspace.set_snapshot(&self.rows.snapshot, &self.rows.reads)?;
-            cancel_undone_writes(&self.repository, &mut workspace, &self.start.get_snapshot()?)?;
-            self.counter_resets.carry_deletes(&self.repository, &mut workspace)?;
+            cancel_undone_writes(&factory, &mut workspace, &self.start.get_snapshot()?)?;
+            self.counter_resets.carry_deletes(&factory, &mut workspace)?;
         }
         Ok(workspace)
     }
@@ -187,20 +190,24 @@ impl OpenTransaction {
     }
 
     /// Fails unless the clone that the transaction started from can make a claim.
-    pub fn require_claimable(&self) -> Result<()> {
+    pub fn require_claimable(&self, connections: &ConnectionCache) -> Result<()> {
         self.start.require_no_claim("make a claim")?;
-        self.repository.connect(&self.start, None)?;
+        connections.get_remote_branch(&self.start, None)?;
         self.start.require_clean("a claim")
     }
 
     /// Ends the transaction as a claim: the remote acknowledges it, or it has no effect.
-    pub fn push_as_claim(mut self, message: &str) -> Result<(Option<CommitId>, SyncReport)> {
+    pub fn push_as_claim(
+        mut self,
+        connections: &ConnectionCache,
+        message: &str,
+    ) -> Result<(Option<CommitId>, SyncReport)> {
         // The remote checks only what the clone has not pulled, so the clone's rows must still be
         // those that the transaction read.
         self.is_serializable = true;
         self.savepoints.clear();
         self.lock()?;
-        self.require_claimable()?;
+        self.require_claimable(connections)?;
         let read_set = self.rows.read_set.take().ok_or(Error::ReadOnlyTransaction)?;
         let matches = self.rows.reads.clone();
         let head = self.start.get_head().get_tip();
@@ -208,7 +215,7 @@ impl OpenTransaction {
         if update.get_head().get_tip() != head {
             return Err(Error::refuse(ErrorCode::Usage, "a claim cannot contain another commit"));
         }
-        update.push_as_claim(edited, &matches, read_set, message)
+        update.push_as_claim(connections, edited, &matches, read_set, message)
     }
 
     pub fn commit(mut self) -> Result<()> {
@@ -317,16 +324,13 @@ pub(crate) fn find_first_violation(
     Ok(None)
 }
 
-impl Repository {
-    /// Runs `edit` as one exclusive transaction on the working set, for edits that are not SQL
-    /// statements. `edit` must keep the constraints. If it fails, nothing changes.
-    pub fn edit_rows<T>(
-        &self,
-        edit: impl FnOnce(&BulkContext, &mut Transaction) -> Result<T>,
-    ) -> Result<T> {
-        let mut transaction = OpenTransaction::begin(self, true)?;
-        let context = transaction.start.get_history().get_context().clone();
-        let result = edit(&context, &mut transaction.rows)?;
-        transaction.commit().map(|()| result)
-    }
+/// Implements [`crate::Repository::edit_rows`].
+pub(crate) fn edit_rows<T>(
+    storage: &CloneStorage,
+    edit: impl FnOnce(&BulkContext, &mut Transaction) -> Result<T>,
+) -> Result<T> {
+    let mut transaction = OpenTransaction::begin(storage, true)?;
+    let context = transaction.start.get_history().get_context().clone();
+    let result = edit(&context, &mut transaction.rows)?;
+    transaction.commit().map(|()| result)
 }

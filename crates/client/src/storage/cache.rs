@@ -26,7 +26,7 @@ impl Fingerprints {
     }
 }
 
-pub(crate) struct CloneCache {
+pub(crate) struct StateCache {
     pub state_file: StateFile,
     pub has_written: AtomicBool,
     contents: Mutex<Contents>,
@@ -41,7 +41,7 @@ struct Contents {
     workspace: Option<Arc<(State, Arc<Workspace>)>>,
 }
 
-impl CloneCache {
+impl StateCache {
     pub fn new(stores: Stores, state_file: StateFile) -> Self {
         let contents = Contents { stores, fingerprints: None, is_used: false, workspace: None };
         Self { state_file, has_written: false.into(), contents: Mutex::new(contents) }

@@ -5,6 +5,8 @@
 //! then replaces the state with one `fdatasync`.
 
 mod cache;
+mod clone_storage;
+mod collection;
 mod identity;
 mod push_progress;
 mod registration;
@@ -14,11 +16,13 @@ mod update;
 mod version_1;
 mod workspace;
 
-pub(crate) use cache::CloneCache;
+pub(crate) use cache::StateCache;
+pub(crate) use clone_storage::{CloneStorage, Maintenance};
+pub(crate) use collection::find_oldest_version;
 pub(crate) use identity::{Fingerprint, Location};
 pub(crate) use push_progress::PushProgress;
 pub(crate) use registration::{
-    MissingChunkPolicy, get_leased_version, register_clone, register_complete_clone,
+    MissingChunkPolicy, has_shared_chunks, is_data_loss, register_clone, register_complete_clone,
     try_register_clone,
 };
 pub(crate) use state::{

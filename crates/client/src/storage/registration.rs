@@ -9,14 +9,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_base::{ErrorCode, Record, encode};
-use anabranch_store::{Lease, LeaseStatus, State, StateFile};
+use anabranch_store::{
+    ChunkStore, CopyOptions, Lease, LeaseStatus, State, StateFile, copy_missing_chunks,
+};
 use anabranch_table::SchemaVersion;
 
 use super::cache::Fingerprints;
 use super::identity::relocate_clone;
-use super::{CloneLock, CloneState, Fingerprint, Stores};
-use crate::maintenance::{has_shared_chunks, rebuild_branches, remove_damaged_caches};
-use crate::{Repository, Result};
+use super::{CloneLock, CloneState, CloneStorage, Fingerprint, Stores};
+use crate::Result;
 
 /// The ID of a clone's pin in a store of its own, which other clones can name as their shared store.
 const PIN_ID: &str = "clone";
@@ -34,11 +35,11 @@ pub(crate) enum MissingChunkPolicy {
 
 /// Registers the clone if necessary, and returns its state.
 pub(crate) fn register_clone(
-    repository: &Repository,
+    storage: &CloneStorage,
     lock: &Arc<CloneLock>,
     policy: MissingChunkPolicy,
 ) -> Result<State> {
-    let (stores, state_file) = (&lock.stores, repository.get_state_file());
+    let (stores, state_file) = (&lock.stores, storage.get_state_file());
     let (stored, state, status) = check_registration(stores, state_file, &lock.fingerprints)?;
     match status {
         LeaseStatus::Valid => return Ok(stored),
@@ -55,25 +56,27 @@ pub(crate) fn register_clone(
                 if policy == MissingChunkPolicy::Postpone {
                     return Ok(stored);
                 }
-                remove_damaged_caches(stores)?;
+                storage.get_maintenance().remove_damaged_caches(stores)?;
             }
             match (has_shared_chunks(stores, &state)?, policy) {
                 (true, _) => {}
-                (false, MissingChunkPolicy::Download) => rebuild_branches(repository, lock)?,
+                (false, MissingChunkPolicy::Download) => {
+                    storage.get_maintenance().rebuild_branches(storage, lock)?
+                }
                 (false, MissingChunkPolicy::Postpone) => return Ok(stored),
             }
         }
     }
-    register_complete_clone(repository, lock)?;
+    register_complete_clone(storage, lock)?;
     Ok(state_file.read()?)
 }
 
 /// Registers a clone whose chunks are known to be in its stores.
-pub(crate) fn register_complete_clone(repository: &Repository, lock: &CloneLock) -> Result<()> {
-    let (stores, state_file) = (&lock.stores, repository.get_state_file());
+pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) -> Result<()> {
+    let (stores, state_file) = (&lock.stores, storage.get_state_file());
     state_file.make_durable()?;
     let (old_state, fingerprint) =
-        (repository.read_state()?, Fingerprint::create(&*stores.file_system, state_file)?);
+        (storage.read_state()?, Fingerprint::create(&*stores.file_system, state_file)?);
     match stores.private {
         Some(_) => Lease::new(&stores.shared, state_file)
             .acquire(&old_state.list_shared_roots(), &encode(&get_leased_version(&old_state)))?,
@@ -83,7 +86,7 @@ pub(crate) fn register_complete_clone(repository: &Repository, lock: &CloneLock)
         }
     }
     stores.shared.remove_version_1_pins(state_file)?;
-    repository.get_cache().forget_fingerprints();
+    storage.get_cache().forget_fingerprints();
     let mut state = old_state.clone();
     relocate_clone(&mut state, fingerprint, &*stores.file_system);
     Ok(write_state(stores, state_file, &old_state, &mut state)?)
@@ -92,25 +95,22 @@ pub(crate) fn register_complete_clone(repository: &Repository, lock: &CloneLock)
 /// Like [`register_clone`], for a reader. It waits for the lock only if chunks may be missing, and
 /// carries on if it cannot write, as on a full or read-only disk.
 pub(crate) fn try_register_clone(
-    repository: &Repository,
+    storage: &CloneStorage,
     policy: MissingChunkPolicy,
 ) -> Result<State> {
-    let (options, start_time) = (repository.get_options(), Instant::now());
+    let (options, start_time) = (storage.get_options(), Instant::now());
     loop {
-        let fingerprints = repository.get_cache().revalidate(options)?;
-        let (stored, _, status) = check_registration(
-            &repository.get_stores(),
-            repository.get_state_file(),
-            &fingerprints,
-        )?;
+        let fingerprints = storage.get_cache().revalidate(options)?;
+        let (stored, _, status) =
+            check_registration(&storage.get_stores(), storage.get_state_file(), &fingerprints)?;
         if status == LeaseStatus::Valid {
             return Ok(stored);
         }
         let must_wait =
             status >= LeaseStatus::Absent && start_time.elapsed() < options.lock_timeout;
         let timeout = if must_wait { POLL_INTERVAL } else { Duration::ZERO };
-        let register = |lock| register_clone(repository, &lock, policy);
-        match CloneLock::try_acquire(repository, timeout)
+        let register = |lock| register_clone(storage, &lock, policy);
+        match CloneLock::try_acquire(storage, timeout)
             .and_then(|lock| lock.map(register).transpose())
         {
             Ok(Some(registered)) => return Ok(registered),
@@ -118,7 +118,7 @@ pub(crate) fn try_register_clone(
             Err(error) if !matches!(error.get_code(), ErrorCode::Io | ErrorCode::DiskFull) => {
                 return Err(error);
             }
-            _ => return Ok(repository.get_state_file().read()?),
+            _ => return Ok(storage.get_state_file().read()?),
         }
     }
 }
@@ -167,6 +167,26 @@ pub(crate) fn write_state(
 }
 
 /// Returns the version of a remote that the clone continues, which is the payload of its lease.
-pub(crate) fn get_leased_version(state: &CloneState) -> Option<SchemaVersion> {
+pub(super) fn get_leased_version(state: &CloneState) -> Option<SchemaVersion> {
     state.branch.upstream.as_ref().map(|_| state.branch.published_version)
+}
+
+/// Returns whether the shared store has every chunk that `state` needs there. They then stay for as
+/// long as the caller holds its write guards. Subtrees of the store's references are not read.
+pub(crate) fn has_shared_chunks(stores: &Stores, state: &CloneState) -> Result<bool> {
+    if stores.private.is_none() {
+        return Ok(true);
+    }
+    let references = stores.shared.list_references("")?;
+    let complete_roots: Vec<_> = references.into_iter().map(|(_, hash)| hash).collect();
+    let options = CopyOptions { complete_roots: &complete_roots, ..CopyOptions::default() };
+    let (source, roots) = (stores.get_nodes().get_chunk_store(), state.list_shared_roots());
+    match copy_missing_chunks(source, &*stores.shared as &dyn ChunkStore, &roots, &options) {
+        Err(error) if is_data_loss(error.get_code()) => Ok(false),
+        result => Ok(result.map(|_| true)?),
+    }
+}
+
+pub(crate) fn is_data_loss(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::Corrupt | ErrorCode::Missing)
 }

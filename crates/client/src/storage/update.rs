@@ -10,9 +10,10 @@ use anabranch_store::{ChunkStore, Lock, StoreError, WriteGuard};
 use anabranch_table::SchemaVersion;
 
 use super::cache::Fingerprints;
+use super::collection::release_version;
 use super::registration::write_state;
-use super::{CloneState, MissingChunkPolicy, Stores, Workspace, register_clone};
-use crate::{Error, Repository, Result};
+use super::{CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, register_clone};
+use crate::{Error, Result};
 
 /// Excludes the other writers of a clone, and holds the write guards of its stores.
 pub(crate) struct CloneLock {
@@ -24,19 +25,19 @@ pub(crate) struct CloneLock {
 
 impl CloneLock {
     /// Waits for the lock, for at most the configured timeout.
-    pub fn acquire(repository: &Repository) -> Result<Arc<Self>> {
-        let timeout = repository.get_options().lock_timeout;
-        Self::try_acquire(repository, timeout)?.ok_or_else(|| {
+    pub fn acquire(storage: &CloneStorage) -> Result<Arc<Self>> {
+        let timeout = storage.get_options().lock_timeout;
+        Self::try_acquire(storage, timeout)?.ok_or_else(|| {
             let message = format!("another process has been writing to this clone for {timeout:?}");
             Error::refuse(ErrorCode::Unavailable, message)
         })
     }
 
     /// Returns `None` if the lock is still held after `timeout`.
-    pub fn try_acquire(repository: &Repository, timeout: Duration) -> Result<Option<Arc<Self>>> {
-        let Some(lock) = repository.get_state_file().lock(timeout)? else { return Ok(None) };
-        let fingerprints = repository.get_cache().revalidate(repository.get_options())?;
-        let stores = repository.get_stores();
+    pub fn try_acquire(storage: &CloneStorage, timeout: Duration) -> Result<Option<Arc<Self>>> {
+        let Some(lock) = storage.get_state_file().lock(timeout)? else { return Ok(None) };
+        let fingerprints = storage.get_cache().revalidate(storage.get_options())?;
+        let stores = storage.get_stores();
         Ok(Some(Arc::new(Self {
             _guards: stores.begin_write()?,
             stores,
@@ -48,34 +49,34 @@ impl CloneLock {
 
 /// Applies `edit`, which must change no root, to the clone's state. It needs none of its chunks.
 pub(crate) fn edit_configuration(
-    repository: &Repository,
+    storage: &CloneStorage,
     edit: impl FnOnce(&mut CloneState) -> Result<()>,
 ) -> Result<()> {
-    let lock = CloneLock::acquire(repository)?;
-    let old_state = repository.read_state()?;
+    let lock = CloneLock::acquire(storage)?;
+    let old_state = storage.read_state()?;
     let mut state = old_state.clone();
     edit(&mut state)?;
-    save_state(repository, &lock.stores, &old_state, &mut state)
+    save_state(storage, &lock.stores, &old_state, &mut state)
 }
 
 /// Like [`write_state`], for a change that a user has asked for.
 fn save_state(
-    repository: &Repository,
+    storage: &CloneStorage,
     stores: &Stores,
     old_state: &CloneState,
     state: &mut CloneState,
 ) -> Result<()> {
-    match write_state(stores, repository.get_state_file(), old_state, state) {
+    match write_state(stores, storage.get_state_file(), old_state, state) {
         Err(StoreError::InDoubt(cause)) => return Err(Error::from(*cause).into_in_doubt()),
         result => result?,
     }
-    repository.get_cache().has_written.fetch_or(state != old_state, Ordering::Relaxed);
+    storage.get_cache().has_written.fetch_or(state != old_state, Ordering::Relaxed);
     Ok(())
 }
 
 /// A workspace that no other process can change. Dropping it discards what was not saved.
 pub(crate) struct Update {
-    pub repository: Repository,
+    pub storage: CloneStorage,
     workspace: Workspace,
     saved_state: CloneState,
     /// The oldest schema version that the clone used at the start.
@@ -87,23 +88,23 @@ pub(crate) struct Update {
 
 impl Update {
     /// Waits for the clone's lock, for at most the configured timeout.
-    pub fn begin(repository: &Repository) -> Result<Self> {
-        let lock = CloneLock::acquire(repository)?;
-        let stored = register_clone(repository, &lock, MissingChunkPolicy::Download)?;
-        let workspace = Workspace::clone(&*repository.get_cache().load_workspace(stored)?);
-        Ok(Self::new(repository, lock, workspace.state.clone(), workspace))
+    pub fn begin(storage: &CloneStorage) -> Result<Self> {
+        let lock = CloneLock::acquire(storage)?;
+        let stored = register_clone(storage, &lock, MissingChunkPolicy::Download)?;
+        let workspace = Workspace::clone(&*storage.get_cache().load_workspace(stored)?);
+        Ok(Self::new(storage, lock, workspace.state.clone(), workspace))
     }
 
     /// Starts a change from `saved_state`, the clone's state under `lock`, to `workspace`.
     pub fn new(
-        repository: &Repository,
+        storage: &CloneStorage,
         lock: Arc<CloneLock>,
         saved_state: CloneState,
         workspace: Workspace,
     ) -> Self {
         let oldest_version = get_oldest_version(&workspace);
         Self {
-            repository: repository.clone(),
+            storage: storage.clone(),
             oldest_version,
             workspace,
             saved_state,
@@ -128,7 +129,7 @@ impl Update {
         if *state != self.saved_state {
             stores.get_own_store().sync()?;
         }
-        save_state(&self.repository, stores, &self.saved_state, state)?;
+        save_state(&self.storage, stores, &self.saved_state, state)?;
         self.saved_state = state.clone();
         Ok(())
     }
@@ -136,12 +137,12 @@ impl Update {
     /// Saves, releases the lock, and starts garbage collection if it is due.
     pub fn finish(mut self) -> Result<()> {
         self.save()?;
-        let Self { repository, workspace, oldest_version, lock, .. } = self;
+        let Self { storage, workspace, oldest_version, lock, .. } = self;
         drop(lock);
         if get_oldest_version(&workspace) > oldest_version {
-            repository.release_version(&workspace.stores, oldest_version);
+            release_version(&workspace.stores, oldest_version, storage.get_options().lease_timeout);
         }
-        repository.collect_garbage_if_due(&workspace.stores);
+        storage.collect_garbage_if_due(&workspace.stores);
         Ok(())
     }
 }

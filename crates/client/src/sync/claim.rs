@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::upstream::Attachment;
 use super::{Exchange, PendingCommit};
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
 use crate::storage::{LocalTables, Update, Workspace};
 use crate::{Error, Result, SyncReport};
 
@@ -84,13 +86,17 @@ impl Update {
     /// transaction that made them. Also returns the commit, unless the claim matched no row.
     pub(crate) fn push_as_claim(
         self,
+        connections: &ConnectionCache,
         edited: Workspace,
         matches: &ReadLog,
         read_set: ReadSet,
         message: &str,
     ) -> Result<(Option<CommitId>, SyncReport)> {
-        let content =
-            self.repository.describe_commit(edited.get_head(), CommitKind::Claim, message);
+        let content = CommitFactory::new(self.storage.get_options()).describe_commit(
+            edited.get_head(),
+            CommitKind::Claim,
+            message,
+        );
         let commit = edited.create_commit(content)?;
         let carried = edited.get_working_set().get_carried_commits().to_vec();
         let commits = [&carried, std::slice::from_ref(&commit)].concat();
@@ -110,7 +116,7 @@ impl Update {
             local_tables: [self.get_local_tables(), edited.get_local_tables()],
         };
         let id = claim.guard.has_matched_rows.then(|| claim.commit.id());
-        let report = Exchange::run(self, None, |exchange| {
+        let report = Exchange::run(self, connections, None, |exchange| {
             exchange.update.state.claim_in_doubt =
                 Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
             let result = exchange.attach_upstream(Attachment::Push).and_then(|_| {
@@ -139,13 +145,13 @@ impl Update {
 
     /// Learns from the remote which commits in doubt it has, and makes sure that it never accepts
     /// the others from an earlier attempt. Whatever discards commits does this first.
-    pub(crate) fn settle_commits(&mut self) -> Result<()> {
+    pub(crate) fn settle_commits(&mut self, connections: &ConnectionCache) -> Result<()> {
         if !self.state.branch.progress.has_commits_in_doubt() && self.state.claim_in_doubt.is_none()
         {
             return Ok(());
         }
-        let remote = self.repository.connect(self, None)?;
-        Exchange { update: self, remote, report: SyncReport::default() }.settle()?;
+        let remote = connections.get_remote_branch(self, None)?;
+        Exchange { update: self, connections, remote, report: SyncReport::default() }.settle()?;
         self.save()
     }
 }

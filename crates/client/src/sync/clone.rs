@@ -9,10 +9,11 @@ use anabranch_table::SchemaVersion;
 
 use super::remote::open_client;
 use super::{DEFAULT_REMOTE, Mirror, Mirrors, RemoteBranch, VersionRange};
+use crate::connections::ConnectionCache;
 use crate::maintenance::remove_damaged_caches;
-use crate::storage::{BranchState, RemoteConfig, Stores, Upstream};
+use crate::storage::{BranchState, CloneStorage, Maintenance, RemoteConfig, Stores, Upstream};
 use crate::upgrade::RunCache;
-use crate::{Error, Options, Repository, Result};
+use crate::{Error, Options, Result};
 
 /// What to clone, and where to keep its data.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,66 +28,66 @@ pub struct CloneRequest<'a> {
     pub branch: Option<&'a str>,
 }
 
-impl Repository {
-    /// Creates a clone of the database at `url` in `directory`. A repeat after an interruption
-    /// downloads only what is still missing.
-    pub fn clone_from(
-        url: &str,
-        directory: &Path,
-        request: CloneRequest,
-        options: Options,
-    ) -> Result<Self> {
-        let url: RemoteUrl = url.parse()?;
-        let branch_name = request.branch.unwrap_or(DEFAULT_BRANCH).to_owned();
-        let upstream = Upstream { remote: DEFAULT_REMOTE.to_owned(), branch: branch_name.clone() };
-        let client = Arc::new(open_client(url.clone(), &options, None)?);
-        let mut remote = RemoteBranch { client, upstream, database_id: None, identity: None };
-        let newest = remote.find_newest_version()?;
-        let version = request.schema_version.unwrap_or(newest);
-        if version > newest {
-            let message = format!(
-                "schema version {version} was requested, but the remote is at version {newest}"
-            );
-            return Err(Error::refuse(ErrorCode::SchemaVersion, message));
-        }
+/// Implements [`crate::Repository::clone_from`].
+pub(crate) fn create_clone(
+    url: &str,
+    directory: &Path,
+    request: CloneRequest,
+    connections: &ConnectionCache,
+    maintenance: Box<dyn Maintenance>,
+) -> Result<CloneStorage> {
+    let options = connections.get_options();
+    let url: RemoteUrl = url.parse()?;
+    let branch_name = request.branch.unwrap_or(DEFAULT_BRANCH).to_owned();
+    let upstream = Upstream { remote: DEFAULT_REMOTE.to_owned(), branch: branch_name.clone() };
+    let client = Arc::new(open_client(url.clone(), options, None)?);
+    let mut remote = RemoteBranch { client, upstream, database_id: None, identity: None };
+    let newest = remote.find_newest_version()?;
+    let version = request.schema_version.unwrap_or(newest);
+    if version > newest {
+        let message = format!(
+            "schema version {version} was requested, but the remote is at version {newest}"
+        );
+        return Err(Error::refuse(ErrorCode::SchemaVersion, message));
+    }
 
-        let stores = Self::create_stores(directory, request.store_directory, &options)?;
-        let _guards = stores.begin_write()?;
-        if stores.shared.find_unverified_fingerprint()?.is_some() {
-            remove_damaged_caches(&stores)?;
-        }
-        let mirror = fetch_version(&stores, &options, &mut remote, version)?;
-        let mut branch =
-            BranchState::from_published(&mirror.branch, mirror.hash, Some(remote.upstream.clone()));
-        branch.progress.upstream_version = newest;
-        let config = RemoteConfig {
-            url: url.to_string(),
-            database_id: remote.database_id,
-            leader_hint: remote.client.get_leader_hint(),
-            push_epoch: 0,
-        };
-        let repository = Self::create(directory, stores, options, |state| {
+    let stores = CloneStorage::create_stores(directory, request.store_directory, options)?;
+    let _guards = stores.begin_write()?;
+    if stores.shared.find_unverified_fingerprint()?.is_some() {
+        remove_damaged_caches(&stores)?;
+    }
+    let mirror = fetch_version(&stores, options, &mut remote, version)?;
+    let mut branch =
+        BranchState::from_published(&mirror.branch, mirror.hash, Some(remote.upstream.clone()));
+    branch.progress.upstream_version = newest;
+    let config = RemoteConfig {
+        url: url.to_string(),
+        database_id: remote.database_id,
+        leader_hint: remote.client.get_leader_hint(),
+        push_epoch: 0,
+    };
+    let storage =
+        CloneStorage::create(directory, stores, Arc::clone(options), maintenance, |state| {
             state.name = request.name.map_or(std::mem::take(&mut state.name), str::to_owned);
             state.remotes.insert(DEFAULT_REMOTE.to_owned(), config);
             (state.branch_name, state.branch) = (branch_name, branch);
         })?;
-        repository.get_remote_clients().lock().insert(url.to_string(), remote.client);
-        repository.announce_clone();
-        Ok(repository)
-    }
+    connections.insert_client(remote.client);
+    announce_clone(&storage, connections);
+    Ok(storage)
+}
 
-    /// Tells the remote which versions the clone needs, so that none is retired unnoticed. The next
-    /// sync does the same, so a failure here loses nothing.
-    pub(crate) fn announce_clone(&self) {
-        let announce = || -> Result<()> {
-            let workspace = self.load_workspace()?;
-            let mut remote = self.connect(&workspace, None)?;
-            // The remote records no request for a branch that was never pushed.
-            remote.upstream = workspace.state.branch.upstream.clone().unwrap_or(remote.upstream);
-            remote.request_status(&workspace.stores).map(drop)
-        };
-        announce().ok();
-    }
+/// Tells the remote which versions the clone needs, so that none is retired unnoticed. The next
+/// sync does the same, so a failure here loses nothing.
+pub(crate) fn announce_clone(storage: &CloneStorage, connections: &ConnectionCache) {
+    let announce = || -> Result<()> {
+        let workspace = storage.load_workspace()?;
+        let mut remote = connections.get_remote_branch(&workspace, None)?;
+        // The remote records no request for a branch that was never pushed.
+        remote.upstream = workspace.state.branch.upstream.clone().unwrap_or(remote.upstream);
+        remote.request_status(&workspace.stores).map(drop)
+    };
+    announce().ok();
 }
 
 /// Returns a current mirror of `version`. It replays from an older version only if the store has

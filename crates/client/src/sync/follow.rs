@@ -12,64 +12,69 @@ use anabranch_table::SchemaVersion;
 use super::mirror::MAX_REPLY_ENTRY_COUNT;
 use super::remote::open_client;
 use super::{Meter, Mirrors, RemoteBranch, SyncReport, VersionRange};
-use crate::storage::Stores;
+use crate::connections::ConnectionCache;
+use crate::storage::{CloneStorage, Stores};
 use crate::upgrade::RunCache;
-use crate::{Options, Repository, Result};
+use crate::{Options, Result};
 
 /// How long a follower pauses when it cannot advance.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-impl Repository {
-    /// Brings the store up to date with the remote. What the clone reads does not change.
-    pub fn fetch(&self, remote: Option<&str>) -> Result<SyncReport> {
-        let workspace = self.load_workspace()?;
-        let _guards = workspace.stores.begin_write()?;
-        let mut remote = self.connect(&workspace, remote)?;
-        let meter = Meter::start(&remote);
-        let range = VersionRange::from_version(workspace.get_version());
-        let mirrors = Mirrors::open(&workspace.stores, self.get_options(), &mut remote)?;
-        let old_count =
-            mirrors.find_start(range)?.map_or(0, |mirror| mirror.branch.get_commit_count());
-        let new_count = mirrors.fetch(range)?.0.branch.get_commit_count();
-        let pulled_commit_count = new_count.saturating_sub(old_count);
-        let report = meter.finish(SyncReport { pulled_commit_count, ..SyncReport::default() });
-        drop(_guards);
-        self.collect_garbage_if_due(&workspace.stores);
-        Ok(report)
-    }
+/// Implements [`crate::Repository::fetch`].
+pub(crate) fn fetch_entries(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    remote: Option<&str>,
+) -> Result<SyncReport> {
+    let workspace = storage.load_workspace()?;
+    let _guards = workspace.stores.begin_write()?;
+    let mut remote = connections.get_remote_branch(&workspace, remote)?;
+    let meter = Meter::start(&remote);
+    let range = VersionRange::from_version(workspace.get_version());
+    let mirrors = Mirrors::open(&workspace.stores, storage.get_options(), &mut remote)?;
+    let old_count = mirrors.find_start(range)?.map_or(0, |mirror| mirror.branch.get_commit_count());
+    let new_count = mirrors.fetch(range)?.0.branch.get_commit_count();
+    let pulled_commit_count = new_count.saturating_sub(old_count);
+    let report = meter.finish(SyncReport { pulled_commit_count, ..SyncReport::default() });
+    drop(_guards);
+    storage.collect_garbage_if_due(&workspace.stores);
+    Ok(report)
+}
 
-    /// Applies entries to the store as the remote accepts them, until `should_stop` is set, which
-    /// takes that work out of every sync on the store. It also lends its TLS connections to those
-    /// syncs. It moves to a new schema version once the store has that migration's result. It
-    /// outlasts an unavailable remote and a full disk; any other error ends it.
-    pub fn follow(&self, remote: Option<&str>, should_stop: &AtomicBool) -> Result<()> {
-        let workspace = self.load_workspace()?;
-        let mut remote = RemoteBranch { identity: None, ..self.connect(&workspace, remote)? };
-        // A client of its own, without the leader's address, spreads followers over the nodes.
-        let client =
-            Arc::new(open_client(remote.client.get_url().clone(), self.get_options(), None)?);
-        remote.client = Arc::clone(&client);
-        let version = workspace.get_version();
-        let mut follower = Follower { remote, version, is_superseded: false, registration: None };
-        drop(workspace);
-        let mut connection_pool = None;
-        while !should_stop.load(Ordering::Relaxed) {
-            connection_pool = connection_pool.or_else(|| client.start_connection_pool());
-            self.get_cache().revalidate(self.get_options())?;
-            let stores = self.get_cache().renew_stores();
-            match follower.apply_next_entries(&stores, self.get_options()) {
-                Err(error)
-                    if matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::DiskFull) =>
-                {
-                    follower.registration = None;
-                    std::thread::sleep(RETRY_INTERVAL);
-                }
-                result => result?,
+/// Implements [`crate::Repository::follow`].
+pub(crate) fn run_fetch_daemon(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    remote: Option<&str>,
+    should_stop: &AtomicBool,
+) -> Result<()> {
+    let workspace = storage.load_workspace()?;
+    let mut remote =
+        RemoteBranch { identity: None, ..connections.get_remote_branch(&workspace, remote)? };
+    // A client of its own, without the leader's address, spreads followers over the nodes.
+    let client =
+        Arc::new(open_client(remote.client.get_url().clone(), storage.get_options(), None)?);
+    remote.client = Arc::clone(&client);
+    let version = workspace.get_version();
+    let mut follower = Follower { remote, version, is_superseded: false, registration: None };
+    drop(workspace);
+    let mut connection_pool = None;
+    while !should_stop.load(Ordering::Relaxed) {
+        connection_pool = connection_pool.or_else(|| client.start_connection_pool());
+        storage.get_cache().revalidate(storage.get_options())?;
+        let stores = storage.get_cache().renew_stores();
+        match follower.apply_next_entries(&stores, storage.get_options()) {
+            Err(error)
+                if matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::DiskFull) =>
+            {
+                follower.registration = None;
+                std::thread::sleep(RETRY_INTERVAL);
             }
-            self.collect_garbage_if_due(&stores);
+            result => result?,
         }
-        Ok(())
+        storage.collect_garbage_if_due(&stores);
     }
+    Ok(())
 }
 
 struct Follower {

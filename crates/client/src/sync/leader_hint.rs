@@ -10,7 +10,7 @@ use anabranch_store::OpenMode;
 use crate::storage::Stores;
 
 /// Returns only an address of `url`, so that another user of the store cannot divert a token.
-pub(super) fn read_leader_hint(stores: &Stores, url: &RemoteUrl) -> Option<String> {
+pub(crate) fn read_leader_hint(stores: &Stores, url: &RemoteUrl) -> Option<String> {
     let bytes = stores.file_system.read_file(&get_path(stores, url)?).ok()?;
     url.get_addresses().get(decode_prefix::<usize>("leader hint", &bytes).ok()?).cloned()
 }

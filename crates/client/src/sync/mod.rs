@@ -29,20 +29,26 @@ use anabranch_table::SchemaVersion;
 
 pub(crate) use batches::count_batch_commits;
 pub use clone::CloneRequest;
-pub(crate) use clone::fetch_version;
+pub(crate) use clone::{announce_clone, create_clone, fetch_version};
 pub(crate) use download::Downloader;
+pub(crate) use follow::{fetch_entries, run_fetch_daemon};
+pub(crate) use leader_hint::read_leader_hint;
 pub(crate) use mirror::{
     Mirror, Mirrors, MissingHistory, VersionRange, list_mirror_hashes, list_mirrors,
 };
 pub(crate) use pending::{PendingCommit, find_tips, list_pending_commits};
 pub use push::{PushOptions, UpgradeMode};
 pub use remote::DEFAULT_REMOTE;
-pub(crate) use remote::{RemoteBranch, require_common_chain};
+pub(crate) use remote::{
+    RemoteBranch, add_remote, create_unknown_remote_error, list_remotes, open_client,
+    require_common_chain, set_remote_url,
+};
 
 use self::push::PushResult;
-use crate::storage::Update;
+use crate::connections::ConnectionCache;
+use crate::storage::{CloneStorage, Update};
 use crate::upgrade::list_work_versions;
-use crate::{ConflictPolicy, Error, Repository, Result, VersionError};
+use crate::{ConflictPolicy, Error, Result, VersionError};
 
 /// How often a sync that resolves conflicts by itself pushes before it gives up on a contended row.
 const MAX_PUSH_COUNT: usize = 20;
@@ -110,45 +116,56 @@ struct PulledEntries {
 /// One operation of a locked clone on one remote branch.
 pub(crate) struct Exchange<'a> {
     update: &'a mut Update,
+    connections: &'a ConnectionCache,
     remote: RemoteBranch,
     report: SyncReport,
 }
 
-impl Repository {
-    /// Pushes the unacknowledged commits, and then pulls everything that the remote acknowledged
-    /// before this call. A refused push ends the call.
-    pub fn sync(&self, remote: Option<&str>, policy: ConflictPolicy) -> Result<SyncReport> {
-        Exchange::run(Update::begin(self)?, remote, |exchange| {
-            skip_undeliverable_commits(|| exchange.sync(policy))
-        })
-    }
+/// Implements [`crate::Repository::sync`].
+pub(crate) fn sync_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    remote: Option<&str>,
+    policy: ConflictPolicy,
+) -> Result<SyncReport> {
+    Exchange::run(Update::begin(storage)?, connections, remote, |exchange| {
+        skip_undeliverable_commits(|| exchange.sync(policy))
+    })
+}
 
-    /// Pushes the unacknowledged commits. What the clone reads does not change.
-    pub fn push(&self, options: PushOptions) -> Result<SyncReport> {
-        Exchange::run(Update::begin(self)?, options.remote, |exchange| {
-            skip_undeliverable_commits(|| exchange.push_or_stop(options))
-        })
-    }
+/// Implements [`crate::Repository::push`].
+pub(crate) fn push_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    options: PushOptions,
+) -> Result<SyncReport> {
+    Exchange::run(Update::begin(storage)?, connections, options.remote, |exchange| {
+        skip_undeliverable_commits(|| exchange.push_or_stop(options))
+    })
+}
 
-    /// Merges everything that the remote acknowledged before this call with the clone's own
-    /// commits and uncommitted changes. A clone on an older schema version pulls up to the upgrade
-    /// and then gets a version error.
-    pub fn pull(&self, remote: Option<&str>, policy: ConflictPolicy) -> Result<SyncReport> {
-        Exchange::run(Update::begin(self)?, remote, |exchange| {
-            exchange.attach_upstream(upstream::Attachment::Pull)?;
-            skip_undeliverable_commits(|| exchange.pull(None, policy, Vec::new()))
-        })
-    }
+/// Implements [`crate::Repository::pull`].
+pub(crate) fn pull_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    remote: Option<&str>,
+    policy: ConflictPolicy,
+) -> Result<SyncReport> {
+    Exchange::run(Update::begin(storage)?, connections, remote, |exchange| {
+        exchange.attach_upstream(upstream::Attachment::Pull)?;
+        skip_undeliverable_commits(|| exchange.pull(None, policy, Vec::new()))
+    })
 }
 
 impl Update {
     /// Pulls the entries before the remote's next upgrade into the workspace, without saving.
-    pub(crate) fn pull_up_to_upgrade(&mut self) -> Result<()> {
-        let remote = self.repository.connect(self, None)?;
+    pub(crate) fn pull_up_to_upgrade(&mut self, connections: &ConnectionCache) -> Result<()> {
+        let remote = connections.get_remote_branch(self, None)?;
         if self.state.branch.upstream.as_ref() != Some(&remote.upstream) {
             return Ok(());
         }
-        let mut exchange = Exchange { update: self, remote, report: SyncReport::default() };
+        let mut exchange =
+            Exchange { update: self, connections, remote, report: SyncReport::default() };
         match exchange.pull(None, ConflictPolicy::Stop, Vec::new()) {
             Err(Error::SchemaVersion(VersionError::Older { .. })) => Ok(()),
             result => result,
@@ -160,12 +177,14 @@ impl Exchange<'_> {
     /// Runs `operation` and saves what it achieved, even if it then failed.
     pub(crate) fn run(
         mut update: Update,
+        connections: &ConnectionCache,
         remote: Option<&str>,
         operation: impl FnOnce(&mut Exchange) -> Result<()>,
     ) -> Result<SyncReport> {
-        let remote = update.repository.connect(&update, remote)?;
+        let remote = connections.get_remote_branch(&update, remote)?;
         let meter = Meter::start(&remote);
-        let mut exchange = Exchange { update: &mut update, remote, report: SyncReport::default() };
+        let mut exchange =
+            Exchange { update: &mut update, connections, remote, report: SyncReport::default() };
         let result = operation(&mut exchange);
         let Exchange { remote, mut report, .. } = exchange;
         remote.record_contact(&mut update);
@@ -174,11 +193,11 @@ impl Exchange<'_> {
             !identity.work_versions.is_empty()
                 && list_work_versions(&update).is_ok_and(|it| it != identity.work_versions)
         });
-        let repository = update.repository.clone();
+        let storage = update.storage.clone();
         // This error comes first: a claim whose discard is not saved is still in doubt.
         update.finish()?;
         if has_delivered_old_work {
-            repository.announce_clone();
+            announce_clone(&storage, connections);
         }
         result.map(|()| meter.finish(report))
     }
@@ -230,7 +249,7 @@ impl Exchange<'_> {
     }
 
     fn open_mirrors(&mut self) -> Result<Mirrors> {
-        Mirrors::open(&self.update.stores, self.update.repository.get_options(), &mut self.remote)
+        Mirrors::open(&self.update.stores, self.update.storage.get_options(), &mut self.remote)
     }
 }
 

@@ -74,7 +74,7 @@ impl Exchange<'_> {
             let source =
                 MergeSource::Remote { mirror: mirror.hash, refusals, checks_late_commits: true };
             let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;
-            let report = Merging::new(self.update, source).run(policy)?;
+            let report = Merging::new(self.update, self.connections, source).run(policy)?;
             self.report.resolved_conflict_count += report.resolved_conflict_count;
             delivered_count = unpushed_count.saturating_sub(report.merged_commit_count);
         }

@@ -243,7 +243,7 @@ impl Exchange<'_> {
                             correct the file, then migrate and push again";
                 return Err(Error::refuse_with_hint(error.get_code(), error.to_string(), hint));
             }
-            let options = self.update.repository.get_options();
+            let options = self.update.storage.get_options();
             let mut report_progress = |progress: &UpgradeProgress| {
                 options.report_progress(
                     &format!("remote: {}", progress.phase),

@@ -13,13 +13,12 @@ use anabranch_protocol::{
 };
 use anabranch_table::SchemaVersion;
 
-use super::Mirrors;
-use super::leader_hint::{read_leader_hint, write_leader_hint};
+use super::leader_hint::write_leader_hint;
 use super::receipt::ReceiptFile;
 use crate::storage::{
-    BranchState, CloneState, RemoteConfig, Stores, Update, Upstream, Workspace, edit_configuration,
+    CloneState, CloneStorage, RemoteConfig, Stores, Update, Upstream, Workspace, edit_configuration,
 };
-use crate::{Error, Options, Repository, Result, VersionError};
+use crate::{Error, Options, Result, VersionError};
 
 /// The name of the remote that `clone` creates and that commands use by default.
 pub const DEFAULT_REMOTE: &str = "origin";
@@ -173,130 +172,38 @@ pub(crate) fn require_same_version(branch: &Branch, chain: &[VersionInfo]) -> Re
     }
 }
 
-impl Repository {
-    /// Adds a remote. Nothing is sent until the first push or pull.
-    pub fn add_remote(&self, name: &str, url: &str) -> Result<()> {
-        crate::revisions::validate_name("remote", name)?;
-        let url = parse_database_url(url)?;
-        let mut update = Update::begin(self)?;
-        if update.state.remotes.contains_key(name) {
-            return Err(Error::refuse_with_hint(
-                ErrorCode::Usage,
-                format!("the remote {name:?} already exists"),
-                format!("run `anabranch remote set-url {name} URL` to change its address"),
-            ));
-        }
-        let config = RemoteConfig { url, database_id: None, leader_hint: None, push_epoch: 0 };
-        update.state.remotes.insert(name.to_owned(), config);
-        update.finish()
+/// Implements [`crate::Repository::add_remote`].
+pub(crate) fn add_remote(storage: &CloneStorage, name: &str, url: &str) -> Result<()> {
+    crate::revisions::validate_name("remote", name)?;
+    let url = parse_database_url(url)?;
+    let mut update = Update::begin(storage)?;
+    if update.state.remotes.contains_key(name) {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            format!("the remote {name:?} already exists"),
+            format!("run `anabranch remote set-url {name} URL` to change its address"),
+        ));
     }
+    let config = RemoteConfig { url, database_id: None, leader_hint: None, push_epoch: 0 };
+    update.state.remotes.insert(name.to_owned(), config);
+    update.finish()
+}
 
-    /// Changes the address of a remote that still serves the same database.
-    pub fn set_remote_url(&self, name: &str, url: &str) -> Result<()> {
-        let url = parse_database_url(url)?;
-        // A clone that has lost chunks needs the new address to download them.
-        edit_configuration(self, |state| {
-            let config =
-                state.remotes.get_mut(name).ok_or_else(|| create_unknown_remote_error(name))?;
-            (config.url, config.leader_hint) = (url, None);
-            Ok(())
-        })
-    }
+/// Implements [`crate::Repository::set_remote_url`].
+pub(crate) fn set_remote_url(storage: &CloneStorage, name: &str, url: &str) -> Result<()> {
+    let url = parse_database_url(url)?;
+    // A clone that has lost chunks needs the new address to download them.
+    edit_configuration(storage, |state| {
+        let config =
+            state.remotes.get_mut(name).ok_or_else(|| create_unknown_remote_error(name))?;
+        (config.url, config.leader_hint) = (url, None);
+        Ok(())
+    })
+}
 
-    /// Returns the name and the URL of each remote.
-    pub fn list_remotes(&self) -> Result<Vec<(String, String)>> {
-        Ok(self
-            .read_state()?
-            .remotes
-            .into_iter()
-            .map(|(name, config)| (name, config.url))
-            .collect())
-    }
-
-    /// Returns the total length of the responses that this handle has received from remotes.
-    pub fn get_bytes_received(&self) -> u64 {
-        self.get_remote_clients().lock().values().map(|client| client.get_bytes_received()).sum()
-    }
-
-    /// Returns a client of the named remote, or of the current branch's, for administration.
-    pub fn get_remote_client(&self, remote: Option<&str>) -> Result<Arc<RemoteClient>> {
-        Ok(self.connect(&*self.load_workspace()?, remote)?.client)
-    }
-
-    /// Returns the remote branch that the current branch uses on `remote`, or on its own remote.
-    pub(crate) fn connect(
-        &self,
-        workspace: &Workspace,
-        remote: Option<&str>,
-    ) -> Result<RemoteBranch> {
-        let state = &workspace.state;
-        let current = state.branch.upstream.as_ref();
-        let only_remote = state.remotes.keys().next().filter(|_| state.remotes.len() == 1);
-        let default = current.map(|upstream| &upstream.remote).or(only_remote);
-        let remote = remote.or(default.map(String::as_str)).unwrap_or(DEFAULT_REMOTE);
-        let mut connection = self.connect_to(
-            state,
-            Upstream { remote: remote.to_owned(), branch: state.branch_name.clone() },
-        )?;
-        connection.identity = Some(CloneIdentity {
-            id: state.id,
-            name: state.name.clone(),
-            version: workspace.get_version(),
-            chain_hash: workspace.get_head().get_chain_hash(),
-            push_epoch: state.remotes.get(remote).map_or(0, |config| config.push_epoch),
-            work_versions: crate::upgrade::list_work_versions(workspace)?,
-            ancestry: state.ancestry.clone(),
-        });
-        Ok(connection)
-    }
-
-    /// Returns an anonymous connection, which can read but not push.
-    pub(crate) fn connect_to(
-        &self,
-        state: &CloneState,
-        upstream: Upstream,
-    ) -> Result<RemoteBranch> {
-        let config = state.remotes.get(&upstream.remote);
-        let config = config.ok_or_else(|| create_unknown_remote_error(&upstream.remote))?;
-        let mut clients = self.get_remote_clients().lock();
-        let client = match clients.get(&config.url) {
-            Some(client) => Arc::clone(client),
-            None => {
-                let url = config.url.parse()?;
-                let hint =
-                    read_leader_hint(&self.get_stores(), &url).or(config.leader_hint.clone());
-                Arc::new(open_client(url, self.get_options(), hint)?)
-            }
-        };
-        clients.insert(config.url.clone(), Arc::clone(&client));
-        Ok(RemoteBranch { client, upstream, database_id: config.database_id, identity: None })
-    }
-
-    /// Returns the remote branch whose log `branch` continues.
-    pub(crate) fn connect_to_origin(
-        &self,
-        state: &CloneState,
-        branch: &BranchState,
-    ) -> Result<RemoteBranch> {
-        let upstream = branch.upstream.clone().ok_or_else(|| {
-            Error::refuse_with_hint(
-                ErrorCode::Missing,
-                "stored data is missing, and the branch has no remote to fetch it from",
-                "restore the clone's directory from a copy",
-            )
-        })?;
-        self.connect_to(state, upstream)
-    }
-
-    /// Returns the mirrors of the remote branch whose log `branch` continues.
-    pub(crate) fn open_origin_mirrors(
-        &self,
-        stores: &Stores,
-        state: &CloneState,
-        branch: &BranchState,
-    ) -> Result<Mirrors> {
-        Mirrors::open(stores, self.get_options(), &mut self.connect_to_origin(state, branch)?)
-    }
+/// Returns the name and the URL of each remote.
+pub(crate) fn list_remotes(state: &CloneState) -> Vec<(String, String)> {
+    state.remotes.iter().map(|(name, config)| (name.clone(), config.url.clone())).collect()
 }
 
 fn parse_database_url(url: &str) -> Result<String> {
@@ -305,7 +212,7 @@ fn parse_database_url(url: &str) -> Result<String> {
     Ok(url.to_string())
 }
 
-fn create_unknown_remote_error(name: &str) -> Error {
+pub(crate) fn create_unknown_remote_error(name: &str) -> Error {
     let hint = format!("run `anabranch remote add {name} URL`");
     Error::refuse_with_hint(ErrorCode::Usage, format!("this clone has no remote {name:?}"), hint)
 }

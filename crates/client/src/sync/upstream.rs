@@ -53,7 +53,7 @@ impl Exchange<'_> {
                 Ok(index) => break index,
                 Err(error) => missing.add(error)?,
             }
-            match widen_branch(self.update, missing) {
+            match widen_branch(self.update, self.connections, missing) {
                 Err(error)
                     if attachment == Attachment::Recover
                         && matches!(
@@ -103,7 +103,7 @@ impl Exchange<'_> {
         if parents.is_empty() {
             return Ok(index);
         }
-        let options = self.update.repository.get_options();
+        let options = self.update.storage.get_options();
         let downloader = Downloader { stores: &stores, options, remote: &self.remote };
         let backup_end = find_backup_end(&downloader, head, index.min(status.tip.index))?;
 
@@ -152,11 +152,8 @@ impl Exchange<'_> {
     /// making sure that the clone holds all of its later entries.
     fn find_common_index(&self, remote_tip: EntryReference) -> Result<u64> {
         let (stores, head) = (&self.update.stores, self.update.get_head());
-        let downloader = Downloader {
-            stores,
-            options: self.update.repository.get_options(),
-            remote: &self.remote,
-        };
+        let downloader =
+            Downloader { stores, options: self.update.storage.get_options(), remote: &self.remote };
         let is_common = |index: u64| -> Result<bool> {
             Ok(index == 0
                 || head.contains_entry(

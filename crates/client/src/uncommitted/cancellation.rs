@@ -11,9 +11,11 @@ use anabranch_history::{
 use anabranch_table::{ColumnId, RowChange, RowId, SchemaVersion, Snapshot};
 use itertools::{Itertools, izip};
 
+use crate::Result;
+use crate::commit::merge_commits;
+use crate::commit_factory::CommitFactory;
 use crate::storage::Workspace;
 use crate::sync::{MissingHistory, find_tips};
-use crate::{Repository, Result};
 
 /// The carried change of one row that an edit has undone.
 enum UndoneChange {
@@ -27,7 +29,7 @@ type Retractions = BTreeMap<(SchemaVersion, CommitId), BTreeMap<RowId, RowWrite>
 
 /// Retracts the carried writes of `workspace` that its edits since the rows `previous` have undone.
 pub(crate) fn cancel_undone_writes(
-    repository: &Repository,
+    factory: &CommitFactory,
     workspace: &mut Workspace,
     previous: &Snapshot,
 ) -> Result<()> {
@@ -46,12 +48,12 @@ pub(crate) fn cancel_undone_writes(
     let mut content = CommitContent {
         parents: [workspace.state.branch.list_parents(), find_tips(&carried.commits)].concat(),
         amendments: amendments.collect(),
-        ..repository.describe_commit(workspace.get_head(), CommitKind::Carried, "")
+        ..factory.describe_commit(workspace.get_head(), CommitKind::Carried, "")
     };
     history.compact_amendments(&carried.branch, &mut content.amendments)?;
     let commits = [Commit::new(content)];
     // Without the retraction the edit stays a second write. A transaction fetches no history for it.
-    let branch = match repository.merge_commits(history, &carried.branch, &commits, &[]) {
+    let branch = match merge_commits(factory, history, &carried.branch, &commits, &[]) {
         Ok(Ok(branch)) => branch,
         Ok(Err(_)) => return Ok(()),
         Err(error) => return MissingHistory::default().add(error),

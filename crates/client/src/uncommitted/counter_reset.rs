@@ -13,9 +13,10 @@ use anabranch_table::{
 use itertools::{Itertools, izip};
 
 use super::carry_edits;
+use crate::Result;
+use crate::commit_factory::CommitFactory;
 use crate::sql::find_first_violation;
 use crate::storage::Workspace;
-use crate::{Repository, Result};
 
 /// The rows that one transaction has deleted and inserted again with another counter.
 #[derive(Default)]
@@ -63,7 +64,7 @@ impl CounterResets {
     }
 
     /// Carries the edits of `workspace`, which include the transaction's, with the rows still deleted.
-    pub fn carry_deletes(&self, repository: &Repository, workspace: &mut Workspace) -> Result<()> {
+    pub fn carry_deletes(&self, factory: &CommitFactory, workspace: &mut Workspace) -> Result<()> {
         if self.get_range().is_empty() {
             return Ok(());
         }
@@ -82,11 +83,11 @@ impl CounterResets {
         }
         let reads = workspace.get_working_set().reads.clone();
         workspace.set_synced_rows(&deleted)?;
-        carry_edits(repository, workspace)?;
+        carry_edits(factory, workspace)?;
         workspace.set_snapshot(&edited, &reads)?;
         // A pull merges the carried commits without the edits, so they must leave no child without its parent.
         if find_first_violation(&nodes, &edited, &deleted)?.is_some() {
-            carry_edits(repository, workspace)?;
+            carry_edits(factory, workspace)?;
         }
         Ok(())
     }
@@ -94,14 +95,14 @@ impl CounterResets {
 
 /// Makes the edits of `workspace` a carried commit if `edited` resets a counter that they deleted.
 pub(crate) fn carry_earlier_deletes(
-    repository: &Repository,
+    factory: &CommitFactory,
     workspace: &mut Workspace,
     edited: &Snapshot,
 ) -> Result<()> {
     let before = workspace.get_snapshot()?;
     for &id in workspace.get_working_set().tables.keys() {
         if !list_reset_rows(workspace, id, &before, edited)?.is_empty() {
-            return carry_edits(repository, workspace);
+            return carry_edits(factory, workspace);
         }
     }
     Ok(())

@@ -13,12 +13,13 @@ pub(crate) use plain_edits::{are_plain_edits, count_carried_commits};
 
 use anabranch_history::CommitKind;
 
+use crate::Result;
+use crate::commit_factory::CommitFactory;
 use crate::storage::Workspace;
-use crate::{Repository, Result};
 
 /// Makes the edited rows of `workspace` a carried commit.
-pub(crate) fn carry_edits(repository: &Repository, workspace: &mut Workspace) -> Result<()> {
-    let content = repository.describe_commit(workspace.get_head(), CommitKind::Carried, "");
+pub(crate) fn carry_edits(factory: &CommitFactory, workspace: &mut Workspace) -> Result<()> {
+    let content = factory.describe_commit(workspace.get_head(), CommitKind::Carried, "");
     let Some(commit) = workspace.record_commit(content)? else { return Ok(()) };
     let (history, rows) = (workspace.get_history(), workspace.get_snapshot()?);
     let branch = history.append_commit(workspace.get_clean_branch(), commit.clone(), &rows)?;

@@ -13,16 +13,20 @@ use anabranch_table::SchemaVersion;
 use super::local_tables::restore_local_tables;
 use super::replay::{CommitGroup, Replay, skip_conflicting_groups};
 use super::undeliverable::list_keeping_branches;
-use super::{RunCache, find_upgrades};
+use super::{RunCache, find_upgrades, get_migration_branch};
+use crate::commit::commit_workspace;
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
 use crate::revisions::{
-    list_shared_commits, record_pushed_commits, record_reads, set_uncommitted_changes,
+    keep_on_new_branch, list_shared_commits, record_pushed_commits, record_reads,
+    set_uncommitted_changes,
 };
-use crate::storage::{Update, Workspace};
+use crate::storage::{CloneStorage, Update, Workspace};
 use crate::sync::{MissingHistory, find_tips, list_pending_commits};
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
-/// What [`Repository::abort_migration`] did.
+/// What [`crate::Repository::abort_migration`] did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AbortReport {
     /// The version that was undone.
@@ -37,69 +41,66 @@ pub struct AbortReport {
     pub has_skipped_changes: bool,
 }
 
-impl Repository {
-    /// Stops a running or interrupted migration, or else undoes the clone's newest migration if the
-    /// remote does not have it.
-    pub fn abort_migration(&self) -> Result<AbortReport> {
-        let mut update = Update::begin(self)?;
-        if let Some(marker) = update.state.migration.take() {
-            // A running migrator notices that its marker is gone and cleans up by itself.
-            update.save()?;
-            RunCache::discard_unfinished(&update.stores, marker.version, &marker.chain_hash)?;
-            return update.finish().map(|()| AbortReport {
-                aborted_version: marker.version,
-                ..AbortReport::default()
-            });
-        }
-        self.require_unpublished(&update)?;
-        update.settle_commits()?;
-        let (keeping_branches, mut missing) =
-            (list_keeping_branches(&update)?, MissingHistory::default());
-        let (workspace, report) = loop {
-            match undo_version(self, &update, &keeping_branches) {
-                Ok(result) => break result,
-                Err(error) => missing.add(error)?,
-            }
-            widen_branch(&mut update, missing)?;
-        };
-        *update = workspace;
-        update.finish().map(|()| report)
+/// Implements [`crate::Repository::abort_migration`].
+pub(crate) fn abort_migration(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+) -> Result<AbortReport> {
+    let mut update = Update::begin(storage)?;
+    if let Some(marker) = update.state.migration.take() {
+        // A running migrator notices that its marker is gone and cleans up by itself.
+        update.save()?;
+        RunCache::discard_unfinished(&update.stores, marker.version, &marker.chain_hash)?;
+        return update
+            .finish()
+            .map(|()| AbortReport { aborted_version: marker.version, ..AbortReport::default() });
     }
+    require_unpublished(connections, &update)?;
+    update.settle_commits(connections)?;
+    let (keeping_branches, mut missing) =
+        (list_keeping_branches(&update)?, MissingHistory::default());
+    let (workspace, report) = loop {
+        match undo_version(&CommitFactory::new(storage.get_options()), &update, &keeping_branches) {
+            Ok(result) => break result,
+            Err(error) => missing.add(error)?,
+        }
+        widen_branch(&mut update, connections, missing)?;
+    };
+    *update = workspace;
+    update.finish().map(|()| report)
+}
 
-    fn require_unpublished(&self, workspace: &Workspace) -> Result<()> {
-        let (version, state) = (workspace.get_version(), &workspace.state.branch);
-        let mut is_published = version == state.published_version;
-        if !is_published && state.upstream.is_some() {
-            let chain =
-                self.connect_for_migrations(workspace)?.request_status(&workspace.stores)?.chain;
-            let remote_hash = chain.get(version.0 as usize - 1).map(|info| info.chain_hash);
-            is_published = remote_hash == Some(workspace.get_head().get_chain_hash());
-        }
-        match (is_published, version.0) {
-            (false, _) => Ok(()),
-            (true, 0) => Err(Error::refuse(ErrorCode::Usage, "there is no migration to abort")),
-            (true, _) => Err(Error::refuse_with_hint(
-                ErrorCode::Usage,
-                format!(
-                    "no migration is running, and the remote has published migration {version}"
-                ),
-                format!("correct it with migration {}", version.0 + 1),
-            )),
-        }
+fn require_unpublished(connections: &ConnectionCache, workspace: &Workspace) -> Result<()> {
+    let (version, state) = (workspace.get_version(), &workspace.state.branch);
+    let mut is_published = version == state.published_version;
+    if !is_published && state.upstream.is_some() {
+        let chain =
+            get_migration_branch(connections, workspace)?.request_status(&workspace.stores)?.chain;
+        let remote_hash = chain.get(version.0 as usize - 1).map(|info| info.chain_hash);
+        is_published = remote_hash == Some(workspace.get_head().get_chain_hash());
+    }
+    match (is_published, version.0) {
+        (false, _) => Ok(()),
+        (true, 0) => Err(Error::refuse(ErrorCode::Usage, "there is no migration to abort")),
+        (true, _) => Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            format!("no migration is running, and the remote has published migration {version}"),
+            format!("correct it with migration {}", version.0 + 1),
+        )),
     }
 }
 
 /// Returns `old` at the previous version, with copies of the commits that fit it. A commit is
 /// copied even if one of `keeping_branches` has it, and that branch then retracts the original.
 fn undo_version(
-    repository: &Repository,
+    factory: &CommitFactory,
     old: &Workspace,
     keeping_branches: &[String],
 ) -> Result<(Workspace, AbortReport)> {
     let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
     let index = find_last_older_index(old)?;
     let (start, commits) = (history.rewind(head, index)?, list_commits_after(old, index)?);
-    let header = repository.describe_commit(head, CommitKind::Carried, "");
+    let header = factory.describe_commit(head, CommitKind::Carried, "");
     let mut uncommitted = old.get_working_set().get_carried_commits().to_vec();
     uncommitted.extend(old.record_commit(header.clone())?);
     let originals = [&commits[..], &uncommitted].concat();
@@ -109,7 +110,7 @@ fn undo_version(
 
     let (mut new, mut kept, mut replay) = loop {
         let (new, replay) = replay_groups(old, &start, &mut groups, &header)?;
-        match retract_replayed_commits(repository, old, &new, &commits, &replay.retractions)? {
+        match retract_replayed_commits(factory, old, &new, &commits, &replay.retractions)? {
             Some(kept) => break (new, kept, replay),
             // The migration fails on the copies, so no branch could have them and their originals.
             None => groups.iter_mut().for_each(|group| group.drop_if_aborted(version)),
@@ -119,8 +120,8 @@ fn undo_version(
     let committed_retraction_count = replay.retractions.len();
     replay.commits.clear();
     replay.add_group(old.get_clean_branch(), &mut changes)?;
-    let has_skipped_changes = changes.is_skipped
-        || set_uncommitted_changes(repository, &mut new, &replay.commits)?.is_err();
+    let has_skipped_changes =
+        changes.is_skipped || set_uncommitted_changes(factory, &mut new, &replay.commits)?.is_err();
 
     let mut report =
         AbortReport { aborted_version: version, has_skipped_changes, ..AbortReport::default() };
@@ -136,10 +137,10 @@ fn undo_version(
         // This writes again what a skipped commit lost when the commit beneath it was retracted.
         commits.iter().for_each(|commit| record_reads(commit, &mut kept.edit_working_set().reads));
         kept.set_synced_rows(&history.get_head(head)?)?;
-        repository.commit_workspace(&mut kept, "Keep the changes to replayed rows")?;
+        commit_workspace(factory, &mut kept, "Keep the changes to replayed rows")?;
     }
     if has_skipped_changes {
-        keep_uncommitted_changes(repository, &mut kept, old)?;
+        keep_uncommitted_changes(factory, &mut kept, old)?;
         replay.retractions.truncate(committed_retraction_count);
     }
     let has_local_rows = restore_local_tables(&mut new, &*history.get_plan(head, version)?)?;
@@ -148,11 +149,11 @@ fn undo_version(
         || kept.get_head().get_commit_count() > new.get_head().get_commit_count()
     {
         let prefix = format!("aborted-migration-{version}");
-        report.kept_branch = Some(repository.keep_on_new_branch(&mut new, kept, &prefix)?);
+        report.kept_branch = Some(keep_on_new_branch(factory, &mut new, kept, &prefix)?);
     }
     for name in keeping_branches {
-        if !retract_on_branch(repository, &mut new, name, &originals, &replay.retractions)? {
-            return undo_version(repository, old, &[]);
+        if !retract_on_branch(factory, &mut new, name, &originals, &replay.retractions)? {
+            return undo_version(factory, old, &[]);
         }
     }
     record_pushed_commits(&mut new, old.get_clean_branch(), &old.state.branch)?;
@@ -281,7 +282,7 @@ fn confirm_deletes(
 /// `retractions`, so that merging it later applies no write twice. Returns `None` if the migration
 /// fails on the rows of `new`.
 fn retract_replayed_commits(
-    repository: &Repository,
+    factory: &CommitFactory,
     old: &Workspace,
     new: &Workspace,
     commits: &[Commit],
@@ -291,7 +292,7 @@ fn retract_replayed_commits(
     if retractions.is_empty() {
         return replace_head(old, head.clone()).map(Some);
     }
-    let describe_commit = |message| repository.describe_commit(head, CommitKind::Regular, message);
+    let describe_commit = |message| factory.describe_commit(head, CommitKind::Regular, message);
     let retraction = Commit::new(CommitContent {
         parents: [old.state.branch.list_parents(), new.state.branch.tips.clone()].concat(),
         amendments: retractions.to_vec(),
@@ -330,7 +331,7 @@ fn retract_replayed_commits(
 /// Commits those of `retractions` whose target the saved branch `name` has to that branch. Returns
 /// false if it has writes that are not among `originals`, which may depend on the retracted ones.
 fn retract_on_branch(
-    repository: &Repository,
+    factory: &CommitFactory,
     workspace: &mut Workspace,
     name: &str,
     originals: &[Commit],
@@ -351,7 +352,7 @@ fn retract_on_branch(
     if others.any(|it| !it.changesets.is_empty()) {
         return Ok(false);
     }
-    let Some(mut new) = retract_replayed_commits(repository, &old, &old, &[], &retractions)? else {
+    let Some(mut new) = retract_replayed_commits(factory, &old, &old, &[], &retractions)? else {
         return Ok(false);
     };
     new.store_objects()?;
@@ -361,12 +362,12 @@ fn retract_on_branch(
 
 /// Gives the clean workspace `kept` the uncommitted changes of `old`.
 fn keep_uncommitted_changes(
-    repository: &Repository,
+    factory: &CommitFactory,
     kept: &mut Workspace,
     old: &Workspace,
 ) -> Result<()> {
     // Carried changes that depend on a replayed commit conflict, and become plain edits instead.
     let _conflict =
-        set_uncommitted_changes(repository, kept, old.get_working_set().get_carried_commits())?;
+        set_uncommitted_changes(factory, kept, old.get_working_set().get_carried_commits())?;
     kept.set_snapshot(&old.get_snapshot()?, &old.get_working_set().reads)
 }

@@ -6,14 +6,16 @@ use anabranch_protocol::Migrations;
 use anabranch_table::SchemaVersion;
 
 use super::local_tables::adopt_local_tables;
-use crate::storage::{Update, Workspace};
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
+use crate::storage::{CloneStorage, Update, Workspace};
 use crate::sync::{MissingHistory, require_common_chain};
 use crate::uncommitted::carry_edits;
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
 /// Returns the remote's migrations, if it answers and has published or staged the local `file`.
 pub(super) fn find_publication(
-    repository: &Repository,
+    connections: &ConnectionCache,
     workspace: &Workspace,
     file: &MigrationFile,
 ) -> Option<Migrations> {
@@ -26,7 +28,7 @@ pub(super) fn find_publication(
             return None;
         }
     }
-    let remote = repository.connect_to_origin(state, &state.branch).ok()?;
+    let remote = connections.get_origin_branch(&workspace.stores, state, &state.branch).ok()?;
     let migrations = remote.client.get_migrations(remote.get_name(), head.get_version()).ok()?;
     require_common_chain(head, &migrations.chain, "the remote").ok()?;
     let next = migrations.published.first().or(migrations.staged.as_ref())?;
@@ -40,11 +42,12 @@ pub(super) fn find_publication(
 /// Unpushed work stays in the log, but shows only in the tables that the migration leaves alone. The
 /// next sync delivers that part and moves the rest to a branch.
 pub(super) fn adopt_version(
-    repository: &Repository,
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
     migrations: &Migrations,
     version: SchemaVersion,
 ) -> Result<SchemaVersion> {
-    let start = repository.load_workspace()?;
+    let start = storage.load_workspace()?;
     let (name, upstream) = (&start.state.branch_name, &start.state.branch.upstream);
     if let Some(upstream) = upstream.as_ref().filter(|upstream| upstream.branch != *name) {
         return Err(Error::refuse_with_hint(
@@ -58,22 +61,23 @@ pub(super) fn adopt_version(
     }
     let version = version.max(migrations.first_live_version);
     let mirrors =
-        repository.open_origin_mirrors(&start.stores, &start.state, &start.state.branch)?;
+        connections.open_origin_mirrors(&start.stores, &start.state, &start.state.branch)?;
     let info = migrations.chain.get(version.0 as usize - 1).copied().unwrap_or_default();
     let entry = mirrors.get_downloader().fetch_entry_reference(info.entry_index)?;
     let published = mirrors.load_state(entry, version, MissingHistory::default())?;
 
-    let mut update = Update::begin(repository)?;
+    let mut update = Update::begin(storage)?;
     if update.get_head().get_chain_hash() != start.get_head().get_chain_hash()
         || update.state.branch_name != *name
     {
         let message = format!("the clone switched branches during migration {version}");
         return Err(Error::refuse(ErrorCode::Cancelled, message));
     }
-    pull_unless_refused(&mut update)?;
-    let (history, time) = (update.get_history().clone(), repository.get_time());
+    pull_unless_refused(&mut update, connections)?;
+    let factory = CommitFactory::new(storage.get_options());
+    let (history, time) = (update.get_history().clone(), factory.get_time());
     adopt_local_tables(&mut update, &published.branch)?;
-    carry_edits(repository, &mut update)?;
+    carry_edits(&factory, &mut update)?;
     if let Some(carried) = &mut update.edit_working_set().carried {
         carried.branch = history.adopt_version(&carried.branch, &published.branch, time)?;
     }
@@ -82,14 +86,14 @@ pub(super) fn adopt_version(
     update.add_pins([published.hash])?;
     (update.state.stopped_merge, update.state.migration) = (None, None);
     // Once the upgrade entry is pulled, no command needs to repeat the migration.
-    pull_unless_refused(&mut update)?;
+    pull_unless_refused(&mut update, connections)?;
     update.save().map(|()| version)
 }
 
 /// Pulls the entries of the clone's version. If its own work prevents that, a later sync reports why.
-fn pull_unless_refused(update: &mut Update) -> Result<()> {
+fn pull_unless_refused(update: &mut Update, connections: &ConnectionCache) -> Result<()> {
     let unpulled = (**update).clone();
-    match update.pull_up_to_upgrade() {
+    match update.pull_up_to_upgrade(connections) {
         Err(error)
             if matches!(error.get_code(), ErrorCode::Conflict | ErrorCode::SchemaVersion) =>
         {

@@ -8,106 +8,110 @@ use anabranch_table::SchemaVersion;
 
 use super::adoption::{adopt_version, find_publication};
 use super::run_cache::CachedRun;
+use super::switch::switch_version;
 use super::{
     MAX_DROPPED_ROW_COUNT, MigrateReport, MigrationSource, RunCache, list_unapplied_files,
 };
-use crate::storage::{CloneState, MigrationMarker, Update, Workspace};
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
+use crate::storage::{CloneState, CloneStorage, MigrationMarker, Update, Workspace};
 use crate::sync::VersionRange;
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
 /// One migration of one clone, by the clone's one migrator.
 struct Migrator<'a> {
-    repository: &'a Repository,
+    storage: &'a CloneStorage,
+    connections: &'a ConnectionCache,
     file: &'a MigrationFile,
     plan: &'a Plan,
     /// The clone when the migration started.
     start: Workspace,
 }
 
-impl Repository {
-    /// Applies `file` unless the clone has it. With `remote`, the remote has published it.
-    pub(super) fn apply_migration(
-        &self,
-        file: &MigrationFile,
-        source: MigrationSource,
-        remote: Option<&Migrations>,
-        report: &mut MigrateReport,
-    ) -> Result<()> {
-        let _guards = self.get_stores().begin_write()?;
-        let start = self.load_workspace()?;
-        if list_unapplied_files(&start, std::slice::from_ref(file))?.is_empty() {
-            return Ok(());
-        }
-        let plan = start.get_history().compile_plan(start.get_head(), file);
-        let remote = match (remote.cloned(), plan) {
-            (None, Ok(plan)) => {
-                let mut remote = None;
-                if let MigrationSource::Files(_) = source
-                    && !is_marked(&start.state, &plan)
-                    && let Err(error) = Plan::compile(plan.previous_schema(), file)
-                {
-                    remote = Some(find_publication(self, &start, file).ok_or(error)?);
-                }
-                match remote.filter(|it| it.irreproducible_versions.contains(&file.version)) {
-                    Some(remote) => remote,
-                    None => return self.compute_migration(file, false, report),
-                }
-            }
-            (None, Err(error)) => find_publication(self, &start, file)
-                .filter(|remote| !remote.published.is_empty())
-                .ok_or(error)?,
-            (Some(remote), Ok(_)) if !remote.irreproducible_versions.contains(&file.version) => {
-                match self.compute_migration(file, true, report) {
-                    Err(Error::History(HistoryError::DivergedMigration { .. })) => remote,
-                    result => return result,
-                }
-            }
-            (Some(remote), _) => remote,
-        };
-        let version = adopt_version(self, &remote, file.version)?;
-        report.applied.extend((file.version.0..=version.0).map(SchemaVersion));
-        Ok(())
+/// Applies `file` unless the clone has it. With `remote`, the remote has published it.
+pub(super) fn apply_migration(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    file: &MigrationFile,
+    source: MigrationSource,
+    remote: Option<&Migrations>,
+    report: &mut MigrateReport,
+) -> Result<()> {
+    let _guards = storage.get_stores().begin_write()?;
+    let start = storage.load_workspace()?;
+    if list_unapplied_files(&start, std::slice::from_ref(file))?.is_empty() {
+        return Ok(());
     }
+    let plan = start.get_history().compile_plan(start.get_head(), file);
+    let remote = match (remote.cloned(), plan) {
+        (None, Ok(plan)) => {
+            let mut remote = None;
+            if let MigrationSource::Files(_) = source
+                && !is_marked(&start.state, &plan)
+                && let Err(error) = Plan::compile(plan.previous_schema(), file)
+            {
+                remote = Some(find_publication(connections, &start, file).ok_or(error)?);
+            }
+            match remote.filter(|it| it.irreproducible_versions.contains(&file.version)) {
+                Some(remote) => remote,
+                None => return compute_migration(storage, connections, file, false, report),
+            }
+        }
+        (None, Err(error)) => find_publication(connections, &start, file)
+            .filter(|remote| !remote.published.is_empty())
+            .ok_or(error)?,
+        (Some(remote), Ok(_)) if !remote.irreproducible_versions.contains(&file.version) => {
+            match compute_migration(storage, connections, file, true, report) {
+                Err(Error::History(HistoryError::DivergedMigration { .. })) => remote,
+                result => return result,
+            }
+        }
+        (Some(remote), _) => remote,
+    };
+    let version = adopt_version(storage, connections, &remote, file.version)?;
+    report.applied.extend((file.version.0..=version.0).map(SchemaVersion));
+    Ok(())
+}
 
-    fn compute_migration(
-        &self,
-        file: &MigrationFile,
-        is_published: bool,
-        report: &mut MigrateReport,
-    ) -> Result<()> {
-        let mut update = Update::begin(self)?;
-        if list_unapplied_files(&update, std::slice::from_ref(file))?.is_empty() {
-            return Ok(());
-        }
-        let plan = update.get_history().compile_plan(update.get_head(), file)?;
-        if is_marked(&update.state, &plan) {
-            report.is_resumed = true;
-        } else {
-            let source_root = update.get_history().get_head(update.get_head())?.compute_root_hash();
-            let (version, chain_hash) = (file.version, plan.schema().chain_hash);
-            update.state.migration = Some(MigrationMarker { version, chain_hash, source_root });
-            update.save()?;
-        }
-        let migrator = Migrator { repository: self, file, plan: &plan, start: update.clone() };
-        drop(update);
-
-        let result = migrator.migrate(is_published, report);
-        // A migration that the rows make fail cannot be resumed, so it leaves no trace.
-        if let Err(Error::Migrate(error)) = &result
-            && !matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io)
-        {
-            let mut update = Update::begin(self)?;
-            update.state.migration = None;
-            update.save()?;
-        }
-        result
+fn compute_migration(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    file: &MigrationFile,
+    is_published: bool,
+    report: &mut MigrateReport,
+) -> Result<()> {
+    let mut update = Update::begin(storage)?;
+    if list_unapplied_files(&update, std::slice::from_ref(file))?.is_empty() {
+        return Ok(());
     }
+    let plan = update.get_history().compile_plan(update.get_head(), file)?;
+    if is_marked(&update.state, &plan) {
+        report.is_resumed = true;
+    } else {
+        let source_root = update.get_history().get_head(update.get_head())?.compute_root_hash();
+        let (version, chain_hash) = (file.version, plan.schema().chain_hash);
+        update.state.migration = Some(MigrationMarker { version, chain_hash, source_root });
+        update.save()?;
+    }
+    let migrator = Migrator { storage, connections, file, plan: &plan, start: update.clone() };
+    drop(update);
+
+    let result = migrator.migrate(is_published, report);
+    // A migration that the rows make fail cannot be resumed, so it leaves no trace.
+    if let Err(Error::Migrate(error)) = &result
+        && !matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io)
+    {
+        let mut update = Update::begin(storage)?;
+        update.state.migration = None;
+        update.save()?;
+    }
+    result
 }
 
 impl Migrator<'_> {
     fn migrate(&self, is_published: bool, report: &mut MigrateReport) -> Result<()> {
         let is_aborted =
-            || self.repository.read_state().is_ok_and(|state| !is_marked(&state, self.plan));
+            || self.storage.read_state().is_ok_and(|state| !is_marked(&state, self.plan));
         let cache =
             RunCache { is_cancelled: &is_aborted, ..RunCache::new(&self.start.stores, self.plan) };
         let mut propagated = None;
@@ -123,7 +127,7 @@ impl Migrator<'_> {
             propagated = Some(cached);
         }
 
-        let mut update = Update::begin(self.repository)?;
+        let mut update = Update::begin(self.storage)?;
         let is_same_schema =
             update.get_head().get_chain_hash() == self.plan.previous_schema().chain_hash;
         if !is_marked(&update.state, self.plan) || !is_same_schema {
@@ -159,7 +163,7 @@ impl Migrator<'_> {
     /// the remote's root hash.
     fn build_published(&self, cache: &RunCache) -> Result<()> {
         let start = &self.start;
-        let mirrors = self.repository.open_origin_mirrors(
+        let mirrors = self.connections.open_origin_mirrors(
             &start.stores,
             &start.state,
             &start.state.branch,
@@ -184,7 +188,7 @@ impl Migrator<'_> {
     /// then reports the conflicts.
     fn pull_and_switch(&self, update: &mut Update) -> Result<Option<MigrationRun>> {
         let unpulled = Workspace::clone(update);
-        match update.pull_up_to_upgrade().and_then(|()| self.switch(update, None)) {
+        match update.pull_up_to_upgrade(self.connections).and_then(|()| self.switch(update, None)) {
             Err(Error::Conflict { .. } | Error::Migrate(MigrateError::RowsRejected { .. })) => {}
             Err(error) if error.get_code() == ErrorCode::SchemaVersion => {}
             result => return result.map(Some),
@@ -198,7 +202,12 @@ impl Migrator<'_> {
             Some(cached) => cached,
             None => RunCache::new(&workspace.stores, self.plan).obtain_for(workspace)?,
         };
-        let run = self.repository.switch_version(workspace, self.file, &run)?;
+        let run = switch_version(
+            &CommitFactory::new(self.storage.get_options()),
+            workspace,
+            self.file,
+            &run,
+        )?;
         workspace.add_pins(pin).map(|()| run)
     }
 }

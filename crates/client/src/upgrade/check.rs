@@ -9,10 +9,11 @@ use anabranch_migrate::{MigrationFile, Plan, StepDescription};
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
 use serde::Serialize;
 
-use super::{MAX_DROPPED_ROW_COUNT, list_unapplied_files};
-use crate::storage::Workspace;
+use super::{MAX_DROPPED_ROW_COUNT, get_migration_branch, list_unapplied_files};
+use crate::connections::ConnectionCache;
+use crate::storage::{CloneStorage, Workspace};
 use crate::sync::require_common_chain;
-use crate::{Repository, Result, VersionError};
+use crate::{Result, VersionError};
 
 /// What a check found about one migration that the clone has not applied.
 #[derive(Clone, Debug)]
@@ -59,100 +60,99 @@ fn list_row_count_changes(input: &Snapshot, output: &Snapshot) -> Vec<RowCountCh
     changes.filter(|change| change.before != change.after).collect()
 }
 
-impl Repository {
-    /// Checks that `files` compile, are deterministic, and agree with the chains of the clone and
-    /// of its remote. With `should_run`, also runs them on the clone's rows and discards the result.
-    pub fn check_migrations(
-        &self,
-        files: &[MigrationFile],
-        should_run: bool,
-    ) -> Result<Vec<CheckedMigration>> {
-        let _guards = self.get_stores().begin_write()?;
-        let workspace = self.load_workspace()?;
-        let files = list_unapplied_files(&workspace, files)?;
-        let mut schema = Arc::clone(&workspace.get_snapshot()?.schema);
-        let is_on_remote = |plan: &Plan| {
-            let chain = self.fetch_remote_chain(&workspace).ok().flatten();
-            chain.is_some_and(|chain| chain.contains(&plan.schema().chain_hash))
+/// Implements [`crate::Repository::check_migrations`].
+pub(crate) fn check_migrations(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    files: &[MigrationFile],
+    should_run: bool,
+) -> Result<Vec<CheckedMigration>> {
+    let _guards = storage.get_stores().begin_write()?;
+    let workspace = storage.load_workspace()?;
+    let files = list_unapplied_files(&workspace, files)?;
+    let mut schema = Arc::clone(&workspace.get_snapshot()?.schema);
+    let is_on_remote = |plan: &Plan| {
+        let chain = fetch_remote_chain(connections, &workspace).ok().flatten();
+        chain.is_some_and(|chain| chain.contains(&plan.schema().chain_hash))
+    };
+    let mut plans = Vec::new();
+    for file in &files {
+        let plan = match Plan::compile(&schema, file) {
+            // The rules for new migrations do not apply to one that the remote has.
+            Err(error) => match Plan::compile_applied(&schema, file) {
+                Ok(plan) if is_on_remote(&plan) => plan,
+                _ => return Err(error.into()),
+            },
+            Ok(plan) => plan,
         };
-        let mut plans = Vec::new();
-        for file in &files {
-            let plan = match Plan::compile(&schema, file) {
-                // The rules for new migrations do not apply to one that the remote has.
-                Err(error) => match Plan::compile_applied(&schema, file) {
-                    Ok(plan) if is_on_remote(&plan) => plan,
-                    _ => return Err(error.into()),
-                },
-                Ok(plan) => plan,
-            };
-            schema = Arc::clone(plans.push_mut(plan).schema());
-        }
-        let remote_chain = self.fetch_remote_chain(&workspace)?;
-        let (history, store) = (workspace.get_history(), workspace.stores.get_own_store());
-        let mut rows = history.get_head(workspace.get_head())?;
-        let mut checked = Vec::new();
-        for (file, plan) in files.iter().zip(&plans) {
-            let chain_hash = plan.schema().chain_hash;
-            let remote_hash =
-                remote_chain.as_ref().map(|chain| chain.get(file.version.0 as usize - 1));
-            if let (Some(chain), Some(Some(other))) = (&remote_chain, remote_hash)
-                && *other != chain_hash
-            {
-                let (local, other_version) =
-                    (workspace.get_version(), SchemaVersion(chain.len() as u32));
-                return Err(VersionError::Diverged {
-                    local,
-                    other: "the remote".into(),
-                    other_version,
-                    first_different: file.version,
-                }
-                .into());
-            }
-            let mut migration = CheckedMigration {
-                version: file.version,
-                name: file.name.clone(),
-                chain_hash,
-                is_on_remote: remote_hash.map(|hash| hash.is_some()),
-                steps: plan.describe_steps(),
-                duration: None,
-                disk_bytes: None,
-                row_count_changes: Vec::new(),
-                dropped_row_count: 0,
-                dropped_rows: Vec::new(),
-            };
-            if should_run {
-                let (start, old_bytes) = (Instant::now(), store.get_usage()?.total_bytes);
-                let run = plan.run(history.get_context(), &rows)?;
-                history.get_nodes().put_object(&run, &[])?;
-                migration.duration = Some(start.elapsed());
-                migration.disk_bytes =
-                    Some(store.get_usage()?.total_bytes.saturating_sub(old_bytes));
-                migration.dropped_row_count = run.count_dropped_rows();
-                let dropped =
-                    plan.list_dropped_rows(history.get_nodes(), &run, None, MAX_DROPPED_ROW_COUNT)?;
-                migration.dropped_rows = dropped.into_iter().map(|row| row.message).collect();
-                let output = run.get_output(plan);
-                migration.row_count_changes = list_row_count_changes(&rows, &output);
-                rows = output;
-            }
-            checked.push(migration);
-        }
-        Ok(checked)
+        schema = Arc::clone(plans.push_mut(plan).schema());
     }
-
-    /// Returns the remote's chain hashes, the staged one included, or `None` if there is no remote
-    /// database yet. Fails if they contradict the clone's.
-    fn fetch_remote_chain(&self, workspace: &Workspace) -> Result<Option<Vec<ChainHash>>> {
-        if workspace.state.remotes.is_empty() {
-            return Ok(None);
-        }
-        let reply = match self.connect_for_migrations(workspace)?.request_status(&workspace.stores)
+    let remote_chain = fetch_remote_chain(connections, &workspace)?;
+    let (history, store) = (workspace.get_history(), workspace.stores.get_own_store());
+    let mut rows = history.get_head(workspace.get_head())?;
+    let mut checked = Vec::new();
+    for (file, plan) in files.iter().zip(&plans) {
+        let chain_hash = plan.schema().chain_hash;
+        let remote_hash = remote_chain.as_ref().map(|chain| chain.get(file.version.0 as usize - 1));
+        if let (Some(chain), Some(Some(other))) = (&remote_chain, remote_hash)
+            && *other != chain_hash
         {
+            let (local, other_version) =
+                (workspace.get_version(), SchemaVersion(chain.len() as u32));
+            return Err(VersionError::Diverged {
+                local,
+                other: "the remote".into(),
+                other_version,
+                first_different: file.version,
+            }
+            .into());
+        }
+        let mut migration = CheckedMigration {
+            version: file.version,
+            name: file.name.clone(),
+            chain_hash,
+            is_on_remote: remote_hash.map(|hash| hash.is_some()),
+            steps: plan.describe_steps(),
+            duration: None,
+            disk_bytes: None,
+            row_count_changes: Vec::new(),
+            dropped_row_count: 0,
+            dropped_rows: Vec::new(),
+        };
+        if should_run {
+            let (start, old_bytes) = (Instant::now(), store.get_usage()?.total_bytes);
+            let run = plan.run(history.get_context(), &rows)?;
+            history.get_nodes().put_object(&run, &[])?;
+            migration.duration = Some(start.elapsed());
+            migration.disk_bytes = Some(store.get_usage()?.total_bytes.saturating_sub(old_bytes));
+            migration.dropped_row_count = run.count_dropped_rows();
+            let dropped =
+                plan.list_dropped_rows(history.get_nodes(), &run, None, MAX_DROPPED_ROW_COUNT)?;
+            migration.dropped_rows = dropped.into_iter().map(|row| row.message).collect();
+            let output = run.get_output(plan);
+            migration.row_count_changes = list_row_count_changes(&rows, &output);
+            rows = output;
+        }
+        checked.push(migration);
+    }
+    Ok(checked)
+}
+
+/// Returns the remote's chain hashes, the staged one included, or `None` if there is no remote
+/// database yet. Fails if they contradict the clone's.
+fn fetch_remote_chain(
+    connections: &ConnectionCache,
+    workspace: &Workspace,
+) -> Result<Option<Vec<ChainHash>>> {
+    if workspace.state.remotes.is_empty() {
+        return Ok(None);
+    }
+    let reply =
+        match get_migration_branch(connections, workspace)?.request_status(&workspace.stores) {
             Err(error) if error.get_code() == ErrorCode::NotFound => return Ok(None),
             reply => reply?,
         };
-        require_common_chain(workspace.get_head(), &reply.chain, "the remote")?;
-        let published = reply.chain.iter().map(|info| info.chain_hash);
-        Ok(Some(published.chain(reply.staged.map(|(_, chain_hash)| chain_hash)).collect()))
-    }
+    require_common_chain(workspace.get_head(), &reply.chain, "the remote")?;
+    let published = reply.chain.iter().map(|info| info.chain_hash);
+    Ok(Some(published.chain(reply.staged.map(|(_, chain_hash)| chain_hash)).collect()))
 }

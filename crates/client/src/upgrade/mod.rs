@@ -23,16 +23,22 @@ use anabranch_protocol::Migrations;
 use anabranch_table::SchemaVersion;
 
 pub use self::abort::AbortReport;
+pub(crate) use self::abort::abort_migration;
+use self::apply::apply_migration;
+pub(crate) use self::check::check_migrations;
 pub use self::check::{CheckedMigration, RowCountChange};
 pub(crate) use self::run_cache::{RunCache, find_upgrades};
+pub(crate) use self::switch::{apply_ddl, migrate_workspace};
 pub(crate) use self::undeliverable::{
     has_pulled_further, keep_undeliverable_commits, keep_undeliverable_source,
     list_deliverable_commits, require_deliverable_source,
 };
 pub(crate) use self::work_versions::{finish_merge, list_work_versions};
-use crate::storage::{Update, Workspace};
-use crate::sync::{VersionRange, require_common_chain};
-use crate::{Error, Progress, Repository, Result, VersionError};
+use crate::connections::ConnectionCache;
+use crate::revisions::RevisionReader;
+use crate::storage::{CloneStorage, Update, Workspace};
+use crate::sync::{VersionRange, announce_clone, require_common_chain};
+use crate::{Error, Progress, Result, VersionError};
 
 /// The lock of the clone's own store that its one migrator holds.
 const MIGRATOR_LOCK: &str = "migrator";
@@ -55,7 +61,7 @@ pub enum MigrationSource<'a> {
     Branch(&'a str),
 }
 
-/// What [`Repository::migrate`] did.
+/// What [`crate::Repository::migrate`] did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MigrateReport {
     /// The versions that this call switched to.
@@ -92,145 +98,146 @@ struct PendingMigrations {
     remote: Option<Migrations>,
 }
 
-impl Repository {
-    /// Applies the migrations that the clone lacks, up to `target` or to the last one. Unpushed
-    /// commits and uncommitted changes pass through them. Any number of processes may call this at
-    /// once: one does the work and the others wait.
-    pub fn migrate(
-        &self,
-        source: MigrationSource,
-        target: Option<SchemaVersion>,
-    ) -> Result<MigrateReport> {
-        let workspace = self.load_workspace()?;
-        let PendingMigrations { mut files, remote } =
-            self.list_pending_migrations(&workspace, source, false)?;
-        let newest = files.last().map_or(workspace.get_version(), |file| file.version);
-        let target = target.unwrap_or(newest);
-        if target > newest {
-            let message = format!("there is no migration {target}: the last one is {newest}");
-            return Err(Error::refuse(ErrorCode::NotFound, message));
-        }
-        files.retain(|file| file.version <= target);
-        let mut report = MigrateReport::default();
-        let own_store = workspace.stores.get_own_store();
-        let is_pending = || -> Result<bool> { Ok(self.load_workspace()?.get_version() < target) };
-        while is_pending()? {
-            let Some(_lock) = own_store.lock_with_timeout(MIGRATOR_LOCK, WAIT_INTERVAL)? else {
-                self.get_options().report_progress("waiting for another migrator", 0, 0);
-                continue;
-            };
-            for file in &files {
-                self.apply_migration(file, source, remote.as_ref(), &mut report)?;
-            }
-        }
-        let workspace = self.load_workspace()?;
-        if !self.get_state_file().is_durable()? {
-            // The migrator that switched versions may have been killed before its sync.
-            Update::begin(self)?.save()?;
-        }
-        // Another process may have applied other migrations under the same numbers.
-        list_unapplied_files(&workspace, &files)?;
-        if !report.applied.is_empty() {
-            if remote.is_some() {
-                self.announce_clone();
-            } else if matches!(source, MigrationSource::Branch(_)) {
-                work_versions::announce_if_online(self);
-            }
-            self.collect_garbage_if_due(&workspace.stores);
-        }
-        Ok(MigrateReport { schema_version: workspace.get_version(), ..report })
+/// Implements [`crate::Repository::migrate`].
+pub(crate) fn migrate_clone(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    source: MigrationSource,
+    target: Option<SchemaVersion>,
+) -> Result<MigrateReport> {
+    let workspace = storage.load_workspace()?;
+    let PendingMigrations { mut files, remote } =
+        list_pending_migrations(connections, &workspace, source, false)?;
+    let newest = files.last().map_or(workspace.get_version(), |file| file.version);
+    let target = target.unwrap_or(newest);
+    if target > newest {
+        let message = format!("there is no migration {target}: the last one is {newest}");
+        return Err(Error::refuse(ErrorCode::NotFound, message));
     }
-
-    /// Builds the next version in the store without switching to it, so that a later
-    /// [`Repository::migrate`] of any clone of the store is quick. From the remote, that is the next
-    /// published version or else the staged one. Returns the version, if there is a next one.
-    pub fn prepare_migration(&self, source: MigrationSource) -> Result<Option<SchemaVersion>> {
-        let workspace = self.load_workspace()?;
-        let PendingMigrations { files, remote } =
-            self.list_pending_migrations(&workspace, source, true)?;
-        let Some(file) = files.first() else { return Ok(None) };
-        let _guards = workspace.stores.begin_write()?;
-        let workspace = self.load_workspace()?;
-        if remote.is_some_and(|remote| remote.irreproducible_versions.contains(&file.version)) {
-            let Workspace { stores, state, .. } = &*workspace;
-            let mirrors = self.open_origin_mirrors(stores, state, &state.branch)?;
-            mirrors.fetch(VersionRange::from_version(file.version))?;
-        } else if workspace.get_version() < file.version {
-            let plan = workspace.get_history().compile_plan(workspace.get_head(), file)?;
-            RunCache::new(&workspace.stores, &plan).obtain_for(&workspace)?;
-        }
-        Ok(Some(file.version))
-    }
-
-    /// Returns the applied migrations and the progress of a pending one.
-    pub fn get_migration_status(&self) -> Result<MigrationStatus> {
-        let workspace = self.load_workspace()?;
-        let head = workspace.get_head();
-        let describe = |(version, info): (u32, &anabranch_history::VersionInfo)| -> Result<_> {
-            Ok((
-                workspace.get_history().get_migration(head, SchemaVersion(version))?,
-                info.chain_hash,
-            ))
+    files.retain(|file| file.version <= target);
+    let mut report = MigrateReport::default();
+    let own_store = workspace.stores.get_own_store();
+    let is_pending = || -> Result<bool> { Ok(storage.load_workspace()?.get_version() < target) };
+    while is_pending()? {
+        let Some(_lock) = own_store.lock_with_timeout(MIGRATOR_LOCK, WAIT_INTERVAL)? else {
+            storage.get_options().report_progress("waiting for another migrator", 0, 0);
+            continue;
         };
-        let marker = workspace.state.migration.as_ref();
-        Ok(MigrationStatus {
-            applied: (1..).zip(head.get_chain()).map(describe).collect::<Result<_>>()?,
-            published_version: workspace.state.branch.published_version,
-            pending_version: marker.map(|marker| marker.version),
-            is_running: marker.is_some()
-                && workspace.stores.get_own_store().try_lock(MIGRATOR_LOCK)?.is_none(),
-            progress: marker
-                .and_then(|marker| RunCache::read_progress(&workspace.stores, &marker.chain_hash)),
-        })
-    }
-
-    fn list_pending_migrations(
-        &self,
-        workspace: &Workspace,
-        source: MigrationSource,
-        includes_staged: bool,
-    ) -> Result<PendingMigrations> {
-        match source {
-            MigrationSource::Files(files) => Ok(PendingMigrations {
-                files: list_unapplied_files(workspace, files)?,
-                remote: None,
-            }),
-            MigrationSource::Branch(name) => {
-                let (history, branch) =
-                    (workspace.get_history(), self.check_out(workspace, name)?.branch);
-                require_common_chain(workspace.get_head(), branch.get_chain(), name)?;
-                let versions = workspace.get_version().0 + 1..=branch.get_version().0;
-                let files =
-                    versions.map(|version| history.get_migration(&branch, SchemaVersion(version)));
-                Ok(PendingMigrations { files: files.collect::<Result<_, _>>()?, remote: None })
-            }
-            MigrationSource::Remote if workspace.state.remotes.is_empty() => {
-                Err(Error::refuse_with_hint(
-                    ErrorCode::Usage,
-                    "this clone has no remote to take migrations from",
-                    "run `anabranch migrate --from DIRECTORY`",
-                ))
-            }
-            MigrationSource::Remote => {
-                let remote = self.connect_for_migrations(workspace)?;
-                let migrations =
-                    remote.client.get_migrations(remote.get_name(), workspace.get_version())?;
-                require_common_chain(workspace.get_head(), &migrations.chain, "the remote")?;
-                let staged = (migrations.staged.iter())
-                    .filter(|file| includes_staged && file.version > workspace.get_version());
-                let files = migrations.published.iter().chain(staged).cloned().collect();
-                let remote = workspace.state.branch.upstream.is_some().then_some(migrations);
-                Ok(PendingMigrations { files, remote })
-            }
+        for file in &files {
+            apply_migration(storage, connections, file, source, remote.as_ref(), &mut report)?;
         }
     }
-
-    /// A branch that was never pushed takes its migrations from the branch that it started from.
-    fn connect_for_migrations(&self, workspace: &Workspace) -> Result<crate::sync::RemoteBranch> {
-        match &workspace.state.branch.upstream {
-            Some(upstream) => self.connect_to(&workspace.state, upstream.clone()),
-            None => self.connect(workspace, None),
+    let workspace = storage.load_workspace()?;
+    if !storage.get_state_file().is_durable()? {
+        // The migrator that switched versions may have been killed before its sync.
+        Update::begin(storage)?.save()?;
+    }
+    // Another process may have applied other migrations under the same numbers.
+    list_unapplied_files(&workspace, &files)?;
+    if !report.applied.is_empty() {
+        if remote.is_some() {
+            announce_clone(storage, connections);
+        } else if matches!(source, MigrationSource::Branch(_)) {
+            work_versions::announce_if_online(storage);
         }
+        storage.collect_garbage_if_due(&workspace.stores);
+    }
+    Ok(MigrateReport { schema_version: workspace.get_version(), ..report })
+}
+
+/// Implements [`crate::Repository::prepare_migration`].
+pub(crate) fn prepare_migration(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    source: MigrationSource,
+) -> Result<Option<SchemaVersion>> {
+    let workspace = storage.load_workspace()?;
+    let PendingMigrations { files, remote } =
+        list_pending_migrations(connections, &workspace, source, true)?;
+    let Some(file) = files.first() else { return Ok(None) };
+    let _guards = workspace.stores.begin_write()?;
+    let workspace = storage.load_workspace()?;
+    if remote.is_some_and(|remote| remote.irreproducible_versions.contains(&file.version)) {
+        let Workspace { stores, state, .. } = &*workspace;
+        let mirrors = connections.open_origin_mirrors(stores, state, &state.branch)?;
+        mirrors.fetch(VersionRange::from_version(file.version))?;
+    } else if workspace.get_version() < file.version {
+        let plan = workspace.get_history().compile_plan(workspace.get_head(), file)?;
+        RunCache::new(&workspace.stores, &plan).obtain_for(&workspace)?;
+    }
+    Ok(Some(file.version))
+}
+
+/// Implements [`crate::Repository::get_migration_status`].
+pub(crate) fn get_migration_status(workspace: &Workspace) -> Result<MigrationStatus> {
+    let head = workspace.get_head();
+    let describe = |(version, info): (u32, &anabranch_history::VersionInfo)| -> Result<_> {
+        Ok((workspace.get_history().get_migration(head, SchemaVersion(version))?, info.chain_hash))
+    };
+    let marker = workspace.state.migration.as_ref();
+    Ok(MigrationStatus {
+        applied: (1..).zip(head.get_chain()).map(describe).collect::<Result<_>>()?,
+        published_version: workspace.state.branch.published_version,
+        pending_version: marker.map(|marker| marker.version),
+        is_running: marker.is_some()
+            && workspace.stores.get_own_store().try_lock(MIGRATOR_LOCK)?.is_none(),
+        progress: marker
+            .and_then(|marker| RunCache::read_progress(&workspace.stores, &marker.chain_hash)),
+    })
+}
+
+fn list_pending_migrations(
+    connections: &ConnectionCache,
+    workspace: &Workspace,
+    source: MigrationSource,
+    includes_staged: bool,
+) -> Result<PendingMigrations> {
+    match source {
+        MigrationSource::Files(files) => {
+            Ok(PendingMigrations { files: list_unapplied_files(workspace, files)?, remote: None })
+        }
+        MigrationSource::Branch(name) => {
+            let (history, branch) = (
+                workspace.get_history(),
+                RevisionReader::new(workspace, connections).check_out(name)?.branch,
+            );
+            require_common_chain(workspace.get_head(), branch.get_chain(), name)?;
+            let versions = workspace.get_version().0 + 1..=branch.get_version().0;
+            let files =
+                versions.map(|version| history.get_migration(&branch, SchemaVersion(version)));
+            Ok(PendingMigrations { files: files.collect::<Result<_, _>>()?, remote: None })
+        }
+        MigrationSource::Remote if workspace.state.remotes.is_empty() => {
+            Err(Error::refuse_with_hint(
+                ErrorCode::Usage,
+                "this clone has no remote to take migrations from",
+                "run `anabranch migrate --from DIRECTORY`",
+            ))
+        }
+        MigrationSource::Remote => {
+            let remote = get_migration_branch(connections, workspace)?;
+            let migrations =
+                remote.client.get_migrations(remote.get_name(), workspace.get_version())?;
+            require_common_chain(workspace.get_head(), &migrations.chain, "the remote")?;
+            let staged = (migrations.staged.iter())
+                .filter(|file| includes_staged && file.version > workspace.get_version());
+            let files = migrations.published.iter().chain(staged).cloned().collect();
+            let remote = workspace.state.branch.upstream.is_some().then_some(migrations);
+            Ok(PendingMigrations { files, remote })
+        }
+    }
+}
+
+/// A branch that was never pushed takes its migrations from the branch that it started from.
+fn get_migration_branch(
+    connections: &ConnectionCache,
+    workspace: &Workspace,
+) -> Result<crate::sync::RemoteBranch> {
+    match &workspace.state.branch.upstream {
+        Some(upstream) => {
+            connections.get_anonymous_branch(&workspace.stores, &workspace.state, upstream.clone())
+        }
+        None => connections.get_remote_branch(workspace, None),
     }
 }
 

@@ -7,86 +7,90 @@ use anabranch_table::SchemaVersion;
 
 use super::RunCache;
 use super::local_tables::migrate_local_tables;
+use crate::commit::merge_commits;
+use crate::commit_factory::CommitFactory;
 use crate::storage::Workspace;
 use crate::uncommitted::carry_edits;
-use crate::{Error, Repository, Result};
+use crate::{Error, Result};
 
-impl Repository {
-    /// Migrates the commits, the uncommitted changes and the local tables of `workspace`. `run` is
-    /// a run of the migration on any input. Returns the run on the rows that the user saw.
-    ///
-    /// If the migration reads or changes an edited table, the uncommitted changes stay writes of the old
-    /// version, so they merge with other clones' work as if they had been committed before it.
-    pub(super) fn switch_version(
-        &self,
-        workspace: &mut Workspace,
-        file: &MigrationFile,
-        run: &MigrationRun,
-    ) -> Result<MigrationRun> {
-        let history = workspace.get_history().clone();
-        let plan = history.compile_plan(workspace.get_head(), file)?;
-        let upgrade = |branch: &Branch, run: &MigrationRun| -> Result<(Branch, MigrationRun)> {
-            let run = plan.propagate(history.get_context(), run, &history.get_head(branch)?)?;
-            let upgrades = [Upgrade { file: file.clone(), run: run.clone() }];
-            let merged = self.merge_commits(&history, branch, &[], &upgrades)?;
-            let message = "an upgrade without commits did not merge";
-            Ok((merged.map_err(|_| Error::refuse(ErrorCode::Internal, message))?, run))
-        };
-        let (head, mut run) = upgrade(workspace.get_head(), run)?;
-        if !workspace.get_working_set().tables.keys().all(|&table| plan.preserves_rows(table)) {
-            carry_edits(self, workspace)?;
-        }
-        let mut edited = history.get_head(workspace.get_clean_branch())?;
-        let working_set = workspace.edit_working_set();
-        if let Some(carried) = &mut working_set.carried {
-            (carried.branch, run) = upgrade(&carried.branch, &run)?;
-        }
-        if !working_set.tables.is_empty() {
-            // The edited rows must meet the new constraints and enter the new indexes.
-            for (&table, trees) in &working_set.tables {
-                edited.set_table_trees(table, trees.clone());
-            }
-            run = plan.propagate(history.get_context(), &run, &edited)?;
-            let output = run.get_output(&plan);
-            for (&table, trees) in &mut working_set.tables {
-                *trees = output.get_table_trees(table);
-            }
-        }
-        migrate_local_tables(workspace, &plan, &run)?;
-        workspace.set_head(head);
-        workspace.state.stopped_merge = None;
-        Ok(run)
+/// Migrates the commits, the uncommitted changes and the local tables of `workspace`. `run` is
+/// a run of the migration on any input. Returns the run on the rows that the user saw.
+///
+/// If the migration reads or changes an edited table, the uncommitted changes stay writes of the old
+/// version, so they merge with other clones' work as if they had been committed before it.
+pub(super) fn switch_version(
+    factory: &CommitFactory,
+    workspace: &mut Workspace,
+    file: &MigrationFile,
+    run: &MigrationRun,
+) -> Result<MigrationRun> {
+    let history = workspace.get_history().clone();
+    let plan = history.compile_plan(workspace.get_head(), file)?;
+    let upgrade = |branch: &Branch, run: &MigrationRun| -> Result<(Branch, MigrationRun)> {
+        let run = plan.propagate(history.get_context(), run, &history.get_head(branch)?)?;
+        let upgrades = [Upgrade { file: file.clone(), run: run.clone() }];
+        let merged = merge_commits(factory, &history, branch, &[], &upgrades)?;
+        let message = "an upgrade without commits did not merge";
+        Ok((merged.map_err(|_| Error::refuse(ErrorCode::Internal, message))?, run))
+    };
+    let (head, mut run) = upgrade(workspace.get_head(), run)?;
+    if !workspace.get_working_set().tables.keys().all(|&table| plan.preserves_rows(table)) {
+        carry_edits(factory, workspace)?;
     }
+    let mut edited = history.get_head(workspace.get_clean_branch())?;
+    let working_set = workspace.edit_working_set();
+    if let Some(carried) = &mut working_set.carried {
+        (carried.branch, run) = upgrade(&carried.branch, &run)?;
+    }
+    if !working_set.tables.is_empty() {
+        // The edited rows must meet the new constraints and enter the new indexes.
+        for (&table, trees) in &working_set.tables {
+            edited.set_table_trees(table, trees.clone());
+        }
+        run = plan.propagate(history.get_context(), &run, &edited)?;
+        let output = run.get_output(&plan);
+        for (&table, trees) in &mut working_set.tables {
+            *trees = output.get_table_trees(table);
+        }
+    }
+    migrate_local_tables(workspace, &plan, &run)?;
+    workspace.set_head(head);
+    workspace.state.stopped_merge = None;
+    Ok(run)
+}
 
-    /// Makes `ddl` the next migration of a database that has no remote.
-    pub(crate) fn apply_ddl(&self, workspace: &mut Workspace, ddl: &str) -> Result<()> {
-        let version = SchemaVersion(workspace.get_version().0 + 1);
-        if !workspace.state.remotes.is_empty() {
-            return Err(Error::refuse_with_hint(
-                ErrorCode::Usage,
-                "the schema of a database with a remote changes only through migrations",
-                format!(
-                    "write the statement to {:04}_NAME.sql, then run `anabranch migrate --from DIRECTORY` \
-                     and `anabranch push --upgrade`",
-                    version.0
-                ),
-            ));
-        }
-        let file = MigrationFile { version, name: "sql".to_owned(), text: ddl.to_owned() };
-        self.migrate_workspace(workspace, &file)
+/// Makes `ddl` the next migration of a database that has no remote.
+pub(crate) fn apply_ddl(
+    factory: &CommitFactory,
+    workspace: &mut Workspace,
+    ddl: &str,
+) -> Result<()> {
+    let version = SchemaVersion(workspace.get_version().0 + 1);
+    if !workspace.state.remotes.is_empty() {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            "the schema of a database with a remote changes only through migrations",
+            format!(
+                "write the statement to {:04}_NAME.sql, then run `anabranch migrate --from DIRECTORY` \
+                 and `anabranch push --upgrade`",
+                version.0
+            ),
+        ));
     }
+    let file = MigrationFile { version, name: "sql".to_owned(), text: ddl.to_owned() };
+    migrate_workspace(factory, workspace, &file)
+}
 
-    /// Runs the next migration and switches to it, while the caller holds the clone's lock.
-    pub(crate) fn migrate_workspace(
-        &self,
-        workspace: &mut Workspace,
-        file: &MigrationFile,
-    ) -> Result<()> {
-        let schema =
-            workspace.get_history().get_schema(workspace.get_head(), workspace.get_version())?;
-        let plan = Plan::compile(&schema, file)?;
-        let cached = RunCache::new(&workspace.stores, &plan).obtain_for(workspace)?;
-        self.switch_version(workspace, file, &cached.run)?;
-        workspace.add_pins(cached.pin)
-    }
+/// Runs the next migration and switches to it, while the caller holds the clone's lock.
+pub(crate) fn migrate_workspace(
+    factory: &CommitFactory,
+    workspace: &mut Workspace,
+    file: &MigrationFile,
+) -> Result<()> {
+    let schema =
+        workspace.get_history().get_schema(workspace.get_head(), workspace.get_version())?;
+    let plan = Plan::compile(&schema, file)?;
+    let cached = RunCache::new(&workspace.stores, &plan).obtain_for(workspace)?;
+    switch_version(factory, workspace, file, &cached.run)?;
+    workspace.add_pins(cached.pin)
 }

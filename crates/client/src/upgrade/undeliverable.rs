@@ -8,6 +8,8 @@ use std::collections::HashSet;
 
 use anabranch_history::{Branch, Commit, CommitId, HistoryError, LogTimeline};
 
+use crate::commit_factory::CommitFactory;
+use crate::revisions::keep_on_new_branch;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::list_pending_commits;
 use crate::{Error, Result, VersionError};
@@ -64,7 +66,12 @@ pub(crate) fn keep_undeliverable_commits(
         // have the same IDs on both branches.
         let mut kept = Workspace::clone(update);
         kept.edit_working_set().tables.clear();
-        *branch = update.repository.clone().keep_on_new_branch(update, kept, branch)?;
+        *branch = keep_on_new_branch(
+            &CommitFactory::new(update.storage.get_options()),
+            update,
+            kept,
+            branch,
+        )?;
     }
     result
 }

@@ -6,8 +6,10 @@ use std::time::Duration;
 use anabranch_history::Branch;
 use anabranch_table::SchemaVersion;
 
-use crate::storage::{BranchState, Update, Workspace};
-use crate::{Options, Repository, Result};
+use crate::connections::ConnectionCache;
+use crate::storage::{BranchState, CloneStorage, Update, Workspace};
+use crate::sync::announce_clone;
+use crate::{Options, Result};
 
 /// A command that also works offline waits only this long for the remote.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,19 +53,17 @@ pub(crate) fn finish_merge(
     earlier_versions: &BTreeSet<SchemaVersion>,
 ) -> Result<()> {
     let has_old_work = list_work_versions(&update).is_ok_and(|it| !it.is_subset(earlier_versions));
-    let repository = update.repository.clone();
+    let storage = update.storage.clone();
     update.finish()?;
     if has_old_work {
-        announce_if_online(&repository);
+        announce_if_online(&storage);
     }
     Ok(())
 }
 
 /// Tells the remote which versions the clone needs, unless that takes [`ANNOUNCEMENT_TIMEOUT`].
-pub(super) fn announce_if_online(repository: &Repository) {
+pub(super) fn announce_if_online(storage: &CloneStorage) {
     let retry_timeout = Some(ANNOUNCEMENT_TIMEOUT);
-    let options = Options { retry_timeout, ..repository.get_options().clone() };
-    if let Ok(repository) = Repository::open(repository.get_directory(), options) {
-        repository.announce_clone();
-    }
+    let options = Options { retry_timeout, ..Options::clone(storage.get_options()) };
+    announce_clone(storage, &ConnectionCache::new(options.into()));
 }

@@ -9,6 +9,9 @@ use anabranch_tree::{Direction, Tree};
 
 use super::source_log::SourceLog;
 use super::{OrStop, Stage, StageMerger, StageResult};
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
+use crate::revisions::merge_selection;
 use crate::storage::{BranchState, Update, Workspace};
 use crate::sync::{
     Downloader, MissingHistory, find_tips, list_pending_commits, require_common_chain,
@@ -37,8 +40,8 @@ pub(super) fn merge_branch(
         .into());
     }
     let extend_log = |branch: &Branch, index| {
-        let remote = merger.update.repository.connect_to_origin(&old.state, source_state)?;
-        let options = merger.update.repository.get_options();
+        let remote = merger.connections.get_origin_branch(&old.stores, &old.state, source_state)?;
+        let options = merger.connections.get_options();
         let downloader = Downloader { stores: &old.stores, options, remote: &remote };
         downloader.extend_log(history, branch, index, &source_state.pins)
     };
@@ -66,8 +69,13 @@ pub(super) fn merge_branch(
     let result = match merger.merge_stage(&stage)? {
         Ok(result) if !result.commits.is_empty() => result,
         Err(mut stop) if stop.get_version() < source.get_oldest_held_version() => {
-            stop.incoming_branch =
-                load_older_version(merger.update, &source, source_state, stop.get_version())?;
+            stop.incoming_branch = load_older_version(
+                merger.update,
+                merger.connections,
+                &source,
+                source_state,
+                stop.get_version(),
+            )?;
             return Ok(Err(stop));
         }
         other => return Ok(other),
@@ -92,11 +100,12 @@ pub(super) fn merge_branch(
 /// Returns `branch`, which `state` describes, with the rows of the older `version`.
 fn load_older_version(
     update: &Update,
+    connections: &ConnectionCache,
     branch: &Branch,
     state: &BranchState,
     version: SchemaVersion,
 ) -> Result<Branch> {
-    let mirrors = update.repository.open_origin_mirrors(&update.stores, &update.state, state)?;
+    let mirrors = connections.open_origin_mirrors(&update.stores, &update.state, state)?;
     let pending =
         list_pending_commits(update.stores.get_nodes(), branch, state, state.published.index)?;
     let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
@@ -104,7 +113,14 @@ fn load_older_version(
     loop {
         let start = mirrors.load_state(state.published, state.published_version, missing)?.branch;
         let newest = branch.get_version();
-        match update.repository.merge_selection(update, &start, branch, &commits, newest) {
+        match merge_selection(
+            &CommitFactory::new(update.storage.get_options()),
+            update,
+            &start,
+            branch,
+            &commits,
+            newest,
+        ) {
             Ok((merged, _)) => return Ok(merged),
             Err(error) => missing.add(error)?,
         }

@@ -20,6 +20,8 @@ use self::uncommitted::merge_uncommitted;
 use super::stop::{Signature, Stop};
 use super::{MergeReport, MergeSource, Side};
 use crate::Result;
+use crate::commit_factory::CommitFactory;
+use crate::connections::ConnectionCache;
 use crate::storage::{Update, Workspace};
 use crate::sync::{count_batch_commits, find_tips};
 use crate::uncommitted::drop_retracted_commits;
@@ -63,6 +65,7 @@ type OrStop<T> = std::result::Result<T, Box<Stop>>;
 /// Merges the stages with fixed resolutions, without changing the workspace.
 pub(super) struct StageMerger<'a> {
     pub update: &'a Update,
+    pub connections: &'a ConnectionCache,
     pub resolutions: &'a [Resolution; STAGE_COUNT],
     pub signature: &'a Signature,
     pub lists_all_conflicts: bool,
@@ -159,7 +162,7 @@ impl StageMerger<'_> {
             let request = MergeRequest {
                 commits,
                 upgrades: stage.upgrades,
-                time: self.update.repository.get_time(),
+                time: CommitFactory::new(self.update.storage.get_options()).get_time(),
                 separation: Some(&separation),
                 checks_late_commits: self.checks_late_commits,
                 keeps_conflicted_rows: true,

@@ -1,0 +1,242 @@
+//! Creating and opening the files of a clone, and reading its current state.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anabranch_base::{ErrorCode, Record};
+use anabranch_history::Branch;
+use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH};
+use anabranch_store::{ChunkStore, DiskStore, IoResultExt, StateFile};
+
+use super::collection::CollectionScheduler;
+use super::{
+    BranchState, CloneLock, CloneState, Location, MissingChunkPolicy, OpenStore, StateCache,
+    Stores, Workspace, register_complete_clone, try_register_clone,
+};
+use crate::{Error, Options, Result};
+
+/// The subdirectory of a clone that holds all of its data.
+const METADATA_DIRECTORY: &str = ".anabranch";
+const STATE_FILE: &str = "state";
+
+/// Work that the storage layer starts and the layers above it implement.
+pub(crate) trait Maintenance: Send + Sync {
+    /// Removes the shared store's mirrors and migration results if any of them lacks a chunk.
+    fn remove_damaged_caches(&self, stores: &Stores) -> Result<()>;
+
+    /// Downloads the chunks that the shared store has lost, and rebuilds the clone's work on them.
+    fn rebuild_branches(&self, storage: &CloneStorage, lock: &Arc<CloneLock>) -> Result<()>;
+
+    /// Collects those of the clone's stores that have enough garbage.
+    fn collect_due_garbage(&self, storage: &CloneStorage) -> Result<()>;
+}
+
+/// The open files of one clone. Copies of this handle share them.
+#[derive(Clone)]
+pub(crate) struct CloneStorage(Arc<Inner>);
+
+struct Inner {
+    directory: PathBuf,
+    options: Arc<Options>,
+    cache: StateCache,
+    scheduler: CollectionScheduler,
+    maintenance: Box<dyn Maintenance>,
+}
+
+impl CloneStorage {
+    /// Creates a clone without tables, commits or remotes.
+    pub fn create_empty(
+        directory: &Path,
+        store_directory: Option<&Path>,
+        options: Arc<Options>,
+        maintenance: Box<dyn Maintenance>,
+    ) -> Result<Self> {
+        let stores = Self::create_stores(directory, store_directory, &options)?;
+        let _guards = stores.begin_write()?;
+        let branch = Branch::default();
+        let hash = stores.shared_history.get_nodes().put_object(&branch, &[])?;
+        stores.shared.sync()?;
+        let branch = BranchState::from_published(&branch, hash, None);
+        Self::create(directory, stores, options, maintenance, |state| state.branch = branch)
+    }
+
+    /// Opens the clone in `directory`, or in the nearest directory above it that is a clone.
+    pub fn open(
+        directory: &Path,
+        options: Arc<Options>,
+        maintenance: Box<dyn Maintenance>,
+        open_store: OpenStore,
+    ) -> Result<Self> {
+        let file_system = &options.file_system;
+        let absolute = std::path::absolute(directory).with_path("resolve", directory)?;
+        let mut candidates = absolute.ancestors();
+        let is_clone =
+            |directory: &&Path| file_system.exists(&get_state_path(directory)).unwrap_or(true);
+        let exists = || file_system.exists(&absolute).unwrap_or(false);
+        let directory = candidates.find(is_clone).filter(|found| *found == absolute || exists());
+        let directory = directory.ok_or_else(|| {
+            Error::refuse_with_hint(
+                ErrorCode::NotFound,
+                format!("{} is not inside a clone", absolute.display()),
+                "pass `-C DIRECTORY`, or create a clone with `anabranch init` or `anabranch clone`",
+            )
+        })?;
+        let state_file = StateFile::open(Arc::clone(file_system), &get_state_path(directory))?;
+        let state = CloneState::from_record(&state_file.read()?.payload)?;
+        let metadata_directory = directory.join(METADATA_DIRECTORY);
+        let stores = Stores::open(
+            &options,
+            &metadata_directory,
+            state.store_directory.as_deref(),
+            open_store,
+        );
+        let stores = stores.map_err(|error| match error.get_code() {
+            ErrorCode::NotFound => {
+                Error::refuse(ErrorCode::Missing, format!("the clone's store is gone: {error}"))
+            }
+            _ => error,
+        })?;
+        Ok(Self::assemble(directory, stores, state_file, options, maintenance))
+    }
+
+    /// Creates the directories and stores of a new clone. A repeat continues an unfinished one.
+    pub fn create_stores(
+        directory: &Path,
+        store_directory: Option<&Path>,
+        options: &Options,
+    ) -> Result<Stores> {
+        let file_system = &options.file_system;
+        let state_path = get_state_path(directory);
+        if file_system.exists(&state_path).with_path("examine", &state_path)? {
+            return Err(Error::refuse(
+                ErrorCode::Usage,
+                format!("{} is already a clone", directory.display()),
+            ));
+        }
+        let resolve = |path: &Path| std::path::absolute(path).with_path("resolve", path);
+        let metadata_directory = resolve(directory)?.join(METADATA_DIRECTORY);
+        let store_directory = store_directory.map(resolve).transpose()?;
+        file_system
+            .create_directory_all(&metadata_directory)
+            .with_path("create", &metadata_directory)?;
+        Stores::open(options, &metadata_directory, store_directory.as_deref(), DiskStore::create)
+    }
+
+    /// Writes the state file, which turns `directory` into a clone. The caller holds write guards,
+    /// and `initialize` sets a branch whose chunks are durable.
+    pub fn create(
+        directory: &Path,
+        stores: Stores,
+        options: Arc<Options>,
+        maintenance: Box<dyn Maintenance>,
+        initialize: impl FnOnce(&mut CloneState),
+    ) -> Result<Self> {
+        let directory = std::path::absolute(directory).with_path("resolve", directory)?;
+        let mut state = CloneState {
+            id: CloneId::default(),
+            name: directory.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+            ancestry: CloneAncestry::default(),
+            location: Location::Unrecorded,
+            store_directory: stores.private.as_ref().map(|_| stores.shared.directory().to_owned()),
+            remotes: BTreeMap::new(),
+            branch_name: DEFAULT_BRANCH.to_owned(),
+            branch: BranchState::default(),
+            saved_branches: None,
+            working_set: None,
+            stopped_merge: None,
+            claim_in_doubt: None,
+            migration: None,
+            pushed_commits: None,
+            disjoint_branches: None,
+        };
+        initialize(&mut state);
+        let file_system = Arc::clone(&options.file_system);
+        let path = get_state_path(&directory);
+        let state_file =
+            StateFile::create(file_system, &path, &state.list_roots(), &state.to_record())?;
+        let storage = Self::assemble(&directory, stores, state_file, options, maintenance);
+        let lock = CloneLock::acquire(&storage);
+        lock.and_then(|lock| register_complete_clone(&storage, &lock)).inspect_err(|_| {
+            // The first error is the one to report.
+            let _ = storage.remove_unused_state(&state);
+        })?;
+        Ok(storage)
+    }
+
+    /// Lets a failed `init` or `clone` be repeated, unless another process has written to the clone.
+    fn remove_unused_state(&self, initial_state: &CloneState) -> Result<()> {
+        let state_file = self.get_state_file();
+        if let Some(_lock) = state_file.lock(Duration::ZERO)?
+            && self.read_state()?.list_roots() == initial_state.list_roots()
+        {
+            let path = state_file.path();
+            self.get_options().file_system.remove_file(path).with_path("remove", path)?;
+        }
+        Ok(())
+    }
+
+    fn assemble(
+        directory: &Path,
+        stores: Stores,
+        state_file: StateFile,
+        options: Arc<Options>,
+        maintenance: Box<dyn Maintenance>,
+    ) -> Self {
+        Self(Arc::new(Inner {
+            directory: directory.to_owned(),
+            cache: StateCache::new(stores, state_file),
+            scheduler: CollectionScheduler::new(options.garbage_collector.clone()),
+            options,
+            maintenance,
+        }))
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.0.directory
+    }
+
+    pub fn get_options(&self) -> &Arc<Options> {
+        &self.0.options
+    }
+
+    pub fn get_state_file(&self) -> &StateFile {
+        &self.0.cache.state_file
+    }
+
+    pub fn get_stores(&self) -> Stores {
+        self.0.cache.get_stores()
+    }
+
+    pub fn get_cache(&self) -> &StateCache {
+        &self.0.cache
+    }
+
+    pub(super) fn get_maintenance(&self) -> &dyn Maintenance {
+        &*self.0.maintenance
+    }
+
+    pub fn read_state(&self) -> Result<CloneState> {
+        Ok(CloneState::from_record(&self.get_state_file().read()?.payload)?)
+    }
+
+    /// Returns the clone's current state. It stays readable however the clone changes later.
+    pub fn load_workspace(&self) -> Result<Arc<Workspace>> {
+        match self.0.cache.find_current_workspace()? {
+            Some(workspace) => Ok(workspace),
+            None => {
+                self.0.cache.load_workspace(try_register_clone(self, MissingChunkPolicy::Download)?)
+            }
+        }
+    }
+
+    /// Starts a garbage collection if one is due. The caller holds no write guard.
+    pub fn collect_garbage_if_due(&self, stores: &Stores) {
+        self.0.scheduler.start_if_due(self, stores);
+    }
+}
+
+fn get_state_path(directory: &Path) -> PathBuf {
+    directory.join(METADATA_DIRECTORY).join(STATE_FILE)
+}

@@ -1,0 +1,63 @@
+//! Decides when a garbage collection starts, and who runs it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anabranch_base::{Record, decode};
+use anabranch_table::SchemaVersion;
+
+use super::registration::get_leased_version;
+use super::{CloneState, CloneStorage, Stores};
+use crate::{GarbageCollector, Result};
+
+pub(super) struct CollectionScheduler {
+    collector: GarbageCollector,
+    is_thread_running: Arc<AtomicBool>,
+}
+
+impl CollectionScheduler {
+    pub fn new(collector: GarbageCollector) -> Self {
+        Self { collector, is_thread_running: Arc::default() }
+    }
+
+    /// A failure here only postpones the collection, so it is not an error of the write that has
+    /// already succeeded.
+    pub fn start_if_due(&self, storage: &CloneStorage, stores: &Stores) {
+        let is_due =
+            || stores.list_stores().any(|store| store.should_collect_garbage().unwrap_or(false));
+        match &self.collector {
+            GarbageCollector::External(start) if is_due() => start(storage.get_directory()),
+            GarbageCollector::Thread
+                if is_due() && !self.is_thread_running.swap(true, Ordering::AcqRel) =>
+            {
+                let (storage, is_running) = (storage.clone(), Arc::clone(&self.is_thread_running));
+                std::thread::spawn(move || {
+                    storage.get_maintenance().collect_due_garbage(&storage).ok();
+                    is_running.store(false, Ordering::Release);
+                });
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Makes a collection due if no clone of the store is still on `version`. The live size then
+/// shrinks by up to a copy of the database, although the store does not grow.
+pub(super) fn release_version(stores: &Stores, version: SchemaVersion, lease_timeout: Duration) {
+    if find_oldest_version(stores, lease_timeout).is_ok_and(|oldest| oldest > Some(version)) {
+        stores.shared.request_garbage_collection().ok();
+    }
+}
+
+/// Returns the oldest version of a remote that a clone of the store continues.
+pub(crate) fn find_oldest_version(
+    stores: &Stores,
+    lease_timeout: Duration,
+) -> Result<Option<SchemaVersion>> {
+    let states = stores.shared.read_pinned_payloads()?.into_iter();
+    let states = states.filter_map(|payload| CloneState::from_record(&payload).ok());
+    let payloads = stores.shared.read_lease_payloads(lease_timeout)?.into_iter().flatten();
+    let leased_versions = payloads.filter_map(|payload| decode("lease payload", &payload).ok());
+    Ok(states.map(|state| get_leased_version(&state)).chain(leased_versions).flatten().min())
+}

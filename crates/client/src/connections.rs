@@ -4,15 +4,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
+use anabranch_mirror::Mirrors;
 use anabranch_protocol::{CloneIdentity, RemoteClient};
 use parking_lot::Mutex;
 
-use crate::storage::{BranchState, CloneState, Stores, Upstream, Workspace};
-use crate::sync::{
-    DEFAULT_REMOTE, Mirrors, RemoteBranch, create_unknown_remote_error, open_client,
+use crate::remote::{
+    DEFAULT_REMOTE, RemoteBranch, create_unknown_remote_error, list_work_versions, open_client,
     read_leader_hint,
 };
-use crate::upgrade::list_work_versions;
+use crate::storage::{BranchState, CloneState, Stores, Upstream, Workspace};
 use crate::{Error, Options, Result};
 
 /// Copies of this handle share the clients. A function without it cannot reach the network.
@@ -115,6 +115,6 @@ impl ConnectionCache {
         state: &CloneState,
         branch: &BranchState,
     ) -> Result<Mirrors> {
-        Mirrors::open(stores, &self.options, &mut self.get_origin_branch(stores, state, branch)?)
+        self.get_origin_branch(stores, state, branch)?.open_mirrors(stores)
     }
 }

@@ -3,6 +3,7 @@
 use anabranch_base::{DecodeError, ErrorCode};
 use anabranch_history::{CommitId, HistoryError};
 use anabranch_migrate::MigrateError;
+use anabranch_mirror::{MirrorError, MissingHistory};
 use anabranch_protocol::RemoteError;
 use anabranch_sql::SqlError;
 use anabranch_store::StoreError;
@@ -44,6 +45,9 @@ pub enum Error {
     /// The remote refused a request or did not answer.
     #[error(transparent)]
     Remote(#[from] RemoteError),
+    /// The store's copy of a remote branch cannot be advanced, for a reason that has no other variant.
+    #[error(transparent)]
+    Mirror(MirrorError),
     /// A stored record cannot be decoded.
     #[error(transparent)]
     Decode(#[from] DecodeError),
@@ -209,6 +213,20 @@ impl VersionError {
     }
 }
 
+impl From<MirrorError> for Error {
+    fn from(error: MirrorError) -> Self {
+        match error {
+            MirrorError::Store(error) => error.into(),
+            MirrorError::Tree(error) => error.into(),
+            MirrorError::Migrate(error) => error.into(),
+            MirrorError::History(error) => error.into(),
+            MirrorError::Remote(error) => error.into(),
+            MirrorError::Decode(error) => error.into(),
+            error => Self::Mirror(error),
+        }
+    }
+}
+
 impl Error {
     /// Returns a [`Error::Refused`] without a hint.
     pub fn refuse(code: ErrorCode, message: impl Into<String>) -> Self {
@@ -229,6 +247,15 @@ impl Error {
         if let Self::InDoubt(_) = self { self } else { Self::InDoubt(self.into()) }
     }
 
+    /// Adds to `missing` the history that this error names. Returns the error if that is nothing
+    /// new, so that a retry would not help.
+    pub(crate) fn record_missing_history(self, missing: &mut MissingHistory) -> Result<()> {
+        match &self {
+            Self::History(error) if missing.insert(error) => Ok(()),
+            _ => Err(self),
+        }
+    }
+
     /// Returns the class of this error.
     pub fn get_code(&self) -> ErrorCode {
         match self {
@@ -240,6 +267,7 @@ impl Error {
             Self::Transfer(error) => error.get_code(),
             Self::History(error) => error.get_code(),
             Self::Remote(error) => error.get_code(),
+            Self::Mirror(error) => error.get_code(),
             Self::Decode(error) => error.get_code(),
             Self::SchemaVersion(_) => ErrorCode::SchemaVersion,
             Self::Conflict { .. }

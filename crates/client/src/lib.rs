@@ -22,6 +22,7 @@
 //! # }
 //! ```
 
+mod announcement;
 mod commit;
 mod commit_factory;
 mod connections;
@@ -29,6 +30,8 @@ mod error;
 mod maintenance;
 mod merging;
 mod options;
+mod pending;
+mod remote;
 mod report_json;
 mod repository;
 mod revisions;
@@ -39,11 +42,11 @@ mod sync;
 mod transfer;
 mod uncommitted;
 mod upgrade;
-mod warning;
 
 pub use anabranch_base::ErrorCode;
 pub use anabranch_history::{CommitId, ConflictKind};
 pub use anabranch_migrate::{MigrationFile, read_migration_directory};
+pub use anabranch_mirror::{Progress, ProgressCallback, Warning, WarningCallback};
 pub use anabranch_protocol::Credentials;
 pub use anabranch_sql::{Outcome, ResultColumn, ResultSet, RowSink, SqlError, Statement};
 pub use anabranch_store::BulkPriority;
@@ -53,19 +56,19 @@ pub use anabranch_transfer::{DateOrder, Format, ImportOptions, ImportReport};
 pub use error::{Error, Result, VersionError};
 pub use maintenance::{GarbageReport, VerifyReport};
 pub use merging::{ConflictPolicy, ConflictReport, MergeReport, NamedRow, ResolveReport, Side};
-pub use options::{GarbageCollector, Options, Progress, ProgressCallback};
+pub use options::{GarbageCollector, Options};
+pub use remote::DEFAULT_REMOTE;
 pub use repository::Repository;
 pub use revisions::{BranchInfo, CommitInfo, ResetMode, RowDifference, RowRevision};
 pub use sql::{
     Connection, JsonCell, JsonRow, ScriptOptions, ScriptReport, TransactionStatus, has_side_effects,
 };
 pub use status::Status;
-pub use sync::{CloneRequest, DEFAULT_REMOTE, PushOptions, SyncReport, UpgradeMode};
+pub use sync::{CloneRequest, PushOptions, SyncReport, UpgradeMode};
 pub use transfer::SqliteImportReport;
 pub use upgrade::{
     AbortReport, CheckedMigration, MigrateReport, MigrationSource, MigrationStatus, RowCountChange,
 };
-pub use warning::{Warning, WarningCallback};
 
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/library.md")]

@@ -7,27 +7,7 @@ use std::time::Duration;
 use anabranch_protocol::Credentials;
 use anabranch_store::{BulkPriority, DEFAULT_LEASE_TIMEOUT, FileSystem, OsFileSystem};
 
-use crate::{Warning, WarningCallback};
-
-/// How far a long operation has come.
-#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Progress {
-    /// What is being done.
-    pub phase: String,
-    /// The units of work finished in this phase.
-    pub done: u64,
-    /// The units of work in this phase, or 0 if that is not known.
-    pub total: u64,
-}
-
-impl From<anabranch_tree::bulk::Progress<'_>> for Progress {
-    fn from(progress: anabranch_tree::bulk::Progress) -> Self {
-        Self { phase: progress.phase.to_owned(), done: progress.done, total: progress.total }
-    }
-}
-
-/// Receives the progress of a clone, an import or a migration, possibly from several threads.
-pub type ProgressCallback = Arc<dyn Fn(&Progress) + Send + Sync>;
+use crate::{Progress, ProgressCallback, WarningCallback};
 
 /// Who collects garbage when a write finds that it is due.
 #[derive(Clone, Default)]
@@ -102,10 +82,6 @@ impl Options {
         let mut names = variables.filter_map(|name| std::env::var(name).ok());
         let from_environment = || names.find(|name| !name.is_empty());
         self.author.clone().or_else(from_environment).unwrap_or_else(|| "unknown".to_owned())
-    }
-
-    pub(crate) fn report_warning(&self, warning: Warning) {
-        self.warnings.iter().for_each(|callback| callback(&warning));
     }
 
     pub(crate) fn report_progress(&self, phase: &str, done: u64, total: u64) {

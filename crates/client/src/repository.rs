@@ -21,8 +21,8 @@ use crate::{
     ConflictReport, Connection, Format, GarbageReport, ImportOptions, ImportReport, MergeReport,
     MigrateReport, MigrationFile, MigrationSource, MigrationStatus, Options, PushOptions,
     ResetMode, ResolveReport, Result, RowDifference, RowRevision, SchemaVersion, Side,
-    SqliteImportReport, Status, SyncReport, VerifyReport, commit, maintenance, merging, revisions,
-    sql, status, sync, transfer, upgrade,
+    SqliteImportReport, Status, SyncReport, VerifyReport, commit, maintenance, merging, remote,
+    revisions, sql, status, sync, transfer, upgrade,
 };
 
 /// A handle to a clone. Any number of handles, threads and processes may use one clone at once.
@@ -304,17 +304,17 @@ impl Repository {
 
     /// Adds a remote. Nothing is sent until the first push or pull.
     pub fn add_remote(&self, name: &str, url: &str) -> Result<()> {
-        sync::add_remote(&self.storage, name, url)
+        remote::add_remote(&self.storage, name, url)
     }
 
     /// Changes the address of a remote that still serves the same database.
     pub fn set_remote_url(&self, name: &str, url: &str) -> Result<()> {
-        sync::set_remote_url(&self.storage, name, url)
+        remote::set_remote_url(&self.storage, name, url)
     }
 
     /// Returns the name and the URL of each remote.
     pub fn list_remotes(&self) -> Result<Vec<(String, String)>> {
-        Ok(sync::list_remotes(&self.storage.read_state()?))
+        Ok(remote::list_remotes(&self.storage.read_state()?))
     }
 
     /// Returns the total length of the responses that this handle has received from remotes.

@@ -31,7 +31,7 @@ pub use file_system::{
     OsFileSystem, PAGE_SIZE, Permissions, SimulatedFileSystem, get_aligned_pages,
 };
 pub use layered::LayeredStore;
-pub use lock::Lock;
+pub use lock::{Lock, poll_until_some};
 pub use memory::MemoryStore;
 pub use packed::PackedChunks;
 pub use state_file::{MAX_STATE_LENGTH, State, StateFile};

@@ -4,14 +4,14 @@
 //! whose removal would admit a second writer.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::{File, LockMode};
 
-const MIN_POLL_INTERVAL: Duration = Duration::from_micros(50);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVALS: RangeInclusive<Duration> =
+    Duration::from_micros(50)..=Duration::from_millis(20);
 
 /// A kernel lock, released when it is dropped or its process dies.
 #[must_use = "the lock is released when it is dropped"]
@@ -41,20 +41,29 @@ impl Drop for Lock {
     }
 }
 
-/// Polls `condition` at least once, and returns whether it became true within `timeout`. The
-/// interval is an eighth of the time waited so far, which bounds the added latency.
+/// Polls `condition` at least once, and returns whether it became true within `timeout`.
 pub(crate) fn wait_until<E>(
     timeout: Duration,
     mut condition: impl FnMut() -> Result<bool, E>,
 ) -> Result<bool, E> {
     let start = Instant::now();
-    while !condition()? {
-        let elapsed = start.elapsed();
-        if elapsed >= timeout {
-            return Ok(false);
+    poll_until_some(POLL_INTERVALS, || {
+        let is_true = condition()?;
+        Ok((is_true || start.elapsed() >= timeout).then_some(is_true))
+    })
+}
+
+/// Calls `attempt` until it returns a value or fails. Within `intervals`, each pause is an eighth
+/// of the time waited so far, which bounds the added latency.
+pub fn poll_until_some<T, E>(
+    intervals: RangeInclusive<Duration>,
+    mut attempt: impl FnMut() -> Result<Option<T>, E>,
+) -> Result<T, E> {
+    let start = Instant::now();
+    loop {
+        if let Some(value) = attempt()? {
+            return Ok(value);
         }
-        let interval = (elapsed / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
-        std::thread::sleep(interval.min(timeout - elapsed));
+        std::thread::sleep((start.elapsed() / 8).clamp(*intervals.start(), *intervals.end()));
     }
-    Ok(true)
 }

@@ -2,18 +2,17 @@
 
 use std::time::Duration;
 
+use anabranch_mirror::{RunCache, remove_mirrors};
 use anabranch_store::{ChunkStore, GcOptions};
 
 use crate::Result;
 use crate::storage::{
     CloneStorage, MissingChunkPolicy, Stores, find_oldest_version, try_register_clone,
 };
-use crate::sync::list_mirrors;
-use crate::upgrade::RunCache;
 
 /// The rate at which an automatic collection copies, which leaves the disk to syncs.
 const AUTOMATIC_BYTES_PER_SECOND: u64 = 100 << 20;
-/// How long an automatic collection waits for commands and followers to close removed segments.
+/// How long an automatic collection waits for commands and fetch daemons to close removed segments.
 const AUTOMATIC_READER_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a garbage collection did, or would do.
@@ -82,10 +81,6 @@ fn collect_stores(
 /// Drops the mirrors and the migration results of versions that every clone of the store has left.
 fn release_unused_caches(stores: &Stores, lease_timeout: Duration) -> Result<()> {
     let Some(oldest) = find_oldest_version(stores, lease_timeout)? else { return Ok(()) };
-    for (name, range) in list_mirrors(stores)? {
-        if range.oldest < oldest {
-            stores.shared.delete_reference(&name)?;
-        }
-    }
-    RunCache::release_through(stores, oldest)
+    remove_mirrors(&stores.mirror_store, |range| range.oldest < oldest)?;
+    Ok(RunCache::release_through(&stores.mirror_store, oldest)?)
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use anabranch_history::{Branch, Commit, Parent};
-use anabranch_store::ChunkStore;
+use anabranch_mirror::{Mirror, MissingHistory, RunCache, remove_mirrors};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
@@ -17,8 +17,6 @@ use crate::storage::{
     BranchState, CloneLock, CloneState, CloneStorage, Stores, Update, WorkingSet, Workspace,
     has_shared_chunks, is_data_loss, register_complete_clone,
 };
-use crate::sync::{Mirror, MissingHistory, list_mirrors};
-use crate::upgrade::RunCache;
 use crate::{ConflictPolicy, Result, VerifyReport};
 
 /// Implements [`crate::Repository::repair`].
@@ -43,10 +41,8 @@ pub(crate) fn repair_clone(
 
 /// Removes the shared store's mirrors and migration results.
 fn remove_caches(stores: &Stores) -> Result<()> {
-    for (name, _) in list_mirrors(stores)? {
-        stores.shared.delete_reference(&name)?;
-    }
-    RunCache::release_through(stores, SchemaVersion(u32::MAX))
+    remove_mirrors(&stores.mirror_store, |_| true)?;
+    Ok(RunCache::release_through(&stores.mirror_store, SchemaVersion(u32::MAX))?)
 }
 
 /// Removes them if any lacks a chunk. This reads the whole store.
@@ -115,11 +111,9 @@ fn restore_entry(
 ) -> Result<Mirror> {
     if branch.published.index > 0 {
         let mirrors = connections.open_origin_mirrors(stores, state, branch)?;
-        return mirrors.load_state(branch.published, branch.published_version, missing);
+        return Ok(mirrors.load_state(branch.published, branch.published_version, missing)?);
     }
-    let hash = stores.shared_history.get_nodes().put_object(&Branch::default(), &[])?;
-    stores.shared.sync()?;
-    Ok(Mirror { branch: Branch::default(), hash })
+    Ok(Mirror::write(&stores.mirror_store, &Branch::default())?)
 }
 
 /// Merges the clone's own work into `mirror` again, without its stored migration results.
@@ -178,7 +172,7 @@ fn rebuild_parent_state(
                 stores.get_nodes().put_object(&branch, &[])?;
                 break pins.into_iter().chain([mirror.hash, published.hash]);
             }
-            Err(error) => missing.add(error)?,
+            Err(error) => error.record_missing_history(&mut missing)?,
         }
     };
     update.add_pins(pins)

@@ -3,13 +3,13 @@
 use std::mem::discriminant;
 
 use anabranch_history::HistoryError;
+use anabranch_mirror::MissingHistory;
 
 use super::stages::StageMerger;
 use super::stop::Stop;
 use super::widening::{convert_to_pull, widen_merge_target};
 use super::{MergeReport, MergeSource, Merging};
-use crate::sync::MissingHistory;
-use crate::upgrade::{has_pulled_further, keep_undeliverable_source};
+use crate::merging::undeliverable::{has_pulled_further, keep_undeliverable_source};
 use crate::{Error, Result, VersionError};
 
 /// The outcome of an attempt.
@@ -42,7 +42,7 @@ impl Merging<'_> {
                 {
                     continue;
                 }
-                Err(error) => missing.add(error)?,
+                Err(error) => error.record_missing_history(&mut missing)?,
             }
             widen_merge_target(self.update, self.connections, &mut self.source, missing)?;
         }

@@ -9,6 +9,7 @@ mod resolve;
 mod stages;
 mod statements;
 mod stop;
+mod undeliverable;
 mod widening;
 
 use std::collections::HashSet;
@@ -26,11 +27,13 @@ pub(crate) use self::report::{name_key, name_row};
 pub use self::resolve::ResolveReport;
 use self::stages::STAGE_COUNT;
 use self::stop::{Signature, Stop, StoppedMerge};
+pub(crate) use self::undeliverable::{keep_undeliverable_commits, list_keeping_branches};
 pub(crate) use self::widening::widen_branch;
+use crate::announcement::finish_merge;
 use crate::connections::ConnectionCache;
+use crate::remote::list_work_versions;
 use crate::revisions::RevisionReader;
 use crate::storage::{BranchState, CloneStorage, Update, Workspace};
-use crate::upgrade::{finish_merge, list_work_versions};
 use crate::{Error, Result};
 
 /// What a merge does with conflicts.

@@ -7,9 +7,10 @@ use anabranch_table::RowId;
 use super::attempt::Attempt;
 use super::stop::Stop;
 use super::{Merging, Side};
+use crate::announcement::finish_merge;
 use crate::connections::ConnectionCache;
+use crate::remote::list_work_versions;
 use crate::storage::{CloneStorage, Update};
-use crate::upgrade::{finish_merge, list_work_versions};
 use crate::{ConflictPolicy, Error, Result};
 
 /// What a resolution did.

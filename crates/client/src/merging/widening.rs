@@ -1,12 +1,11 @@
 //! Fetches the older versions and entries that a merge turns out to need.
 
 use anabranch_history::Branch;
+use anabranch_mirror::{Mirrors, MissingHistory};
 
-use super::{MergeSource, Merging};
+use super::{MergeSource, Merging, keep_undeliverable_commits};
 use crate::connections::ConnectionCache;
 use crate::storage::{BranchState, Update};
-use crate::sync::{Mirrors, MissingHistory};
-use crate::upgrade::keep_undeliverable_commits;
 use crate::{ConflictPolicy, Result};
 
 /// Makes the branch that a merge with `source` starts from hold what `missing` lists.
@@ -20,7 +19,7 @@ pub(super) fn widen_merge_target(
         return widen_branch(update, connections, missing);
     };
     let target: Branch = update.stores.get_nodes().get_object(mirror)?;
-    let missing = add_held_versions(missing, &target);
+    let missing = missing.with_held_versions(&target);
     *mirror = open_mirrors(update, connections)?
         .load_state(target.get_tip(), target.get_version(), missing)?
         .hash;
@@ -33,7 +32,7 @@ pub(crate) fn widen_branch(
     connections: &ConnectionCache,
     missing: MissingHistory,
 ) -> Result<()> {
-    let (state, missing) = (&update.state.branch, add_held_versions(missing, update.get_head()));
+    let (state, missing) = (&update.state.branch, missing.with_held_versions(update.get_head()));
     let mirror = open_mirrors(update, connections)?.load_state(
         state.published,
         state.published_version,
@@ -63,10 +62,4 @@ pub(super) fn convert_to_pull(
 
 fn open_mirrors(update: &Update, connections: &ConnectionCache) -> Result<Mirrors> {
     connections.open_origin_mirrors(&update.stores, &update.state, &update.state.branch)
-}
-
-fn add_held_versions(missing: MissingHistory, branch: &Branch) -> MissingHistory {
-    let oldest_version =
-        missing.oldest_version.into_iter().fold(branch.get_oldest_held_version(), Ord::min);
-    MissingHistory { oldest_version: Some(oldest_version), ..missing }
 }

@@ -8,8 +8,8 @@ use super::{RevisionReader, validate_name};
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::pending::list_pending_commits;
 use crate::storage::{BranchState, CloneStorage, Update, Upstream, Workspace};
-use crate::sync::list_pending_commits;
 use crate::{Error, Result};
 
 /// One local branch.

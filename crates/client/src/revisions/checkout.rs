@@ -5,6 +5,7 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{AcceptedCommit, Branch, Commit, CommitKind, Entry, EntryReference};
+use anabranch_mirror::{MissingHistory, VersionRange, find_upgrades};
 use anabranch_store::ChunkHash;
 use anabranch_table::{SchemaVersion, Snapshot};
 
@@ -13,11 +14,8 @@ use super::{ReadView, record_pushed_commits};
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::pending::{find_tips, list_pending_commits};
 use crate::storage::{BranchState, Upstream, Workspace};
-use crate::sync::{
-    Mirrors, MissingHistory, VersionRange, fetch_version, find_tips, list_pending_commits,
-};
-use crate::upgrade::find_upgrades;
 use crate::{Error, Result};
 
 /// A shorter prefix of a commit ID is not accepted.
@@ -146,16 +144,24 @@ impl<'a> RevisionReader<'a> {
             &self.workspace.state,
             upstream.clone(),
         )?;
-        let (stores, options) = (&self.workspace.stores, self.connections.get_options());
+        let stores = &self.workspace.stores;
         let mirror = match remote.find_newest_version() {
             Err(error)
                 if error.get_code() == ErrorCode::Unavailable && remote.database_id.is_some() =>
             {
-                let mirrors = Mirrors::open(stores, options, &mut remote)?;
-                let range = mirrors.find_newest_version()?.map(VersionRange::from_version);
-                range.map(|range| mirrors.read(range)).transpose()?.flatten().ok_or(error)?
+                let mirrors = remote.open_mirrors(stores)?;
+                let range =
+                    mirrors.get_catalog().find_newest_version()?.map(VersionRange::from_version);
+                range
+                    .map(|range| mirrors.get_catalog().read_mirror(range))
+                    .transpose()?
+                    .flatten()
+                    .ok_or(error)?
             }
-            version => fetch_version(stores, options, &mut remote, version?)?,
+            version => {
+                let version = version?;
+                remote.open_mirrors(stores)?.fetch_version(version)?
+            }
         };
         let state = BranchState::from_published(&mirror.branch, mirror.hash, Some(upstream));
         Ok(Checkout { branch: mirror.branch, state })
@@ -249,7 +255,7 @@ impl<'a> RevisionReader<'a> {
 
     /// Returns `checkout` migrated to the newest version of `newer`, whose chain continues its own.
     pub(super) fn upgrade_checkout(&self, checkout: Checkout, newer: &Branch) -> Result<Checkout> {
-        crate::sync::require_common_chain(newer, checkout.branch.get_chain(), "the revision")?;
+        crate::remote::require_common_chain(newer, checkout.branch.get_chain(), "the revision")?;
         let (branch, pins) = merge_selection(
             &self.factory,
             self.workspace,
@@ -289,7 +295,7 @@ impl<'a> RevisionReader<'a> {
             });
             match merged {
                 Ok(merged) => break merged,
-                Err(error) => missing.add(error)?,
+                Err(error) => error.record_missing_history(&mut missing)?,
             }
             // The clone lacks older rows or entries, so the state is built from the remote's.
             let indexes = state.published.index + 1..=selection.entry.index;
@@ -357,7 +363,13 @@ pub(crate) fn merge_selection(
     commits: &[Commit],
     version: SchemaVersion,
 ) -> Result<(Branch, Vec<ChunkHash>)> {
-    let (upgrades, pins) = find_upgrades(&workspace.stores, start, source, version)?;
+    let (upgrades, pins) = find_upgrades(
+        &workspace.stores.mirror_store,
+        workspace.get_history(),
+        start,
+        source,
+        version,
+    )?;
     let merged = merge_commits(factory, workspace.get_history(), start, commits, &upgrades)?;
     let branch = merged.map_err(|conflict| {
         let message = format!(

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anabranch_history::{Commit, CommitKind, RowDelta};
+use anabranch_mirror::Downloader;
 use anabranch_sql::SqlError;
 use anabranch_table::{Key, Schema, SchemaVersion, Snapshot, TableSchema};
 use anabranch_tree::{Difference, NodeStore};
@@ -14,7 +15,6 @@ use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::{name_key, name_row};
 use crate::storage::Workspace;
-use crate::sync::Downloader;
 use crate::{NamedRow, Result};
 
 /// One inserted, updated or deleted row.
@@ -193,12 +193,8 @@ pub(super) fn list_commit_parts(
     let state = &found.source.state;
     if !roots.is_empty() && position < state.progress.pushed_position && state.upstream.is_some() {
         let remote = connections.get_origin_branch(&workspace.stores, &workspace.state, state)?;
-        Downloader {
-            stores: &workspace.stores,
-            options: connections.get_options(),
-            remote: &remote,
-        }
-        .download_chunks(&roots, &[])?;
+        Downloader { store: &workspace.stores.mirror_store, remote: &remote.to_log() }
+            .download_chunks(&roots, &[])?;
     }
     Ok(parts)
 }

@@ -8,7 +8,6 @@ use anabranch_tree::Direction;
 
 use crate::connections::ConnectionCache;
 use crate::storage::{BranchState, Workspace};
-use crate::sync::Downloader;
 use crate::{Error, Result};
 
 /// The number of entries that one request fetches.
@@ -51,10 +50,8 @@ impl EntryReader {
                 &self.workspace.state,
                 &self.state,
             )?;
-            let (stores, options) = (&self.workspace.stores, self.connections.get_options());
             let first_index = self.next.index.saturating_sub(PAGE_ENTRY_COUNT) + 1;
-            self.fetched = Downloader { stores, options, remote: &remote }
-                .fetch_entries(first_index, self.next.index)?;
+            self.fetched = remote.to_log().fetch_entries(first_index, self.next.index)?;
         }
         self.fetched.pop().filter(|entry| entry.compute_reference() == self.next).ok_or_else(|| {
             let message = format!(

@@ -7,6 +7,7 @@ use anabranch_history::{
     Commit, CommitContent, CommitKind, LogTimeline, MergeOutcome, MergeRequest, Parent,
     SeparationOptions,
 };
+use anabranch_mirror::{MissingHistory, find_upgrades};
 use itertools::Itertools;
 
 use super::rewrite::merge_separated;
@@ -18,10 +19,9 @@ use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
+use crate::pending::{PendingCommit, find_tips, list_pending_commits};
 use crate::storage::{BranchState, CloneStorage, Update, Workspace};
-use crate::sync::{MissingHistory, PendingCommit, find_tips, list_pending_commits};
 use crate::uncommitted::carry_earlier_deletes;
-use crate::upgrade::find_upgrades;
 use crate::{Error, Result, VersionError};
 
 /// What a reset does with the rows.
@@ -83,7 +83,7 @@ pub(crate) fn reset_branch(
     }
     if may_fuse_rows && let Err(error) = separate_rows(&mut update) {
         let mut missing = MissingHistory::default();
-        missing.add(error)?;
+        error.record_missing_history(&mut missing)?;
         widen_branch(&mut update, connections, missing)?;
     }
     if mode == ResetMode::KeepChanges {
@@ -123,7 +123,13 @@ fn separate_rows(update: &mut Update) -> Result<()> {
     let start = history.rewind(head, state.published.index)?;
     let pending = list_pending_commits(history.get_nodes(), head, state, state.published.index)?;
     let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
-    let (upgrades, pins) = find_upgrades(&update.stores, &start, head, head.get_version())?;
+    let (upgrades, pins) = find_upgrades(
+        &update.stores.mirror_store,
+        update.get_history(),
+        &start,
+        head,
+        head.get_version(),
+    )?;
     let separation = SeparationOptions::for_clone(vec![Parent::Entry(state.published)]);
     let request = MergeRequest {
         commits: &commits,
@@ -193,7 +199,7 @@ fn restore_published_entries(
             old.get_version(),
         ) {
             Ok(merged) => break merged,
-            Err(error) => missing.add(error)?,
+            Err(error) => error.record_missing_history(&mut missing)?,
         }
         let mirrors = connections.open_origin_mirrors(&old.stores, &old.state, state)?;
         let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
@@ -254,7 +260,7 @@ fn keep_changes(
                     "run `anabranch merge` with that revision first, or `anabranch reset --hard`";
                 return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
             }
-            Err(error) => missing.add(error)?,
+            Err(error) => error.record_missing_history(&mut missing)?,
         }
         widen_branch(update, connections, missing)?;
     }

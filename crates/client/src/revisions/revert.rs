@@ -5,17 +5,19 @@ use anabranch_history::{
     Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, History, HistoryError,
     LogTimeline,
 };
+use anabranch_mirror::MissingHistory;
 use anabranch_table::SchemaVersion;
 
 use super::RevisionReader;
 use super::diff::list_commit_parts;
 use super::rewrite::merge_separated;
+use crate::announcement::finish_merge;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
+use crate::pending::find_tips;
+use crate::remote::list_work_versions;
 use crate::storage::{CloneStorage, Update};
-use crate::sync::{MissingHistory, find_tips};
-use crate::upgrade::{finish_merge, list_work_versions};
 use crate::{Error, Result};
 
 /// Implements [`crate::Repository::revert`].
@@ -49,7 +51,7 @@ pub(crate) fn revert_commit(
     let merged = loop {
         match merge_revert(&update, &parts, &header) {
             Ok(merged) => break merged,
-            Err(error) => missing.add(error)?,
+            Err(error) => error.record_missing_history(&mut missing)?,
         }
         widen_branch(&mut update, connections, missing)?;
     };

@@ -9,13 +9,13 @@ use std::collections::{BTreeSet, HashSet};
 
 use anabranch_base::Record;
 use anabranch_history::{Branch, Commit, CommitId, Parent};
+use anabranch_mirror::Catalog;
 use anabranch_store::ChunkHash;
 use anabranch_tree::{Direction, NodeStore, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::storage::{BranchState, Workspace};
-use crate::sync::list_mirror_hashes;
 
 /// Pending commits of local branches that a remote has, or may have.
 #[derive(Default, Serialize, Deserialize)]
@@ -168,7 +168,10 @@ pub(crate) fn list_shared_commits(
 fn list_upstream_mirrors(workspace: &Workspace) -> Result<Vec<ChunkHash>> {
     let Some(upstream) = &workspace.state.branch.upstream else { return Ok(Vec::new()) };
     match workspace.state.remotes.get(&upstream.remote).and_then(|remote| remote.database_id) {
-        Some(database_id) => list_mirror_hashes(&workspace.stores, database_id, &upstream.branch),
+        Some(database_id) => {
+            Ok(Catalog::new(&workspace.stores.mirror_store, database_id, &upstream.branch)
+                .list_hashes()?)
+        }
         None => Ok(Vec::new()),
     }
 }

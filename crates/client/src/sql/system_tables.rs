@@ -16,10 +16,10 @@ use super::json::{JsonRow, convert_json};
 use super::procedures::convert_to_text;
 use crate::connections::ConnectionCache;
 use crate::merging::list_conflicts;
+use crate::remote::list_remotes;
 use crate::revisions::{ReadView, list_branches};
 use crate::status::get_status;
 use crate::storage::Workspace;
-use crate::sync::list_remotes;
 use crate::upgrade::get_migration_status;
 use crate::{Error, NamedRow, Result, RowDifference, revisions};
 

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
+use anabranch_mirror::Mirror;
 use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH};
-use anabranch_store::{ChunkStore, DiskStore, IoResultExt, StateFile};
+use anabranch_store::{DiskStore, IoResultExt, StateFile};
 
 use super::collection::CollectionScheduler;
 use super::{
@@ -55,9 +56,7 @@ impl CloneStorage {
     ) -> Result<Self> {
         let stores = Self::create_stores(directory, store_directory, &options)?;
         let _guards = stores.begin_write()?;
-        let branch = Branch::default();
-        let hash = stores.shared_history.get_nodes().put_object(&branch, &[])?;
-        stores.shared.sync()?;
+        let Mirror { branch, hash } = Mirror::write(&stores.mirror_store, &Branch::default())?;
         let branch = BranchState::from_published(&branch, hash, None);
         Self::create(directory, stores, options, maintenance, |state| state.branch = branch)
     }

@@ -28,6 +28,6 @@ pub(crate) use registration::{
 pub(crate) use state::{
     BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches, Upstream,
 };
-pub(crate) use stores::{OpenStore, Stores, get_scratch_directory};
+pub(crate) use stores::{OpenStore, Stores};
 pub(crate) use update::{CloneLock, Update, edit_configuration};
 pub(crate) use workspace::{LocalTables, WorkingSet, Workspace};

@@ -4,20 +4,19 @@
 //! what only this clone has, and its chunks may refer to shared ones. A clone without `--store`
 //! uses one store in both roles.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anabranch_history::History;
+use anabranch_mirror::{MirrorStore, get_scratch_directory};
 use anabranch_store::{
-    Chunk, ChunkHash, ChunkStore, CopyOptions, DiskStore, FileSystem, LayeredStore, StoreError,
-    WriteGuard, copy_missing_chunks,
+    Chunk, ChunkHash, ChunkStore, DiskStore, FileSystem, LayeredStore, StoreError, WriteGuard,
 };
 use anabranch_tree::{BulkContext, NodeStore};
 
 use crate::{Options, Result};
 
 const STORE_DIRECTORY: &str = "store";
-const SCRATCH_DIRECTORY: &str = "scratch";
 
 /// A constructor of [`DiskStore`].
 pub(crate) type OpenStore = fn(Arc<dyn FileSystem>, &Path) -> Result<DiskStore, StoreError>;
@@ -32,8 +31,8 @@ pub(crate) struct Stores {
     pub private: Option<Arc<DiskStore>>,
     /// Reads both stores and writes the private one.
     pub history: History,
-    /// Reads and writes the shared store alone.
-    pub shared_history: History,
+    /// The shared store, as the holder of mirrors and migration results.
+    pub mirror_store: MirrorStore,
 }
 
 impl Stores {
@@ -79,22 +78,31 @@ impl Stores {
         if let Some(callback) = options.progress.clone() {
             context = context.with_progress(move |progress| callback(&progress.into()));
         }
-        Self::assemble(file_system, shared, private, &History::new(context))
+        Self::assemble(MirrorStore {
+            chunks: shared,
+            history: History::new(context),
+            local_source: private,
+            progress: options.progress.clone(),
+            warnings: options.warnings.clone(),
+        })
     }
 
     /// Returns a view without the files that garbage collection has deleted. It shares the caches.
     pub fn get_current_view(&self) -> Self {
         let shared = Arc::new(self.shared.get_current_view());
         let private = self.private.as_ref().map(|private| Arc::new(private.get_current_view()));
-        Self::assemble(Arc::clone(&self.file_system), shared, private, &self.shared_history)
+        Self::assemble(MirrorStore {
+            chunks: shared,
+            local_source: private,
+            ..self.mirror_store.clone()
+        })
     }
 
-    fn assemble(
-        file_system: Arc<dyn FileSystem>,
-        shared: Arc<DiskStore>,
-        private: Option<Arc<DiskStore>>,
-        template: &History,
-    ) -> Self {
+    /// Returns the stores of `mirror_store`, whose history supplies only the caches and settings.
+    fn assemble(mut mirror_store: MirrorStore) -> Self {
+        let (shared, private) =
+            (Arc::clone(&mirror_store.chunks), mirror_store.local_source.clone());
+        let (file_system, template) = (Arc::clone(shared.get_file_system()), &mirror_store.history);
         let create_history = |chunks: Arc<dyn ChunkStore>| {
             let nodes = template.get_nodes().with_chunk_store(chunks);
             template.with_context(template.get_context().clone().with_nodes(&nodes))
@@ -107,7 +115,8 @@ impl Stores {
             }
             None => shared_history.clone(),
         };
-        Self { file_system, shared, private, history, shared_history }
+        mirror_store.history = shared_history;
+        Self { file_system, shared, private, history, mirror_store }
     }
 
     pub fn get_nodes(&self) -> &NodeStore {
@@ -135,20 +144,4 @@ impl Stores {
         self.shared.sync()?;
         Ok(chunk.hash())
     }
-
-    /// Makes everything reachable from `roots` present and durable in the shared store, which is
-    /// known to hold all of `complete_roots`.
-    pub fn copy_to_shared(&self, roots: &[ChunkHash], complete_roots: &[ChunkHash]) -> Result<()> {
-        if self.private.is_none() {
-            return Ok(self.shared.sync()?);
-        }
-        let options = CopyOptions { complete_roots, ..CopyOptions::default() };
-        copy_missing_chunks(self.get_nodes().get_chunk_store(), &*self.shared, roots, &options)?;
-        Ok(())
-    }
-}
-
-/// Returns the directory for the spill files and checkpoints of work on `store`.
-pub(crate) fn get_scratch_directory(store: &DiskStore) -> PathBuf {
-    store.directory().join(SCRATCH_DIRECTORY)
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use anabranch_base::Record;
 use anabranch_history::{Branch, Commit, CommitContent, History, Parent};
+use anabranch_mirror::{CachedRun, RunCache};
 use anabranch_sql::ReadLog;
 use anabranch_store::ChunkHash;
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot, TableId, TableTrees};
@@ -252,6 +253,12 @@ impl Workspace {
             let changesets = vec![changeset];
             Commit::new(CommitContent { parents: self.list_parents(), changesets, ..content })
         }))
+    }
+
+    /// Returns the result in `cache`. If there is none, the branch's commits are the input.
+    pub fn get_or_compute_run(&self, cache: &RunCache) -> Result<CachedRun> {
+        let (history, pins) = (self.get_history(), &self.state.branch.pins);
+        Ok(cache.get_or_compute_run(history, &history.get_head(&self.head)?, pins)?)
     }
 
     pub fn read_saved_branches(&self) -> Result<SavedBranches> {

@@ -7,15 +7,16 @@ use std::collections::HashSet;
 
 use anabranch_base::{DecodeError, ErrorCode, Record, decode};
 use anabranch_history::{ClaimGuard, Commit, CommitId, CommitKind, ConflictKind};
-use anabranch_protocol::PushStatus;
+use anabranch_protocol::{PushStatus, Response};
 use anabranch_sql::{ReadLog, ReadSet};
 use anabranch_tree::{Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
+use super::Exchange;
 use super::upstream::Attachment;
-use super::{Exchange, PendingCommit};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::pending::PendingCommit;
 use crate::storage::{LocalTables, Update, Workspace};
 use crate::{Error, Result, SyncReport};
 
@@ -165,7 +166,8 @@ impl Exchange<'_> {
         claim: Claim,
         edited: Option<Workspace>,
     ) -> Result<()> {
-        let reply = self.push_batches(pending, Some(&claim), None)?;
+        let Response { reply, has_unanswered_attempt } =
+            self.push_batches(pending, Some(&claim), None)?;
         let refusal = match reply.push_status {
             Some(PushStatus::Accepted(_)) => None,
             Some(PushStatus::Conflicted(conflicts)) => Some(match conflicts.into_iter().next() {
@@ -184,7 +186,7 @@ impl Exchange<'_> {
             _ => Some(self.create_version_error(&reply.chain)),
         };
         if let Some(refusal) = refusal {
-            let has_earlier_attempt = reply.has_unanswered_attempt || edited.is_none();
+            let has_earlier_attempt = has_unanswered_attempt || edited.is_none();
             if !has_earlier_attempt || !self.settle()?.contains(&claim.commit.id()) {
                 self.update.state.claim_in_doubt = None;
                 return Err(refusal);

@@ -7,13 +7,12 @@ use anabranch_base::ErrorCode;
 use anabranch_protocol::{DEFAULT_BRANCH, RemoteUrl};
 use anabranch_table::SchemaVersion;
 
-use super::remote::open_client;
-use super::{DEFAULT_REMOTE, Mirror, Mirrors, RemoteBranch, VersionRange};
+use crate::announcement::announce_clone;
 use crate::connections::ConnectionCache;
 use crate::maintenance::remove_damaged_caches;
-use crate::storage::{BranchState, CloneStorage, Maintenance, RemoteConfig, Stores, Upstream};
-use crate::upgrade::RunCache;
-use crate::{Error, Options, Result};
+use crate::remote::{DEFAULT_REMOTE, RemoteBranch, open_client};
+use crate::storage::{BranchState, CloneStorage, Maintenance, RemoteConfig, Upstream};
+use crate::{Error, Result};
 
 /// What to clone, and where to keep its data.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,7 +55,7 @@ pub(crate) fn create_clone(
     if stores.shared.find_unverified_fingerprint()?.is_some() {
         remove_damaged_caches(&stores)?;
     }
-    let mirror = fetch_version(&stores, options, &mut remote, version)?;
+    let mirror = remote.open_mirrors(&stores)?.fetch_version(version)?;
     let mut branch =
         BranchState::from_published(&mirror.branch, mirror.hash, Some(remote.upstream.clone()));
     branch.progress.upstream_version = newest;
@@ -75,42 +74,4 @@ pub(crate) fn create_clone(
     connections.insert_client(remote.client);
     announce_clone(&storage, connections);
     Ok(storage)
-}
-
-/// Tells the remote which versions the clone needs, so that none is retired unnoticed. The next
-/// sync does the same, so a failure here loses nothing.
-pub(crate) fn announce_clone(storage: &CloneStorage, connections: &ConnectionCache) {
-    let announce = || -> Result<()> {
-        let workspace = storage.load_workspace()?;
-        let mut remote = connections.get_remote_branch(&workspace, None)?;
-        // The remote records no request for a branch that was never pushed.
-        remote.upstream = workspace.state.branch.upstream.clone().unwrap_or(remote.upstream);
-        remote.request_status(&workspace.stores).map(drop)
-    };
-    announce().ok();
-}
-
-/// Returns a current mirror of `version`. It replays from an older version only if the store has
-/// the results of the migrations in between, because copying is cheaper than migrating.
-pub(crate) fn fetch_version(
-    stores: &Stores,
-    options: &Options,
-    remote: &mut RemoteBranch,
-    version: SchemaVersion,
-) -> Result<Mirror> {
-    let range = VersionRange::from_version(version);
-    let (client, name) = (Arc::clone(&remote.client), remote.get_name().to_owned());
-    let mirrors = Mirrors::open(stores, options, remote)?;
-    let Some(start) = mirrors.find_start(range)? else { return mirrors.download(range) };
-    if start.branch.get_version() < version {
-        let chain = client.get_migrations(&name, version)?.chain;
-        for info in
-            chain.iter().take(version.0 as usize).skip(start.branch.get_version().0 as usize)
-        {
-            if !RunCache::contains(stores, &info.chain_hash)? {
-                return mirrors.download(range);
-            }
-        }
-    }
-    Ok(mirrors.fetch(range)?.0)
 }

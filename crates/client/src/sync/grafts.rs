@@ -9,11 +9,12 @@ use std::collections::HashSet;
 use anabranch_history::{
     Branch, Commit, CommitContent, CommitKind, EntryReference, HistoryError, Parent,
 };
+use anabranch_mirror::RemoteLog;
 use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
-use super::{Downloader, PendingCommit};
 use crate::Result;
+use crate::pending::PendingCommit;
 
 /// Returns the index of the last entry that `branch` lacks, or whose trees it lacks.
 pub(super) fn find_last_absent_index(nodes: &NodeStore, branch: &Branch) -> Result<u64> {
@@ -35,19 +36,19 @@ pub(super) fn list_outside_parents(pending: &[PendingCommit]) -> Vec<Parent> {
 /// it to the log of `branch`. But the entries of the backup were written before the entries that
 /// `branch` holds, and the remote's other entries after the restore.
 pub(super) fn find_backup_end(
-    downloader: &Downloader,
+    remote: &RemoteLog,
+    nodes: &NodeStore,
     branch: &Branch,
     max_index: u64,
 ) -> Result<EntryReference> {
-    let nodes = downloader.stores.get_nodes();
     let time = branch.get_entry(nodes, branch.find_first_held_index(nodes)?.max(max_index))?.time;
     let (mut older, mut newer) = (0, max_index + 1);
     while newer - older > 1 {
         let middle = u64::midpoint(older, newer);
-        let entries = downloader.fetch_entries(middle, middle)?;
+        let entries = remote.fetch_entries(middle, middle)?;
         *(if entries.iter().all(|it| it.time <= time) { &mut older } else { &mut newer }) = middle;
     }
-    downloader.fetch_entry_reference(older)
+    Ok(remote.fetch_entry_reference(older)?)
 }
 
 /// Returns a graft for each of `lost_parents`. They form one sequence, which keeps the ancestors of

@@ -4,50 +4,32 @@
 //! store's mirror, and the reply has the push status and the entries after it. The clone's lock is held
 //! throughout, so a sync is atomic for other users of the clone.
 
-mod batches;
 mod claim;
 mod clone;
-mod download;
-mod follow;
+mod fetch;
 mod grafts;
-mod leader_hint;
-mod mirror;
-mod mirror_lock;
-mod pending;
 mod pull;
 mod push;
-mod receipt;
-mod remote;
 mod upstream;
 
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{CommitId, Conflict, ConflictKind};
+use anabranch_mirror::{Mirrors, PreparedPull, VersionRange};
 use anabranch_protocol::{RemoteClient, SyncReply};
 use anabranch_table::SchemaVersion;
 
-pub(crate) use batches::count_batch_commits;
 pub use clone::CloneRequest;
-pub(crate) use clone::{announce_clone, create_clone, fetch_version};
-pub(crate) use download::Downloader;
-pub(crate) use follow::{fetch_entries, run_fetch_daemon};
-pub(crate) use leader_hint::read_leader_hint;
-pub(crate) use mirror::{
-    Mirror, Mirrors, MissingHistory, VersionRange, list_mirror_hashes, list_mirrors,
-};
-pub(crate) use pending::{PendingCommit, find_tips, list_pending_commits};
+pub(crate) use clone::create_clone;
+pub(crate) use fetch::{fetch_entries, run_fetch_daemon};
 pub use push::{PushOptions, UpgradeMode};
-pub use remote::DEFAULT_REMOTE;
-pub(crate) use remote::{
-    RemoteBranch, add_remote, create_unknown_remote_error, list_remotes, open_client,
-    require_common_chain, set_remote_url,
-};
 
 use self::push::PushResult;
+use crate::announcement::announce_clone;
 use crate::connections::ConnectionCache;
+use crate::remote::{RemoteBranch, list_work_versions};
 use crate::storage::{CloneStorage, Update};
-use crate::upgrade::list_work_versions;
 use crate::{ConflictPolicy, Error, Result, VersionError};
 
 /// How often a sync that resolves conflicts by itself pushes before it gives up on a contended row.
@@ -108,7 +90,7 @@ impl Meter {
 
 /// The entries that arrived with the status of a push.
 struct PulledEntries {
-    start: Mirror,
+    pull: PreparedPull,
     range: VersionRange,
     reply: SyncReply,
 }
@@ -249,7 +231,7 @@ impl Exchange<'_> {
     }
 
     fn open_mirrors(&mut self) -> Result<Mirrors> {
-        Mirrors::open(&self.update.stores, self.update.storage.get_options(), &mut self.remote)
+        self.remote.open_mirrors(&self.update.stores)
     }
 }
 

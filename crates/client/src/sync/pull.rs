@@ -1,13 +1,14 @@
 //! Moving the clone to the remote's state.
 
 use anabranch_history::{Commit, Conflict};
+use anabranch_mirror::VersionRange;
 use anabranch_table::SchemaVersion;
 
-use super::remote::{require_common_chain, require_same_version};
-use super::{Exchange, PulledEntries, VersionRange};
+use super::{Exchange, PulledEntries};
+use crate::merging::keep_undeliverable_commits;
 use crate::merging::{MergeSource, Merging};
+use crate::remote::{require_common_chain, require_same_version};
 use crate::storage::{BranchState, Workspace};
-use crate::upgrade::keep_undeliverable_commits;
 use crate::{ConflictPolicy, Result};
 
 impl Workspace {
@@ -40,24 +41,24 @@ impl Exchange<'_> {
         let mirrors = self.open_mirrors()?;
         let (mirror, reply) = match pulled.filter(|pulled| pulled.range == range) {
             Some(pulled) => {
-                let PulledEntries { start, mut reply, .. } = *pulled;
+                let PulledEntries { pull, reply, .. } = *pulled;
                 require_common_chain(self.update.get_head(), &reply.chain, "the remote")?;
-                (mirrors.advance(start, range, &mut reply)?, reply)
+                (mirrors.complete_pull(pull, &reply)?, reply)
             }
             None => {
-                if self.update.state.branch.published_version < range.newest {
-                    // Do not build the remote's version if the clone has another of that number.
-                    let chain = self.remote.request_status(&self.update.stores)?.chain;
-                    require_common_chain(self.update.get_head(), &chain, "the remote")?;
-                }
-                mirrors.fetch(range)?
+                let chain = self.remote.request_status(&self.update.stores)?.chain;
+                require_common_chain(self.update.get_head(), &chain, "the remote")?;
+                mirrors.fetch_mirror(range)?
             }
         };
         let remote_version = SchemaVersion(reply.chain.len() as u32);
         require_common_chain(self.update.get_head(), mirror.branch.get_chain(), "the remote")?;
         let state = &self.update.state.branch;
         if let Some(entry) = state.get_last_upstream_entry() {
-            mirrors.require_entry(&mirror, entry)?;
+            match mirror.branch.find_entry_reference(self.update.stores.get_nodes(), entry.index) {
+                Ok(Some(found)) if found == entry => {}
+                _ => self.remote.require_entry(&self.update.stores, entry)?,
+            }
         }
 
         keep_undeliverable_commits(self.update, &mirror.branch, &pending)?;

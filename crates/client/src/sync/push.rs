@@ -5,14 +5,17 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, Conflict, VersionInfo};
-use anabranch_protocol::{PullRequest, PushStatus, SyncReply, UpgradeProgress, UpgradeState};
+use anabranch_mirror::VersionRange;
+use anabranch_protocol::{
+    PullRequest, PushStatus, Response, SyncReply, UpgradeProgress, UpgradeState,
+};
 use anabranch_table::SchemaVersion;
 
-use super::batches::RequestSize;
 use super::claim::Claim;
-use super::remote::{require_common_chain, require_same_version};
 use super::upstream::Attachment;
-use super::{Exchange, PendingCommit, PulledEntries, VersionRange};
+use super::{Exchange, PulledEntries};
+use crate::pending::{PendingCommit, RequestSize};
+use crate::remote::{require_common_chain, require_same_version};
 use crate::revisions::record_sent_commits;
 use crate::{Error, Result};
 
@@ -80,16 +83,16 @@ impl Exchange<'_> {
         }
         let range = self.update.get_pull_range([]);
         let mirrors = self.open_mirrors()?;
-        let start = if should_pull { mirrors.find_start(range)? } else { None };
-        let pull = start.as_ref().map(|start| mirrors.create_pull_request(start, range));
+        let start = if should_pull { mirrors.prepare_pull(range)? } else { None };
+        let pull = start.as_ref().map(|start| start.request.clone());
         let reply = match self.push_batches(&pending, None, pull.clone()) {
             // The mirror may have entries that the remote lost while the clone has none of them.
             Err(error) if error.get_code() == ErrorCode::HistoryMismatch && pull.is_some() => {
-                self.open_mirrors()?.remove_all()?;
                 self.push_batches(&self.update.list_unacknowledged_commits()?, None, None)?
             }
             reply => reply?,
-        };
+        }
+        .reply;
         self.update.state.branch.progress.upstream_version =
             SchemaVersion(reply.chain.len() as u32);
         match reply.push_status {
@@ -102,7 +105,7 @@ impl Exchange<'_> {
                 if self.update.get_version() > self.update.state.branch.progress.upstream_version {
                     require_same_version(self.update.get_head(), &reply.chain)?;
                 }
-                let pulled = start.map(|start| Box::new(PulledEntries { start, range, reply }));
+                let pulled = start.map(|pull| Box::new(PulledEntries { pull, range, reply }));
                 Ok(PushResult::Accepted(pulled))
             }
             Some(PushStatus::Accepted(_)) => Ok(PushResult::Accepted(None)),
@@ -129,11 +132,11 @@ impl Exchange<'_> {
             return Ok(());
         }
         let (mirrors, range) = (self.open_mirrors()?, VersionRange::from_version(version));
-        if mirrors.read(range)?.is_none() {
+        if mirrors.get_catalog().read_mirror(range)?.is_none() {
             let chain = self.remote.request_status(&self.update.stores)?.chain;
             self.update.state.branch.progress.upstream_version = SchemaVersion(chain.len() as u32);
             require_same_version(self.update.get_head(), &chain)?;
-            mirrors.fetch(range)?;
+            mirrors.fetch_mirror(range)?;
         }
         Ok(())
     }
@@ -144,7 +147,7 @@ impl Exchange<'_> {
         mut pending: &[PendingCommit],
         claim: Option<&Claim>,
         pull: Option<PullRequest>,
-    ) -> Result<SyncReply> {
+    ) -> Result<Response<SyncReply>> {
         let (mut size, mut conflicted) = (RequestSize::new(pending), None);
         loop {
             let (batch, rest) = pending.split_at(size.commit_count);
@@ -159,7 +162,7 @@ impl Exchange<'_> {
                 },
                 result => result?,
             };
-            match reply.push_status {
+            match reply.reply.push_status {
                 Some(PushStatus::Accepted(_)) if !rest.is_empty() => {
                     (pending, size, conflicted) = (rest, RequestSize::new(rest), None);
                 }
@@ -177,7 +180,7 @@ impl Exchange<'_> {
         batch: &[PendingCommit],
         claim: Option<&Claim>,
         pull: Option<PullRequest>,
-    ) -> Result<SyncReply> {
+    ) -> Result<Response<SyncReply>> {
         let commits = batch
             .iter()
             .map(|pending| &pending.commit)
@@ -196,10 +199,11 @@ impl Exchange<'_> {
             let result =
                 self.remote.exchange(&self.update.stores, commits.clone(), guard, pull.clone());
             has_unanswered_attempt |= match &result {
-                Ok(reply) => reply.has_unanswered_attempt,
+                Ok(response) => response.has_unanswered_attempt,
                 Err(Error::Remote(error)) => error.may_have_been_delivered(),
                 Err(_) => true,
             };
+            let result = result.map(|response| response.reply);
             match (result.as_ref().map(|reply| &reply.push_status), &mut self.remote.identity) {
                 (Ok(Some(PushStatus::Fenced { push_epoch })), Some(identity))
                     if *push_epoch > identity.push_epoch =>
@@ -224,7 +228,7 @@ impl Exchange<'_> {
         let reply = result?;
         self.remote.database_id = Some(reply.database_id);
         self.report.dropped_rows.extend_from_slice(&reply.dropped_rows);
-        Ok(SyncReply { has_unanswered_attempt, ..reply })
+        Ok(Response { reply, has_unanswered_attempt })
     }
 
     /// Advances the remote to the clone's version. The commits written before each migration go

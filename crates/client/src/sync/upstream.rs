@@ -6,13 +6,15 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError};
+use anabranch_mirror::MissingHistory;
 use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncReply};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
+use super::Exchange;
 use super::grafts::{create_grafts, find_backup_end, find_last_absent_index, list_outside_parents};
-use super::{Downloader, Exchange, MissingHistory, list_pending_commits};
 use crate::merging::widen_branch;
+use crate::pending::list_pending_commits;
 use crate::revisions::record_pushed_commits;
 use crate::storage::PushProgress;
 use crate::{Error, Result};
@@ -51,7 +53,7 @@ impl Exchange<'_> {
         let index = loop {
             match self.find_common_index(reply.tip) {
                 Ok(index) => break index,
-                Err(error) => missing.add(error)?,
+                Err(error) => error.record_missing_history(&mut missing)?,
             }
             match widen_branch(self.update, self.connections, missing) {
                 Err(error)
@@ -103,9 +105,12 @@ impl Exchange<'_> {
         if parents.is_empty() {
             return Ok(index);
         }
-        let options = self.update.storage.get_options();
-        let downloader = Downloader { stores: &stores, options, remote: &self.remote };
-        let backup_end = find_backup_end(&downloader, head, index.min(status.tip.index))?;
+        let backup_end = find_backup_end(
+            &self.remote.to_log(),
+            stores.get_nodes(),
+            head,
+            index.min(status.tip.index),
+        )?;
 
         // The remote may have lost migrations too, and a graft fits every version.
         let mut remote = self.remote.clone();
@@ -113,7 +118,7 @@ impl Exchange<'_> {
             identity.version = SchemaVersion(status.chain.len() as u32);
             identity.chain_hash = status.chain.last().map(|it| it.chain_hash).unwrap_or_default();
         }
-        let reply = remote.exchange(&stores, create_grafts(parents, backup_end), None, None)?;
+        let reply = remote.exchange(&stores, create_grafts(parents, backup_end), None, None)?.reply;
         if !matches!(reply.push_status, Some(PushStatus::Accepted(..))) {
             return Err(self.create_version_error(&reply.chain));
         }
@@ -152,14 +157,10 @@ impl Exchange<'_> {
     /// making sure that the clone holds all of its later entries.
     fn find_common_index(&self, remote_tip: EntryReference) -> Result<u64> {
         let (stores, head) = (&self.update.stores, self.update.get_head());
-        let downloader =
-            Downloader { stores, options: self.update.storage.get_options(), remote: &self.remote };
+        let log = self.remote.to_log();
         let is_common = |index: u64| -> Result<bool> {
             Ok(index == 0
-                || head.contains_entry(
-                    stores.get_nodes(),
-                    &downloader.fetch_entry_reference(index)?,
-                )?)
+                || head.contains_entry(stores.get_nodes(), &log.fetch_entry_reference(index)?)?)
         };
         // The logs usually differ near their ends, and the clone may hold nothing older.
         let mut different = self.update.state.branch.published.index.min(remote_tip.index) + 1;

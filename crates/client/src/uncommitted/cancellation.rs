@@ -8,14 +8,15 @@ use anabranch_history::{
     Amendment, AmendmentKind, BULK_ROW_COUNT, Branch, Changeset, Commit, CommitContent, CommitId,
     CommitKind, History, RowDelta, RowWrite,
 };
+use anabranch_mirror::MissingHistory;
 use anabranch_table::{ColumnId, RowChange, RowId, SchemaVersion, Snapshot};
 use itertools::{Itertools, izip};
 
 use crate::Result;
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
+use crate::pending::find_tips;
 use crate::storage::Workspace;
-use crate::sync::{MissingHistory, find_tips};
 
 /// The carried change of one row that an edit has undone.
 enum UndoneChange {
@@ -56,7 +57,7 @@ pub(crate) fn cancel_undone_writes(
     let branch = match merge_commits(factory, history, &carried.branch, &commits, &[]) {
         Ok(Ok(branch)) => branch,
         Ok(Err(_)) => return Ok(()),
-        Err(error) => return MissingHistory::default().add(error),
+        Err(error) => return error.record_missing_history(&mut MissingHistory::default()),
     };
     let (before, after) = (history.get_head(&carried.branch)?, history.get_head(&branch)?);
     if contains_changes(history, &edited, &before, &after)? {

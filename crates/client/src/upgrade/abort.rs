@@ -8,22 +8,22 @@ use anabranch_history::{
     Conflicted, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Resolution,
     SeparationOptions, Side,
 };
+use anabranch_mirror::{MissingHistory, RunCache, find_upgrades};
 use anabranch_table::SchemaVersion;
 
+use super::get_migration_branch;
 use super::local_tables::restore_local_tables;
 use super::replay::{CommitGroup, Replay, skip_conflicting_groups};
-use super::undeliverable::list_keeping_branches;
-use super::{RunCache, find_upgrades, get_migration_branch};
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
-use crate::merging::widen_branch;
+use crate::merging::{list_keeping_branches, widen_branch};
+use crate::pending::{find_tips, list_pending_commits};
 use crate::revisions::{
     keep_on_new_branch, list_shared_commits, record_pushed_commits, record_reads,
     set_uncommitted_changes,
 };
 use crate::storage::{CloneStorage, Update, Workspace};
-use crate::sync::{MissingHistory, find_tips, list_pending_commits};
 use crate::{Error, Result};
 
 /// What [`crate::Repository::abort_migration`] did.
@@ -50,7 +50,11 @@ pub(crate) fn abort_migration(
     if let Some(marker) = update.state.migration.take() {
         // A running migrator notices that its marker is gone and cleans up by itself.
         update.save()?;
-        RunCache::discard_unfinished(&update.stores, marker.version, &marker.chain_hash)?;
+        RunCache::discard_unfinished(
+            &update.stores.mirror_store,
+            marker.version,
+            &marker.chain_hash,
+        )?;
         return update
             .finish()
             .map(|()| AbortReport { aborted_version: marker.version, ..AbortReport::default() });
@@ -62,7 +66,7 @@ pub(crate) fn abort_migration(
     let (workspace, report) = loop {
         match undo_version(&CommitFactory::new(storage.get_options()), &update, &keeping_branches) {
             Ok(result) => break result,
-            Err(error) => missing.add(error)?,
+            Err(error) => error.record_missing_history(&mut missing)?,
         }
         widen_branch(&mut update, connections, missing)?;
     };
@@ -202,7 +206,13 @@ fn replay_groups<'a>(
     header: &CommitContent,
 ) -> Result<(Workspace, Replay<'a>)> {
     let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
-    let (upgrades, pins) = find_upgrades(&old.stores, start, head, SchemaVersion(version.0 - 1))?;
+    let (upgrades, pins) = find_upgrades(
+        &old.stores.mirror_store,
+        old.get_history(),
+        start,
+        head,
+        SchemaVersion(version.0 - 1),
+    )?;
     let parents = replace_head(old, start.clone())?.state.branch.list_parents();
     let separation = Some(&SeparationOptions::for_clone(parents.clone()));
     let merge_commits = |commits: &[Commit]| -> Result<MergeOutcome> {
@@ -302,7 +312,13 @@ fn retract_replayed_commits(
         parents: vec![old.state.branch.list_parents()[0], retraction.to_parent()],
         ..describe_commit("Retract the changes to replayed rows")
     };
-    let (upgrades, pins) = find_upgrades(&old.stores, new.get_head(), head, head.get_version())?;
+    let (upgrades, pins) = find_upgrades(
+        &old.stores.mirror_store,
+        old.get_history(),
+        new.get_head(),
+        head,
+        head.get_version(),
+    )?;
     let (commits, timeline) = (&[commits, &[retraction]].concat(), LogTimeline::default());
     let request =
         MergeRequest { commits, upgrades: &upgrades, time: header.time, ..MergeRequest::default() };

@@ -2,14 +2,15 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_migrate::{MigrationFile, Plan, compute_chain_hash};
+use anabranch_mirror::MissingHistory;
 use anabranch_protocol::Migrations;
 use anabranch_table::SchemaVersion;
 
 use super::local_tables::adopt_local_tables;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::remote::require_common_chain;
 use crate::storage::{CloneStorage, Update, Workspace};
-use crate::sync::{MissingHistory, require_common_chain};
 use crate::uncommitted::carry_edits;
 use crate::{Error, Result};
 
@@ -63,7 +64,7 @@ pub(super) fn adopt_version(
     let mirrors =
         connections.open_origin_mirrors(&start.stores, &start.state, &start.state.branch)?;
     let info = migrations.chain.get(version.0 as usize - 1).copied().unwrap_or_default();
-    let entry = mirrors.get_downloader().fetch_entry_reference(info.entry_index)?;
+    let entry = mirrors.get_remote_log().fetch_entry_reference(info.entry_index)?;
     let published = mirrors.load_state(entry, version, MissingHistory::default())?;
 
     let mut update = Update::begin(storage)?;

@@ -3,19 +3,16 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::HistoryError;
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
+use anabranch_mirror::{CachedRun, RunCache, VersionRange};
 use anabranch_protocol::Migrations;
 use anabranch_table::SchemaVersion;
 
 use super::adoption::{adopt_version, find_publication};
-use super::run_cache::CachedRun;
 use super::switch::switch_version;
-use super::{
-    MAX_DROPPED_ROW_COUNT, MigrateReport, MigrationSource, RunCache, list_unapplied_files,
-};
+use super::{MAX_DROPPED_ROW_COUNT, MigrateReport, MigrationSource, list_unapplied_files};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneState, CloneStorage, MigrationMarker, Update, Workspace};
-use crate::sync::VersionRange;
 use crate::{Error, Result};
 
 /// One migration of one clone, by the clone's one migrator.
@@ -112,8 +109,8 @@ impl Migrator<'_> {
     fn migrate(&self, is_published: bool, report: &mut MigrateReport) -> Result<()> {
         let is_aborted =
             || self.storage.read_state().is_ok_and(|state| !is_marked(&state, self.plan));
-        let cache =
-            RunCache { is_cancelled: &is_aborted, ..RunCache::new(&self.start.stores, self.plan) };
+        let cache = RunCache::new(&self.start.stores.mirror_store, self.plan)
+            .with_cancellation(&is_aborted);
         let mut propagated = None;
         let is_published = match is_published.then(|| self.build_published(&cache)) {
             // The remote no longer serves the rows of a retired version.
@@ -121,7 +118,8 @@ impl Migrator<'_> {
             built => built.transpose()?.is_some(),
         };
         if !is_published {
-            let (history, mut cached) = (self.start.get_history(), cache.obtain_for(&self.start)?);
+            let (history, mut cached) =
+                (self.start.get_history(), self.start.get_or_compute_run(&cache)?);
             let input = history.get_head(self.start.get_head())?;
             cached.run = self.plan.propagate(history.get_context(), &cached.run, &input)?;
             propagated = Some(cached);
@@ -168,16 +166,17 @@ impl Migrator<'_> {
             &start.state,
             &start.state.branch,
         )?;
-        let (previous, _) = mirrors.fetch(VersionRange::from_version(start.get_version()))?;
+        let (previous, _) =
+            mirrors.fetch_mirror(VersionRange::from_version(start.get_version()))?;
         let index = previous.branch.get_tip().index + 1;
-        for entry in mirrors.get_downloader().fetch_entries(index, index)? {
+        for entry in mirrors.get_remote_log().fetch_entries(index, index)? {
             cache.apply_upgrade(&previous.branch, &entry, &[previous.hash])?;
         }
-        mirrors.fetch(VersionRange::from_version(self.file.version))?;
+        mirrors.fetch_mirror(VersionRange::from_version(self.file.version))?;
         let pending = start.list_unacknowledged_commits()?;
         let range = start.get_pull_range(pending.iter().map(|pending| &pending.commit));
         if range.oldest < range.newest {
-            mirrors.fetch(range)?;
+            mirrors.fetch_mirror(range)?;
         }
         Ok(())
     }
@@ -200,7 +199,8 @@ impl Migrator<'_> {
     fn switch(&self, workspace: &mut Workspace, cached: Option<CachedRun>) -> Result<MigrationRun> {
         let CachedRun { run, pin } = match cached {
             Some(cached) => cached,
-            None => RunCache::new(&workspace.stores, self.plan).obtain_for(workspace)?,
+            None => workspace
+                .get_or_compute_run(&RunCache::new(&workspace.stores.mirror_store, self.plan))?,
         };
         let run = switch_version(
             &CommitFactory::new(self.storage.get_options()),

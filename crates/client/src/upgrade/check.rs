@@ -11,8 +11,8 @@ use serde::Serialize;
 
 use super::{MAX_DROPPED_ROW_COUNT, get_migration_branch, list_unapplied_files};
 use crate::connections::ConnectionCache;
+use crate::remote::require_common_chain;
 use crate::storage::{CloneStorage, Workspace};
-use crate::sync::require_common_chain;
 use crate::{Result, VersionError};
 
 /// What a check found about one migration that the clone has not applied.

@@ -10,15 +10,13 @@ mod apply;
 mod check;
 mod local_tables;
 mod replay;
-mod run_cache;
 mod switch;
-mod undeliverable;
-mod work_versions;
 
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
+use anabranch_mirror::{RunCache, VersionRange};
 use anabranch_protocol::Migrations;
 use anabranch_table::SchemaVersion;
 
@@ -27,17 +25,12 @@ pub(crate) use self::abort::abort_migration;
 use self::apply::apply_migration;
 pub(crate) use self::check::check_migrations;
 pub use self::check::{CheckedMigration, RowCountChange};
-pub(crate) use self::run_cache::{RunCache, find_upgrades};
 pub(crate) use self::switch::{apply_ddl, migrate_workspace};
-pub(crate) use self::undeliverable::{
-    has_pulled_further, keep_undeliverable_commits, keep_undeliverable_source,
-    list_deliverable_commits, require_deliverable_source,
-};
-pub(crate) use self::work_versions::{finish_merge, list_work_versions};
+use crate::announcement::{announce_clone, announce_if_online};
 use crate::connections::ConnectionCache;
+use crate::remote::{RemoteBranch, require_common_chain};
 use crate::revisions::RevisionReader;
 use crate::storage::{CloneStorage, Update, Workspace};
-use crate::sync::{VersionRange, announce_clone, require_common_chain};
 use crate::{Error, Progress, Result, VersionError};
 
 /// The lock of the clone's own store that its one migrator holds.
@@ -138,7 +131,7 @@ pub(crate) fn migrate_clone(
         if remote.is_some() {
             announce_clone(storage, connections);
         } else if matches!(source, MigrationSource::Branch(_)) {
-            work_versions::announce_if_online(storage);
+            announce_if_online(storage);
         }
         storage.collect_garbage_if_due(&workspace.stores);
     }
@@ -160,10 +153,10 @@ pub(crate) fn prepare_migration(
     if remote.is_some_and(|remote| remote.irreproducible_versions.contains(&file.version)) {
         let Workspace { stores, state, .. } = &*workspace;
         let mirrors = connections.open_origin_mirrors(stores, state, &state.branch)?;
-        mirrors.fetch(VersionRange::from_version(file.version))?;
+        mirrors.fetch_mirror(VersionRange::from_version(file.version))?;
     } else if workspace.get_version() < file.version {
         let plan = workspace.get_history().compile_plan(workspace.get_head(), file)?;
-        RunCache::new(&workspace.stores, &plan).obtain_for(&workspace)?;
+        workspace.get_or_compute_run(&RunCache::new(&workspace.stores.mirror_store, &plan))?;
     }
     Ok(Some(file.version))
 }
@@ -181,8 +174,9 @@ pub(crate) fn get_migration_status(workspace: &Workspace) -> Result<MigrationSta
         pending_version: marker.map(|marker| marker.version),
         is_running: marker.is_some()
             && workspace.stores.get_own_store().try_lock(MIGRATOR_LOCK)?.is_none(),
-        progress: marker
-            .and_then(|marker| RunCache::read_progress(&workspace.stores, &marker.chain_hash)),
+        progress: marker.and_then(|marker| {
+            RunCache::read_progress(&workspace.stores.mirror_store, &marker.chain_hash)
+        }),
     })
 }
 
@@ -232,7 +226,7 @@ fn list_pending_migrations(
 fn get_migration_branch(
     connections: &ConnectionCache,
     workspace: &Workspace,
-) -> Result<crate::sync::RemoteBranch> {
+) -> Result<RemoteBranch> {
     match &workspace.state.branch.upstream {
         Some(upstream) => {
             connections.get_anonymous_branch(&workspace.stores, &workspace.state, upstream.clone())

@@ -3,9 +3,9 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Upgrade};
 use anabranch_migrate::{MigrationFile, MigrationRun, Plan};
+use anabranch_mirror::RunCache;
 use anabranch_table::SchemaVersion;
 
-use super::RunCache;
 use super::local_tables::migrate_local_tables;
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
@@ -90,7 +90,8 @@ pub(crate) fn migrate_workspace(
     let schema =
         workspace.get_history().get_schema(workspace.get_head(), workspace.get_version())?;
     let plan = Plan::compile(&schema, file)?;
-    let cached = RunCache::new(&workspace.stores, &plan).obtain_for(workspace)?;
+    let cached =
+        workspace.get_or_compute_run(&RunCache::new(&workspace.stores.mirror_store, &plan))?;
     switch_version(factory, workspace, file, &cached.run)?;
     workspace.add_pins(cached.pin)
 }

@@ -93,6 +93,7 @@ impl<'a> Clients<'a> {
         let request = SyncRequest {
             receipt: Vec::new(),
             database_id: None,
+            required_entry: None,
             clone: Some(CloneIdentity { id, name, version, chain_hash, ..Default::default() }),
             commits: push.commits.clone(),
             claim_guard: None,

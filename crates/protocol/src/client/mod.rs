@@ -66,9 +66,12 @@ pub struct RemoteClient {
 }
 
 /// A successful call.
-struct Response<T> {
-    reply: T,
-    has_unanswered_attempt: bool,
+pub struct Response<T> {
+    /// What the remote answered.
+    pub reply: T,
+    /// Whether an earlier attempt of the call got no answer. That attempt can still take effect, so
+    /// refused commits stay in doubt until they are settled.
+    pub has_unanswered_attempt: bool,
 }
 
 impl RemoteClient {

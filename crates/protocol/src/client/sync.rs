@@ -28,13 +28,21 @@ impl RemoteClient {
         request: SyncRequest,
         source: &dyn ChunkStore,
     ) -> Result<SyncReply> {
+        Ok(self.sync_with_attempts(branch, request, source)?.reply)
+    }
+
+    /// Like [`Self::sync`], for a caller that must know whether a refusal covers all its attempts.
+    pub fn sync_with_attempts(
+        &self,
+        branch: &str,
+        request: SyncRequest,
+        source: &dyn ChunkStore,
+    ) -> Result<Response<SyncReply>> {
         let target = if request.commits.is_empty() { Target::AnyNode } else { Target::Leader };
         let trees = request.commits.iter().flat_map(|commit| commit.list_trees());
         let roots = trees.filter_map(|tree| tree.root_hash()).collect();
         let request = Request::Sync(self.create_path(branch)?, Box::new(request));
-        let Response { reply, has_unanswered_attempt } =
-            self.call_with_chunks(&request, target, source, roots)?;
-        Ok(SyncReply { has_unanswered_attempt, ..reply })
+        self.call_with_chunks(&request, target, source, roots)
     }
 
     /// Returns one page of entries: a non-empty prefix of `indexes`, unless `indexes` is empty.

@@ -99,6 +99,8 @@ pub struct FormerId {
 pub struct SyncRequest {
     /// If set, a database with another ID is a history mismatch.
     pub database_id: Option<DatabaseId>,
+    /// If set, a log without this entry is a history mismatch, and nothing is pushed.
+    pub required_entry: Option<EntryReference>,
     /// The caller. A push needs it; a pull without it leaves no record in `remote clones`.
     pub clone: Option<CloneIdentity>,
     /// The commits to push, ancestors first. They are accepted or refused together.
@@ -152,10 +154,6 @@ pub struct SyncReply {
     pub pulled: Option<Pulled>,
     /// Proves what the remote had committed. It stops a sole voter that is rolled back later.
     pub receipt: Vec<u8>,
-    /// Set by the client library if an earlier attempt of the same call got no answer. That attempt
-    /// can still be merged, so refused commits stay in doubt until they are settled.
-    #[serde(skip)]
-    pub has_unanswered_attempt: bool,
 }
 
 /// What the remote did with a push.

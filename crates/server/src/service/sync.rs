@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Parent, Push};
+use anabranch_history::{EntryReference, Parent, Push};
 use anabranch_protocol::{
     BranchPath, CloneId, DatabaseId, Failure, MAX_HASH_COUNT, PullRequest, PushStatus, Role,
     Settlement, SyncReply, SyncRequest, TokenHash,
@@ -39,6 +39,7 @@ const MAX_DROPPED_ROW_COUNT: usize = 100;
 struct SyncScope {
     path: BranchPath,
     database_id: Option<DatabaseId>,
+    required_entry: Option<EntryReference>,
     pull: Option<PullRequest>,
     /// The log before the push, if that has late commits.
     earlier_log: Option<Arc<BranchLog>>,
@@ -62,9 +63,10 @@ impl SyncHandler {
         request: SyncRequest,
         reservation: Reservation,
     ) -> Result<Bytes> {
-        let SyncRequest { database_id, clone, commits, claim_guard, pull, receipt } = request;
+        let SyncRequest { database_id, required_entry, clone, commits, claim_guard, pull, receipt } =
+            request;
         self.cluster.get_node()?.check_receipt(&receipt)?;
-        let mut scope = SyncScope { path, database_id, pull, earlier_log: None };
+        let mut scope = SyncScope { path, database_id, required_entry, pull, earlier_log: None };
         if commits.is_empty() {
             let state = self.read_pull_state(&scope).await?;
             authorize_token(&state, token_hash, Role::Read)?;
@@ -151,8 +153,9 @@ impl SyncHandler {
             return Err(ServerError::refuse(ErrorCode::HistoryMismatch, message));
         }
         let log = state.get_log(path)?;
-        if let Some(PullRequest { after, .. }) = &scope.pull {
-            log.require_entry(self.storage.get_nodes(), path, after)?;
+        let after = scope.pull.as_ref().map(|pull| pull.after);
+        for entry in after.iter().chain(&scope.required_entry.filter(|it| Some(*it) != after)) {
+            log.require_entry(self.storage.get_nodes(), path, entry)?;
         }
         Ok(database_id)
     }
@@ -195,7 +198,6 @@ impl SyncHandler {
                     .map(|pull| handler.pages.pull_entries(log, &pull))
                     .transpose()?,
                 receipt: handler.cluster.get_node()?.create_receipt().unwrap_or_default(),
-                has_unanswered_attempt: false,
             }))
         };
         match entry_count <= MAX_INLINE_ENTRY_COUNT {

@@ -93,6 +93,7 @@ impl TestClone {
         let (id, name, push_epoch) = (self.id, format!("{:.8}", self.id), self.push_epoch);
         let (after, max_version) = (self.branch.get_tip(), Some(version));
         SyncRequest {
+            required_entry: None,
             receipt: Vec::new(),
             database_id: Some(self.database_id),
             clone: Some(CloneIdentity {

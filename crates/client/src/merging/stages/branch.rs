@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use anabranch_history::{Branch, CommitKind, Parent, Side};
+use anabranch_mirror::{Downloader, MissingHistory};
 use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
@@ -11,12 +12,11 @@ use super::source_log::SourceLog;
 use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::merging::undeliverable::require_deliverable_source;
+use crate::pending::{find_tips, list_pending_commits};
+use crate::remote::require_common_chain;
 use crate::revisions::merge_selection;
 use crate::storage::{BranchState, Update, Workspace};
-use crate::sync::{
-    Downloader, MissingHistory, find_tips, list_pending_commits, require_common_chain,
-};
-use crate::upgrade::require_deliverable_source;
 use crate::{Result, VersionError};
 
 /// Merges the commits of the branch `name` into the current branch of `new`.
@@ -41,9 +41,8 @@ pub(super) fn merge_branch(
     }
     let extend_log = |branch: &Branch, index| {
         let remote = merger.connections.get_origin_branch(&old.stores, &old.state, source_state)?;
-        let options = merger.connections.get_options();
-        let downloader = Downloader { stores: &old.stores, options, remote: &remote };
-        downloader.extend_log(history, branch, index, &source_state.pins)
+        let downloader = Downloader { store: &old.stores.mirror_store, remote: &remote.to_log() };
+        Ok(downloader.extend_log(history, branch, index, &source_state.pins)?)
     };
     let nodes = history.get_nodes();
     let mut log = SourceLog { nodes, branch: source, extend_log: &extend_log };
@@ -122,7 +121,7 @@ fn load_older_version(
             newest,
         ) {
             Ok((merged, _)) => return Ok(merged),
-            Err(error) => missing.add(error)?,
+            Err(error) => error.record_missing_history(&mut missing)?,
         }
     }
 }

@@ -22,10 +22,10 @@ use super::{MergeReport, MergeSource, Side};
 use crate::Result;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::merging::undeliverable::list_deliverable_commits;
+use crate::pending::{count_batch_commits, find_tips};
 use crate::storage::{Update, Workspace};
-use crate::sync::{count_batch_commits, find_tips};
 use crate::uncommitted::drop_retracted_commits;
-use crate::upgrade::list_deliverable_commits;
 
 pub(super) const STAGE_COUNT: usize = 3;
 

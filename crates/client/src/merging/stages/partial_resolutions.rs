@@ -12,7 +12,7 @@ use anabranch_history::{
 };
 
 use crate::Result;
-use crate::sync::{count_batch_commits, find_tips};
+use crate::pending::{count_batch_commits, find_tips};
 
 /// Inserts the parts of `resolution` into `commits`, and makes them its parents. `start_parents`
 /// cover the branch that `commits` are merged into, and `head` has all of their schemas.

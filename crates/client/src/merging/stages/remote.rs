@@ -3,13 +3,13 @@
 use std::collections::HashSet;
 
 use anabranch_history::{Branch, Commit, CommitKind, Conflict, Parent, Side};
+use anabranch_mirror::find_upgrades;
 use anabranch_store::ChunkHash;
 
 use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::Result;
+use crate::pending::{find_tips, list_pending_commits};
 use crate::storage::{BranchState, Workspace};
-use crate::sync::{find_tips, list_pending_commits};
-use crate::upgrade::find_upgrades;
 
 /// Merges the clone's pending commits into `mirror`, and makes the result the branch of `new`.
 pub(super) fn merge_into_mirror(
@@ -24,7 +24,13 @@ pub(super) fn merge_into_mirror(
     let pending =
         list_pending_commits(history.get_nodes(), head, state, state.progress.common_index)?;
     let commits: Vec<_> = pending.iter().map(|pending| pending.commit.clone()).collect();
-    let (upgrades, run_pins) = find_upgrades(&old.stores, &target, head, head.get_version())?;
+    let (upgrades, run_pins) = find_upgrades(
+        &old.stores.mirror_store,
+        old.get_history(),
+        &target,
+        head,
+        head.get_version(),
+    )?;
     let stage = Stage {
         index: 0,
         start: &target,

@@ -1,11 +1,14 @@
 //! The commits of a local branch that its upstream's log, as far as it was pulled, does not have.
 
+mod batches;
+
 use std::collections::HashSet;
 
 use anabranch_history::{Branch, Commit, EntryKind, Parent};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, NodeStore};
 
+pub(crate) use self::batches::{RequestSize, count_batch_commits};
 use crate::Result;
 use crate::storage::BranchState;
 

@@ -1,18 +1,12 @@
 //! The old schema versions that a clone still needs, which the remote does not retire unforced.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use anabranch_history::Branch;
 use anabranch_table::SchemaVersion;
 
-use crate::connections::ConnectionCache;
-use crate::storage::{BranchState, CloneStorage, Update, Workspace};
-use crate::sync::announce_clone;
-use crate::{Options, Result};
-
-/// A command that also works offline waits only this long for the remote.
-const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::Result;
+use crate::storage::{BranchState, Workspace};
 
 /// Returns the versions, other than its current one, at which `workspace` may hold undelivered work.
 ///
@@ -44,26 +38,4 @@ pub(crate) fn list_work_versions(workspace: &Workspace) -> Result<BTreeSet<Schem
     }
     versions.remove(&head.get_version());
     Ok(versions)
-}
-
-/// Saves the clone after a merge or a revert. If that has added work at a version that
-/// `earlier_versions` lacks, this tells the remote, which may know of no other work at that version.
-pub(crate) fn finish_merge(
-    update: Update,
-    earlier_versions: &BTreeSet<SchemaVersion>,
-) -> Result<()> {
-    let has_old_work = list_work_versions(&update).is_ok_and(|it| !it.is_subset(earlier_versions));
-    let storage = update.storage.clone();
-    update.finish()?;
-    if has_old_work {
-        announce_if_online(&storage);
-    }
-    Ok(())
-}
-
-/// Tells the remote which versions the clone needs, unless that takes [`ANNOUNCEMENT_TIMEOUT`].
-pub(super) fn announce_if_online(storage: &CloneStorage) {
-    let retry_timeout = Some(ANNOUNCEMENT_TIMEOUT);
-    let options = Options { retry_timeout, ..Options::clone(storage.get_options()) };
-    announce_clone(storage, &ConnectionCache::new(options.into()));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anabranch_table::SchemaVersion;
 
-/// Receives the warnings of a [`crate::Repository`].
+/// Receives warnings.
 pub type WarningCallback = Arc<dyn Fn(&Warning) + Send + Sync>;
 
 /// Something unusual that an operation did.

@@ -9,9 +9,9 @@ use std::collections::HashSet;
 use anabranch_history::{Branch, Commit, CommitId, HistoryError, LogTimeline};
 
 use crate::commit_factory::CommitFactory;
+use crate::pending::list_pending_commits;
 use crate::revisions::keep_on_new_branch;
 use crate::storage::{BranchState, Update, Workspace};
-use crate::sync::list_pending_commits;
 use crate::{Error, Result, VersionError};
 
 const RETIRED_PREFIX: &str = "retired-version-";
@@ -181,7 +181,7 @@ pub(crate) fn list_deliverable_commits(
 }
 
 /// Returns the names of the saved branches that keep undeliverable commits.
-pub(super) fn list_keeping_branches(workspace: &Workspace) -> Result<Vec<String>> {
+pub(crate) fn list_keeping_branches(workspace: &Workspace) -> Result<Vec<String>> {
     let names = workspace.read_saved_branches()?.0.into_keys();
     Ok(names.filter(|name| is_keeping_branch(name)).collect())
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Entry, EntryReference, History, map_entries};
+use anabranch_history::{Branch, Entry, History, map_entries};
 use anabranch_store::{
     Chunk, ChunkFetcher, ChunkHash, ChunkStore, CopyOptions, CopyReport, StoreError,
     copy_missing_chunks,
@@ -12,9 +12,7 @@ use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree, VisitTrees, count_leaf_entries};
 use itertools::Itertools;
 
-use super::{RemoteBranch, VersionRange};
-use crate::storage::Stores;
-use crate::{Error, Options, Result};
+use crate::{MirrorStore, RemoteLog, Result, VersionRange};
 
 /// The number of connections that a download uses.
 const PARALLELISM: usize = 16;
@@ -27,17 +25,18 @@ const RECENT_COMMIT_COUNT: usize = 10_000;
 /// How often a download starts again from a newer state after its node has failed.
 const MAX_RESTART_COUNT: usize = 5;
 
-/// The caller holds write guards.
-pub(crate) struct Downloader<'a> {
-    pub stores: &'a Stores,
-    pub options: &'a Options,
-    pub remote: &'a RemoteBranch,
+/// Copies from one remote branch. The caller holds a write guard.
+pub struct Downloader<'a> {
+    /// The destination.
+    pub store: &'a MirrorStore,
+    /// The source.
+    pub remote: &'a RemoteLog,
 }
 
-/// Serves the chunks that the clone pushed itself from its private store.
+/// Prefers [`MirrorStore::local_source`], which has the chunks that this host pushed.
 impl ChunkFetcher for Downloader<'_> {
     fn fetch_chunks(&self, hashes: &[ChunkHash]) -> Result<Vec<Chunk>, StoreError> {
-        let find_chunk = |hash| self.stores.private.as_ref()?.find_chunk(hash);
+        let find_chunk = |hash| self.store.local_source.as_ref()?.find_chunk(hash);
         let local: Vec<_> = hashes.iter().map_while(find_chunk).collect();
         if local.is_empty() { self.remote.client.fetch_chunks(hashes) } else { Ok(local) }
     }
@@ -57,11 +56,7 @@ impl ChunkFetcher for EntryCounter<'_> {
         let entry_count: u64 = chunks.iter().map(count_leaf_entries).sum();
         let done = self.copied_count.fetch_add(entry_count, Ordering::Relaxed) + entry_count;
         let phase = "copying rows and index entries";
-        self.downloader.options.report_progress(
-            phase,
-            done.min(self.total_count),
-            self.total_count,
-        );
+        self.downloader.store.report_progress(phase, done.min(self.total_count), self.total_count);
         Ok(chunks)
     }
 }
@@ -72,39 +67,39 @@ impl Downloader<'_> {
         branch
             .visit_trees(&mut |tree| trees.extend(tree.root_hash().map(|root| (root, tree.len()))));
         let (roots, lengths): (Vec<_>, Vec<u64>) = trees.into_iter().unique().unzip();
-        if self.options.progress.is_none() || !complete_roots.is_empty() {
+        if self.store.progress.is_none() || !complete_roots.is_empty() {
             return self.download_chunks(&roots, complete_roots);
         }
         let total_count = lengths.into_iter().fold(0, u64::saturating_add);
         let counter =
             EntryCounter { downloader: self, copied_count: AtomicU64::new(0), total_count };
         let options = CopyOptions { parallelism: PARALLELISM, ..CopyOptions::default() };
-        copy_missing_chunks(&counter, &*self.stores.shared, &roots, &options)?;
+        copy_missing_chunks(&counter, &*self.store.chunks, &roots, &options)?;
         Ok(())
     }
 
+    /// Copies everything below `roots`. The store is known to hold all of `complete_roots`.
     pub fn download_chunks(&self, roots: &[ChunkHash], complete_roots: &[ChunkHash]) -> Result<()> {
-        let report = |report: &CopyReport| {
-            self.options.report_progress("downloading", report.copied_bytes, 0)
-        };
+        let report =
+            |report: &CopyReport| self.store.report_progress("downloading", report.copied_bytes, 0);
         let options = CopyOptions {
             parallelism: PARALLELISM,
             complete_roots,
             progress: Some(&report),
             ..CopyOptions::default()
         };
-        copy_missing_chunks(self, &*self.stores.shared, roots, &options)?;
+        copy_missing_chunks(self, &*self.store.chunks, roots, &options)?;
         Ok(())
     }
 
     /// Returns the remote's state with the live versions in `range`, or with its newest if that is
     /// older. All chunks are present. The store is known to hold everything below `complete_roots`.
-    pub fn download_branch(
+    pub(crate) fn download_branch(
         &self,
         range: VersionRange,
         complete_roots: &[ChunkHash],
     ) -> Result<Branch> {
-        let (client, name) = (&self.remote.client, self.remote.get_name());
+        let (client, name) = (&self.remote.client, &self.remote.branch_name);
         let version_count = client.get_migrations(name, range.newest)?.chain.len() as u32;
         let version = range.newest.min(SchemaVersion(version_count));
         let mut restart_count = 0;
@@ -122,7 +117,7 @@ impl Downloader<'_> {
             }
         };
         let entries = self.fetch_recent_entries(branch.get_tip().index)?;
-        branch.prepend_entries(self.stores.shared_history.get_nodes(), &entries)?;
+        branch.prepend_entries(self.store.history.get_nodes(), &entries)?;
         Ok(branch)
     }
 
@@ -135,12 +130,12 @@ impl Downloader<'_> {
             && entries.iter().map(|entry| entry.commits.len()).sum::<usize>() < RECENT_COMMIT_COUNT
         {
             let first_index = last_index + 1 - (4 * count.max(1)).min(max_count);
-            entries.splice(..0, self.fetch_entries(first_index, last_index - count)?);
+            entries.splice(..0, self.remote.fetch_entries(first_index, last_index - count)?);
         }
         Ok(entries)
     }
 
-    pub fn download_entry_trees(
+    pub(crate) fn download_entry_trees(
         &self,
         entries: &[Entry],
         complete_roots: &[ChunkHash],
@@ -148,34 +143,6 @@ impl Downloader<'_> {
         let trees = map_entries(entries, Entry::list_trees);
         let roots: Vec<_> = trees.iter().flatten().filter_map(Tree::root_hash).collect();
         if roots.is_empty() { Ok(()) } else { self.download_chunks(&roots, complete_roots) }
-    }
-
-    /// Returns the entries from `first_index` to `last_index`, not yet verified.
-    pub fn fetch_entries(&self, first_index: u64, last_index: u64) -> Result<Vec<Entry>> {
-        let mut entries = Vec::new();
-        while let next_index = first_index + entries.len() as u64
-            && next_index <= last_index
-        {
-            entries.extend(
-                self.remote.client.get_entries(self.remote.get_name(), next_index..=last_index)?,
-            );
-        }
-        Ok(entries)
-    }
-
-    /// Returns the ID of the remote's entry with `index`, which must exist.
-    pub fn fetch_entry_reference(&self, index: u64) -> Result<EntryReference> {
-        if index == 0 {
-            return Ok(EntryReference::default());
-        }
-        let entries = self.fetch_entries(index, index)?;
-        let missing = || {
-            Error::refuse(
-                ErrorCode::HistoryMismatch,
-                format!("the remote has no log entry {index}"),
-            )
-        };
-        entries.first().map(Entry::compute_reference).ok_or_else(missing)
     }
 
     /// Returns `branch` with its log complete from at least the entry with `index`. The held part
@@ -195,7 +162,7 @@ impl Downloader<'_> {
                 first_held.saturating_sub((last + 1 - first_held).max(RECENT_ENTRY_COUNT));
             branch.prepend_entries(
                 nodes,
-                &self.fetch_entries(index.min(doubled).max(1), first_held - 1)?,
+                &self.remote.fetch_entries(index.min(doubled).max(1), first_held - 1)?,
             )?;
         }
         for entry in branch.read_entries(nodes, index..=last, Direction::Forward)? {

@@ -44,7 +44,7 @@ pub(crate) fn count_batch_commits(commits: &[impl AsRef<Commit>]) -> usize {
 }
 
 /// The size of one request, as it adapts to the remote's refusals.
-pub(super) struct RequestSize {
+pub(crate) struct RequestSize {
     pub commit_count: usize,
     batch_count: usize,
     /// The remote has refused this many commits as too large.

@@ -1,5 +1,8 @@
 //! The clone's remotes, and a connection to one branch of one of them.
 
+mod leader_hint;
+mod work_versions;
+
 use std::collections::HashSet;
 use std::sync::Arc;
 
@@ -7,14 +10,16 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{
     Branch, ClaimGuard, Commit, CommitId, EntryReference, Parent, VersionInfo,
 };
+use anabranch_mirror::{Mirrors, RemoteLog};
 use anabranch_protocol::{
-    ClientOptions, CloneIdentity, DatabaseId, PullRequest, RemoteClient, RemoteUrl, SyncReply,
-    SyncRequest,
+    ClientOptions, CloneIdentity, DatabaseId, PullRequest, RemoteClient, RemoteUrl, Response,
+    SyncReply, SyncRequest,
 };
 use anabranch_table::SchemaVersion;
 
-use super::leader_hint::write_leader_hint;
-use super::receipt::ReceiptFile;
+pub(crate) use self::leader_hint::read_leader_hint;
+use self::leader_hint::write_leader_hint;
+pub(crate) use self::work_versions::list_work_versions;
 use crate::storage::{
     CloneState, CloneStorage, RemoteConfig, Stores, Update, Upstream, Workspace, edit_configuration,
 };
@@ -39,13 +44,16 @@ impl RemoteBranch {
         &self.upstream.branch
     }
 
-    /// Returns the database's ID, asking the remote if it is not known yet.
-    pub fn get_database_id(&mut self) -> Result<DatabaseId> {
-        let id = match self.database_id {
-            Some(id) => id,
-            None => self.client.get_database_status()?.id,
-        };
-        Ok(*self.database_id.insert(id))
+    pub fn to_log(&self) -> RemoteLog {
+        let (client, branch_name) = (Arc::clone(&self.client), self.upstream.branch.clone());
+        RemoteLog { client, branch_name, database_id: self.database_id }
+    }
+
+    /// Returns the branch's mirrors, and learns the database's ID.
+    pub fn open_mirrors(&mut self, stores: &Stores) -> Result<Mirrors> {
+        let mirrors = Mirrors::open(&stores.mirror_store, self.to_log())?;
+        self.database_id = mirrors.get_remote_log().database_id;
+        Ok(mirrors)
     }
 
     /// Returns the branch's newest version, and learns the database's ID.
@@ -67,27 +75,16 @@ impl RemoteBranch {
         commits: Vec<Commit>,
         claim_guard: Option<ClaimGuard>,
         pull: Option<PullRequest>,
-    ) -> Result<SyncReply> {
-        let file = self.database_id.and_then(|id| ReceiptFile::open(stores, id));
-        let request = SyncRequest {
-            database_id: self.database_id,
-            clone: self.identity.clone(),
-            commits,
-            claim_guard,
-            pull,
-            receipt: file.as_ref().map(|file| file.receipt.clone()).unwrap_or_default(),
-        };
+    ) -> Result<Response<SyncReply>> {
+        let clone = self.identity.clone();
+        let request = SyncRequest { clone, commits, claim_guard, pull, ..SyncRequest::default() };
         let chunks = stores.get_nodes().get_chunk_store();
-        let reply = self.client.sync(self.get_name(), request, chunks.as_ref())?;
-        if let Some(file) = file.or_else(|| ReceiptFile::open(stores, reply.database_id)) {
-            file.replace_receipt(&reply.receipt);
-        }
-        Ok(reply)
+        Ok(self.to_log().send_request(&stores.mirror_store, request, chunks.as_ref())?)
     }
 
     /// Returns the branch's tip and chain, and learns the database's ID.
     pub fn request_status(&mut self, stores: &Stores) -> Result<SyncReply> {
-        let reply = self.exchange(stores, Vec::new(), None, None)?;
+        let reply = self.exchange(stores, Vec::new(), None, None)?.reply;
         self.database_id = Some(reply.database_id);
         Ok(reply)
     }

@@ -1,0 +1,63 @@
+//! Keeping a store current without moving any clone.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anabranch_mirror::{FetchDaemon, RemoteLog, VersionRange};
+
+use super::{Meter, SyncReport};
+use crate::Result;
+use crate::connections::ConnectionCache;
+use crate::remote::open_client;
+use crate::storage::CloneStorage;
+
+/// Implements [`crate::Repository::fetch`].
+pub(crate) fn fetch_entries(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    remote: Option<&str>,
+) -> Result<SyncReport> {
+    let workspace = storage.load_workspace()?;
+    let _guards = workspace.stores.begin_write()?;
+    let mut remote = connections.get_remote_branch(&workspace, remote)?;
+    let meter = Meter::start(&remote);
+    let range = VersionRange::from_version(workspace.get_version());
+    remote.request_status(&workspace.stores)?;
+    let mirrors = remote.open_mirrors(&workspace.stores)?;
+    let old_count = mirrors
+        .get_catalog()
+        .find_start(range)?
+        .map_or(0, |mirror| mirror.branch.get_commit_count());
+    let new_count = mirrors.fetch_mirror(range)?.0.branch.get_commit_count();
+    let pulled_commit_count = new_count.saturating_sub(old_count);
+    let report = meter.finish(SyncReport { pulled_commit_count, ..SyncReport::default() });
+    drop(_guards);
+    storage.collect_garbage_if_due(&workspace.stores);
+    Ok(report)
+}
+
+/// Implements [`crate::Repository::follow`].
+pub(crate) fn run_fetch_daemon(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    remote: Option<&str>,
+    should_stop: &AtomicBool,
+) -> Result<()> {
+    let workspace = storage.load_workspace()?;
+    let remote = connections.get_remote_branch(&workspace, remote)?.to_log();
+    // A client of its own, without the leader's address, spreads daemons over the nodes.
+    let client =
+        Arc::new(open_client(remote.client.get_url().clone(), storage.get_options(), None)?);
+    let remote = RemoteLog { client: Arc::clone(&client), ..remote };
+    let mut daemon = FetchDaemon::new(remote, workspace.get_version());
+    drop(workspace);
+    let mut connection_pool = None;
+    while !should_stop.load(Ordering::Relaxed) {
+        connection_pool = connection_pool.or_else(|| client.start_connection_pool());
+        storage.get_cache().revalidate(storage.get_options())?;
+        let stores = storage.get_cache().renew_stores();
+        daemon.poll_remote(&stores.mirror_store)?;
+        storage.collect_garbage_if_due(&stores);
+    }
+    Ok(())
+}

@@ -1,0 +1,152 @@
+//! The references under which a store keeps the latest mirror of each branch and version range.
+
+use anabranch_base::{Hasher, format_hash};
+use anabranch_history::Branch;
+use anabranch_protocol::DatabaseId;
+use anabranch_store::{ChunkHash, ChunkStore};
+use anabranch_table::SchemaVersion;
+use itertools::Itertools;
+
+use crate::lock::MirrorLock;
+use crate::{MirrorStore, Result, VersionRange};
+
+const REFERENCE_PREFIX: &str = "mirror-";
+
+/// A state of a remote branch whose chunks are durable in the store.
+#[derive(Clone)]
+pub struct Mirror {
+    /// The state.
+    pub branch: Branch,
+    /// The object that stores `branch`.
+    pub hash: ChunkHash,
+}
+
+impl Mirror {
+    /// Makes `branch` durable in `store`, without a reference to it.
+    pub fn write(store: &MirrorStore, branch: &Branch) -> Result<Self> {
+        let hash = store.history.get_nodes().put_object(branch, &[])?;
+        store.chunks.sync()?;
+        Ok(Self { branch: branch.to_stored()?, hash })
+    }
+
+    /// Returns the index of the last entry.
+    pub fn get_last_index(&self) -> u64 {
+        self.branch.get_tip().index
+    }
+}
+
+/// The stored mirrors of one remote branch. It never contacts the remote.
+pub struct Catalog {
+    pub(crate) store: MirrorStore,
+    prefix: String,
+}
+
+/// Removes the mirrors, of all branches, whose versions `is_removed` accepts.
+pub fn remove_mirrors(
+    store: &MirrorStore,
+    is_removed: impl Fn(VersionRange) -> bool,
+) -> Result<()> {
+    for (name, _) in store.chunks.list_references(REFERENCE_PREFIX)? {
+        if parse_range(&name).is_some_and(&is_removed) {
+            store.chunks.delete_reference(&name)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the hashes of the mirrors of all branches.
+pub(crate) fn list_all_hashes(store: &MirrorStore) -> Result<Vec<ChunkHash>> {
+    list_reference_hashes(store, REFERENCE_PREFIX)
+}
+
+pub(crate) fn list_reference_hashes(store: &MirrorStore, prefix: &str) -> Result<Vec<ChunkHash>> {
+    Ok(store.chunks.list_references(prefix)?.into_iter().map(|(_, hash)| hash).collect())
+}
+
+/// Parses the end of a mirror's reference name.
+fn parse_range(name: &str) -> Option<VersionRange> {
+    let (newest, oldest) = name.rsplit('-').map(str::parse).next_tuple()?;
+    Some(VersionRange { oldest: SchemaVersion(oldest.ok()?), newest: SchemaVersion(newest.ok()?) })
+}
+
+impl Catalog {
+    /// Returns the mirrors that `store` has of one branch of one database.
+    pub fn new(store: &MirrorStore, database_id: DatabaseId, branch_name: &str) -> Self {
+        let mut hasher = Hasher::with_domain("mirror");
+        hasher.update(&database_id.0).update(branch_name.as_bytes());
+        let prefix = format!("{REFERENCE_PREFIX}{:.24}-", format_hash(&hasher.finalize()));
+        Self { store: store.clone(), prefix }
+    }
+
+    fn get_reference_name(&self, range: VersionRange) -> String {
+        format!("{}{}-{}", self.prefix, range.oldest, range.newest)
+    }
+
+    pub(crate) fn get_lock(&self, range: VersionRange) -> MirrorLock<'_> {
+        MirrorLock { store: &self.store.chunks, reference: self.get_reference_name(range) }
+    }
+
+    /// Returns the mirror that holds exactly `range`.
+    pub fn read_mirror(&self, range: VersionRange) -> Result<Option<Mirror>> {
+        let Some(hash) = self.store.chunks.read_reference(&self.get_reference_name(range))? else {
+            return Ok(None);
+        };
+        Ok(Some(Mirror { branch: self.store.history.get_nodes().get_object(&hash)?, hash }))
+    }
+
+    /// Returns the hash of each mirror.
+    pub fn list_hashes(&self) -> Result<Vec<ChunkHash>> {
+        list_reference_hashes(&self.store, &self.prefix)
+    }
+
+    fn list_ranges(&self) -> Result<Vec<VersionRange>> {
+        let references = self.store.chunks.list_references(&self.prefix)?;
+        Ok(references.iter().filter_map(|(name, _)| parse_range(name)).collect())
+    }
+
+    /// Returns the newest version that a mirror holds.
+    pub fn find_newest_version(&self) -> Result<Option<SchemaVersion>> {
+        Ok(self.list_ranges()?.iter().map(|range| range.newest).max())
+    }
+
+    /// Returns the most recent mirror from which replay reaches `range`.
+    pub fn find_start(&self, range: VersionRange) -> Result<Option<Mirror>> {
+        if let Some(mirror) = self.read_mirror(range)? {
+            return Ok(Some(mirror));
+        }
+        let mut candidates = Vec::new();
+        for held in self.list_ranges()? {
+            if held.oldest <= range.oldest && held.newest <= range.newest {
+                candidates.extend(self.read_mirror(held)?);
+            }
+        }
+        Ok(candidates.into_iter().max_by_key(Mirror::get_last_index))
+    }
+
+    /// Removes all mirrors of the branch. Pinned states stay readable.
+    pub(crate) fn remove_all(&self) -> Result<()> {
+        for range in self.list_ranges()? {
+            self.store.chunks.delete_reference(&self.get_reference_name(range))?;
+        }
+        Ok(())
+    }
+
+    /// Makes `branch` durable, and records it unless the store has a later mirror of its versions.
+    pub(crate) fn publish_branch(&self, branch: &Branch) -> Result<Mirror> {
+        let mirror = Mirror::write(&self.store, branch)?;
+        self.advance_reference(&mirror).map(|()| mirror)
+    }
+
+    /// Records `mirror` unless the store has a later mirror of its versions.
+    pub(crate) fn advance_reference(&self, mirror: &Mirror) -> Result<()> {
+        match self.read_mirror(VersionRange::from_branch(&mirror.branch)) {
+            Ok(Some(existing)) if existing.get_last_index() > mirror.get_last_index() => Ok(()),
+            _ => self.write_reference(mirror),
+        }
+    }
+
+    pub(crate) fn write_reference(&self, mirror: &Mirror) -> Result<()> {
+        let name = self.get_reference_name(VersionRange::from_branch(&mirror.branch));
+        Ok(self.store.chunks.write_reference(&name, &mirror.hash)?)
+    }
+}

@@ -1,0 +1,83 @@
+//! The fetch daemon, which keeps a mirror current so that pulls find their entries applied.
+
+use std::time::Duration;
+
+use anabranch_base::ErrorCode;
+use anabranch_store::Lock;
+use anabranch_table::SchemaVersion;
+
+use crate::{MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange};
+
+/// How long the daemon pauses when it cannot advance.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Applies a remote branch's entries to a store as they appear. It moves to a new schema version
+/// once the store has that migration's result.
+pub struct FetchDaemon {
+    remote: RemoteLog,
+    version: SchemaVersion,
+    /// Whether the remote has left `version`, so that no further entry of it can arrive.
+    is_superseded: bool,
+    /// Tells the pulls at `version` to wait for this process.
+    registration: Option<Lock>,
+}
+
+impl FetchDaemon {
+    /// Returns a daemon that starts at `version`, or at the store's newest if that is later.
+    pub fn new(remote: RemoteLog, version: SchemaVersion) -> Self {
+        Self { remote, version, is_superseded: false, registration: None }
+    }
+
+    /// Waits about a second at most for entries, and applies them. An unavailable remote and a
+    /// full disk are not errors, because a later call can succeed.
+    pub fn poll_remote(&mut self, store: &MirrorStore) -> Result<()> {
+        match self.apply_next_entries(store) {
+            Err(error)
+                if matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::DiskFull) =>
+            {
+                self.registration = None;
+                std::thread::sleep(RETRY_INTERVAL);
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    fn advance_version(&mut self, version: SchemaVersion) {
+        if version > self.version {
+            (self.version, self.is_superseded, self.registration) = (version, false, None);
+        }
+    }
+
+    fn apply_next_entries(&mut self, store: &MirrorStore) -> Result<()> {
+        let mut mirrors = Mirrors::open(store, self.remote.clone())?;
+        mirrors.is_daemon = true;
+        self.remote.database_id = mirrors.get_remote_log().database_id;
+        self.advance_version(mirrors.get_catalog().find_newest_version()?.unwrap_or_default());
+        let range = VersionRange::from_version(self.version);
+        if self.registration.is_none() {
+            self.registration = mirrors.get_catalog().get_lock(range).register_daemon()?;
+        }
+        // Garbage collection waits for writers, so no guard is held while this waits for entries.
+        let waited = mirrors.prepare_pull(range).ok().flatten().and_then(|mut pull| {
+            pull.request.should_wait = !self.is_superseded;
+            mirrors.request_entries(pull.request.clone()).ok().map(|reply| (pull, reply))
+        });
+        let guard = store.chunks.begin_write()?;
+        let (mirror, reply) = match waited {
+            Some((pull, reply)) => (mirrors.complete_pull(pull, &reply)?, reply),
+            None => mirrors.fetch_mirror(range)?,
+        };
+        drop(guard);
+        let next = reply.chain.get(mirror.branch.get_version().0 as usize);
+        self.is_superseded = next.is_some();
+        match next {
+            Some(next) if RunCache::contains(store, &next.chain_hash)? => {
+                self.advance_version(SchemaVersion(self.version.0 + 1));
+            }
+            Some(_) => std::thread::sleep(RETRY_INTERVAL),
+            None => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,39 @@
+//! What the processes of a host share: verified copies of remote branches, and migration results.
+//!
+//! A [`Mirror`] is a verified state of a remote branch that holds a range of schema versions. It
+//! stops before the upgrade entry above that range. Usually a store has one for each live version,
+//! which holds that version alone. Merging work of an older version needs a wider one.
+//!
+//! Whichever process first needs an entry applies it for all, and a mirror has one writer at a time.
+//! Everything here is a cache of the remote, and every state is immutable and verified. A writer
+//! that was replaced while it was paused can therefore waste work, but cannot do harm.
+//!
+//! A caller holds a write guard of the store from the call that returns a mirror until it has pinned
+//! that mirror. [`Mirrors::prepare_pull`] and [`FetchDaemon`] need none.
+
+mod catalog;
+mod daemon;
+mod download;
+mod error;
+mod lock;
+mod mirrors;
+mod progress;
+mod range;
+mod receipt;
+mod remote;
+mod run_cache;
+mod store;
+mod warning;
+mod writer;
+
+pub use catalog::{Catalog, Mirror, remove_mirrors};
+pub use daemon::FetchDaemon;
+pub use download::Downloader;
+pub use error::{MirrorError, Result};
+pub use mirrors::{Mirrors, PreparedPull};
+pub use progress::{Progress, ProgressCallback};
+pub use range::{MissingHistory, VersionRange};
+pub use remote::RemoteLog;
+pub use run_cache::{CachedRun, RunCache, find_upgrades};
+pub use store::{MirrorStore, get_scratch_directory};
+pub use warning::{Warning, WarningCallback};

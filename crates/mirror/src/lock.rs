@@ -1,0 +1,128 @@
+//! Chooses the one process of a store that advances a mirror.
+//!
+//! A lock is the right to continue the mirror from one entry. A paused writer therefore delays the
+//! others only until one of them has moved the mirror. The locks only avoid duplicate work, so
+//! every wait has a timeout. See `journal/waiting-for-a-mirror.md`.
+
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use anabranch_store::{DiskStore, Lock, poll_until_some};
+
+use crate::{Mirror, Result};
+
+/// The least time without progress after which a writer is replaced.
+pub(crate) const MIN_WRITER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a pull leaves the lock to a fetch daemon that neither holds it nor moves the mirror.
+const DAEMON_TIMEOUT: Duration = Duration::from_millis(25);
+const POLL_INTERVALS: RangeInclusive<Duration> =
+    Duration::from_micros(400)..=Duration::from_millis(50);
+
+/// The locks of one mirror.
+pub(crate) struct MirrorLock<'a> {
+    pub store: &'a DiskStore,
+    /// The name of the mirror's reference.
+    pub reference: String,
+}
+
+/// The right to continue a mirror from one entry.
+pub(crate) struct WriterLock {
+    _lock: Lock,
+    /// Until then no other writer starts from the same entry. `None` if one has.
+    exclusive_until: Option<Instant>,
+}
+
+impl WriterLock {
+    pub fn is_exclusive(&self) -> bool {
+        self.exclusive_until.is_some_and(|deadline| Instant::now() < deadline)
+    }
+}
+
+/// What a process waits for, and for how long.
+pub(crate) struct WaitOptions {
+    /// The wait ends without the lock once the mirror has the entry with this index.
+    pub last_index: u64,
+    /// The time without progress after which the writer is taken as paused.
+    pub timeout: Duration,
+    pub yields_to_daemon: bool,
+}
+
+impl MirrorLock<'_> {
+    /// Announces a fetch daemon of the mirror until the result is dropped, unless there is one.
+    pub fn register_daemon(&self) -> Result<Option<Lock>> {
+        Ok(self.store.try_polled_lock(&self.format_daemon_name())?)
+    }
+
+    /// Returns whether another process is continuing `mirror`, or a fetch daemon is about to.
+    pub fn is_contended(&self, mirror: &Mirror) -> bool {
+        self.is_locked(&self.format_daemon_name())
+            || self.is_locked(&self.format_writer_name(mirror, 0))
+    }
+
+    /// Takes the right to continue `mirror` after `replaced_count` writers have timed out on it.
+    pub fn try_acquire(&self, mirror: &Mirror, replaced_count: u32) -> Result<Option<WriterLock>> {
+        let exclusive_until = (replaced_count == 0).then(|| Instant::now() + MIN_WRITER_TIMEOUT);
+        let lock = self.store.try_polled_lock(&self.format_writer_name(mirror, replaced_count))?;
+        Ok(lock.map(|lock| WriterLock { _lock: lock, exclusive_until }))
+    }
+
+    /// Returns the latest mirror, with the right to continue it unless it has the awaited entry.
+    /// `expected` is an earlier result of `read_mirror`. Returns `None` if the mirror was removed.
+    ///
+    /// After each timeout the waiters move to the next lock, so that one process replaces a paused
+    /// writer. If all of them did the work, a saturated host would never recover.
+    pub fn acquire(
+        &self,
+        expected: &Mirror,
+        options: &WaitOptions,
+        read_mirror: impl Fn() -> Result<Option<Mirror>>,
+    ) -> Result<Option<(Mirror, Option<WriterLock>)>> {
+        let has_daemon = options.yields_to_daemon && self.is_locked(&self.format_daemon_name());
+        let is_finished = |mirror: &Mirror| mirror.get_last_index() >= options.last_index;
+        let (mut progress_time, mut activity_time) = (Instant::now(), Instant::now());
+        let (mut mirror, mut replaced_count, mut known_hash) = (expected.clone(), 0, None);
+        poll_until_some(POLL_INTERVALS, || {
+            let mut lock = None;
+            if self.is_locked(&self.format_writer_name(&mirror, replaced_count)) {
+                activity_time = Instant::now();
+            } else if !is_finished(&mirror)
+                && (!has_daemon || activity_time.elapsed() >= DAEMON_TIMEOUT)
+            {
+                lock = self.try_acquire(&mirror, replaced_count)?;
+            }
+            if lock.is_none() && !is_finished(&mirror) {
+                let hash = self.store.peek_reference(&self.reference)?;
+                if std::mem::replace(&mut known_hash, hash) == hash {
+                    if progress_time.elapsed() >= options.timeout {
+                        (replaced_count, progress_time) = (replaced_count + 1, Instant::now());
+                    }
+                    return Ok(None);
+                }
+            }
+            // This read follows the lock, because the previous writer moves the mirror last.
+            let Some(latest) = read_mirror()? else { return Ok(Some(None)) };
+            if latest.get_last_index() != mirror.get_last_index() {
+                (lock, replaced_count) = (None, 0);
+                (progress_time, activity_time) = (Instant::now(), Instant::now());
+            }
+            if lock.is_some() || is_finished(&latest) {
+                return Ok(Some(Some((latest, lock))));
+            }
+            mirror = latest;
+            Ok(None)
+        })
+    }
+
+    /// An error counts as unlocked, so that taking the lock reports it.
+    fn is_locked(&self, name: &str) -> bool {
+        self.store.is_polled_lock_held(name).unwrap_or(false)
+    }
+
+    fn format_daemon_name(&self) -> String {
+        format!("{}-daemon", self.reference)
+    }
+
+    fn format_writer_name(&self, mirror: &Mirror, replaced_count: u32) -> String {
+        format!("{}-{}-{replaced_count}", self.reference, mirror.get_last_index())
+    }
+}

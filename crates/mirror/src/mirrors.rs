@@ -1,0 +1,247 @@
+//! Brings the mirrors of one remote branch up to date.
+//!
+//! A pull has three steps, so that the caller can send the request together with a push and holds
+//! nothing meanwhile: [`Mirrors::prepare_pull`], the round trip, and [`Mirrors::complete_pull`].
+
+use std::time::Duration;
+
+use anabranch_base::ErrorCode;
+use anabranch_history::EntryReference;
+use anabranch_protocol::{PullRequest, SyncReply, SyncRequest};
+use anabranch_table::SchemaVersion;
+
+use crate::catalog::list_all_hashes;
+use crate::lock::{MIN_WRITER_TIMEOUT, WaitOptions};
+use crate::writer::MirrorWriter;
+use crate::{
+    Catalog, Downloader, Mirror, MirrorError, MirrorStore, MissingHistory, RemoteLog, Result,
+    RunCache, VersionRange,
+};
+
+/// The time that a writer gets for each entry and each upgrade, before it is taken as paused.
+const ENTRY_TIMEOUT: Duration = Duration::from_millis(1);
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// More entries than this are downloaded only by the mirror's writer, and so once for a store.
+const MAX_REPLY_ENTRY_COUNT: u64 = 1000;
+/// The same limit while another process advances the mirror. Applying this few entries is as fast as
+/// waiting for that process.
+const MAX_CONTENDED_REPLY_ENTRY_COUNT: u64 = 3;
+
+/// Reads and advances the mirrors of one remote branch.
+pub struct Mirrors {
+    catalog: Catalog,
+    remote: RemoteLog,
+    /// Whether the caller is the fetch daemon, which other pulls wait for.
+    pub(crate) is_daemon: bool,
+}
+
+/// A pull whose request is ready to be sent.
+pub struct PreparedPull {
+    /// The request for the entries that the store lacks.
+    pub request: PullRequest,
+    /// Its chunks may be collected during the round trip, so they are not read.
+    start: Mirror,
+    range: VersionRange,
+}
+
+impl Mirrors {
+    /// Opens the mirrors of `remote`. It asks for the database's ID if that is not known.
+    pub fn open(store: &MirrorStore, mut remote: RemoteLog) -> Result<Self> {
+        let database_id = match remote.database_id {
+            Some(id) => id,
+            None => *remote.database_id.insert(remote.client.get_database_status()?.id),
+        };
+        let catalog = Catalog::new(store, database_id, &remote.branch_name);
+        Ok(Self { catalog, remote, is_daemon: false })
+    }
+
+    /// Returns the stored mirrors.
+    pub fn get_catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Returns the log that the mirrors copy.
+    pub fn get_remote_log(&self) -> &RemoteLog {
+        &self.remote
+    }
+
+    pub(crate) fn get_store(&self) -> &MirrorStore {
+        &self.catalog.store
+    }
+
+    pub(crate) fn get_downloader(&self) -> Downloader<'_> {
+        Downloader { store: self.get_store(), remote: &self.remote }
+    }
+
+    /// Starts a pull of `range`. Returns `None` if the store has no mirror to replay from, so that
+    /// only [`Mirrors::fetch_mirror`] helps.
+    pub fn prepare_pull(&self, range: VersionRange) -> Result<Option<PreparedPull>> {
+        Ok(self.catalog.find_start(range)?.map(|start| self.prepare_pull_from(start, range)))
+    }
+
+    fn prepare_pull_from(&self, start: Mirror, range: VersionRange) -> PreparedPull {
+        let is_contended = !self.is_daemon && self.catalog.get_lock(range).is_contended(&start);
+        let max_entry_count =
+            if is_contended { MAX_CONTENDED_REPLY_ENTRY_COUNT } else { MAX_REPLY_ENTRY_COUNT };
+        let request = PullRequest {
+            after: start.branch.get_tip(),
+            max_version: Some(range.newest),
+            max_entry_count: Some(max_entry_count),
+            accepts_tree_difference: range.oldest == range.newest,
+            should_wait: false,
+        };
+        PreparedPull { request, start, range }
+    }
+
+    /// Returns a mirror with the entries that `reply` has or announces. It applies them unless
+    /// another process does.
+    pub fn complete_pull(&self, pull: PreparedPull, reply: &SyncReply) -> Result<Mirror> {
+        let read_mirror = || self.catalog.find_start(pull.range);
+        match self.advance_mirror(&pull, reply, read_mirror)? {
+            Some(mirror) => Ok(mirror),
+            None => Ok(self.fetch_mirror(pull.range)?.0),
+        }
+    }
+
+    /// Returns a mirror of `range` with everything that was acknowledged before the call.
+    pub fn fetch_mirror(&self, range: VersionRange) -> Result<(Mirror, SyncReply)> {
+        let mut stored = self.catalog.find_start(range)?;
+        loop {
+            let is_downloaded = stored.is_none();
+            let start = match stored.take() {
+                Some(mirror) => mirror,
+                None => match self.download_mirror(VersionRange::from_version(range.oldest)) {
+                    // The oldest version is retired, and the remote serves the live ones instead.
+                    Err(error) if error.get_code() == ErrorCode::SchemaVersion => {
+                        self.download_mirror(range)?
+                    }
+                    mirror => mirror?,
+                },
+            };
+            let pull = self.prepare_pull_from(start, range);
+            let reply = match self.request_entries(pull.request.clone()) {
+                // The mirror has entries that the remote lost. The caller checks its own entry.
+                Err(error) if error.get_code() == ErrorCode::HistoryMismatch && !is_downloaded => {
+                    self.catalog.remove_all()?;
+                    continue;
+                }
+                reply => reply?,
+            };
+            // The caller's guard has kept the start, even if its reference is gone.
+            let read_mirror = || {
+                let is_later = |it: &Mirror| it.get_last_index() > pull.start.get_last_index();
+                let later = self.catalog.find_start(range)?.filter(is_later);
+                Ok(later.or_else(|| Some(pull.start.clone())))
+            };
+            if let Some(mirror) = self.advance_mirror(&pull, &reply, read_mirror)? {
+                return Ok((mirror, reply));
+            }
+        }
+    }
+
+    /// Like [`Mirrors::fetch_mirror`] for `version` alone. It replays from an older version only if
+    /// the store has the results of the migrations in between, because copying is cheaper.
+    pub fn fetch_version(&self, version: SchemaVersion) -> Result<Mirror> {
+        let range = VersionRange::from_version(version);
+        let Some(start) = self.catalog.find_start(range)? else {
+            return self.download_mirror(range);
+        };
+        let start_version = start.branch.get_version();
+        if start_version < version {
+            let chain = self.remote.client.get_migrations(&self.remote.branch_name, version)?.chain;
+            for info in chain.iter().take(version.0 as usize).skip(start_version.0 as usize) {
+                if !RunCache::contains(self.get_store(), &info.chain_hash)? {
+                    return self.download_mirror(range);
+                }
+            }
+        }
+        Ok(self.fetch_mirror(range)?.0)
+    }
+
+    pub(crate) fn request_entries(&self, pull: PullRequest) -> Result<SyncReply> {
+        let store = self.get_store();
+        let request = SyncRequest { pull: Some(pull), ..SyncRequest::default() };
+        Ok(self.remote.send_request(store, request, &*store.chunks)?.reply)
+    }
+
+    /// Copies the trees of the live versions in `range`, or of the remote's newest if that is older.
+    pub(crate) fn download_mirror(&self, range: VersionRange) -> Result<Mirror> {
+        let mut complete_roots = RunCache::list_roots(self.get_store())?;
+        complete_roots.extend(list_all_hashes(self.get_store())?);
+        self.catalog.publish_branch(&self.get_downloader().download_branch(range, &complete_roots)?)
+    }
+
+    /// Continues the result of `read_mirror` as its writer, or waits until another process has.
+    fn advance_mirror(
+        &self,
+        pull: &PreparedPull,
+        reply: &SyncReply,
+        read_mirror: impl Fn() -> Result<Option<Mirror>>,
+    ) -> Result<Option<Mirror>> {
+        let (start, range, start_index) = (&pull.start, pull.range, pull.start.get_last_index());
+        let pulled = reply.pulled.as_ref().ok_or(MirrorError::UnansweredPull(start_index))?;
+        let last_version = range.newest.0.min(reply.chain.len() as u32);
+        let upgrade_count = last_version.saturating_sub(start.branch.get_version().0);
+        let entry_count = pulled.last_index.saturating_sub(start_index);
+        let options = WaitOptions {
+            last_index: pulled.last_index,
+            timeout: MIN_WRITER_TIMEOUT
+                + ENTRY_TIMEOUT * u32::try_from(entry_count).unwrap_or(u32::MAX)
+                + UPGRADE_TIMEOUT * upgrade_count,
+            yields_to_daemon: pulled.blocks.is_empty() && entry_count > 0 && !self.is_daemon,
+        };
+        let acquired = self.catalog.get_lock(range).acquire(start, &options, read_mirror)?;
+        let Some((mut mirror, lock)) = acquired else { return Ok(None) };
+        let irreproducible_versions = &reply.irreproducible_versions;
+        if mirror.get_last_index() < pulled.last_index {
+            let writer = MirrorWriter { mirrors: self, range, irreproducible_versions, lock };
+            mirror = writer.apply_pull(mirror, pulled)?;
+        }
+        self.release_unused_versions(mirror, range, irreproducible_versions).map(Some)
+    }
+
+    /// Returns `mirror` without the versions below `range` and the runs of `irreproducible` ones.
+    fn release_unused_versions(
+        &self,
+        mirror: Mirror,
+        range: VersionRange,
+        irreproducible: &[SchemaVersion],
+    ) -> Result<Mirror> {
+        let oldest = range.oldest.min(mirror.branch.get_version());
+        if mirror.branch.get_oldest_held_version() >= oldest
+            && irreproducible.iter().all(|&version| mirror.branch.get_run(version).is_none())
+        {
+            return Ok(mirror);
+        }
+        let mut branch = mirror.branch;
+        branch.release_versions_below(oldest);
+        irreproducible.iter().for_each(|&version| branch.replace_run(version, None));
+        self.catalog.publish_branch(&branch)
+    }
+
+    /// Returns the remote's state at `entry`, when its newest version was `version`, with the older
+    /// versions and entries that `missing` lists. The network is used only for what the store lacks.
+    pub fn load_state(
+        &self,
+        entry: EntryReference,
+        version: SchemaVersion,
+        missing: MissingHistory,
+    ) -> Result<Mirror> {
+        let oldest = missing.oldest_version.unwrap_or(version).min(version);
+        let range = VersionRange { oldest, newest: version };
+        let mirror = match self.catalog.read_mirror(range)? {
+            Some(mirror) if mirror.get_last_index() >= entry.index => mirror,
+            _ => self.fetch_mirror(range)?.0,
+        };
+        let (history, downloader) = (&self.get_store().history, self.get_downloader());
+        let first_index = missing.first_index.unwrap_or(u64::MAX).min(entry.index + 1);
+        let extended =
+            downloader.extend_log(history, &mirror.branch, first_index, &[mirror.hash])?;
+        let mirror = self.catalog.publish_branch(&extended)?;
+        if !mirror.branch.contains_entry(history.get_nodes(), &entry)? {
+            return Err(MirrorError::LostEntry(entry));
+        }
+        Mirror::write(self.get_store(), &history.rewind(&mirror.branch, entry.index)?)
+    }
+}

@@ -1,0 +1,120 @@
+//! Applies log entries to a mirror.
+
+use anabranch_history::{Branch, Entry, HistoryError};
+use anabranch_protocol::{EntryBlock, Pulled};
+use anabranch_table::SchemaVersion;
+
+use crate::lock::WriterLock;
+use crate::{Mirror, MirrorError, Mirrors, Result, RunCache, VersionRange, Warning};
+
+/// The number of entries that are applied and persisted together.
+const BATCH_ENTRY_COUNT: usize = 20_000;
+
+/// The process that currently advances the mirror of `range`.
+pub(crate) struct MirrorWriter<'a> {
+    pub mirrors: &'a Mirrors,
+    pub range: VersionRange,
+    /// The versions whose rows must be copied from the remote.
+    pub irreproducible_versions: &'a [SchemaVersion],
+    /// `None` if another writer has reached the same entry.
+    pub lock: Option<WriterLock>,
+}
+
+impl MirrorWriter<'_> {
+    /// Returns `mirror` with the entries that `pulled` has or announces.
+    pub fn apply_pull(mut self, mut mirror: Mirror, pulled: &Pulled) -> Result<Mirror> {
+        if pulled.is_tree_difference_cheaper {
+            return self.mirrors.download_mirror(self.range);
+        }
+        let (start_index, last_index) = (mirror.get_last_index(), pulled.last_index);
+        // Other writers may have moved the mirror since the request.
+        let mut received = EntryBlock::decode_entries(&pulled.blocks)?;
+        received.retain(|entry| entry.get_index() > start_index);
+        if received.first().is_some_and(|entry| entry.previous.index != start_index) {
+            received.clear();
+        }
+        let other_indexes = start_index + received.len() as u64 + 1..=last_index;
+        let mut entries = received
+            .into_iter()
+            .map(Ok)
+            .chain(self.mirrors.get_remote_log().stream_entries(other_indexes));
+        while mirror.get_last_index() < last_index {
+            let batch: Vec<_> = entries.by_ref().take(BATCH_ENTRY_COUNT).collect::<Result<_>>()?;
+            if batch.is_empty() {
+                return Err(MirrorError::UnansweredPull(mirror.get_last_index()));
+            }
+            let store = self.mirrors.get_store();
+            mirror = match self.apply_entries(mirror, &batch)? {
+                Ok(branch) => self.publish_branch(&branch, last_index)?,
+                Err(warning) => {
+                    let downloaded = self.mirrors.download_mirror(self.range);
+                    return downloaded.inspect(|_| store.report_warning(&warning));
+                }
+            };
+            let done = mirror.get_last_index().min(last_index) - start_index;
+            store.report_progress("applying log entries", done, last_index - start_index);
+        }
+        Ok(mirror)
+    }
+
+    /// Returns `mirror` with `entries`, or the reason to copy the remote's trees instead.
+    fn apply_entries(&self, mirror: Mirror, entries: &[Entry]) -> Result<Result<Branch, Warning>> {
+        let history = &self.mirrors.get_store().history;
+        self.mirrors.get_downloader().download_entry_trees(entries, &[mirror.hash])?;
+        let mut branch = mirror.branch;
+        branch.release_versions_below(self.range.oldest.min(branch.get_version()));
+        for group in
+            entries.chunk_by(|left, right| left.upgrades.is_empty() && right.upgrades.is_empty())
+        {
+            if group[0].upgrades.is_empty() {
+                branch = history.apply_and_write_entries(&branch, group)?;
+                continue;
+            }
+            // The mirror of the old version ends here.
+            branch = self.mirrors.get_catalog().publish_branch(&branch)?.branch;
+            branch = match self.apply_upgrade(&branch, &group[0])? {
+                Ok(upgraded) => upgraded,
+                warning => return Ok(warning),
+            };
+            branch.release_versions_below(self.range.oldest.min(branch.get_version()));
+        }
+        Ok(Ok(history.refresh_runs(&branch)?))
+    }
+
+    /// Returns `branch` with the upgrade `entry`, or the reason to copy the remote's trees instead.
+    fn apply_upgrade(&self, branch: &Branch, entry: &Entry) -> Result<Result<Branch, Warning>> {
+        let (store, file) = (self.mirrors.get_store(), &entry.upgrades[0]);
+        let irreproducible = Warning::IrreproducibleMigration(file.version);
+        if self.irreproducible_versions.contains(&file.version) {
+            return Ok(Err(irreproducible));
+        }
+        let plan = match store.history.compile_plan(branch, file) {
+            Err(HistoryError::Migrate(_)) => return Ok(Err(irreproducible)),
+            plan => plan?,
+        };
+        match RunCache::new(store, &plan).apply_upgrade(branch, entry, &[]) {
+            Err(MirrorError::History(HistoryError::DivergedMigration { version, cause })) => {
+                Ok(Err(Warning::DivergedMigration { version, cause }))
+            }
+            result => result.map(Ok),
+        }
+    }
+
+    /// Makes `branch` the mirror. Before `last_index`, this process remains its writer.
+    fn publish_branch(&mut self, branch: &Branch, last_index: u64) -> Result<Mirror> {
+        let catalog = self.mirrors.get_catalog();
+        let mirror = Mirror::write(&catalog.store, branch)?;
+        let next_lock = match mirror.get_last_index() < last_index {
+            true => catalog.get_lock(self.range).try_acquire(&mirror, 0)?,
+            false => None,
+        };
+        let is_only_writer = VersionRange::from_branch(branch) == self.range
+            && self.lock.as_ref().is_some_and(WriterLock::is_exclusive);
+        match is_only_writer {
+            true => catalog.write_reference(&mirror)?,
+            false => catalog.advance_reference(&mirror)?,
+        }
+        self.lock = next_lock;
+        Ok(mirror)
+    }
+}

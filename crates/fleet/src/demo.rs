@@ -26,6 +26,7 @@ pub fn run_demo(options: &DirectoryOptions, product: &Product) -> Result<bool> {
     load_database(&client, &workload, &url, directories.work.path(), progress)?;
     let config = HostConfig {
         interrupts_migration: true,
+        verifies_reads: true,
         convergence_timeout: 60 * SECOND,
         ..HostConfig::new(workload, url, &directories)
     };

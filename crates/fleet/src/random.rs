@@ -16,6 +16,8 @@ pub enum Stream {
     Races,
     Agent,
     Faults,
+    Conflicts,
+    Upgrades,
 }
 
 pub struct Random(u64);

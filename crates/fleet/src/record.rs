@@ -65,6 +65,7 @@ impl Outcome {
 pub struct SyncOutput {
     pub acknowledged_commits: Vec<String>,
     pub pulled_commit_count: u64,
+    pub resolved_conflict_count: u64,
     pub bytes_sent: u64,
     pub bytes_received: u64,
 }
@@ -96,6 +97,9 @@ pub struct Observation {
     pub event_count: i64,
     pub comment_count: i64,
     pub commit_count: i64,
+    pub contested_issue: u64,
+    /// The rank in the contested cell of that issue, or 0 if the cell has its generated text.
+    pub contested_rank: i64,
     /// The newest visible commit of each agent. Shorter than the agent count if rows are missing.
     pub sequences: Vec<u32>,
 }
@@ -103,9 +107,10 @@ pub struct Observation {
 impl Observation {
     pub fn parse(text: &str) -> Option<Self> {
         let mut fields = text.split_ascii_whitespace();
-        let mut parse_count = || fields.next()?.parse().ok();
+        let mut parse_count = || fields.next()?.parse::<i64>().ok();
         let (event_count, comment_count) = (parse_count()?, parse_count()?);
         let commit_count = parse_count()?;
+        let (contested_issue, contested_rank) = (parse_count()? as u64, parse_count()?);
         let parse_pair = |field: &str| {
             let (agent, sequence) = field.split_once(':')?;
             Some((agent.parse().ok()?, sequence.parse().ok()?))
@@ -113,7 +118,14 @@ impl Observation {
         let mut pairs = fields.map(parse_pair).collect::<Option<Vec<(u32, u32)>>>()?;
         pairs.sort_unstable();
         let sequences = pairs.into_iter().map(|(_, sequence)| sequence).collect();
-        Some(Self { event_count, comment_count, commit_count, sequences })
+        Some(Self {
+            event_count,
+            comment_count,
+            commit_count,
+            contested_issue,
+            contested_rank,
+            sequences,
+        })
     }
 }
 
@@ -123,7 +135,7 @@ impl Observation {
 pub enum SyncCause {
     /// Due at this time, from which its latency counts.
     Scheduled(u64),
-    /// Due at this time, while the clone was migrating and could not have pushed.
+    /// Like `Scheduled`, for a time at which the clone was upgrading.
     DuringUpgrade(u64),
     /// To deliver work after an upgrade or at the end of the run.
     Delivery,
@@ -143,7 +155,8 @@ pub enum Operation {
         is_rerun: bool,
         output: Option<MigrateOutput>,
     },
-    /// `status` is of the same state, so it is absent for a read that overlaps a migration.
+    /// `status` is of the same state. It is absent for a read that overlaps a migration, and in a
+    /// measured run.
     Read {
         observation: Option<Observation>,
         status: Option<Status>,
@@ -151,7 +164,7 @@ pub enum Operation {
     /// `push --upgrade`, which advances the remote to the record's `schema_version`.
     Switch,
     /// `status` after every host has delivered its work and this clone has pulled it.
-    FinalStatus(Option<Status>),
+    FinalStatus(Status),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -171,6 +184,11 @@ impl Record {
     /// Whether the command sends the clone's pending commits to the remote.
     pub fn is_push(&self) -> bool {
         matches!(self.operation, Operation::Sync { .. } | Operation::Claim(_))
+    }
+
+    pub fn has_resolved_conflict(&self) -> bool {
+        matches!(&self.operation, Operation::Sync { output: Some(output), .. }
+            if output.resolved_conflict_count > 0)
     }
 }
 

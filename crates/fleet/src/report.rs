@@ -1,7 +1,7 @@
 //! The measurements of a run, computed from its records.
 //!
 //! A failed sync is a miss: it ranks above every latency, and a percentile that falls on one has
-//! no value. Version refusals and syncs due during the clone's own upgrade are counted apart.
+//! no value. Version refusals are counted apart.
 
 use std::collections::HashMap;
 use std::fmt::{self, Display};
@@ -26,18 +26,19 @@ pub struct Distribution {
     count: usize,
     p50_ms: Option<f64>,
     p99_ms: Option<f64>,
+    p999_ms: Option<f64>,
     max_ms: Option<f64>,
 }
 
 impl Distribution {
     pub fn new(mut durations: Vec<u64>) -> Self {
         durations.sort_unstable();
-        let get_percentile = |percent: usize| {
-            let rank = (durations.len() * percent).div_ceil(100).checked_sub(1)?;
+        let get_percentile = |per_mille: usize| {
+            let rank = (durations.len() * per_mille).div_ceil(1000).checked_sub(1)?;
             (durations[rank] != MISS).then(|| durations[rank] as f64 / MILLISECOND as f64)
         };
-        let [p50_ms, p99_ms, max_ms] = [50, 99, 100].map(get_percentile);
-        Self { count: durations.len(), p50_ms, p99_ms, max_ms }
+        let [p50_ms, p99_ms, p999_ms, max_ms] = [500, 990, 999, 1000].map(get_percentile);
+        Self { count: durations.len(), p50_ms, p99_ms, p999_ms, max_ms }
     }
 }
 
@@ -46,9 +47,9 @@ impl Display for Distribution {
         if self.count == 0 {
             return write!(formatter, "no samples");
         }
-        let [p50, p99, max] = [self.p50_ms, self.p99_ms, self.max_ms]
+        let [p50, p99, p999, max] = [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms]
             .map(|value| value.map_or("miss".to_owned(), |value| format!("{value:.1} ms")));
-        write!(formatter, "p50 {p50}, p99 {p99}, max {max} ({} samples)", self.count)
+        write!(formatter, "p50 {p50}, p99 {p99}, p99.9 {p999}, max {max} ({} samples)", self.count)
     }
 }
 
@@ -63,6 +64,7 @@ struct Sample<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum SampleClass {
     Synced,
+    Conflicted,
     Failed,
     Refused,
     DuringUpgrade,
@@ -78,6 +80,7 @@ impl<'a> Sample<'a> {
             _ if record.outcome.is_version_refusal() => SampleClass::Refused,
             _ if !record.outcome.is_success() => SampleClass::Failed,
             SyncCause::DuringUpgrade(_) => SampleClass::DuringUpgrade,
+            _ if record.has_resolved_conflict() => SampleClass::Conflicted,
             _ => SampleClass::Synced,
         };
         Some(Self { record, due_time, class, output: output.as_ref() })
@@ -91,10 +94,15 @@ impl<'a> Sample<'a> {
 #[derive(Serialize)]
 pub struct Report {
     workload: Workload,
+    /// Every scheduled sync that was not refused for its version.
     sync: Distribution,
+    /// Those without a conflict or an upgrade of their own. Every failed sync is among them.
+    plain_sync: Distribution,
+    /// Those that resolved a conflict, and were not due during their clone's upgrade.
+    conflicted_sync: Distribution,
+    during_upgrade_sync: Distribution,
     failed_sync_count: usize,
     refused_sync_count: usize,
-    during_upgrade_sync_count: usize,
     bytes_sent: u64,
     bytes_received: u64,
     pulled_commit_count: u64,
@@ -122,6 +130,7 @@ fn iter_measured_records(run: &RunRecords) -> impl Iterator<Item = &Record> {
 
 impl Report {
     pub fn new(run: &RunRecords, checks: Verdict) -> Self {
+        use SampleClass::{Conflicted, DuringUpgrade, Failed, Refused, Synced};
         let samples: Vec<Sample> =
             iter_measured_records(run).filter_map(Sample::from_record).collect();
         let count_samples = |class| samples.iter().filter(|sample| sample.class == class).count();
@@ -134,11 +143,12 @@ impl Report {
                 records.map(|record| record.end.saturating_sub(record.start)).collect(),
             )
         };
-        let latencies = samples.iter().filter_map(|sample| match sample.class {
-            SampleClass::Synced => Some(sample.get_latency()),
-            SampleClass::Failed => Some(MISS),
-            SampleClass::Refused | SampleClass::DuringUpgrade => None,
-        });
+        let measure_syncs = |classes: &[SampleClass]| {
+            let selected = samples.iter().filter(|sample| classes.contains(&sample.class));
+            let get_latency =
+                |it: &Sample| if it.class == Failed { MISS } else { it.get_latency() };
+            Distribution::new(selected.map(get_latency).collect())
+        };
         let switches: Vec<&Record> = (run.records.iter())
             .filter(|record| {
                 matches!(record.operation, Operation::Switch) && record.outcome.is_success()
@@ -148,10 +158,12 @@ impl Report {
             measure_upgrades(iter_measured_records(run), &switches);
         Self {
             workload: run.hosts[0].workload.clone(),
-            sync: Distribution::new(latencies.collect()),
-            failed_sync_count: count_samples(SampleClass::Failed),
-            refused_sync_count: count_samples(SampleClass::Refused),
-            during_upgrade_sync_count: count_samples(SampleClass::DuringUpgrade),
+            sync: measure_syncs(&[Synced, Failed, Conflicted, DuringUpgrade]),
+            plain_sync: measure_syncs(&[Synced, Failed]),
+            conflicted_sync: measure_syncs(&[Conflicted]),
+            during_upgrade_sync: measure_syncs(&[DuringUpgrade]),
+            failed_sync_count: count_samples(Failed),
+            refused_sync_count: count_samples(Refused),
             bytes_sent: sum_outputs(|output| output.bytes_sent),
             bytes_received: sum_outputs(|output| output.bytes_received),
             pulled_commit_count: sum_outputs(|output| output.pulled_commit_count),
@@ -265,17 +277,18 @@ fn find_longest_gap(records: &[Record]) -> u64 {
 impl Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let format_size = |bytes: u64| format!("{:.1} MB", bytes as f64 / 1e6);
-        let success_count =
-            self.sync.count - self.failed_sync_count + self.during_upgrade_sync_count;
+        let success_count = self.sync.count - self.failed_sync_count;
         let get_mean = |total: u64| total / success_count.max(1) as u64;
         let [initial, last] =
             [self.initial_host_disk_bytes, self.final_host_disk_bytes].map(format_size);
         let remote = self.remote_disk_bytes.map_or("not measured".to_owned(), format_size);
         let lines = [
             ("sync", self.sync.to_string()),
+            ("  no conflict or own upgrade", self.plain_sync.to_string()),
+            ("  with a conflict", self.conflicted_sync.to_string()),
+            ("  during own upgrade", self.during_upgrade_sync.to_string()),
             ("failed syncs", self.failed_sync_count.to_string()),
             ("version refusals", self.refused_sync_count.to_string()),
-            ("syncs during own upgrade", self.during_upgrade_sync_count.to_string()),
             ("mean bytes sent", get_mean(self.bytes_sent).to_string()),
             ("mean bytes received", get_mean(self.bytes_received).to_string()),
             ("mean commits pulled", get_mean(self.pulled_commit_count).to_string()),
@@ -314,8 +327,13 @@ mod tests {
     fn a_percentile_on_a_failed_sync_has_no_value() {
         let mut durations: Vec<u64> = (1..=99).map(|value| value * MILLISECOND).collect();
         durations.push(MISS);
-        let expected =
-            Distribution { count: 100, p50_ms: Some(50.0), p99_ms: Some(99.0), max_ms: None };
+        let expected = Distribution {
+            count: 100,
+            p50_ms: Some(50.0),
+            p99_ms: Some(99.0),
+            p999_ms: None,
+            max_ms: None,
+        };
         assert_eq!(Distribution::new(durations), expected);
         assert_eq!(Distribution::new(Vec::new()), Distribution::default());
     }

@@ -129,7 +129,7 @@ pub fn check_final_statuses(history: &History, state: &FinalState, verdict: &mut
     let expected = Status { schema_version: FINAL_VERSION, root_hash, ..Status::default() };
     let mut statuses = BTreeMap::new();
     for record in history.records {
-        if let Operation::FinalStatus(Some(status)) = &record.operation {
+        if let Operation::FinalStatus(status) = &record.operation {
             statuses.insert(record.clone as usize, status);
         }
     }

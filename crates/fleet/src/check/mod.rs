@@ -3,6 +3,7 @@
 //! No check uses product code: expectations come from the records, the generator and SQLite.
 
 mod commands;
+mod conflicts;
 mod history;
 mod reads;
 mod replay;
@@ -18,6 +19,7 @@ use std::process::Stdio;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
+use self::conflicts::ContestedCells;
 use self::history::History;
 use self::replay::Replay;
 use self::verdict::{Promise, Verdict};
@@ -131,7 +133,9 @@ fn check_history(history: &History, state: &FinalState, dataset: &Dataset, verdi
     commands::check_outcomes(history, verdict);
     commands::check_log(history, state, verdict);
     commands::check_final_statuses(history, state, verdict);
-    reads::check_reads(history, count_window_events(dataset), verdict);
+    let cells = ContestedCells::new(history);
+    cells.check_reports(history, verdict);
+    reads::check_reads(history, &cells, count_window_events(dataset), verdict);
 }
 
 fn replay_history<'a>(history: &History, dataset: &'a Dataset) -> Result<Replay<'a>> {

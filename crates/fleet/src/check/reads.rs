@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::commands::describe_record;
+use super::conflicts::ContestedCells;
 use super::history::{History, Totals};
 use super::verdict::{Promise, Verdict};
 use crate::record::{Observation, Operation, Outcome, Record};
@@ -24,7 +25,12 @@ struct CloneState<'a> {
 }
 
 /// `initial_event_count` is the event count of a read that sees no agent's commit.
-pub fn check_reads(history: &History, initial_event_count: i64, verdict: &mut Verdict) {
+pub fn check_reads(
+    history: &History,
+    cells: &ContestedCells,
+    initial_event_count: i64,
+    verdict: &mut Verdict,
+) {
     let mut states: HashMap<u32, CloneState> = HashMap::new();
     let mut roots: HashMap<(u32, &[u32]), (&str, &Record)> = HashMap::new();
     for record in history.records {
@@ -46,6 +52,7 @@ pub fn check_reads(history: &History, initial_event_count: i64, verdict: &mut Ve
                     continue;
                 }
                 check_visibility(history, record, sequences, state, verdict);
+                cells.check_read(record, observation, verdict);
                 state.previous_sequences = sequences;
                 let Some(status) = status else { continue };
                 let key = (status.schema_version, sequences);
@@ -76,7 +83,7 @@ fn check_counts(
     initial_event_count: i64,
     verdict: &mut Verdict,
 ) -> bool {
-    let Observation { event_count, comment_count, commit_count, ref sequences } = *observation;
+    let Observation { event_count, comment_count, commit_count, ref sequences, .. } = *observation;
     let mut report_incomplete = |problem: String| {
         let message = format!("{} {problem}", describe_record(record));
         verdict.add_result(Promise::CompleteReads, Some(message));

@@ -13,6 +13,7 @@ use crate::workload::edit::{Edit, EditBuilder, format_commit_message, format_rea
 
 const AGENT_COUNT: u32 = 3;
 const CLAIMED_ISSUE: u64 = 110;
+const CONTESTED_ISSUE: u64 = 120;
 
 fn create_error(status: i32, code: &str) -> Outcome {
     Outcome::Error { status, code: code.to_owned(), message: String::new() }
@@ -38,6 +39,7 @@ impl Simulation {
         let mut simulation =
             Self { workload, dataset, database, version: 1, sequences: [0; 3], records, log };
         simulation.run_rounds();
+        simulation.add_conflict();
         simulation.add_claim(0, Outcome::TimedOut, true);
         simulation.add_claim(1, create_error(3, "conflict"), false);
         simulation.add_claim(2, create_error(5, "unavailable"), false);
@@ -49,7 +51,7 @@ impl Simulation {
         }
         for agent in 0..AGENT_COUNT {
             simulation.sync_and_read(agent, Vec::new());
-            let status = Some(simulation.get_status());
+            let status = simulation.get_status();
             simulation.add_record(agent, Outcome::Success, Operation::FinalStatus(status));
         }
         simulation
@@ -94,6 +96,21 @@ impl Simulation {
         }
     }
 
+    /// Agents 0 and 1 write one cell concurrently, and agent 1 resolves the conflict with `theirs`.
+    fn add_conflict(&mut self) {
+        let edits = [0, 1].map(|agent| {
+            let edit = self.create_builder(agent).build_contested(CONTESTED_ISSUE);
+            self.add_record(agent, Outcome::Success, Operation::Commit(edit.clone()));
+            edit
+        });
+        for (agent, edit) in (0..).zip(edits) {
+            self.apply_edit(agent, &edit);
+            let output = SyncOutput { resolved_conflict_count: agent.into(), ..Default::default() };
+            self.add_record(agent, Outcome::Success, create_sync(Some(output)));
+            self.add_read(agent);
+        }
+    }
+
     fn add_claim(&mut self, agent: u32, outcome: Outcome, is_applied: bool) {
         let edit = self.create_builder(agent).build_claim(CLAIMED_ISSUE);
         if is_applied {
@@ -128,7 +145,7 @@ impl Simulation {
     }
 
     fn add_read(&mut self, agent: u32) {
-        let query = format_read_query(&self.dataset);
+        let query = format_read_query(&self.dataset, CONTESTED_ISSUE);
         let text: String = self.database.query_row(&query, [], |row| row.get(0)).unwrap();
         let (observation, status) = (Observation::parse(&text), Some(self.get_status()));
         self.add_record(agent, Outcome::Success, Operation::Read { observation, status });
@@ -271,7 +288,7 @@ fn diverging_roots_are_detected() {
     });
     assert_violates(&[Promise::EqualRoots], |it| {
         let status = Status { root_hash: "other".to_owned(), ..it.get_status() };
-        it.records.last_mut().unwrap().operation = Operation::FinalStatus(Some(status));
+        it.records.last_mut().unwrap().operation = Operation::FinalStatus(status);
     });
 }
 
@@ -349,6 +366,31 @@ fn false_conflicts_and_false_refusals_are_detected() {
     {
         assert_violates(&[Promise::NoFalseErrors], |it| {
             it.add_record(2, outcome, create_sync(None))
+        });
+    }
+}
+
+#[test]
+fn a_resolution_for_the_wrong_side_is_detected() {
+    assert_violates(&[Promise::Resolutions], |it| {
+        it.get_read(it.find_last(Record::has_resolved_conflict) + 1).0.contested_rank = 1;
+    });
+    let simulation = Simulation::run(Profile::Standard);
+    let sql = "UPDATE issues SET description = '~1' WHERE description = '~2'";
+    assert_eq!(simulation.database.execute(sql, []), Ok(1));
+    let result = simulation.compare_rows(Table::Issues, &simulation.list_rows(Table::Issues));
+    assert!(result.unwrap_err().to_string().contains("~2"));
+}
+
+#[test]
+fn missed_conflicts_and_silently_resolved_false_conflicts_are_detected() {
+    for (resolved_conflict_count, expected) in
+        [(0, Promise::Resolutions), (2, Promise::NoFalseErrors)]
+    {
+        assert_violates(&[expected], |it| {
+            let index = it.find_last(Record::has_resolved_conflict);
+            let output = SyncOutput { resolved_conflict_count, ..SyncOutput::default() };
+            it.records[index].operation = create_sync(Some(output));
         });
     }
 }

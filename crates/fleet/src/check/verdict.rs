@@ -32,7 +32,7 @@ pub enum Promise {
 
 impl Promise {
     /// The promises that the tracker workload exercises. Only fault runs check the others.
-    const TRACKER: [Self; 12] = [
+    const TRACKER: [Self; 13] = [
         Self::Durability,
         Self::FreshPulls,
         Self::AppliedOnce,
@@ -45,6 +45,7 @@ impl Promise {
         Self::NoFalseErrors,
         Self::FinalRows,
         Self::Liveness,
+        Self::Resolutions,
     ];
 
     fn get_description(self) -> &'static str {

@@ -16,11 +16,14 @@ use crate::product::{Interruption, Product};
 use crate::random::{Random, Stream};
 use crate::record::{Outcome, Recorder, SyncCause};
 use crate::time::{MILLISECOND, SECOND, get_time, sleep_for, sleep_until};
+use crate::workload::conflicts::Policy;
 use crate::workload::edit::{EditBuilder, format_read_query};
 use crate::workload::schedule::{Action, create_schedule};
 
 /// A commit starts this long before its sync is due, so the sync's latency does not include it.
 const COMMIT_LEAD_TIME: u64 = 100 * MILLISECOND;
+/// The time that a measured run reserves for one read.
+const READ_TIME: u64 = 400 * MILLISECOND;
 
 /// The agents of one process.
 #[derive(Serialize, Deserialize)]
@@ -45,7 +48,7 @@ impl AgentGroup {
                 start_time: self.start_time,
                 clone: RecordedClone::new(config, product, recorder, index, 1),
                 random: Random::new(config.workload.seed, Stream::Agent, index.into()),
-                read_query: format_read_query(dataset),
+                read_query: format_read_query(dataset, 0),
                 sequence: 0,
                 has_unsettled_claim: false,
                 upgrade_end: 0,
@@ -66,7 +69,7 @@ struct Agent<'a> {
     /// While a claim is in doubt the agent commits nothing, so that its newest sequence number
     /// always identifies its set of commits.
     has_unsettled_claim: bool,
-    /// When the last migration that changed the version ended.
+    /// When the last `migrate` ended, with the sync that follows a change of version.
     upgrade_end: u64,
 }
 
@@ -86,11 +89,13 @@ impl<'a> Agent<'a> {
             let due_time = self.start_time + offset;
             let next_offset = schedule.last().map_or(2 * workload.get_duration(), |next| next.0);
             match action {
-                Action::CommitAndSync => self.commit_and_sync(offset, next_offset)?,
+                Action::CommitAndSync { contested_issue } => {
+                    self.commit_and_sync(offset, next_offset, contested_issue)?;
+                }
                 Action::Claim { issue } => self.claim_issue(offset, issue)?,
                 Action::Upgrade { version } if self.clone.version < version => {
                     sleep_until(due_time)?;
-                    self.upgrade_clone()?;
+                    self.upgrade_clone(next_offset)?;
                     // The remote may not have advanced yet, or the migrator was killed.
                     let retry_offset = get_time() - self.start_time + self.get_retry_interval();
                     if retry_offset < workload.get_duration() {
@@ -108,6 +113,8 @@ impl<'a> Agent<'a> {
     fn restore_state(&mut self, resumption: &Resumption) -> Result<()> {
         let state = resumption.agents.get(&self.clone.index).copied().unwrap_or_default();
         (self.sequence, self.has_unsettled_claim) = (state.sequence, state.has_unsettled_claim);
+        // The clone may have kept a contested write.
+        self.clone.policy = Some(Policy::from_agent(self.clone.index));
         self.clone.refresh_version()?;
         self.clone.read_state(&self.read_query)
     }
@@ -131,12 +138,25 @@ impl<'a> Agent<'a> {
         EditBuilder::new(&self.config.workload, self.dataset, id, self.clone.version, offset)
     }
 
-    fn commit_and_sync(&mut self, offset: u64, next_offset: u64) -> Result<()> {
+    fn commit_and_sync(
+        &mut self,
+        offset: u64,
+        next_offset: u64,
+        contested_issue: Option<u64>,
+    ) -> Result<()> {
         let due_time = self.start_time + offset;
         sleep_until(due_time - COMMIT_LEAD_TIME)?;
         if !self.has_unsettled_claim {
             for _ in 0..self.config.workload.get_commits_per_sync(self.clone.index) {
-                let edit = self.create_edit_builder(offset).build_ordinary();
+                let builder = self.create_edit_builder(offset);
+                let edit = match contested_issue {
+                    Some(issue) => {
+                        self.clone.policy = Some(Policy::from_agent(self.clone.index));
+                        self.read_query = format_read_query(self.dataset, issue);
+                        builder.build_contested(issue)
+                    }
+                    None => builder.build_ordinary(),
+                };
                 let interruption = self.draw_interruption(1.0);
                 self.clone.commit_edit(edit, interruption)?;
             }
@@ -147,12 +167,16 @@ impl<'a> Agent<'a> {
         } else {
             self.run_sync(SyncCause::Scheduled(due_time))?;
         }
-        // In a measured run, a read must not delay the next sync.
-        let has_time = get_time() + 2 * COMMIT_LEAD_TIME < self.start_time + next_offset;
-        if (has_time || self.config.interruption_probability > 0.0) && self.should_read() {
+        if self.has_time_for_reads(1, next_offset) && self.should_read() {
             self.clone.read_state(&self.read_query)?;
         }
         Ok(())
+    }
+
+    /// In a measured run, reads must not delay the action that is due at `next_offset`.
+    fn has_time_for_reads(&self, read_count: u64, next_offset: u64) -> bool {
+        let end = get_time() + read_count * READ_TIME + COMMIT_LEAD_TIME;
+        self.config.verifies_reads || end < self.start_time + next_offset
     }
 
     fn should_read(&mut self) -> bool {
@@ -163,13 +187,16 @@ impl<'a> Agent<'a> {
     fn run_sync(&mut self, cause: SyncCause) -> Result<Outcome> {
         let interruption = self.draw_interruption(1.0);
         let outcome = self.clone.run_sync(cause, interruption)?;
-        self.has_unsettled_claim &= !outcome.is_success();
+        if outcome.is_success() {
+            (self.has_unsettled_claim, self.clone.policy) = (false, None);
+        }
         Ok(outcome)
     }
 
     fn claim_issue(&mut self, offset: u64, issue: u64) -> Result<()> {
         sleep_until(self.start_time + offset)?;
-        if !self.has_unsettled_claim {
+        // A claim has no policy, so it would be lost to the conflict of a pending contested write.
+        if !self.has_unsettled_claim && self.clone.policy.is_none() {
             let edit = self.create_edit_builder(offset).build_claim(issue);
             let interruption = self.draw_interruption(1.0);
             let outcome = self.clone.push_claim(edit, interruption)?;
@@ -179,11 +206,11 @@ impl<'a> Agent<'a> {
     }
 
     /// Migrates to the newest published version beside a reader, then pushes at once.
-    fn upgrade_clone(&mut self) -> Result<Outcome> {
+    fn upgrade_clone(&mut self, next_offset: u64) -> Result<Outcome> {
         let (should_read, interruption) = (self.should_read(), self.draw_interruption(4.0));
         let (clone, read_query) = (&self.clone, &self.read_query);
         let (stop_sender, stop_receiver) = channel::<()>();
-        let outcome = std::thread::scope(|scope| {
+        let (outcome, version) = std::thread::scope(|scope| {
             let reader = scope.spawn(move || {
                 let mut interval = Duration::from_millis(5);
                 while should_read
@@ -199,13 +226,17 @@ impl<'a> Agent<'a> {
             join_thread(reader).and(outcome)
         })?;
         let previous_version = self.clone.version;
-        self.clone.refresh_version()?;
-        if self.clone.version != previous_version {
+        match version {
+            Some(version) => self.clone.version = version,
+            None => self.clone.refresh_version()?,
+        }
+        let is_upgraded = self.clone.version != previous_version;
+        if is_upgraded {
             self.run_sync(SyncCause::Delivery)?;
-            if should_read {
-                self.clone.rerun_migration(&[], &self.read_query)?;
-            }
-            self.upgrade_end = get_time();
+        }
+        self.upgrade_end = get_time();
+        if is_upgraded && should_read && self.has_time_for_reads(3, next_offset) {
+            self.clone.rerun_migration(&[], &self.read_query)?;
         }
         Ok(outcome)
     }
@@ -221,7 +252,7 @@ impl<'a> Agent<'a> {
             let outcome = if is_upgraded {
                 self.run_sync(SyncCause::Delivery)?
             } else {
-                self.upgrade_clone()?
+                self.upgrade_clone(0)?
             };
             let index = self.clone.index;
             match outcome {

@@ -30,6 +30,8 @@ use crate::workload::edit::EditBuilder;
 
 /// The sequence number of a host's last commit, above any that a schedule reaches.
 const COMPLETION_SEQUENCE: u32 = 1_000_000_000;
+/// If a host's clones have more rows together, `verify` ends the run in one clone of each store.
+const MAX_VERIFIED_ROW_COUNT: u64 = 25_000_000;
 const RETRY_INTERVAL: u64 = 200 * MILLISECOND;
 
 /// What the checker needs from a host, besides its records.
@@ -281,10 +283,12 @@ impl Host {
         self.agents.par_iter().try_for_each(|&agent| {
             let clone = self.open_clone(agent, FINAL_VERSION);
             retry_until(deadline, RETRY_INTERVAL, || sync_clone(&clone))?;
-            if self.config.resumption.is_some() {
-                clone.product.execute_command(&["verify"])?;
-            }
-            clone.record_final_status()
+            let verified_row_count = workload.row_count * self.agents.len() as u64;
+            clone.record_final_status(
+                verified_row_count <= MAX_VERIFIED_ROW_COUNT
+                    || self.store_agents.contains(&agent)
+                    || self.config.resumption.is_some(),
+            )
         })
     }
 

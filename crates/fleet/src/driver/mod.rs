@@ -40,6 +40,9 @@ pub struct HostConfig {
     pub seed_store: Option<PathBuf>,
     /// Whether to compare a killed and resumed migration with a clean one during the run.
     pub interrupts_migration: bool,
+    /// Whether the run checks without measuring. Each read then runs `verify` for its root hash,
+    /// and may delay a sync.
+    pub verifies_reads: bool,
     /// The probability that an agent's command is killed or paused.
     pub interruption_probability: f64,
     /// The timeout of a sync, commit or read.
@@ -66,6 +69,7 @@ impl HostConfig {
             links_stores: false,
             seed_store: None,
             interrupts_migration: false,
+            verifies_reads: false,
             interruption_probability: 0.0,
             command_timeout: 120 * SECOND,
             convergence_timeout: 3600 * SECOND,

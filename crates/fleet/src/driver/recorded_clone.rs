@@ -1,20 +1,27 @@
 //! A clone whose commands are all recorded for the checker.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
 
 use super::HostConfig;
 use crate::product::{BULK_TIMEOUT, Interruption, Product, Response, get_first_cell};
-use crate::record::{Observation, Operation, Outcome, Record, Recorder, Status, SyncCause};
+use crate::record::{
+    MigrateOutput, Observation, Operation, Outcome, Record, Recorder, Status, SyncCause,
+};
 use crate::time::get_time;
+use crate::workload::conflicts::Policy;
 use crate::workload::edit::{Edit, format_commit_message};
 
 pub struct RecordedClone<'a> {
     pub index: u32,
-    /// The schema version that `status` last reported.
+    /// The schema version that `status` or `migrate` last reported.
     pub version: u32,
     pub product: Product,
+    /// The `--on-conflict` option of syncs.
+    pub policy: Option<Policy>,
     recorder: &'a Recorder,
     timeout: u64,
+    verifies_reads: bool,
 }
 
 impl<'a> RecordedClone<'a> {
@@ -27,7 +34,8 @@ impl<'a> RecordedClone<'a> {
         version: u32,
     ) -> Self {
         let product = product.with_clone_directory(&config.get_clone_directory(index));
-        Self { index, version, product, recorder, timeout: config.command_timeout }
+        let HostConfig { command_timeout: timeout, verifies_reads, .. } = *config;
+        Self { index, version, product, policy: None, recorder, timeout, verifies_reads }
     }
 
     fn record_response(&self, response: Response, operation: Operation) -> Result<Outcome> {
@@ -77,17 +85,20 @@ impl<'a> RecordedClone<'a> {
         interruption: Option<Interruption>,
     ) -> Result<Outcome> {
         self.record_intent(|| Operation::Sync { cause, output: None })?;
-        let mut response = self.product.run_command(&["sync"], self.timeout, interruption)?;
+        let mut arguments = vec!["sync"];
+        arguments.extend(self.policy.iter().flat_map(|it| ["--on-conflict", it.get_name()]));
+        let mut response = self.product.run_command(&arguments, self.timeout, interruption)?;
         let output = response.parse_output();
         self.record_response(response, Operation::Sync { cause, output })
     }
 
-    /// Runs `migrate` with `options`. The caller must then call `refresh_version`.
+    /// Runs `migrate` with `options`, and returns the new version unless the command failed. The
+    /// caller must then update `version`.
     pub fn run_migration(
         &self,
         options: &[&str],
         interruption: Option<Interruption>,
-    ) -> Result<Outcome> {
+    ) -> Result<(Outcome, Option<u32>)> {
         self.record_migration(options, interruption, false)
     }
 
@@ -104,12 +115,13 @@ impl<'a> RecordedClone<'a> {
         options: &[&str],
         interruption: Option<Interruption>,
         is_rerun: bool,
-    ) -> Result<Outcome> {
+    ) -> Result<(Outcome, Option<u32>)> {
         self.record_intent(|| Operation::Migrate { is_rerun, output: None })?;
         let arguments = [&["migrate"], options].concat();
         let mut response = self.product.run_command(&arguments, BULK_TIMEOUT, interruption)?;
-        let output = response.parse_output();
-        self.record_response(response, Operation::Migrate { is_rerun, output })
+        let output: Option<MigrateOutput> = response.parse_output();
+        let version = output.as_ref().map(|it| it.applied.last().copied().unwrap_or(self.version));
+        Ok((self.record_response(response, Operation::Migrate { is_rerun, output })?, version))
     }
 
     pub fn refresh_version(&mut self) -> Result<()> {
@@ -122,9 +134,30 @@ impl<'a> RecordedClone<'a> {
         status.with_context(|| format!("clone {}", self.index))
     }
 
-    /// Records a read with its root hash. No other command may be changing the clone.
+    /// Returns `status` with the root hash that `verify` computes by reading every row.
+    fn get_verified_status(&self) -> Result<Status> {
+        #[derive(Deserialize)]
+        struct Verification {
+            root_hash: String,
+        }
+        let status = self.get_status()?;
+        let verification = self.product.query_json_with_retries(&["verify"], BULK_TIMEOUT);
+        let Verification { root_hash } =
+            verification.with_context(|| format!("clone {}", self.index))?;
+        ensure!(
+            status.root_hash == root_hash,
+            "clone {} reports the root {}, but its rows have the root {root_hash}",
+            self.index,
+            status.root_hash
+        );
+        Ok(status)
+    }
+
+    /// Records a read, with its root hash if `verifies_reads`. No other command may be changing the
+    /// clone.
     pub fn read_state(&self, read_query: &str) -> Result<()> {
-        self.read_snapshot(read_query, Some(self.get_status()?))
+        let status = self.verifies_reads.then(|| self.get_verified_status()).transpose()?;
+        self.read_snapshot(read_query, status)
     }
 
     pub fn read_snapshot(&self, read_query: &str, status: Option<Status>) -> Result<()> {
@@ -139,9 +172,15 @@ impl<'a> RecordedClone<'a> {
         self.record_response(response, Operation::Switch)
     }
 
-    pub fn record_final_status(&self) -> Result<()> {
-        let mut response = self.product.run_command(&["status"], self.timeout, None)?;
-        let status = response.parse_output();
+    pub fn record_final_status(&self, should_verify: bool) -> Result<()> {
+        let start = get_time();
+        let status = if should_verify { self.get_verified_status()? } else { self.get_status()? };
+        let response = Response {
+            start,
+            end: get_time(),
+            outcome: Outcome::Success,
+            json: Default::default(),
+        };
         self.record_response(response, Operation::FinalStatus(status)).map(drop)
     }
 }

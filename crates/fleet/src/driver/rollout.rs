@@ -88,7 +88,7 @@ impl Host {
     /// Runs the rekey on copies of one clone with a private store: once to its end, and once
     /// killed and resumed. Both hold the same commits, so the checker requires equal roots.
     pub(super) fn interrupt_migration(&self, start_time: u64) -> Result<()> {
-        let read_query = format_read_query(&self.config.workload.create_dataset());
+        let read_query = format_read_query(&self.config.workload.create_dataset(), 0);
         let directory = self.config.get_migration_directory();
         let from_option = ["--from", convert_path(&directory)?];
         let options = [&from_option[..], &["--to", "2"]].concat();
@@ -102,7 +102,7 @@ impl Host {
         let finish_migration = |clone: &mut RecordedClone| {
             let start = get_time();
             retry_until(self.config.get_deadline(start_time), RETRY_INTERVAL, || {
-                let outcome = clone.run_migration(&options, None)?;
+                let (outcome, _) = clone.run_migration(&options, None)?;
                 ensure!(outcome.is_success(), "`migrate` failed: {outcome:?}");
                 Ok(())
             })?;
@@ -118,7 +118,7 @@ impl Host {
             // A migrator that a full disk stops at once is no attempt to kill one.
             let outcome =
                 retry_until(self.config.get_deadline(start_time), RETRY_INTERVAL, || {
-                    let outcome =
+                    let (outcome, _) =
                         clone.run_migration(&options, Some(Interruption::Kill { delay }))?;
                     ensure!(!outcome.is_transient_error(), "`migrate` failed: {outcome:?}");
                     Ok(outcome)

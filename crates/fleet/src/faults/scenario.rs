@@ -73,6 +73,7 @@ impl Scenario {
         let config = HostConfig {
             process_count: 0,
             interrupts_migration: self.interrupts_clients,
+            verifies_reads: self.interrupts_clients,
             interruption_probability: if self.interrupts_clients { 0.05 } else { 0.0 },
             command_timeout: RECOVERY_TIMEOUT / 2,
             convergence_timeout: RECOVERY_TIMEOUT,

@@ -1,12 +1,13 @@
 //! The SQL that agents commit. The product and the SQLite replay run the same text.
 //!
-//! Apart from claims, edits of different agents commute: a cell either has a MERGE rule that its
-//! statement mirrors, or is written by one agent only. Any other conflict is a false conflict,
-//! and the final rows do not depend on the order in which the remote merged.
+//! Apart from claims, edits of different agents commute: a cell is written by one agent only, or
+//! its statement mirrors its MERGE rule or its writers' conflict policies. Any other conflict is a
+//! false conflict, and the final rows do not depend on the order in which the remote merged.
 
 use serde::{Deserialize, Serialize};
 
 use super::Workload;
+use super::conflicts::Policy;
 use crate::dataset::schema::Table;
 use crate::dataset::{Dataset, HISTORY_END, IssueId, Timestamp};
 use crate::random::{Random, Stream};
@@ -27,6 +28,8 @@ pub struct Edit {
     /// The changes to `Observation::event_count` and `Observation::comment_count`.
     pub event_delta: i64,
     pub comment_delta: i64,
+    /// Whether `sql` writes the cell of a planned conflict on `issue`.
+    pub is_contested: bool,
 }
 
 /// Returns the message that identifies a commit in the log.
@@ -45,14 +48,17 @@ pub fn count_window_events(dataset: &Dataset) -> i64 {
 }
 
 /// Returns the query whose single cell `Observation::parse` reads. It is valid at every version.
-pub fn format_read_query(dataset: &Dataset) -> String {
+pub fn format_read_query(dataset: &Dataset, contested_issue: u64) -> String {
     let window_start = dataset.get_creation_time(Table::Events, get_read_window_start(dataset));
     format!(
         "SELECT (SELECT count(*) FROM events WHERE created_at >= '{window_start}') || ' ' || \
          (SELECT count(*) FROM comments WHERE created_at >= '{}') || ' ' || \
          coalesce(sum(commit_count), 0) || ' ' || \
+         (SELECT '{contested_issue} ' || CAST(substr(description, 2) AS INTEGER) FROM issues \
+         WHERE id = '{}') || ' ' || \
          coalesce(group_concat(id || ':' || last_sequence, ' '), '') AS observation FROM agents",
-        Timestamp(HISTORY_END)
+        Timestamp(HISTORY_END),
+        IssueId(contested_issue)
     )
 }
 
@@ -104,6 +110,17 @@ impl<'a> EditBuilder<'a> {
         if self.random.draw_bool(0.2) {
             self.add_event("label_added");
         }
+        self.finish("updated", "")
+    }
+
+    /// Returns one side of the planned conflict on `issue`. Generated text sorts before `~`.
+    pub fn build_contested(mut self, issue: u64) -> Edit {
+        (self.edit.issue, self.edit.is_contested) = (issue, true);
+        self.add_statement(format!(
+            "UPDATE issues SET description = max(description, '~{}') WHERE id = '{}'",
+            Policy::from_agent(self.agent as u32).get_rank(),
+            IssueId(issue)
+        ));
         self.finish("updated", "")
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Everything here is a pure function of `Workload`, so hosts agree without communicating.
 
+pub mod conflicts;
 pub mod edit;
 pub mod schedule;
 

@@ -1,5 +1,6 @@
 //! When each agent syncs, claims and upgrades. A schedule never depends on response times.
 
+use super::conflicts::{FIRST_WRITER_LEAD_TIME, get_conflict_rate, plan_conflicts};
 use super::{BACKGROUND_BATCH_SIZE, Workload};
 use crate::dataset::Dataset;
 use crate::dataset::schema::FINAL_VERSION;
@@ -15,7 +16,7 @@ const CLAIMANTS_PER_RACE: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Action {
-    CommitAndSync,
+    CommitAndSync { contested_issue: Option<u64> },
     Claim { issue: u64 },
     Upgrade { version: u32 },
 }
@@ -24,35 +25,67 @@ pub enum Action {
 pub fn create_schedule(workload: &Workload, dataset: &Dataset, agent: u32) -> Vec<(u64, Action)> {
     let mut random = Random::new(workload.seed, Stream::Arrivals, agent.into());
     let mut schedule = Vec::new();
-    // A delay above a quarter of the run takes the clone from version 1 directly to 3.
-    let maximum_delay =
-        if workload.is_measured(agent) { workload.get_duration() * 2 / 5 } else { 0 };
     for version in 2..=FINAL_VERSION {
-        let offset = workload.get_switch_offset(version) + random.draw_below(maximum_delay);
-        schedule.push((offset, Action::Upgrade { version }));
+        schedule.push((get_upgrade_offset(workload, agent, version), Action::Upgrade { version }));
     }
-    let arrivals = draw_arrivals(workload, get_agent_rate(workload, agent), &mut random);
-    schedule.extend(arrivals.into_iter().map(|offset| (offset, Action::CommitAndSync)));
-    if workload.profile.has_merge_rules() {
+    let rate = get_agent_rate(workload, dataset, agent);
+    let mut arrivals = draw_arrivals(workload, rate, &mut random);
+    let conflicts =
+        workload.is_measured(agent).then(|| plan_conflicts(workload, dataset.issue_count));
+    for conflict in conflicts.into_iter().flatten() {
+        let action = Action::CommitAndSync { contested_issue: Some(conflict.issue) };
+        let first_offset = conflict.offset - FIRST_WRITER_LEAD_TIME;
+        if agent == conflict.first_writer {
+            schedule.push((first_offset, action));
+        } else if agent == conflict.second_writer {
+            schedule.push((conflict.offset, action));
+            // A sync in between would pull the first write, so it is postponed.
+            let early =
+                arrivals.iter_mut().filter(|it| (first_offset..conflict.offset).contains(it));
+            early.for_each(|offset| *offset += 2 * FIRST_WRITER_LEAD_TIME);
+        }
+    }
+    let action = Action::CommitAndSync { contested_issue: None };
+    schedule.extend(arrivals.into_iter().map(|offset| (offset, action)));
+    if workload.profile.has_merge_rules() && workload.is_measured(agent) {
         schedule.extend(list_claims(workload, dataset, agent));
     }
     schedule.sort();
     schedule
 }
 
-/// Returns syncs a second. The rate of measured agent `i` is proportional to `1 / sqrt(i + 1)`.
-fn get_agent_rate(workload: &Workload, agent: u32) -> f64 {
+fn get_upgrade_offset(workload: &Workload, agent: u32, version: u32) -> u64 {
+    // A delay above a quarter of the run takes the clone from version 1 directly to 3.
+    let max_delay = if workload.is_measured(agent) { workload.get_duration() * 2 / 5 } else { 0 };
+    let index = u64::from(agent) << 32 | u64::from(version);
+    let delay = Random::new(workload.seed, Stream::Upgrades, index).draw_below(max_delay);
+    workload.get_switch_offset(version) + delay
+}
+
+/// Returns whether the remote refuses `agent` at `offset`, if every upgrade ends when it is due.
+pub(super) fn is_outdated(workload: &Workload, agent: u32, offset: u64) -> bool {
+    let switches = (2..=FINAL_VERSION).map(|version| workload.get_switch_offset(version));
+    switches.filter(|&switch| switch <= offset).max().is_some_and(|switch| {
+        let mut upgrades = (2..=FINAL_VERSION).map(|it| get_upgrade_offset(workload, agent, it));
+        !upgrades.any(|upgrade| (switch..=offset).contains(&upgrade))
+    })
+}
+
+/// Returns syncs a second, apart from the two of each planned conflict. The rate of measured agent
+/// `i` is proportional to `1 / sqrt(i + 1)`.
+fn get_agent_rate(workload: &Workload, dataset: &Dataset, agent: u32) -> f64 {
     if !workload.is_measured(agent) {
         let agent_count = workload.get_agent_count() - workload.clone_count;
         return workload.get_background_rate() / f64::from(agent_count * BACKGROUND_BATCH_SIZE);
     }
     let get_weight = |agent: u32| f64::from(agent + 1).sqrt().recip();
     let total_weight: f64 = (0..workload.clone_count).map(get_weight).sum();
-    workload.get_sync_rate() * get_weight(agent) / total_weight
+    let conflict_rate = get_conflict_rate(workload, dataset.issue_count);
+    (workload.get_sync_rate() - 2.0 * conflict_rate) * get_weight(agent) / total_weight
 }
 
 /// Draws a Poisson process with bursts, by thinning one that runs at the burst rate.
-fn draw_arrivals(workload: &Workload, mean_rate: f64, random: &mut Random) -> Vec<u64> {
+pub(super) fn draw_arrivals(workload: &Workload, mean_rate: f64, random: &mut Random) -> Vec<u64> {
     let burst_rate = mean_rate * BURST_FACTOR / (1.0 + (BURST_FACTOR - 1.0) * BURST_FRACTION);
     let period = BURST_PERIOD.min(workload.get_duration() / 3) as f64;
     let (mut arrivals, mut offset) = (Vec::new(), 0.0);
@@ -85,6 +118,7 @@ fn list_claims(workload: &Workload, dataset: &Dataset, agent: u32) -> Vec<(u64, 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::workload::conflicts::Policy;
 
     fn create_schedules(workload: &Workload) -> Vec<Vec<(u64, Action)>> {
         let dataset = workload.create_dataset();
@@ -94,7 +128,7 @@ mod tests {
 
     fn count_syncs(schedules: &[Vec<(u64, Action)>]) -> u32 {
         let actions = schedules.iter().flatten();
-        actions.filter(|(_, action)| *action == Action::CommitAndSync).count() as u32
+        actions.filter(|(_, action)| matches!(action, Action::CommitAndSync { .. })).count() as u32
     }
 
     #[test]
@@ -102,6 +136,22 @@ mod tests {
         let schedules = create_schedules(&Workload::new_small(60_000, 300, 3600, 1));
         assert!((19_500..20_500).contains(&count_syncs(&schedules)));
         assert!(count_syncs(&schedules[..30]) > 4 * count_syncs(&schedules[270..]));
+    }
+
+    #[test]
+    fn one_sync_in_ten_meets_a_write_that_its_clone_has_not_pulled() {
+        let workload = Workload::new_small(600_000, 300, 3600, 1);
+        let (schedules, conflicts) =
+            (create_schedules(&workload), plan_conflicts(&workload, 10_000));
+        assert!((1900..2100).contains(&conflicts.len()), "{}", conflicts.len());
+        let policies = conflicts.iter().map(|it| Policy::from_agent(it.second_writer));
+        assert!((900..1100).contains(&policies.filter(|policy| *policy == Policy::Ours).count()));
+        for conflict in conflicts {
+            let period = conflict.offset - FIRST_WRITER_LEAD_TIME + 1..conflict.offset;
+            assert!(!schedules[conflict.second_writer as usize].iter().any(|(offset, action)| {
+                period.contains(offset) && matches!(action, Action::CommitAndSync { .. })
+            }));
+        }
     }
 
     #[test]

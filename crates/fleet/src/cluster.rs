@@ -59,7 +59,7 @@ impl Node {
     }
 
     pub fn is_paused(&self) -> bool {
-        self.process.as_ref().is_some_and(Process::is_paused)
+        self.process.as_ref().is_some_and(|process| process.get_directory().is_paused())
     }
 
     /// Starts the node unless it is running.
@@ -97,6 +97,7 @@ pub struct Cluster {
     pub database_url: String,
     /// The admin token.
     pub token: String,
+    pub ca_file: Option<PathBuf>,
     /// The binary with the admin token.
     pub client: Product,
     pub directory: PathBuf,
@@ -128,6 +129,7 @@ impl Cluster {
             nodes: description.nodes.into_iter().enumerate().map(create_node).collect(),
             database_url: format!("{}/tracker", description.url),
             token: description.token.clone(),
+            ca_file: description.ca_file.clone(),
             client: product
                 .with_variables([("ANABRANCH_TOKEN", description.token.into())])
                 .with_variables(description.ca_file.map(|path| ("ANABRANCH_CA_FILE", path.into()))),
@@ -153,8 +155,7 @@ impl Cluster {
     /// Makes the peak resident memory of each node its current one.
     pub fn reset_peak_memory(&self) -> Result<()> {
         let mut processes = self.nodes.iter().flat_map(|node| &node.process);
-        Ok(processes
-            .try_for_each(|it| fs::write(format!("/proc/{}/clear_refs", it.child.id()), "5"))?)
+        Ok(processes.try_for_each(|it| it.get_directory().reset_peak_memory())?)
     }
 
     /// Returns the largest peak resident memory of a node.
@@ -183,7 +184,8 @@ impl Cluster {
 
     /// Returns the CPU time that each node's process has consumed, or 0 where it is unknown.
     pub fn list_cpu_seconds(&self) -> Vec<f64> {
-        let read_cpu_seconds = |node: &Node| node.process.as_ref()?.read_cpu_seconds();
+        let read_cpu_seconds =
+            |node: &Node| node.process.as_ref()?.get_directory().read_cpu_seconds();
         self.nodes.iter().map(|node| read_cpu_seconds(node).unwrap_or_default()).collect()
     }
 

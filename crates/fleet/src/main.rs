@@ -11,6 +11,7 @@ mod faults;
 mod files;
 mod operations;
 mod process;
+mod procfs;
 mod product;
 mod random;
 mod record;
@@ -18,6 +19,7 @@ mod rekey;
 mod report;
 mod roofline;
 mod run;
+mod simulation;
 mod soak;
 mod throughput;
 mod time;
@@ -96,6 +98,8 @@ enum Command {
     Load(run::LoadOptions),
     /// Step 2: run this machine's share of the agents
     Host(run::HostOptions),
+    /// Beside step 2, on a separate machine: run the --simulated-clones
+    Simulate(run::SimulationOptions),
     /// Continue step 2 on a `--resumable` host that lost power before the end of its schedule
     Resume { output_directory: PathBuf },
     /// Step 3: check the records of all hosts, and print the measurements
@@ -167,6 +171,7 @@ fn run_command(arguments: Arguments) -> Result<bool> {
         Some(Command::Edits { edit_count, workload }) => print_edits(&workload, edit_count)?,
         Some(Command::Load(options)) => run::run_load(options, &find_product()?)?,
         Some(Command::Host(options)) => run::run_host(options, &find_product()?)?,
+        Some(Command::Simulate(options)) => run::run_simulation(options)?,
         Some(Command::Resume { output_directory }) => {
             run::resume_host(&output_directory, &find_product()?)?;
         }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::procfs::ProcessDirectory;
 use crate::time::{
     MILLISECOND, SECOND, SIGNAL_POLL_INTERVAL, check_interrupt, get_time, sleep_for,
 };
@@ -91,23 +92,8 @@ impl Process {
         Ok(Output { status: self.child.wait()?, stdout, stderr })
     }
 
-    /// Returns the user and system time consumed so far, where `/proc` provides it.
-    pub fn read_cpu_seconds(&self) -> Option<f64> {
-        const TICKS_PER_SECOND: f64 = 100.0;
-        let text = self.read_statistics()?;
-        let fields = text.split(' ').skip(11).take(2);
-        fields.map(|ticks| Some(ticks.parse::<f64>().ok()? / TICKS_PER_SECOND)).sum()
-    }
-
-    /// Returns whether `/proc` shows the process as stopped by a signal.
-    pub fn is_paused(&self) -> bool {
-        self.read_statistics().is_some_and(|text| text.starts_with('T'))
-    }
-
-    /// Returns the fields of `/proc/PID/stat` that follow the command name.
-    fn read_statistics(&self) -> Option<String> {
-        let text = std::fs::read_to_string(format!("/proc/{}/stat", self.child.id())).ok()?;
-        Some(text.rsplit_once(") ")?.1.to_owned())
+    pub fn get_directory(&self) -> ProcessDirectory {
+        ProcessDirectory::new(self.child.id())
     }
 }
 

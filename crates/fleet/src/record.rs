@@ -32,6 +32,10 @@ pub enum Outcome {
 }
 
 impl Outcome {
+    pub fn from_error(status: i32, code: &str) -> Self {
+        Self::Error { status, code: code.to_owned(), message: String::new() }
+    }
+
     pub fn is_success(&self) -> bool {
         *self == Self::Success
     }

@@ -14,6 +14,7 @@ use serde::Serialize;
 
 use crate::check::RunRecords;
 use crate::check::verdict::Verdict;
+use crate::driver::cost::HostCost;
 use crate::record::{Operation, Record, SyncCause, SyncOutput};
 use crate::time::{MILLISECOND, convert_to_seconds};
 use crate::workload::Workload;
@@ -89,6 +90,15 @@ impl<'a> Sample<'a> {
     fn get_latency(&self) -> u64 {
         self.record.end.saturating_sub(self.due_time)
     }
+
+    /// Returns what the sample contributes to a percentile, if anything.
+    fn get_ranked_latency(&self) -> Option<u64> {
+        match self.class {
+            SampleClass::Refused => None,
+            SampleClass::Failed => Some(MISS),
+            _ => Some(self.get_latency()),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -116,8 +126,14 @@ pub struct Report {
     longest_acknowledgement_gap_ms: f64,
     /// The duration of each successful `push --upgrade`.
     switch_seconds: Vec<f64>,
-    follower_count: usize,
-    follower_cpu_seconds: f64,
+    /// The scheduled syncs of simulated clones that were not refused. A long latency means that
+    /// the remote got less load than was planned.
+    simulated_sync: Distribution,
+    /// The commits of all agents during the schedule.
+    commits_per_hour: u64,
+    /// The greatest values among the hosts.
+    steady_host_cost: Option<HostCost>,
+    rollout_host_cost: Option<HostCost>,
     initial_host_disk_bytes: u64,
     final_host_disk_bytes: u64,
     pub remote_disk_bytes: Option<u64>,
@@ -145,9 +161,7 @@ impl Report {
         };
         let measure_syncs = |classes: &[SampleClass]| {
             let selected = samples.iter().filter(|sample| classes.contains(&sample.class));
-            let get_latency =
-                |it: &Sample| if it.class == Failed { MISS } else { it.get_latency() };
-            Distribution::new(selected.map(get_latency).collect())
+            Distribution::new(selected.filter_map(Sample::get_ranked_latency).collect())
         };
         let switches: Vec<&Record> = (run.records.iter())
             .filter(|record| {
@@ -156,8 +170,15 @@ impl Report {
             .collect();
         let (unable_to_push, upgrade_to_acknowledgement) =
             measure_upgrades(iter_measured_records(run), &switches);
+        let workload = &run.hosts[0].workload;
+        let simulated_syncs = (run.records.iter())
+            .filter(|record| workload.is_simulated(record.clone))
+            .filter_map(|record| Sample::from_record(record)?.get_ranked_latency());
+        let end_time = run.hosts[0].start_time + workload.get_duration();
+        let commits = (run.records.iter())
+            .filter(|it| matches!(it.operation, Operation::Commit(_)) && it.end <= end_time);
         Self {
-            workload: run.hosts[0].workload.clone(),
+            workload: workload.clone(),
             sync: measure_syncs(&[Synced, Failed, Conflicted, DuringUpgrade]),
             plain_sync: measure_syncs(&[Synced, Failed]),
             conflicted_sync: measure_syncs(&[Conflicted]),
@@ -181,11 +202,18 @@ impl Report {
             switch_seconds: (switches.iter())
                 .map(|record| convert_to_seconds(record.end.saturating_sub(record.start)))
                 .collect(),
-            follower_count: run.hosts.iter().map(|host| host.follower_count).sum(),
-            follower_cpu_seconds: run
+            simulated_sync: Distribution::new(simulated_syncs.collect()),
+            commits_per_hour: commits.count() as u64 * 3600 / workload.duration_seconds,
+            steady_host_cost: run
                 .hosts
                 .iter()
-                .fold(0.0, |sum, host| sum + host.follower_cpu_seconds),
+                .filter_map(|it| it.steady_cost)
+                .reduce(HostCost::max),
+            rollout_host_cost: run
+                .hosts
+                .iter()
+                .filter_map(|it| it.rollout_cost)
+                .reduce(HostCost::max),
             initial_host_disk_bytes: run.hosts.iter().map(|host| host.initial_disk_bytes).sum(),
             final_host_disk_bytes: run.hosts.iter().map(|host| host.final_disk_bytes).sum(),
             remote_disk_bytes: None,
@@ -282,6 +310,8 @@ impl Display for Report {
         let [initial, last] =
             [self.initial_host_disk_bytes, self.final_host_disk_bytes].map(format_size);
         let remote = self.remote_disk_bytes.map_or("not measured".to_owned(), format_size);
+        let format_cost =
+            |cost: Option<HostCost>| cost.map_or("not measured".to_owned(), |it| it.to_string());
         let lines = [
             ("sync", self.sync.to_string()),
             ("  no conflict or own upgrade", self.plain_sync.to_string()),
@@ -301,10 +331,10 @@ impl Display for Report {
                 "longest acknowledgement gap",
                 format!("{:.1} ms", self.longest_acknowledgement_gap_ms),
             ),
-            (
-                "followers",
-                format!("{}, {:.1} CPU seconds", self.follower_count, self.follower_cpu_seconds),
-            ),
+            ("sync of a simulated clone", self.simulated_sync.to_string()),
+            ("commits an hour", self.commits_per_hour.to_string()),
+            ("a host before the rollout", format_cost(self.steady_host_cost)),
+            ("a host during the rollout", format_cost(self.rollout_host_cost)),
             ("disk on hosts", format!("{initial} before, {last} after")),
             ("disk on the remote", remote),
         ];

@@ -8,10 +8,12 @@ use crate::check::{FinalClone, RunRecords, check_run};
 use crate::cluster::Cluster;
 use crate::driver::host::Host;
 use crate::driver::load::load_database;
-use crate::driver::{DirectoryOptions, HostConfig, Progress, join_thread};
+use crate::driver::{DirectoryOptions, HostConfig, Progress, Task, join_thread, run_concurrently};
 use crate::files::measure_disk_use;
 use crate::product::Product;
 use crate::report::{Report, write_samples};
+use crate::simulation::Simulation;
+use crate::throughput::clients::Endpoint;
 use crate::time::{MILLISECOND, SECOND, convert_to_seconds, get_time, sleep_until};
 use crate::workload::Workload;
 
@@ -78,12 +80,24 @@ pub fn run_benchmark(options: &RunOptions, product: &Product) -> Result<Report> 
     load_database(&client, workload, &url, directories.work.path(), progress)?;
     let config = options.agents.apply_to(HostConfig::new(workload.clone(), url, &directories));
     let host = Host::create(config, client.clone(), progress)?;
-    run_beside_workload(&host, |start_time| {
+    let simulation = (workload.simulated_clone_count > 0).then(|| {
+        let endpoint = match &cluster {
+            Some(cluster) => Endpoint::from_cluster(cluster)?,
+            None => Endpoint::from_environment(&host.config.database_url)?,
+        };
+        Simulation::create(workload, endpoint, directories.work.path())
+    });
+    let simulation = simulation.transpose()?;
+    let mut restart_leader = |start_time| {
         if let (Some(cluster), Some(seconds)) = (&mut cluster, options.leader_kill_seconds) {
             sleep_until(start_time + seconds * SECOND)?;
             cluster.restart_leader(5 * SECOND, progress)?;
         }
         Ok(())
+    };
+    run_beside_workload(&host, |start_time| {
+        let simulate = || simulation.map_or(Ok(()), |it| it.run(start_time, &directories.output));
+        run_concurrently([Box::new(simulate) as Task, Box::new(|| restart_leader(start_time))])
     })?;
     let remote_disk_bytes =
         cluster.as_ref().map(|it| measure_disk_use(&it.directory)).transpose()?;
@@ -171,10 +185,41 @@ pub fn run_host(options: HostOptions, product: &Product) -> Result<()> {
     let config = agents.apply_to(HostConfig::new(agents.workload.clone(), url, &directories));
     let config = HostConfig { host_index, host_count, is_resumable, ..config };
     let host = Host::create(config, product.clone(), Progress::start())?;
-    let start_time = u64::from(start_time) * SECOND;
+    finish_workload(&host, convert_start_time(start_time)?)
+}
+
+/// Returns `--start-time` in microseconds, unless it has passed.
+fn convert_start_time(unix_seconds: u32) -> Result<u64> {
+    let start_time = u64::from(unix_seconds) * SECOND;
     let lateness = convert_to_seconds(get_time().saturating_sub(start_time));
     ensure!(lateness == 0.0, "cloning ended {lateness:.1} s after --start-time");
-    finish_workload(&host, start_time)
+    Ok(start_time)
+}
+
+#[derive(clap::Args)]
+pub struct SimulationOptions {
+    /// The database of the run, with a token in ANABRANCH_TOKEN
+    #[arg(long)]
+    url: String,
+    /// When the run starts on every host
+    #[arg(long, value_name = "UNIX_SECONDS", requires = "output_directory")]
+    start_time: u32,
+    #[command(flatten)]
+    workload: Workload,
+    #[command(flatten)]
+    directories: DirectoryOptions,
+}
+
+pub fn run_simulation(options: SimulationOptions) -> Result<()> {
+    let SimulationOptions { url, start_time, workload, directories } = options;
+    let (clone_count, progress) = (workload.simulated_clone_count, Progress::start());
+    workload.validate()?;
+    ensure!(clone_count > 0, "--simulated-clones must be at least 1");
+    let (directories, endpoint) =
+        (directories.create_directories()?, Endpoint::from_environment(&url)?);
+    let simulation = Simulation::create(&workload, endpoint, directories.work.path())?;
+    progress.print_message(format_args!("Created {clone_count} simulated clones"));
+    simulation.run(convert_start_time(start_time)?, &directories.output)
 }
 
 pub fn resume_host(output_directory: &Path, product: &Product) -> Result<()> {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use anabranch_history::Branch;
-use anabranch_protocol::{Credentials, DEFAULT_BRANCH, RemoteClient};
+use anabranch_protocol::{DEFAULT_BRANCH, RemoteClient};
 use anyhow::Result;
 use rayon::prelude::*;
 
@@ -39,8 +39,7 @@ pub struct Traffic<'a> {
 
 impl<'a> Traffic<'a> {
     pub fn new(workload: &'a Workload, cluster: &Cluster) -> Result<Self> {
-        let credentials = Credentials::from_token(&cluster.token);
-        let endpoint = Endpoint { url: cluster.database_url.parse()?, credentials };
+        let endpoint = Endpoint::from_cluster(cluster)?;
         let (client, factory) = (endpoint.create_client(None)?, CommitFactory::new());
         let remote = factory.download_branch(&client, 1)?;
         let clones = vec![remote.clone(); workload.clone_count as usize];

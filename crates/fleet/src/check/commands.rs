@@ -123,8 +123,13 @@ fn check_claims(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Checks that every agent's clone ends clean, at the root of a fresh clone.
-pub fn check_final_statuses(history: &History, state: &FinalState, verdict: &mut Verdict) {
+/// Checks that each of `clone_count` real clones ends clean, at the root of a fresh clone.
+pub fn check_final_statuses(
+    history: &History,
+    state: &FinalState,
+    clone_count: usize,
+    verdict: &mut Verdict,
+) {
     let root_hash = state.status.root_hash.clone();
     let expected = Status { schema_version: FINAL_VERSION, root_hash, ..Status::default() };
     let mut statuses = BTreeMap::new();
@@ -138,7 +143,7 @@ pub fn check_final_statuses(history: &History, state: &FinalState, verdict: &mut
             format!("clone {clone} ends with {status:?}, expected {expected:?}")
         });
     }
-    verdict.add_check(Promise::Liveness, statuses.len() == history.agents.len(), || {
-        format!("{} of {} clones reported a final status", statuses.len(), history.agents.len())
+    verdict.add_check(Promise::Liveness, statuses.len() == clone_count, || {
+        format!("{} of {clone_count} clones reported a final status", statuses.len())
     });
 }

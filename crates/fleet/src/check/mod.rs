@@ -31,7 +31,9 @@ use crate::files::list_files;
 use crate::process::Process;
 use crate::product::{BULK_TIMEOUT, Product};
 use crate::record::{LogEntry, Record, Status, read_records};
+use crate::simulation::record::SimulationRecords;
 use crate::time::check_interrupt;
+use crate::workload::Workload;
 use crate::workload::edit::Edit;
 use crate::workload::edit::count_window_events;
 
@@ -46,6 +48,8 @@ pub struct RunRecords {
     /// In order of host index; never empty.
     pub hosts: Vec<HostSummary>,
     pub records: Vec<Record>,
+    /// Why the simulated clones did not finish, if they did not.
+    simulation_error: Option<String>,
 }
 
 impl RunRecords {
@@ -69,7 +73,18 @@ impl RunRecords {
                 host.host_index
             );
         }
-        Ok(Self { hosts, records: read_records(directories)? })
+        let (mut records, mut simulation_error) = (read_records(directories)?, None);
+        if first.workload.simulated_clone_count > 0 {
+            let simulation = SimulationRecords::read(directories)?;
+            ensure!(
+                simulation.workload == first.workload && simulation.start_time == first.start_time,
+                "host 0 and the simulated clones differ in workload or start time"
+            );
+            simulation.append_records(&mut records);
+            records.sort_by_key(|record| record.start);
+            simulation_error = simulation.error;
+        }
+        Ok(Self { hosts, records, simulation_error })
     }
 }
 
@@ -107,12 +122,13 @@ pub fn check_run(
     for host in &run.hosts {
         verdict.add_result(Promise::Liveness, host.error.as_ref());
     }
+    verdict.add_result(Promise::Liveness, run.simulation_error.as_ref());
     let workload = &run.hosts[0].workload;
     let (dataset, agent_count) = (workload.create_dataset(), workload.get_agent_count());
     match final_clone.fetch_state() {
         Ok((clone, state)) => {
             let history = History::new(&run.records, &state.log, agent_count, clock_tolerance);
-            check_history(&history, &state, &dataset, &mut verdict);
+            check_history(&history, &state, workload, &mut verdict);
             check_final_rows(&history, &dataset, &clone, &mut verdict)?;
             if final_clone.store.is_none() {
                 verdict.add_result(Promise::FinalRows, clone.execute_command(&["verify"]).err());
@@ -129,13 +145,19 @@ pub fn check_run(
     Ok(verdict)
 }
 
-fn check_history(history: &History, state: &FinalState, dataset: &Dataset, verdict: &mut Verdict) {
+fn check_history(
+    history: &History,
+    state: &FinalState,
+    workload: &Workload,
+    verdict: &mut Verdict,
+) {
     commands::check_outcomes(history, verdict);
     commands::check_log(history, state, verdict);
-    commands::check_final_statuses(history, state, verdict);
+    let clone_count = history.agents.len() - workload.simulated_clone_count as usize;
+    commands::check_final_statuses(history, state, clone_count, verdict);
     let cells = ContestedCells::new(history);
     cells.check_reports(history, verdict);
-    reads::check_reads(history, &cells, count_window_events(dataset), verdict);
+    reads::check_reads(history, &cells, count_window_events(&workload.create_dataset()), verdict);
 }
 
 fn replay_history<'a>(history: &History, dataset: &'a Dataset) -> Result<Replay<'a>> {

@@ -111,15 +111,11 @@ impl UntouchedRows<'_> {
 impl<'a> Replay<'a> {
     /// Replays `edits`, each with the version at which it was written, in each agent's order.
     pub fn run(dataset: &'a Dataset, edits: &[(u32, &Edit)]) -> Result<Self> {
-        let mut comment_counts = vec![0; dataset.issue_count as usize];
-        for index in 0..dataset.get_row_count(Table::Comments) {
-            comment_counts[dataset.get_commented_issue(index) as usize] += 1;
-        }
         let untouched = UntouchedRows {
             dataset,
             touched_issues: edits.iter().map(|(_, edit)| edit.issue).collect(),
             touched_events: edits.iter().flat_map(|(_, edit)| &edit.events).copied().collect(),
-            comment_counts,
+            comment_counts: dataset.count_comments(),
         };
         let connection =
             create_database(dataset, |table, index| untouched.is_touched(table, index))?;

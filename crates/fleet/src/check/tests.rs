@@ -15,10 +15,6 @@ const AGENT_COUNT: u32 = 3;
 const CLAIMED_ISSUE: u64 = 110;
 const CONTESTED_ISSUE: u64 = 120;
 
-fn create_error(status: i32, code: &str) -> Outcome {
-    Outcome::Error { status, code: code.to_owned(), message: String::new() }
-}
-
 struct Simulation {
     workload: Workload,
     dataset: Dataset,
@@ -41,9 +37,9 @@ impl Simulation {
         simulation.run_rounds();
         simulation.add_conflict();
         simulation.add_claim(0, Outcome::TimedOut, true);
-        simulation.add_claim(1, create_error(3, "conflict"), false);
-        simulation.add_claim(2, create_error(5, "unavailable"), false);
-        simulation.add_record(2, create_error(3, "conflict"), create_sync(None));
+        simulation.add_claim(1, Outcome::from_error(3, "conflict"), false);
+        simulation.add_claim(2, Outcome::from_error(5, "unavailable"), false);
+        simulation.add_record(2, Outcome::from_error(3, "conflict"), create_sync(None));
         (0..AGENT_COUNT).for_each(|agent| simulation.sync_and_read(agent, Vec::new()));
         for version in 2..=3 {
             simulation.roll_out(version);
@@ -126,7 +122,7 @@ impl Simulation {
         self.version = version - 1;
         let edit = self.create_builder(0).build_ordinary();
         self.add_record(0, Outcome::Success, Operation::Commit(edit.clone()));
-        self.add_record(0, create_error(4, "schema_version"), create_sync(None));
+        self.add_record(0, Outcome::from_error(4, "schema_version"), create_sync(None));
         self.add_read(1);
         let id = self.apply_edit(0, &edit);
         apply_migration(&self.database, &self.dataset, version).unwrap();
@@ -160,7 +156,7 @@ impl Simulation {
         let state = FinalState { status, log: self.log.clone() };
         let history = History::new(&self.records, &state.log, AGENT_COUNT, clock_tolerance);
         let mut verdict = Verdict::default();
-        check_history(&history, &state, &self.dataset, &mut verdict);
+        check_history(&history, &state, &self.workload, &mut verdict);
         verdict
     }
 
@@ -354,16 +350,18 @@ fn a_commit_that_never_arrives_is_detected() {
 
 #[test]
 fn a_claim_with_two_winners_or_a_losers_rows_is_detected() {
-    for outcome in [Outcome::Success, create_error(3, "conflict")] {
+    for outcome in [Outcome::Success, Outcome::from_error(3, "conflict")] {
         assert_violates(&[Promise::ExclusiveClaims], |it| it.add_claim(1, outcome, true));
     }
 }
 
 #[test]
 fn false_conflicts_and_false_refusals_are_detected() {
-    for outcome in
-        [create_error(3, "conflict"), create_error(4, "schema_version"), create_error(1, "corrupt")]
-    {
+    for outcome in [
+        Outcome::from_error(3, "conflict"),
+        Outcome::from_error(4, "schema_version"),
+        Outcome::from_error(1, "corrupt"),
+    ] {
         assert_violates(&[Promise::NoFalseErrors], |it| {
             it.add_record(2, outcome, create_sync(None))
         });

@@ -102,6 +102,15 @@ impl Dataset {
         self.draw_recent_issue(&mut random, Table::Comments, comment_index)
     }
 
+    /// Returns the number of generated comments of each issue.
+    pub fn count_comments(&self) -> Vec<u32> {
+        let mut comment_counts = vec![0; self.issue_count as usize];
+        for index in 0..self.get_row_count(Table::Comments) {
+            comment_counts[self.get_commented_issue(index) as usize] += 1;
+        }
+        comment_counts
+    }
+
     /// Draws an issue that existed when row `index` was created, most often a recent one.
     fn draw_recent_issue(&self, random: &mut Random, table: Table, index: u64) -> u64 {
         let newest = index / (self.get_row_count(table) / self.issue_count);

@@ -18,7 +18,7 @@ use crate::record::{Outcome, Recorder, SyncCause};
 use crate::time::{MILLISECOND, SECOND, get_time, sleep_for, sleep_until};
 use crate::workload::conflicts::Policy;
 use crate::workload::edit::{EditBuilder, format_read_query};
-use crate::workload::schedule::{Action, create_schedule};
+use crate::workload::schedule::{Action, Schedule, create_schedule};
 
 /// A commit starts this long before its sync is due, so the sync's latency does not include it.
 const COMMIT_LEAD_TIME: u64 = 100 * MILLISECOND;
@@ -84,10 +84,10 @@ impl<'a> Agent<'a> {
                     || matches!(action, Action::Upgrade { .. })
             });
         }
-        schedule.reverse();
-        while let Some((offset, action)) = schedule.pop() {
+        let mut schedule = Schedule::new(schedule);
+        while let Some((offset, action)) = schedule.take_next() {
             let due_time = self.start_time + offset;
-            let next_offset = schedule.last().map_or(2 * workload.get_duration(), |next| next.0);
+            let next_offset = schedule.get_next_offset().unwrap_or(2 * workload.get_duration());
             match action {
                 Action::CommitAndSync { contested_issue } => {
                     self.commit_and_sync(offset, next_offset, contested_issue)?;
@@ -97,11 +97,7 @@ impl<'a> Agent<'a> {
                     sleep_until(due_time)?;
                     self.upgrade_clone(next_offset)?;
                     // The remote may not have advanced yet, or the migrator was killed.
-                    let retry_offset = get_time() - self.start_time + self.get_retry_interval();
-                    if retry_offset < workload.get_duration() {
-                        let index = schedule.partition_point(|entry| entry.0 > retry_offset);
-                        schedule.insert(index, (retry_offset, action));
-                    }
+                    schedule.add_retry(workload, get_time() - self.start_time, action);
                 }
                 Action::Upgrade { .. } => {}
             }
@@ -117,10 +113,6 @@ impl<'a> Agent<'a> {
         self.clone.policy = Some(Policy::from_agent(self.clone.index));
         self.clone.refresh_version()?;
         self.clone.read_state(&self.read_query)
-    }
-
-    fn get_retry_interval(&self) -> u64 {
-        (self.config.workload.get_duration() / 40).clamp(100 * MILLISECOND, 5 * SECOND)
     }
 
     fn draw_interruption(&mut self, factor: f64) -> Option<Interruption> {
@@ -245,7 +237,7 @@ impl<'a> Agent<'a> {
     fn deliver_pending_work(&mut self) -> Result<()> {
         sleep_until(self.start_time + self.config.workload.get_duration())?;
         // Spreading the fleet's last syncs keeps them from delaying late measured ones.
-        sleep_for(self.random.draw_below(self.get_retry_interval()))?;
+        sleep_for(self.random.draw_below(self.config.workload.get_retry_interval()))?;
         loop {
             let may_lose_claim = self.has_unsettled_claim;
             let is_upgraded = self.clone.version == FINAL_VERSION;
@@ -267,7 +259,7 @@ impl<'a> Agent<'a> {
                 "clone {index} timed out at schema version {}; last outcome: {outcome:?}",
                 self.clone.version
             );
-            sleep_for(self.get_retry_interval())?;
+            sleep_for(self.config.workload.get_retry_interval())?;
         }
     }
 }

@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -15,8 +16,9 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::agent::AgentGroup;
+use super::cost::HostCost;
 use super::recorded_clone::RecordedClone;
-use super::{HostConfig, Progress, Task, run_concurrently};
+use super::{HostConfig, Progress, Task, join_thread, run_concurrently};
 use crate::dataset::schema::FINAL_VERSION;
 use crate::files::measure_disk_use;
 use crate::process::Process;
@@ -29,7 +31,7 @@ use crate::workload::Workload;
 use crate::workload::edit::EditBuilder;
 
 /// The sequence number of a host's last commit, above any that a schedule reaches.
-const COMPLETION_SEQUENCE: u32 = 1_000_000_000;
+pub const COMPLETION_SEQUENCE: u32 = 1_000_000_000;
 /// If a host's clones have more rows together, `verify` ends the run in one clone of each store.
 const MAX_VERIFIED_ROW_COUNT: u64 = 25_000_000;
 const RETRY_INTERVAL: u64 = 200 * MILLISECOND;
@@ -43,8 +45,9 @@ pub struct HostSummary {
     pub start_time: u64,
     /// Why the host did not finish, if it did not.
     pub error: Option<String>,
-    pub follower_count: usize,
-    pub follower_cpu_seconds: f64,
+    /// The cost before the rollout, if there was such a period, and during it.
+    pub steady_cost: Option<HostCost>,
+    pub rollout_cost: Option<HostCost>,
     /// Disk use of stores and clones, counting each hard-linked file once.
     pub initial_disk_bytes: u64,
     pub final_disk_bytes: u64,
@@ -157,16 +160,19 @@ impl Host {
             self.save_state(start_time)?;
         }
         let mut followers = self.start_followers()?;
-        let result = self.run_tasks(start_time).and_then(|()| {
+        let (result, costs) = std::thread::scope(|scope| {
+            let monitor = scope.spawn(|| self.measure_costs(start_time));
+            (self.run_tasks(start_time), join_thread(monitor))
+        });
+        let [steady_cost, rollout_cost] = costs?;
+        let result = result.and_then(|()| {
             let exit_count = followers.iter_mut().map(Process::is_running).filter(|is| !is).count();
             ensure!(exit_count == 0, "{exit_count} `fetch --follow` processes exited early");
             Ok(())
         });
-        let follower_cpu_seconds = followers.iter().filter_map(Process::read_cpu_seconds).sum();
         let result = result.and_then(|()| self.converge_clones(start_time));
         let result = result.and_then(|()| self.check_follower_logs());
         check_interrupt()?;
-        let follower_count = followers.len();
         drop(followers);
         let summary = HostSummary {
             workload: self.config.workload.clone(),
@@ -174,14 +180,28 @@ impl Host {
             host_count: self.config.host_count,
             start_time,
             error: result.err().map(|error| format!("{error:#}")),
-            follower_count,
-            follower_cpu_seconds,
+            steady_cost,
+            rollout_cost,
             initial_disk_bytes: self.initial_disk_bytes,
             final_disk_bytes: self.measure_disk_use()?,
         };
         let name = format!("host-{}.summary", summary.host_index);
         fs::write(self.config.output_directory.join(name), serde_json::to_vec(&summary)?)?;
         Ok(summary)
+    }
+
+    /// Returns the costs before and during the rollout. Only a measured run has them.
+    fn measure_costs(&self, start_time: u64) -> Result<[Option<HostCost>; 2]> {
+        let HostConfig { workload, work_directory, verifies_reads, .. } = &self.config;
+        let end_time = start_time + workload.get_duration();
+        let rollout_time = end_time - workload.get_rollout_duration();
+        let measure = |period: Range<u64>| {
+            let is_measured = !verifies_reads && period.start.max(get_time()) < period.end;
+            is_measured
+                .then(|| HostCost::measure(&self.product.binary, work_directory, period))
+                .transpose()
+        };
+        Ok([measure(start_time..rollout_time)?, measure(rollout_time..end_time)?])
     }
 
     fn list_measured_store_agents(&self) -> impl Iterator<Item = u32> {
@@ -267,17 +287,14 @@ impl Host {
         drop(self.fault_lock.lock());
         let outcome = clone.commit_edit(builder.build_host_completion(), None)?;
         ensure!(outcome.is_success(), "the host's last commit failed: {outcome:?}");
+        // The simulated clones count as one more host.
+        let host_count = self.config.host_count + u32::from(workload.simulated_clone_count > 0);
         retry_until(deadline, RETRY_INTERVAL, || {
             sync_clone(&clone)?;
             let query = ["sql", "SELECT sum(finished_count) AS host_count FROM agents"];
             let json = clone.product.query_json(&query, 60 * SECOND)?;
-            let is_finished =
-                get_first_cell(&json).is_some_and(|cell| cell == self.config.host_count);
-            ensure!(
-                is_finished,
-                "not all of {} hosts have finished: {json}",
-                self.config.host_count
-            );
+            let is_finished = get_first_cell(&json).is_some_and(|cell| cell == host_count);
+            ensure!(is_finished, "not all of {host_count} hosts have finished: {json}");
             Ok(())
         })?;
         self.agents.par_iter().try_for_each(|&agent| {

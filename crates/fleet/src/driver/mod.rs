@@ -1,6 +1,7 @@
 //! Drives the product: loads the data, runs agents and the rollout, and records every answer.
 
 pub mod agent;
+pub mod cost;
 pub mod host;
 pub mod load;
 mod recorded_clone;
@@ -20,6 +21,8 @@ use crate::workload::Workload;
 const READ_VALUE_BUDGET: f64 = 20e6;
 /// Reads a second, over the whole fleet, above which they would distort the measured load.
 const MAXIMUM_READ_RATE: f64 = 25.0;
+/// A read counts about one row for each commit of the run. This bounds those rows a second.
+const MAX_COUNTED_ROW_RATE: f64 = 500e3;
 
 /// What a host and its agent processes need to run their share of a workload.
 #[derive(Clone, Serialize, Deserialize)]
@@ -81,7 +84,8 @@ impl HostConfig {
     /// Returns the agents of this host. All clones of a store are on one host.
     fn list_agents(&self) -> Vec<u32> {
         let is_local = |agent: &u32| {
-            self.workload.get_store_index(*agent) % self.host_count == self.host_index
+            !self.workload.is_simulated(*agent)
+                && self.workload.get_store_index(*agent) % self.host_count == self.host_index
         };
         (0..self.workload.get_agent_count()).filter(is_local).collect()
     }
@@ -109,7 +113,9 @@ impl HostConfig {
     fn get_read_probability(&self) -> f64 {
         let workload = &self.workload;
         let values_per_second = READ_VALUE_BUDGET / workload.duration_seconds as f64;
-        let read_rate = values_per_second / f64::from(workload.get_agent_count());
+        let commit_rate = workload.get_sync_rate() + workload.get_background_rate();
+        let read_rate = (values_per_second / f64::from(workload.get_agent_count()))
+            .min(MAX_COUNTED_ROW_RATE / (commit_rate * workload.duration_seconds as f64));
         (read_rate.min(MAXIMUM_READ_RATE) / workload.get_sync_rate()).min(1.0)
     }
 }

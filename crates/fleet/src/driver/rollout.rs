@@ -30,7 +30,7 @@ impl Host {
         let execute_with_retries = |admin: &RecordedClone, arguments: &[&str]| {
             retry_until(deadline, RETRY_INTERVAL, || admin.product.execute_command(arguments))
         };
-        sleep_until(start_time)?;
+        sleep_until(start_time + workload.steady_seconds * SECOND)?;
         for version in 2..=FINAL_VERSION {
             let target = version.to_string();
             execute_with_retries(&admin, &["pull"])?;
@@ -65,7 +65,7 @@ impl Host {
                 // A power loss has interrupted the previous clone.
                 std::fs::remove_dir_all(&directory)?;
             }
-            sleep_until(switch_time - workload.get_duration() / 8)?;
+            sleep_until(switch_time - workload.get_rollout_duration() / 8)?;
             let clone =
                 self.product.create_clone(&config.database_url, &directory, Some(&store))?;
             // This host cannot tell when the version is staged, so it repeats the command

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::Ordering;
 
-use anabranch_protocol::{Credentials, DEFAULT_BRANCH};
+use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::RootHash;
 use anyhow::Result;
 use rayon::prelude::*;
@@ -22,8 +22,7 @@ pub fn push_backlog(
     cluster: &Cluster,
     commit_count: u32,
 ) -> Result<RootHash> {
-    let credentials = Credentials::from_token(&cluster.token);
-    let endpoint = Endpoint { url: cluster.database_url.parse()?, credentials };
+    let endpoint = Endpoint::from_cluster(cluster)?;
     let (client, factory) = (endpoint.create_client(None)?, CommitFactory::new());
     let (history, agent_count) = (&factory.history, benchmark.workload.get_agent_count());
     let version = client.get_branch(DEFAULT_BRANCH, None)?.newest_version.0;

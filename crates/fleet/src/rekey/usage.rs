@@ -1,7 +1,6 @@
 //! Measures one bulk command, and what it does to the commits of another clone.
 
 use std::fmt::{self, Display};
-use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
@@ -61,18 +60,15 @@ impl Usage {
 
     /// A process that is exiting lacks some fields, which then keep their values.
     pub fn sample_process(&mut self, process: &Process) {
-        let read_file = |name| fs::read_to_string(format!("/proc/{}/{name}", process.child.id()));
-        let text = ["status", "io"].map(|name| read_file(name).unwrap_or_default()).concat();
-        let find_number = |label: &str| {
-            let value = text.lines().find_map(|line| line.strip_prefix(label));
-            value.and_then(|value| value.split_whitespace().next()?.parse().ok()).unwrap_or(0_u64)
-        };
+        let process = process.get_directory();
+        let [peak_kib] = process.read_numbers("status", ["VmHWM:"]);
+        let [read_bytes, written_bytes, input_bytes, output_bytes] =
+            process.read_numbers("io", ["read_bytes:", "write_bytes:", "rchar:", "wchar:"]);
         self.cpu_seconds = process.read_cpu_seconds().unwrap_or(self.cpu_seconds);
-        self.peak_resident_mib = self.peak_resident_mib.max(find_number("VmHWM:") >> 10);
-        self.read_bytes = self.read_bytes.max(find_number("read_bytes:"));
-        self.transferred_bytes =
-            self.transferred_bytes.max(find_number("rchar:") + find_number("wchar:"));
-        self.written_bytes = self.written_bytes.max(find_number("write_bytes:"));
+        self.peak_resident_mib = self.peak_resident_mib.max(peak_kib >> 10);
+        self.read_bytes = self.read_bytes.max(read_bytes);
+        self.transferred_bytes = self.transferred_bytes.max(input_bytes + output_bytes);
+        self.written_bytes = self.written_bytes.max(written_bytes);
     }
 }
 

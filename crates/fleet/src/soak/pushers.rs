@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_history::Branch;
-use anabranch_protocol::{Credentials, DEFAULT_BRANCH, EntryBlock, PullRequest, SyncRequest};
+use anabranch_protocol::{DEFAULT_BRANCH, EntryBlock, PullRequest, SyncRequest};
 use anabranch_tree::VisitTrees;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -30,8 +30,7 @@ pub struct Pushers {
 
 impl Pushers {
     pub fn create(cluster: &Cluster) -> Result<Self> {
-        let credentials = Credentials::from_token(&cluster.token);
-        let endpoint = Endpoint { url: cluster.database_url.parse()?, credentials };
+        let endpoint = Endpoint::from_cluster(cluster)?;
         let factory = CommitFactory::new();
         let branch = factory.download_branch(&endpoint.create_client(None)?, SCHEMA_VERSION)?;
         let mirror = Mutex::new(Arc::new(branch));

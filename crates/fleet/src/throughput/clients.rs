@@ -1,12 +1,12 @@
-//! The clients of `fleet throughput`: connections that push, and the long polls of stores.
+//! Clients of the protocol library: connections that push, and the long polls of stores.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anabranch_base::compute_hash;
+use anabranch_base::{ErrorCode, compute_hash};
 use anabranch_history::{Branch, Commit, EntryReference};
 use anabranch_protocol::{
     ClientOptions, CloneId, CloneIdentity, Credentials, DEFAULT_BRANCH, PullRequest, PushStatus,
-    RemoteClient, RemoteUrl, SyncReply, SyncRequest,
+    RemoteClient, RemoteError, RemoteUrl, SyncReply, SyncRequest,
 };
 use anabranch_store::ChunkStore;
 use anabranch_table::{ChainHash, SchemaVersion};
@@ -14,7 +14,11 @@ use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 
 use super::report::PushTimes;
+use crate::cluster::Cluster;
 use crate::time::{get_time, sleep_until};
+
+/// A schema version with the hash of the migrations that lead to it.
+pub type ChainPosition = (SchemaVersion, ChainHash);
 
 #[derive(Clone)]
 pub struct Endpoint {
@@ -23,6 +27,23 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    pub fn from_cluster(cluster: &Cluster) -> Result<Self> {
+        let ca_certificate = cluster.ca_file.as_ref().map(std::fs::read).transpose()?;
+        let credentials = Credentials { token: cluster.token.clone(), ca_certificate };
+        Ok(Self { url: cluster.database_url.parse()?, credentials })
+    }
+
+    /// Takes the credentials from where the command line takes them.
+    pub fn from_environment(url: &str) -> Result<Self> {
+        let url = url.parse()?;
+        Ok(Self { credentials: Credentials::load(&url)?, url })
+    }
+
+    /// Returns the remote's branch without its chunks.
+    pub fn fetch_branch(&self) -> Result<Branch> {
+        Ok(self.create_client(None)?.get_branch(DEFAULT_BRANCH, None)?.branch)
+    }
+
     pub fn create_client(&self, leader_hint: Option<String>) -> Result<RemoteClient> {
         let options = ClientOptions { leader_hint, ..ClientOptions::default() };
         Ok(RemoteClient::new(self.url.clone(), &self.credentials, options)?)
@@ -44,7 +65,7 @@ pub struct Clients<'a> {
     /// Whether each push opens a new connection.
     is_one_shot: bool,
     /// The newest schema version that a reply has named, which all clones then report.
-    version: Mutex<(SchemaVersion, ChainHash)>,
+    version: Mutex<ChainPosition>,
     /// The last entry that each store's long poll has received.
     store_tips: Vec<Mutex<EntryReference>>,
     is_finished: AtomicBool,
@@ -87,51 +108,72 @@ impl<'a> Clients<'a> {
     /// Returns the accepting entry. After a switch of the remote's version, sends the same commits
     /// again as late commits.
     pub fn send_push(&self, client: &RemoteClient, push: &ScheduledPush) -> Result<EntryReference> {
-        let (agent, (version, chain_hash)) = (push.agent, *self.version.lock());
-        let (id, name) = (CloneId(compute_hash(&agent.to_le_bytes())), format!("agent-{agent}"));
-        let store_index = (agent as usize).checked_rem(self.store_tips.len());
-        let request = SyncRequest {
-            receipt: Vec::new(),
-            database_id: None,
-            required_entry: None,
-            clone: Some(CloneIdentity { id, name, version, chain_hash, ..Default::default() }),
-            commits: push.commits.clone(),
-            claim_guard: None,
-            pull: store_index.map(|store_index| self.create_pull_request(store_index, false)),
-        };
-        let SyncReply { push_status, chain, .. } =
-            client.sync(DEFAULT_BRANCH, request, self.chunks)?;
-        let remote_version = SchemaVersion(chain.len() as u32);
-        match (push_status, chain.last()) {
-            (Some(PushStatus::Accepted(entry)), _) => Ok(entry),
-            (Some(PushStatus::VersionMismatch), Some(newest)) if remote_version > version => {
-                *self.version.lock() = (remote_version, newest.chain_hash);
+        let (agent, position) = (push.agent, *self.version.lock());
+        match self.send_sync(client, agent, position, &push.commits)?.push_status {
+            Some(PushStatus::Accepted(entry)) => Ok(entry),
+            Some(PushStatus::VersionMismatch) if self.get_remote_version() > position.0.0 => {
                 self.send_push(client, push)
             }
-            (push_status, _) => {
-                bail!("a push of agent {agent} got the push_status {push_status:?}")
-            }
+            status => bail!("a push of agent {agent} ended as {status:?}"),
         }
+    }
+
+    /// Pushes `commits` from a clone at `position`, and pulls what the store of `agent` lacks.
+    pub fn send_sync(
+        &self,
+        client: &RemoteClient,
+        agent: u32,
+        (version, chain_hash): ChainPosition,
+        commits: &[Commit],
+    ) -> Result<SyncReply, RemoteError> {
+        let (id, name) = (CloneId(compute_hash(&agent.to_le_bytes())), format!("agent-{agent}"));
+        let request = SyncRequest {
+            clone: Some(CloneIdentity { id, name, version, chain_hash, ..Default::default() }),
+            commits: commits.to_vec(),
+            ..SyncRequest::default()
+        };
+        self.send_request(client, request, (agent as usize).checked_rem(self.store_tips.len()))
+    }
+
+    /// Sends `request` with a pull for `store_index`, which waits if no clone sends it.
+    fn send_request(
+        &self,
+        client: &RemoteClient,
+        request: SyncRequest,
+        store_index: Option<usize>,
+    ) -> Result<SyncReply, RemoteError> {
+        let (tip, should_wait) =
+            (store_index.map(|it| &self.store_tips[it]), request.clone.is_none());
+        let pull =
+            tip.map(|tip| PullRequest { after: *tip.lock(), should_wait, ..Default::default() });
+        let reply = client.sync(DEFAULT_BRANCH, SyncRequest { pull, ..request }, self.chunks)?;
+        if let Some(mut tip) = tip.map(Mutex::lock).filter(|tip| tip.index < reply.tip.index) {
+            *tip = reply.tip;
+        }
+        let (mut known, version) = (self.version.lock(), SchemaVersion(reply.chain.len() as u32));
+        if let Some(newest) = reply.chain.last().filter(|_| version > known.0) {
+            *known = (version, newest.chain_hash);
+        }
+        Ok(reply)
+    }
+
+    pub fn get_remote_version(&self) -> u32 {
+        self.version.lock().0.0
     }
 
     /// Makes the requests of `fetch --follow`, without applying entries, until [`Self::finish`].
     pub fn run_long_poll(&self, store_index: usize) -> Result<()> {
         let client = self.endpoint.create_client(None)?;
         while !self.is_finished.load(Ordering::Relaxed) {
-            let pull = Some(self.create_pull_request(store_index, true));
-            let request = SyncRequest { pull, ..SyncRequest::default() };
-            let reply = client.sync(DEFAULT_BRANCH, request, self.chunks);
-            *self.store_tips[store_index].lock() = reply.context("a long poll failed")?.tip;
+            match self.send_request(&client, SyncRequest::default(), Some(store_index)) {
+                Err(error) if error.get_code() == ErrorCode::Unavailable => {}
+                result => drop(result.context("a long poll failed")?),
+            }
         }
         Ok(())
     }
 
     pub fn finish(&self) {
         self.is_finished.store(true, Ordering::Relaxed);
-    }
-
-    fn create_pull_request(&self, store_index: usize, should_wait: bool) -> PullRequest {
-        let after = *self.store_tips[store_index].lock();
-        PullRequest { after, should_wait, ..PullRequest::default() }
     }
 }

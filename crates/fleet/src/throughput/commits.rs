@@ -6,7 +6,7 @@ use anabranch_history::{Branch, Commit, CommitContent, History, Parent};
 use anabranch_protocol::{DEFAULT_BRANCH, RemoteClient};
 use anabranch_sql::{Engine, ResultSet, Transaction, parse_statements};
 use anabranch_store::{CopyOptions, MemoryStore, copy_missing_chunks};
-use anabranch_table::SchemaVersion;
+use anabranch_table::{SchemaVersion, Snapshot};
 use anabranch_tree::{BulkContext, NodeStore, VisitTrees};
 use anyhow::Result;
 
@@ -22,6 +22,12 @@ impl CommitFactory {
     pub fn new() -> Self {
         let nodes = NodeStore::with_cache_size(Arc::new(MemoryStore::default()), 8 << 30);
         Self { history: History::new(BulkContext::new(&nodes)) }
+    }
+
+    /// Returns a factory for many small databases, whose migrations start no threads.
+    pub fn new_small() -> Self {
+        let nodes = NodeStore::new(Arc::new(MemoryStore::default()));
+        Self { history: History::new(BulkContext::new(&nodes).with_thread_count(1)) }
     }
 
     /// Returns the remote's branch at `version`, with all its chunks.
@@ -59,30 +65,42 @@ impl CommitFactory {
         let history = &self.history;
         let (mut branch, mut commits) = (origin.clone(), Vec::<Commit>::new());
         for edit in edits {
-            let mut transaction =
-                Transaction::new(history.get_head(&branch)?, &agent.to_le_bytes());
-            for statement in parse_statements(&edit.sql)? {
-                engine.execute(&mut transaction, &statement, &[], &mut ResultSet::default())?;
-            }
-            let Transaction { snapshot, reads, .. } = transaction;
-            let changeset = history.record_changeset(&branch, &snapshot, &reads)?;
+            let (content, snapshot) = self.record_edit(engine, &branch, agent, edit)?;
             let mut parents = vec![Parent::Entry(origin.get_tip())];
             parents.extend(commits.last().map(Commit::to_parent));
-            let commit = Commit::new(CommitContent {
-                parents,
-                schema_version: origin.get_version(),
-                chain_hash: origin.get_chain_hash(),
-                author: format!("agent-{agent}"),
-                message: format_commit_message(agent, edit.sequence),
-                changesets: changeset.into_iter().collect(),
-                ..CommitContent::default()
-            });
+            let commit = Commit::new(CommitContent { parents, ..content });
             if commits.len() + 1 < edits.len() {
                 branch = history.append_commit(&branch, commit.clone(), &snapshot)?;
             }
             commits.push(commit);
         }
         Ok(commits)
+    }
+
+    /// Runs `edit` on the head of `branch`. Returns its commit without parents, and the new rows.
+    pub fn record_edit(
+        &self,
+        engine: &mut Engine,
+        branch: &Branch,
+        agent: u32,
+        edit: &Edit,
+    ) -> Result<(CommitContent, Snapshot)> {
+        let mut transaction =
+            Transaction::new(self.history.get_head(branch)?, &agent.to_le_bytes());
+        for statement in parse_statements(&edit.sql)? {
+            engine.execute(&mut transaction, &statement, &[], &mut ResultSet::default())?;
+        }
+        let Transaction { snapshot, reads, .. } = transaction;
+        let changeset = self.history.record_changeset(branch, &snapshot, &reads)?;
+        let content = CommitContent {
+            schema_version: branch.get_version(),
+            chain_hash: branch.get_chain_hash(),
+            author: format!("agent-{agent}"),
+            message: format_commit_message(agent, edit.sequence),
+            changesets: changeset.into_iter().collect(),
+            ..CommitContent::default()
+        };
+        Ok((content, snapshot))
     }
 }
 

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use anabranch_history::{Branch, Commit};
 use anabranch_migrate::{compute_chain_hash, read_migration_directory};
-use anabranch_protocol::{Credentials, DEFAULT_BRANCH, UpgradeState};
+use anabranch_protocol::{DEFAULT_BRANCH, UpgradeState};
 use anabranch_table::ChainHash;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
@@ -134,10 +134,7 @@ pub fn measure_throughput(
     let migration_directory = work_directory.join("migrations");
     workload.profile.write_migrations(&migration_directory)?;
 
-    let ca_file = options.is_one_shot.then(|| cluster.directory.join("ca.pem"));
-    let ca_certificate = ca_file.map(std::fs::read).transpose()?;
-    let credentials = Credentials { token: cluster.token.clone(), ca_certificate };
-    let endpoint = Endpoint { url: cluster.database_url.parse()?, credentials };
+    let endpoint = Endpoint::from_cluster(&cluster)?;
     let (factory, edits) = (CommitFactory::new(), Vec::new());
     let mut benchmark =
         Benchmark { options, workload, dataset, endpoint, migration_directory, factory, edits };

@@ -48,7 +48,7 @@ pub struct PlannedConflict {
     pub second_writer: u32,
 }
 
-/// Returns the conflicts of the run in order of time, at most one for each issue.
+/// Returns the conflicts of the run in order of time, at most one for each shared issue.
 pub fn plan_conflicts(workload: &Workload, issue_count: u64) -> Vec<PlannedConflict> {
     let mut random = Random::new(workload.seed, Stream::Conflicts, 0);
     let offsets = draw_arrivals(workload, get_conflict_rate(workload, issue_count), &mut random);
@@ -73,7 +73,8 @@ pub fn plan_conflicts(workload: &Workload, issue_count: u64) -> Vec<PlannedConfl
         last_offsets[second_writer as usize] = offset;
         Some(PlannedConflict { issue, offset, first_writer, second_writer })
     };
-    (0..issue_count).rev().zip(offsets).filter_map(plan_conflict).collect()
+    let issues = (0..issue_count).rev().filter(|&issue| workload.is_shared_issue(issue));
+    issues.zip(offsets).filter_map(plan_conflict).collect()
 }
 
 /// Returns planned conflicts a second.
@@ -81,6 +82,9 @@ pub fn get_conflict_rate(workload: &Workload, issue_count: u64) -> f64 {
     if workload.clone_count < 2 {
         return 0.0;
     }
-    let max_rate = issue_count as f64 / workload.duration_seconds as f64;
+    let simulated_fraction =
+        f64::from(workload.simulated_clone_count) / f64::from(workload.get_agent_count());
+    let max_rate =
+        issue_count as f64 * (1.0 - simulated_fraction) / workload.duration_seconds as f64;
     (workload.get_sync_rate() * CONFLICT_FRACTION).min(max_rate)
 }

@@ -23,6 +23,8 @@ pub struct Edit {
     pub sql: String,
     /// The generated issue that `sql` refers to.
     pub issue: u64,
+    /// The other generated issue of an inserted dependency.
+    pub dependency_target: Option<u64>,
     /// The generated events that `sql` updates or deletes.
     pub events: Vec<u64>,
     /// The changes to `Observation::event_count` and `Observation::comment_count`.
@@ -67,6 +69,8 @@ pub struct EditBuilder<'a> {
     dataset: &'a Dataset,
     agent: u64,
     agent_count: u64,
+    /// The agents below this one are not simulated.
+    real_agent_count: u64,
     version: u32,
     time: Timestamp,
     random: Random,
@@ -87,6 +91,7 @@ impl<'a> EditBuilder<'a> {
             dataset,
             agent,
             agent_count: workload.get_agent_count().into(),
+            real_agent_count: (workload.get_agent_count() - workload.simulated_clone_count).into(),
             version,
             time: Timestamp(HISTORY_END + offset + u64::from(sequence)),
             random: Random::new(workload.seed, Stream::Edits, agent << 32 | u64::from(sequence)),
@@ -98,6 +103,13 @@ impl<'a> EditBuilder<'a> {
     pub fn build_ordinary(mut self) -> Edit {
         let issue_count = self.dataset.issue_count;
         self.edit.issue = issue_count - 1 - self.random.draw_skewed(issue_count);
+        if self.agent >= self.real_agent_count {
+            self.select_own_issue();
+        } else {
+            // This gives an issue for which `Workload::is_shared_issue` holds.
+            let owner = self.edit.issue % self.agent_count;
+            self.edit.issue -= owner - owner % self.real_agent_count;
+        }
         match self.random.draw_below(100) {
             0..30 => self.add_comment(),
             30..55 => self.update_own_issue(),
@@ -202,10 +214,14 @@ impl<'a> EditBuilder<'a> {
         }
     }
 
-    /// Updates the nearest issue whose index is `agent` modulo `agent_count`.
-    fn update_own_issue(&mut self) {
+    /// Selects the nearest issue whose index is `agent` modulo `agent_count`.
+    fn select_own_issue(&mut self) {
         let distance = self.edit.issue.saturating_sub(self.agent);
         self.edit.issue = self.agent + distance - distance % self.agent_count;
+    }
+
+    fn update_own_issue(&mut self) {
+        self.select_own_issue();
         let (title, priority) = (self.generate_text(40), self.random.draw_below(5));
         let mut assignments = format!("title = '{title}', priority = {priority}");
         if self.version >= 3 && !self.dataset.profile.has_merge_rules() {
@@ -220,6 +236,7 @@ impl<'a> EditBuilder<'a> {
 
     fn add_dependency(&mut self) {
         let target = IssueId(self.random.draw_below(self.dataset.issue_count));
+        self.edit.dependency_target = Some(target.0);
         self.add_statement(format!(
             "INSERT INTO dependencies (issue_id, depends_on_id, kind, created_by, created_at) \
              VALUES ('{}', '{target}', 'blocks', 'agent-{}', '{}')",

@@ -6,6 +6,8 @@ pub mod conflicts;
 pub mod edit;
 pub mod schedule;
 
+use std::ops::Range;
+
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +46,15 @@ pub struct Workload {
     /// the measured clones do not [default: 100, or 3400 for private stores]
     #[arg(long, value_name = "COMMITS")]
     pub backlog: Option<u32>,
+    /// Commits an hour of the background agents, in place of the rate that --backlog implies
+    #[arg(long = "background-rate", value_name = "COMMITS_PER_HOUR", conflicts_with = "backlog")]
+    pub background_commits_per_hour: Option<u64>,
+    /// Make the background agents this many simulated clones, which `fleet simulate` runs
+    #[arg(long = "simulated-clones", value_name = "N", default_value_t = 0)]
+    pub simulated_clone_count: u32,
+    /// The first part of --duration, which precedes the rollout
+    #[arg(long = "steady", value_name = "SECONDS", default_value_t = 0)]
+    pub steady_seconds: u64,
     /// Run `fetch --follow` for each store
     #[arg(long = "follow")]
     pub has_followers: bool,
@@ -56,7 +67,11 @@ impl Workload {
     pub fn validate(&self) -> Result<()> {
         ensure!(self.clone_count > 0, "--clones must be at least 1");
         ensure!(self.syncs_per_hour > 0, "--rate must be at least 1");
-        ensure!(self.duration_seconds > 0, "--duration must be at least 1");
+        ensure!(
+            self.duration_seconds > self.steady_seconds,
+            "--duration must exceed --steady, which is {}",
+            self.steady_seconds
+        );
         ensure!(self.get_store_count() <= self.clone_count, "--stores must not exceed --clones");
         let minimum = 60 * u64::from(self.get_agent_count()).max(2);
         ensure!(self.row_count >= minimum, "--rows must be at least {minimum}: one issue a clone");
@@ -73,7 +88,16 @@ impl Workload {
 
     /// Returns the offset in the run at which the remote is due to advance to `version`.
     pub fn get_switch_offset(&self, version: u32) -> u64 {
-        self.get_duration() / 4 * u64::from(version - 1)
+        self.steady_seconds * SECOND + self.get_rollout_duration() / 4 * u64::from(version - 1)
+    }
+
+    pub fn get_rollout_duration(&self) -> u64 {
+        (self.duration_seconds - self.steady_seconds) * SECOND
+    }
+
+    /// Returns the time after which an agent repeats an upgrade or a delivery.
+    pub fn get_retry_interval(&self) -> u64 {
+        (self.get_duration() / 40).clamp(SECOND / 10, 5 * SECOND)
     }
 
     pub fn has_shared_stores(&self) -> bool {
@@ -99,8 +123,30 @@ impl Workload {
         agent < self.clone_count
     }
 
+    pub fn get_simulated_agents(&self) -> Range<u32> {
+        self.clone_count..self.clone_count + self.simulated_clone_count
+    }
+
+    pub fn is_simulated(&self, agent: u32) -> bool {
+        self.get_simulated_agents().contains(&agent)
+    }
+
+    pub fn get_simulated_store_count(&self) -> usize {
+        let clones_per_store = if self.has_shared_stores() { CLONES_PER_STORE } else { 1 };
+        self.simulated_clone_count.div_ceil(clones_per_store) as usize
+    }
+
+    /// Returns whether measured agents may write `issue`. If its index modulo the agent count names
+    /// a simulated agent, only that agent writes it or comments on it.
+    pub fn is_shared_issue(&self, issue: u64) -> bool {
+        !self.is_simulated((issue % u64::from(self.get_agent_count())) as u32)
+    }
+
     /// Returns the number of measured and background agents. Each has one clone.
     pub fn get_agent_count(&self) -> u32 {
+        if self.simulated_clone_count > 0 {
+            return self.get_simulated_agents().end;
+        }
         self.clone_count + (self.get_background_rate() / BACKGROUND_AGENT_RATE).ceil() as u32
     }
 
@@ -110,14 +156,22 @@ impl Workload {
     }
 
     /// Returns background commits a second. Without any, the mean backlog is the store count.
-    fn get_background_rate(&self) -> f64 {
+    pub fn get_background_rate(&self) -> f64 {
+        if let Some(commits_per_hour) = self.background_commits_per_hour {
+            return commits_per_hour as f64 / 3600.0;
+        }
         let backlog = self.backlog.unwrap_or(if self.has_shared_stores() { 100 } else { 3400 });
         let factor = f64::from(backlog) / f64::from(self.get_store_count().max(1));
         self.get_sync_rate() * (factor - 1.0).max(0.0)
     }
 
+    /// Returns whether `agent` is one of a few real clones that stand for many.
+    fn is_batching(&self, agent: u32) -> bool {
+        !self.is_measured(agent) && !self.is_simulated(agent)
+    }
+
     pub fn get_commits_per_sync(&self, agent: u32) -> u32 {
-        if self.is_measured(agent) { 1 } else { BACKGROUND_BATCH_SIZE }
+        if self.is_batching(agent) { BACKGROUND_BATCH_SIZE } else { 1 }
     }
 
     /// Returns a workload on two shared stores, without background agents.
@@ -131,6 +185,9 @@ impl Workload {
             duration_seconds,
             seed,
             backlog: Some(0),
+            background_commits_per_hour: None,
+            simulated_clone_count: 0,
+            steady_seconds: 0,
             has_followers: false,
             is_staged: false,
         }

@@ -1,5 +1,7 @@
 //! When each agent syncs, claims and upgrades. A schedule never depends on response times.
 
+use std::collections::VecDeque;
+
 use super::conflicts::{FIRST_WRITER_LEAD_TIME, get_conflict_rate, plan_conflicts};
 use super::{BACKGROUND_BATCH_SIZE, Workload};
 use crate::dataset::Dataset;
@@ -19,6 +21,31 @@ pub enum Action {
     CommitAndSync { contested_issue: Option<u64> },
     Claim { issue: u64 },
     Upgrade { version: u32 },
+}
+
+/// The actions that one agent has not started, with their offsets.
+pub struct Schedule(VecDeque<(u64, Action)>);
+
+impl Schedule {
+    pub fn new(actions: Vec<(u64, Action)>) -> Self {
+        Self(actions.into())
+    }
+
+    pub fn take_next(&mut self) -> Option<(u64, Action)> {
+        self.0.pop_front()
+    }
+
+    pub fn get_next_offset(&self) -> Option<u64> {
+        self.0.front().map(|(offset, _)| *offset)
+    }
+
+    /// Repeats an `action` that ended at `end_offset`, unless the run ends first.
+    pub fn add_retry(&mut self, workload: &Workload, end_offset: u64, action: Action) {
+        let offset = end_offset + workload.get_retry_interval();
+        if offset < workload.get_duration() {
+            self.0.insert(self.0.partition_point(|entry| entry.0 < offset), (offset, action));
+        }
+    }
 }
 
 /// Returns the actions of `agent` with their offsets from the start of the run, in order.
@@ -56,7 +83,8 @@ pub fn create_schedule(workload: &Workload, dataset: &Dataset, agent: u32) -> Ve
 
 fn get_upgrade_offset(workload: &Workload, agent: u32, version: u32) -> u64 {
     // A delay above a quarter of the run takes the clone from version 1 directly to 3.
-    let max_delay = if workload.is_measured(agent) { workload.get_duration() * 2 / 5 } else { 0 };
+    let max_delay =
+        if workload.is_batching(agent) { 0 } else { workload.get_rollout_duration() * 2 / 5 };
     let index = u64::from(agent) << 32 | u64::from(version);
     let delay = Random::new(workload.seed, Stream::Upgrades, index).draw_below(max_delay);
     workload.get_switch_offset(version) + delay
@@ -71,17 +99,21 @@ pub(super) fn is_outdated(workload: &Workload, agent: u32, offset: u64) -> bool 
     })
 }
 
-/// Returns syncs a second, apart from the two of each planned conflict. The rate of measured agent
-/// `i` is proportional to `1 / sqrt(i + 1)`.
+/// Returns syncs a second, apart from the two of each planned conflict. The rate of the `i`th measured
+/// or simulated agent is proportional to `1 / sqrt(i + 1)`.
 fn get_agent_rate(workload: &Workload, dataset: &Dataset, agent: u32) -> f64 {
-    if !workload.is_measured(agent) {
+    if workload.is_batching(agent) {
         let agent_count = workload.get_agent_count() - workload.clone_count;
         return workload.get_background_rate() / f64::from(agent_count * BACKGROUND_BATCH_SIZE);
     }
-    let get_weight = |agent: u32| f64::from(agent + 1).sqrt().recip();
-    let total_weight: f64 = (0..workload.clone_count).map(get_weight).sum();
-    let conflict_rate = get_conflict_rate(workload, dataset.issue_count);
-    (workload.get_sync_rate() - 2.0 * conflict_rate) * get_weight(agent) / total_weight
+    let (agents, total_rate) = if workload.is_simulated(agent) {
+        (workload.get_simulated_agents(), workload.get_background_rate())
+    } else {
+        let conflict_rate = get_conflict_rate(workload, dataset.issue_count);
+        (0..workload.clone_count, workload.get_sync_rate() - 2.0 * conflict_rate)
+    };
+    let get_weight = |agent: u32| f64::from(agent - agents.start + 1).sqrt().recip();
+    total_rate * get_weight(agent) / agents.clone().map(get_weight).sum::<f64>()
 }
 
 /// Draws a Poisson process with bursts, by thinning one that runs at the burst rate.
@@ -112,13 +144,15 @@ fn list_claims(workload: &Workload, dataset: &Dataset, agent: u32) -> Vec<(u64, 
             .any(|_| random.draw_below(workload.clone_count.into()) == u64::from(agent))
             .then_some((offset, Action::Claim { issue }))
     };
-    (0..race_count).zip(dataset.get_open_issues().rev()).filter_map(get_claim).collect()
+    let issues = dataset.get_open_issues().rev().filter(|&issue| workload.is_shared_issue(issue));
+    (0..race_count).zip(issues).filter_map(get_claim).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::workload::conflicts::Policy;
+    use crate::workload::edit::EditBuilder;
 
     fn create_schedules(workload: &Workload) -> Vec<Vec<(u64, Action)>> {
         let dataset = workload.create_dataset();
@@ -163,6 +197,34 @@ mod tests {
         let commit_count = count_syncs(measured) + count_syncs(background) * BACKGROUND_BATCH_SIZE;
         let backlog = commit_count * workload.get_store_count() / count_syncs(measured);
         assert!((95..105).contains(&backlog), "{backlog}");
+    }
+
+    #[test]
+    fn simulated_clones_restore_the_backlog_and_share_no_issue() {
+        let workload = Workload {
+            store_count: None,
+            backlog: None,
+            simulated_clone_count: 300,
+            ..Workload::new_small(600_000, 204, 600, 1)
+        };
+        let (schedules, dataset) = (create_schedules(&workload), workload.create_dataset());
+        let backlog = count_syncs(&schedules) * 6 / count_syncs(&schedules[..204]);
+        assert!((95..105).contains(&backlog), "{backlog}");
+        for (agent, schedule) in (0..).zip(schedules) {
+            for (sequence, (_, action)) in (1..).zip(schedule) {
+                let issue = match action {
+                    Action::Claim { issue }
+                    | Action::CommitAndSync { contested_issue: Some(issue) } => issue,
+                    _ => {
+                        EditBuilder::new(&workload, &dataset, (agent, sequence), 1, 0)
+                            .build_ordinary()
+                            .issue
+                    }
+                };
+                assert_eq!(workload.is_shared_issue(issue), workload.is_measured(agent));
+                assert!(workload.is_measured(agent) || issue % 504 == u64::from(agent));
+            }
+        }
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use anabranch_base::{HASH_LENGTH, Record, compute_hash, encode};
 use anabranch_migrate::{Lineage, MigrationRun, Plan};
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot, TableId, TableTrees};
-use anabranch_tree::{NodeStore, Tree, VisitTrees, persist_trees};
+use anabranch_tree::{LayeredTree, NodeStore, Tree, VisitTrees, persist_trees};
 use serde::{Deserialize, Serialize};
 
 use crate::memory::MAX_UNPERSISTED_SIZE;
@@ -270,15 +270,18 @@ impl Record for Branch {
 }
 
 impl VisitTrees for Branch {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
-        visit(&self.log);
-        visit(&self.version_records);
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        self.log.visit_trees(visit);
+        self.version_records.visit_trees(visit);
         for state in self.versions.values() {
             state.head.values().for_each(|trees| trees.visit_trees(visit));
-            state.base.values().for_each(&mut *visit);
+            state.base.values().for_each(|tree| tree.visit_trees(visit));
             state.run.iter().for_each(|run| run.visit_trees(visit));
         }
-        self.lineage.values().flat_map(|lineage| lineage.values()).for_each(&mut *visit);
-        self.bulk_trees.values().flatten().for_each(visit);
+        self.lineage
+            .values()
+            .flat_map(|lineage| lineage.values())
+            .for_each(|tree| tree.visit_trees(visit));
+        self.bulk_trees.values().flatten().for_each(|tree| tree.visit_trees(visit));
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anabranch_base::{HASH_LENGTH, Record};
 use anabranch_table::{ChainHash, RootHash, Snapshot, TableId, TableTrees};
-use anabranch_tree::{Tree, VisitTrees};
+use anabranch_tree::{LayeredTree, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use crate::{Lineage, Plan};
@@ -47,13 +47,13 @@ impl Record for MigrationRun {
 }
 
 impl VisitTrees for MigrationRun {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         // The output and the lineage repeat trees of the input and of the steps.
         self.0.input.values().for_each(|trees| trees.visit_trees(visit));
         for step in &self.0.steps {
             step.trees.iter().for_each(|trees| trees.visit_trees(visit));
-            visit(&step.lineage);
-            visit(&step.dropped_rows);
+            step.lineage.visit_trees(visit);
+            step.dropped_rows.visit_trees(visit);
         }
     }
 }

@@ -64,8 +64,9 @@ impl ChunkFetcher for EntryCounter<'_> {
 impl Downloader<'_> {
     fn download_trees(&self, branch: &Branch, complete_roots: &[ChunkHash]) -> Result<()> {
         let mut trees = Vec::new();
-        branch
-            .visit_trees(&mut |tree| trees.extend(tree.root_hash().map(|root| (root, tree.len()))));
+        branch.visit_trees(&mut |tree| {
+            trees.extend(tree.list_references().into_iter().map(|root| (root, tree.len())))
+        });
         let (roots, lengths): (Vec<_>, Vec<u64>) = trees.into_iter().unique().unzip();
         if self.store.progress.is_none() || !complete_roots.is_empty() {
             return self.download_chunks(&roots, complete_roots);

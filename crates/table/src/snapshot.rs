@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_base::{Hasher, Record};
-use anabranch_tree::{Edit, NodeStore, Tree, VisitTrees};
+use anabranch_tree::{Edit, LayeredTree, NodeStore, Tree, VisitTrees};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -56,13 +56,15 @@ impl Record for Snapshot {
 }
 
 impl VisitTrees for TableTrees {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
-        std::iter::once(&self.rows).chain(self.indexes.values()).for_each(visit);
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        std::iter::once(&self.rows)
+            .chain(self.indexes.values())
+            .for_each(|tree| tree.visit_trees(visit));
     }
 }
 
 impl VisitTrees for Snapshot {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         self.tables.values().for_each(|trees| trees.visit_trees(visit));
     }
 }

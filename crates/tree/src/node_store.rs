@@ -14,6 +14,7 @@ use bytes::Bytes;
 use crate::batch::map_batch;
 use crate::cache::NodeCache;
 use crate::error::{Result, TreeError};
+use crate::layered::{DeltaScope, LayeredTree};
 use crate::node::{Children, Link, Node, VALUE_LEVEL};
 use crate::tree::Tree;
 
@@ -35,11 +36,17 @@ pub(crate) enum CachePolicy {
 /// A value that holds trees.
 pub trait VisitTrees {
     /// Calls `visit` on every tree, in an order that depends only on the value.
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree));
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree));
 }
 
 impl VisitTrees for Tree {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        visit(&self.clone().into());
+    }
+}
+
+impl VisitTrees for LayeredTree {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         visit(self);
     }
 }
@@ -52,6 +59,7 @@ pub struct NodeStore {
     /// Identifies `chunks` within this process. Never 0.
     id: u64,
     is_write_through: bool,
+    delta_scope: Option<DeltaScope>,
 }
 
 impl NodeStore {
@@ -72,7 +80,8 @@ impl NodeStore {
 
     fn from_parts(chunks: Arc<dyn ChunkStore>, cache: Arc<NodeCache>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
-        Self { chunks, cache, id: NEXT_ID.fetch_add(1, Ordering::Relaxed), is_write_through: false }
+        let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
+        Self { chunks, cache, id, is_write_through: false, delta_scope: None }
     }
 
     /// Returns a handle for edits whose results supersede their inputs and will be persisted.
@@ -82,6 +91,24 @@ impl NodeStore {
     /// collected, the caller holds a write guard until it has published the results.
     pub fn with_write_through(&self) -> Self {
         Self { is_write_through: true, ..self.clone() }
+    }
+
+    /// Returns a handle with which [`LayeredTree::apply`] records small batches as deltas of `scope`.
+    ///
+    /// That writes a few chunks instead of several for each edit. It is off by default because a
+    /// root hash then needs a compaction: use it where few states are hashed. See `journal/deltas.md`.
+    pub fn with_deferred_edits(&self, scope: DeltaScope) -> Self {
+        Self { delta_scope: Some(scope), ..self.clone() }
+    }
+
+    /// Returns a handle with which every edit gives a canonical tree.
+    pub fn with_eager_edits(&self) -> Self {
+        Self { delta_scope: None, ..self.clone() }
+    }
+
+    /// Returns the scope of new deltas, or `None` if edits are eager.
+    pub fn get_delta_scope(&self) -> Option<DeltaScope> {
+        self.delta_scope
     }
 
     pub(crate) fn is_write_through(&self) -> bool {
@@ -102,8 +129,8 @@ impl NodeStore {
     ) -> Result<ChunkHash> {
         let (mut references, mut unwritten) = (Vec::new(), Vec::new());
         object.visit_trees(&mut |tree| {
-            references.extend(tree.root_hash());
-            self.collect_unwritten(tree.get_memory_root(), &mut unwritten);
+            references.extend(tree.list_references());
+            self.collect_unwritten(tree.canonical.get_memory_root(), &mut unwritten);
         });
         references.extend_from_slice(extra_references);
         let chunk = Chunk::new(&references, &object.to_record());
@@ -239,13 +266,15 @@ impl std::fmt::Debug for NodeStore {
 ///
 /// A repeated call writes nothing, and a failed call can be retried. Nodes that the trees do not
 /// hold in memory must already be readable from `nodes`.
-pub fn persist_trees<'a>(
+pub fn persist_trees<'a, T: VisitTrees + 'a>(
     nodes: &NodeStore,
-    trees: impl IntoIterator<Item = &'a Tree>,
+    trees: impl IntoIterator<Item = &'a T>,
 ) -> Result<()> {
     let mut unwritten = Vec::new();
     for tree in trees {
-        nodes.collect_unwritten(tree.get_memory_root(), &mut unwritten);
+        tree.visit_trees(&mut |tree| {
+            nodes.collect_unwritten(tree.canonical.get_memory_root(), &mut unwritten)
+        });
     }
     nodes.write_nodes(unwritten, None)
 }

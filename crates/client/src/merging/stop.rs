@@ -7,7 +7,7 @@ use anabranch_history::{
 };
 use anabranch_store::ChunkHash;
 use anabranch_table::{RowId, SchemaVersion};
-use anabranch_tree::{Tree, VisitTrees};
+use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::stages::STAGE_COUNT;
@@ -145,7 +145,7 @@ impl Record for StoppedMerge {
 }
 
 impl VisitTrees for StoppedMerge {
-    fn visit_trees(&self, _visit: &mut dyn FnMut(&Tree)) {}
+    fn visit_trees(&self, _visit: &mut dyn FnMut(&LayeredTree)) {}
 }
 
 impl Workspace {

@@ -11,7 +11,7 @@ use anabranch_base::Record;
 use anabranch_history::{Branch, Commit, CommitId, Parent};
 use anabranch_mirror::Catalog;
 use anabranch_store::ChunkHash;
-use anabranch_tree::{Direction, NodeStore, Tree, VisitTrees};
+use anabranch_tree::{Direction, LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -27,7 +27,7 @@ impl Record for PushedCommits {
 }
 
 impl VisitTrees for PushedCommits {
-    fn visit_trees(&self, _visit: &mut dyn FnMut(&Tree)) {}
+    fn visit_trees(&self, _visit: &mut dyn FnMut(&LayeredTree)) {}
 }
 
 impl PushedCommits {

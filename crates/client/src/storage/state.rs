@@ -8,7 +8,7 @@ use anabranch_history::{Branch, EntryReference, Parent};
 use anabranch_protocol::{CloneAncestry, CloneId, DatabaseId};
 use anabranch_store::ChunkHash;
 use anabranch_table::{ChainHash, RootHash, SchemaVersion};
-use anabranch_tree::{Tree, VisitTrees};
+use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::version_1::CloneStateVersion1;
@@ -159,7 +159,7 @@ impl Record for SavedBranches {
 }
 
 impl VisitTrees for SavedBranches {
-    fn visit_trees(&self, _visit: &mut dyn FnMut(&Tree)) {}
+    fn visit_trees(&self, _visit: &mut dyn FnMut(&LayeredTree)) {}
 }
 
 /// States that this clone has started a migration and has not switched to its result.

@@ -8,7 +8,7 @@ use anabranch_mirror::{CachedRun, RunCache};
 use anabranch_sql::ReadLog;
 use anabranch_store::ChunkHash;
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot, TableId, TableTrees};
-use anabranch_tree::{Tree, VisitTrees};
+use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::{CloneState, SavedBranches, Stores};
@@ -66,7 +66,7 @@ impl Record for WorkingSet {
 }
 
 impl VisitTrees for WorkingSet {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         self.carried.iter().for_each(|carried| carried.branch.visit_trees(visit));
         let local_tables =
             self.local_tables.values().chain(self.local_bases.values()).flat_map(BTreeMap::values);

@@ -9,7 +9,7 @@ use anabranch_base::{DecodeError, ErrorCode, Record, decode};
 use anabranch_history::{ClaimGuard, Commit, CommitId, CommitKind, ConflictKind};
 use anabranch_protocol::{PushStatus, Response};
 use anabranch_sql::{ReadLog, ReadSet};
-use anabranch_tree::{Tree, VisitTrees};
+use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::Exchange;
@@ -54,7 +54,7 @@ impl Record for Claim {
 }
 
 impl VisitTrees for Claim {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         self.local_tables
             .iter()
             .flat_map(LocalTables::values)

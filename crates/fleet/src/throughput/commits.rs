@@ -34,7 +34,7 @@ impl CommitFactory {
     pub fn download_branch(&self, client: &RemoteClient, version: u32) -> Result<Branch> {
         let branch = client.get_branch(DEFAULT_BRANCH, Some(SchemaVersion(version)))?.branch;
         let mut roots = Vec::new();
-        branch.visit_trees(&mut |tree| roots.extend(tree.root_hash()));
+        branch.visit_trees(&mut |tree| roots.extend(tree.list_references()));
         let store = self.history.get_nodes().get_chunk_store();
         copy_missing_chunks(client, &**store, &roots, &CopyOptions::default())?;
         Ok(branch)

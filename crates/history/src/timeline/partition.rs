@@ -6,7 +6,7 @@
 
 use std::ops::Bound;
 
-use anabranch_tree::{Direction, NodeStore, Tree, TreeBuilder, VisitTrees};
+use anabranch_tree::{Direction, LayeredTree, NodeStore, Tree, TreeBuilder, VisitTrees};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -63,8 +63,8 @@ impl IndexPartition {
 }
 
 impl VisitTrees for IndexPartition {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
-        visit(&self.tree);
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        self.tree.visit_trees(visit);
     }
 }
 

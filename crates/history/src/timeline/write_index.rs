@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anabranch_base::{DecodeError, Record, decode};
-use anabranch_tree::{Direction, Edit, NodeStore, Tree, VisitTrees, persist_trees};
+use anabranch_tree::{Direction, Edit, LayeredTree, NodeStore, Tree, VisitTrees, persist_trees};
 use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -225,7 +225,7 @@ impl Record for StoredWriteIndex {
 }
 
 impl VisitTrees for StoredWriteIndex {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         self.partitions.iter().for_each(|partition| partition.visit_trees(visit));
     }
 }

@@ -12,7 +12,7 @@ use anabranch_history::Branch;
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_protocol::{BranchPath, UpgradeProgress};
 use anabranch_store::{ChunkStore, FileSystem, IoResultExt, OsFileSystem, StateFile, StoreError};
-use anabranch_tree::{BulkContext, Tree, VisitTrees};
+use anabranch_tree::{BulkContext, LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::build::{Build, BuildStatus, describe_failure};
@@ -43,7 +43,7 @@ impl Record for Milestone {
 }
 
 impl VisitTrees for Milestone {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         match self {
             Self::Started(branch) => branch.visit_trees(visit),
             Self::Built(run) => run.visit_trees(visit),

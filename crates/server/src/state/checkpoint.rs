@@ -8,7 +8,7 @@ use anabranch_base::{DecodeError, ErrorCode, Record, decode};
 use anabranch_history::{Branch, IndexPartition, StoredWriteIndex};
 use anabranch_protocol::DatabaseId;
 use anabranch_store::{Chunk, ChunkHash};
-use anabranch_tree::{NodeStore, Tree, VisitTrees};
+use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -50,7 +50,7 @@ impl Record for StoredState {
 }
 
 impl VisitTrees for StoredState {
-    fn visit_trees(&self, _: &mut dyn FnMut(&Tree)) {}
+    fn visit_trees(&self, _: &mut dyn FnMut(&LayeredTree)) {}
 }
 
 #[derive(Serialize, Deserialize)]
@@ -103,7 +103,7 @@ fn decode_backup<T: Record + VisitTrees>(
 }
 
 impl<Index: VisitTrees> VisitTrees for StoredDatabase<Index> {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         for (branch, index) in self.branches.values() {
             branch.visit_trees(visit);
             index.visit_trees(visit);

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use anabranch_base::{decode, encode};
 use anabranch_protocol::{CloneId, CloneRecord, FormerId, PushRefusal};
 use anabranch_table::SchemaVersion;
-use anabranch_tree::{Direction, Edit, NodeStore, Tree, VisitTrees};
+use anabranch_tree::{Direction, Edit, LayeredTree, NodeStore, Tree, VisitTrees};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -109,9 +109,9 @@ impl CloneRegistry {
 }
 
 impl VisitTrees for CloneRegistry {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
-        visit(&self.records);
-        visit(&self.push_epochs);
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        self.records.visit_trees(visit);
+        self.push_epochs.visit_trees(visit);
     }
 }
 

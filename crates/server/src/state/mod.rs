@@ -18,7 +18,7 @@ use anabranch_history::{Branch, EntryReference, History, StoredWriteIndex, Write
 use anabranch_migrate::MigrationFile;
 use anabranch_protocol::{BranchPath, DatabaseId, TokenHash, UpgradeFailure};
 use anabranch_table::ChainHash;
-use anabranch_tree::{NodeStore, Tree, VisitTrees};
+use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::checkpoint::Manifest;
@@ -214,7 +214,7 @@ impl State {
         // Versions and runs share whole trees, which count once.
         let mut seen = std::collections::HashSet::new();
         self.visit_trees(&mut |tree| {
-            if seen.insert(tree.root_hash()) {
+            if seen.insert(tree.list_references()) {
                 byte_count += tree.get_unpersisted_bytes();
             }
         });
@@ -223,7 +223,7 @@ impl State {
 }
 
 impl VisitTrees for State {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         self.databases.values().for_each(|database| database.clones.visit_trees(visit));
         for log in self.list_logs() {
             log.branch.visit_trees(visit);

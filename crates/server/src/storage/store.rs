@@ -9,7 +9,7 @@ use anabranch_store::{
     Chunk, ChunkFetcher, ChunkHash, ChunkStore, CopyOptions, DiskStore, FileSystem, IoResultExt,
     OsFileSystem, PackedChunks, StoreError, copy_missing_chunks,
 };
-use anabranch_tree::{BulkContext, NodeStore, Tree, VisitTrees, persist_trees};
+use anabranch_tree::{BulkContext, LayeredTree, NodeStore, VisitTrees, persist_trees};
 use parking_lot::Mutex;
 
 use super::leases::{LeasePurpose, Leases};
@@ -92,7 +92,7 @@ impl Storage {
         let mut trees = Vec::new();
         value.visit_trees(&mut |tree| trees.push(tree.clone()));
         persist_trees(self.get_nodes(), &trees)?;
-        Ok(trees.iter().filter_map(Tree::root_hash).collect())
+        Ok(trees.iter().flat_map(LayeredTree::list_references).collect())
     }
 
     /// Like [`Storage::persist_trees`], and also returns the roots of the suspended databases.

@@ -38,7 +38,7 @@ impl TestClone {
             database_id: lease.database_id,
         };
         let mut trees = Vec::new();
-        clone.branch.visit_trees(&mut |tree| trees.push(tree.clone()));
+        clone.branch.visit_trees(&mut |tree| trees.push(tree.as_canonical().unwrap().clone()));
         clone.fetch_trees(&trees);
         clone
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use anabranch_base::{ErrorCode, Record};
 use anabranch_store::{Chunk, ChunkStore};
-use anabranch_tree::{Edit, NodeStore, Tree, VisitTrees, persist_trees};
+use anabranch_tree::{Edit, LayeredTree, NodeStore, Tree, VisitTrees, persist_trees};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
@@ -66,8 +66,8 @@ impl Record for Catalog {
 }
 
 impl VisitTrees for Catalog {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&Tree)) {
-        self.1.iter().for_each(visit);
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        self.1.iter().for_each(|tree| tree.visit_trees(visit));
     }
 }
 

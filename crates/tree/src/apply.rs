@@ -39,6 +39,18 @@ impl Edit {
     pub fn delete(key: impl Into<Bytes>) -> Self {
         Self { key: key.into(), value: None }
     }
+
+    pub(crate) fn get_size(&self) -> u64 {
+        (self.key.len() + self.value.as_ref().map_or(0, Bytes::len)) as u64
+    }
+}
+
+/// Returns an error unless the keys of `edits` are strictly ascending.
+pub(crate) fn check_key_order<'a>(edits: impl Iterator<Item = &'a Edit> + Clone) -> Result<()> {
+    match edits.clone().zip(edits.skip(1)).find(|(previous, edit)| previous.key >= edit.key) {
+        Some((_, edit)) => Err(TreeError::UnsortedKey { key: edit.key.to_vec() }),
+        None => Ok(()),
+    }
 }
 
 /// The keys from `start` inclusive to `end` exclusive. `None` is unbounded.
@@ -55,9 +67,7 @@ impl Tree {
     /// [write-through](NodeStore::with_write_through). A batch that rewrites about a hundred leaves
     /// or more uses the thread pool.
     pub fn apply(&self, nodes: &NodeStore, edits: &[Edit]) -> Result<Tree> {
-        if let Some(pair) = edits.windows(2).find(|pair| pair[0].key >= pair[1].key) {
-            return Err(TreeError::UnsortedKey { key: pair[1].key.to_vec() });
-        }
+        check_key_order(edits.iter())?;
         if edits.is_empty() {
             return Ok(self.clone());
         }

@@ -197,6 +197,14 @@ impl Chunker {
         Ok(())
     }
 
+    /// Releases the finished nodes unwritten, after which only the hash and the length of the tree
+    /// are usable. The children of unfinished nodes stay, because one of them may become the root.
+    pub fn discard_finished_nodes(&mut self) {
+        for child in self.levels.iter_mut().flat_map(|open| &mut open.children).flatten() {
+            *child = child.to_childless();
+        }
+    }
+
     /// Ends the unfinished nodes and returns the tree.
     pub fn finish(mut self) -> Result<Tree> {
         let mut level = 0;

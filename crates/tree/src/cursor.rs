@@ -1,6 +1,7 @@
 //! Iteration over a key range in either direction.
 
-use std::ops::Bound;
+use std::cmp::Ordering;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -24,11 +25,28 @@ pub enum Direction {
     Backward,
 }
 
+impl Direction {
+    /// Removes and returns the first of `indexes` in this direction.
+    #[inline]
+    pub(crate) fn take_next(self, indexes: &mut Range<usize>) -> Option<usize> {
+        match self {
+            Self::Forward => indexes.next(),
+            Self::Backward => indexes.next_back(),
+        }
+    }
+
+    /// Converts the order of two keys to the order in which a scan returns them.
+    #[inline]
+    pub(crate) fn orient(self, order: Ordering) -> Ordering {
+        if self == Self::Forward { order } else { order.reverse() }
+    }
+}
+
 /// A node on the path to the current entry.
 struct Frame {
     node: Arc<Node>,
     /// The entries that are in the range and not visited yet.
-    remaining: std::ops::Range<usize>,
+    remaining: Range<usize>,
     /// Whether the subtree may extend past the start and past the end of the range.
     is_clipped: (bool, bool),
 }
@@ -41,6 +59,7 @@ pub struct Cursor {
     end: Bound<Vec<u8>>,
     direction: Direction,
     is_started: bool,
+    has_failed: bool,
     path: Vec<Frame>,
     loaded_node_count: usize,
     /// Owns the current entry's value if it is out of line.
@@ -64,6 +83,7 @@ impl Tree {
             end: end.map(<[u8]>::to_vec),
             direction,
             is_started: false,
+            has_failed: false,
             path: Vec::new(),
             loaded_node_count: 0,
             value: Bytes::new(),
@@ -88,7 +108,7 @@ impl Cursor {
         assign_bound(&mut self.start, start);
         assign_bound(&mut self.end, end);
         self.direction = direction;
-        self.is_started = false;
+        (self.is_started, self.has_failed) = (false, false);
         self.loaded_node_count = 0;
     }
 
@@ -105,7 +125,7 @@ impl Cursor {
         let leaf = self.get_leaf();
         if leaf.get_inline_value(index).is_none() {
             let value = self.nodes.load_value(leaf, index, self.get_cache_policy());
-            self.value = value.inspect_err(|_| self.path.clear())?;
+            self.value = value.inspect_err(|_| self.mark_failed())?;
             self.loaded_node_count += 1;
         }
         let leaf = self.get_leaf();
@@ -124,12 +144,73 @@ impl Cursor {
         let leaf = self.get_leaf();
         let key = leaf.share_slice(leaf.get_key(index));
         let value = self.nodes.load_value(leaf, index, self.get_cache_policy());
-        Ok(Some((key, value.inspect_err(|_| self.path.clear())?)))
+        Ok(Some((key, value.inspect_err(|_| self.mark_failed())?)))
     }
 
     /// Converts the cursor to an iterator over [`Cursor::next_shared`].
     pub fn into_entries(mut self) -> impl Iterator<Item = Result<(Bytes, Bytes)>> + use<> {
         std::iter::from_fn(move || self.next_shared().transpose())
+    }
+
+    pub(crate) fn nodes(&self) -> &NodeStore {
+        &self.nodes
+    }
+
+    pub(crate) fn get_range(&self) -> (Bound<&[u8]>, Bound<&[u8]>, Direction) {
+        (
+            self.start.as_ref().map(Vec::as_slice),
+            self.end.as_ref().map(Vec::as_slice),
+            self.direction,
+        )
+    }
+
+    /// Returns whether the scan ends before it would reach `key`.
+    #[inline]
+    pub(crate) fn ends_before(&self, key: &[u8]) -> bool {
+        let compare = |bound: &[u8]| self.direction.orient(bound.cmp(key));
+        match if self.direction == Direction::Forward { &self.end } else { &self.start } {
+            Bound::Included(bound) => compare(bound).is_lt(),
+            Bound::Excluded(bound) => compare(bound).is_le(),
+            Bound::Unbounded => false,
+        }
+    }
+
+    /// Returns how many of the next entries, within one leaf, the scan returns before `key`. If the
+    /// next entry has `key`, it is skipped.
+    pub(crate) fn count_or_skip_to(&mut self, key: &[u8]) -> Result<usize> {
+        let Some(index) = self.advance()? else { return Ok(0) };
+        let depth = self.path.len() - 1;
+        let Frame { node, remaining, .. } = &mut self.path[depth];
+        let compare = |index| self.direction.orient(node.get_key(index).cmp(key));
+        let order = compare(index);
+        let last_index = match self.direction {
+            _ if order.is_eq() => return Ok(0),
+            Direction::Forward => {
+                remaining.start = index;
+                remaining.end - 1
+            }
+            Direction::Backward => {
+                remaining.end = index + 1;
+                remaining.start
+            }
+        };
+        Ok(match self.direction {
+            _ if order.is_gt() => 0,
+            _ if compare(last_index).is_lt() => remaining.len(),
+            // The clamps matter only for a damaged leaf whose keys are out of order.
+            Direction::Forward => node.find_lower_bound(key).saturating_sub(index).max(1),
+            Direction::Backward => (index + 1).saturating_sub(node.find_upper_bound(key)).max(1),
+        })
+    }
+
+    /// Returns whether a read has failed since the last seek.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    fn mark_failed(&mut self) {
+        self.has_failed = true;
+        self.path.clear();
     }
 
     #[inline]
@@ -152,16 +233,12 @@ impl Cursor {
         {
             return Ok(Some(index));
         }
-        self.advance_leaf().inspect_err(|_| self.path.clear())
+        self.advance_leaf().inspect_err(|_| self.mark_failed())
     }
 
     #[inline]
     fn take_index(&mut self, depth: usize) -> Option<usize> {
-        let remaining = &mut self.path.get_mut(depth)?.remaining;
-        match self.direction {
-            Direction::Forward => remaining.next(),
-            Direction::Backward => remaining.next_back(),
-        }
+        self.direction.take_next(&mut self.path.get_mut(depth)?.remaining)
     }
 
     fn advance_leaf(&mut self) -> Result<Option<usize>> {
@@ -211,18 +288,16 @@ impl Cursor {
     }
 
     fn set_frame(&mut self, depth: usize, node: Arc<Node>, is_clipped: (bool, bool)) {
-        let find_upper_bound =
-            |key: &[u8]| node.find_key(key).map_or_else(|index| index, |index| index + 1);
         let first = match &self.start {
             Bound::Included(key) if is_clipped.0 => node.find_lower_bound(key),
-            Bound::Excluded(key) if is_clipped.0 => find_upper_bound(key),
+            Bound::Excluded(key) if is_clipped.0 => node.find_upper_bound(key),
             _ => 0,
         };
         let end = match &self.end {
             Bound::Included(key) | Bound::Excluded(key) if is_clipped.1 && !node.is_leaf() => {
                 node.find_child(key) + 1
             }
-            Bound::Included(key) if is_clipped.1 => find_upper_bound(key),
+            Bound::Included(key) if is_clipped.1 => node.find_upper_bound(key),
             Bound::Excluded(key) if is_clipped.1 => node.find_lower_bound(key),
             _ => node.len(),
         };

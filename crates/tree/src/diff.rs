@@ -99,6 +99,10 @@ impl Tree {
 }
 
 impl Diff {
+    pub(crate) fn nodes(&self) -> &NodeStore {
+        &self.nodes
+    }
+
     fn find_next(&mut self) -> Result<Option<Difference>> {
         let Self { nodes, trees, before, after } = self;
         if let Some([before_tree, after_tree]) = trees.take() {

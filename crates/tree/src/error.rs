@@ -27,6 +27,14 @@ pub enum TreeError {
         /// The rule that the node violates.
         reason: &'static str,
     },
+    /// A chunk is not a valid delta, or contradicts the link to it or the layers below it.
+    #[error("delta {hash} is invalid: {reason}")]
+    InvalidDelta {
+        /// The hash of the chunk.
+        hash: ChunkHash,
+        /// The rule that the delta violates.
+        reason: &'static str,
+    },
     /// A node has a format version that this release does not read.
     #[error(
         "tree node {hash} has format version {actual}, but this release reads version \
@@ -88,7 +96,9 @@ impl TreeError {
         match self {
             Self::Store(error) => error.get_code(),
             Self::Decode(error) => error.get_code(),
-            Self::InvalidNode { .. } | Self::SpillDamaged { .. } => ErrorCode::Corrupt,
+            Self::InvalidNode { .. } | Self::InvalidDelta { .. } | Self::SpillDamaged { .. } => {
+                ErrorCode::Corrupt
+            }
             Self::UnsupportedVersion { .. } => ErrorCode::UnsupportedFormat,
             Self::KeyTooLong { .. } | Self::ValueTooLong { .. } => ErrorCode::Limit,
             Self::UnsortedKey { .. } => ErrorCode::Internal,

@@ -3,7 +3,8 @@
 //! The shape of a tree, and so its root hash, is a function of its entries alone. Trees that
 //! share entries share chunks, which makes the cost of [`Tree::diff`] follow the difference.
 //! [`Tree::apply`] keeps new nodes in memory until [`persist_trees`] writes them. The [`bulk`]
-//! module builds trees from inputs that do not fit in memory.
+//! module builds trees from inputs that do not fit in memory. A [`LayeredTree`] defers small edits as
+//! deltas, which are cheaper to write than nodes.
 
 mod apply;
 mod batch;

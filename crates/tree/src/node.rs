@@ -20,6 +20,7 @@ use anabranch_store::{Chunk, ChunkHash};
 use bytes::Bytes;
 
 use crate::boundary::FORCED_BOUNDARY_SIZE;
+use crate::cache::CacheItem;
 use crate::error::{Result, TreeError};
 
 /// The largest key, in bytes.
@@ -159,11 +160,6 @@ impl Node {
         self.retained_bytes
     }
 
-    /// Returns the approximate heap size of this node without its children.
-    pub fn get_memory_size(&self) -> usize {
-        size_of::<Self>() + self.chunk.bytes().len() + size_of_val(&*self.slots)
-    }
-
     pub fn get_store_id(&self) -> u64 {
         self.store_id.load(Ordering::Acquire)
     }
@@ -228,6 +224,12 @@ impl Node {
     pub fn find_key(&self, key: &[u8]) -> Result<usize, usize> {
         let index = self.find_lower_bound(key);
         if index < self.len() && self.get_key(index) == key { Ok(index) } else { Err(index) }
+    }
+
+    /// Returns the number of entries whose key is at most `key`.
+    #[inline]
+    pub fn find_upper_bound(&self, key: &[u8]) -> usize {
+        self.slots.partition_point(|slot| self.get_slot_key(slot) <= key)
     }
 
     /// Returns the index of the child that holds `key`, or would hold it after an insert.
@@ -299,6 +301,16 @@ impl Node {
 
     pub fn create_error(&self, reason: &'static str) -> TreeError {
         TreeError::InvalidNode { hash: self.hash(), reason }
+    }
+}
+
+impl CacheItem for Node {
+    fn get_hash(&self) -> ChunkHash {
+        self.hash()
+    }
+
+    fn get_memory_size(&self) -> usize {
+        size_of::<Self>() + self.chunk.bytes().len() + size_of_val(&*self.slots)
     }
 }
 

@@ -4,6 +4,7 @@
 //! write succeeds and only together with all its in-memory descendants, so a marked node never
 //! hides an unwritten one.
 
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -12,9 +13,9 @@ use anabranch_store::{Chunk, ChunkHash, ChunkStore};
 use bytes::Bytes;
 
 use crate::batch::map_batch;
-use crate::cache::NodeCache;
+use crate::cache::Cache;
 use crate::error::{Result, TreeError};
-use crate::layered::{DeltaScope, LayeredTree};
+use crate::layered::{DeltaScope, LayeredTree, NewChunk, StoredChunk, collect_new_chunks};
 use crate::node::{Children, Link, Node, VALUE_LEVEL};
 use crate::tree::Tree;
 
@@ -51,11 +52,17 @@ impl VisitTrees for LayeredTree {
     }
 }
 
+struct Caches {
+    nodes: Cache<Node, 64>,
+    /// A tree keeps the deltas that it has read, so lookups are rare and need no shards.
+    deltas: Cache<StoredChunk, 1>,
+}
+
 /// A chunk store with a bounded cache of decoded nodes. Clones share both.
 #[derive(Clone)]
 pub struct NodeStore {
     chunks: Arc<dyn ChunkStore>,
-    cache: Arc<NodeCache>,
+    cache: Arc<Caches>,
     /// Identifies `chunks` within this process. Never 0.
     id: u64,
     is_write_through: bool,
@@ -63,14 +70,16 @@ pub struct NodeStore {
 }
 
 impl NodeStore {
-    /// Returns a node store whose cache grows on demand to 256 MiB.
+    /// Returns a node store whose cache grows on demand to 256 MiB of nodes and 64 MiB of deltas.
     pub fn new(chunks: Arc<dyn ChunkStore>) -> Self {
         Self::with_cache_size(chunks, DEFAULT_CACHE_SIZE)
     }
 
-    /// Returns a node store whose cache grows on demand to `cache_size` bytes.
+    /// Returns a node store whose cache grows on demand to `cache_size` bytes of nodes, and a
+    /// quarter as much of deltas.
     pub fn with_cache_size(chunks: Arc<dyn ChunkStore>, cache_size: usize) -> Self {
-        Self::from_parts(chunks, Arc::new(NodeCache::new(cache_size)))
+        let caches = Caches { nodes: Cache::new(cache_size), deltas: Cache::new(cache_size / 4) };
+        Self::from_parts(chunks, Arc::new(caches))
     }
 
     /// Returns a node store over `chunks` that shares this one's cache.
@@ -78,7 +87,7 @@ impl NodeStore {
         Self::from_parts(chunks, self.cache.clone())
     }
 
-    fn from_parts(chunks: Arc<dyn ChunkStore>, cache: Arc<NodeCache>) -> Self {
+    fn from_parts(chunks: Arc<dyn ChunkStore>, cache: Arc<Caches>) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
         Self { chunks, cache, id, is_write_through: false, delta_scope: None }
@@ -120,22 +129,23 @@ impl NodeStore {
         &self.chunks
     }
 
-    /// Writes `object` and the unwritten nodes of its trees, without a sync. The object's chunk
-    /// references the roots of the trees, then `extra_references`.
+    /// Writes `object` and the unwritten nodes and deltas of its trees, without a sync. The
+    /// object's chunk references the roots of the trees, their deltas, and then `extra_references`.
     pub fn put_object<T: Record + VisitTrees>(
         &self,
         object: &T,
         extra_references: &[ChunkHash],
     ) -> Result<ChunkHash> {
-        let (mut references, mut unwritten) = (Vec::new(), Vec::new());
-        object.visit_trees(&mut |tree| {
-            references.extend(tree.list_references());
-            self.collect_unwritten(tree.canonical.get_memory_root(), &mut unwritten);
-        });
-        references.extend_from_slice(extra_references);
+        let trees = list_trees([object]);
+        // Packing gives the deltas the addresses that the object's encoding contains.
+        let delta_chunks = collect_new_chunks(&trees);
+        let roots = trees.iter().filter_map(|tree| tree.get_canonical_layer().root_hash());
+        let deltas = BTreeSet::from_iter(trees.iter().flat_map(LayeredTree::list_delta_references));
+        let references =
+            Vec::from_iter(roots.chain(deltas).chain(extra_references.iter().copied()));
         let chunk = Chunk::new(&references, &object.to_record());
         let hash = chunk.hash();
-        self.write_nodes(unwritten, Some(chunk))?;
+        self.write_trees(&trees, delta_chunks, Some(chunk))?;
         Ok(hash)
     }
 
@@ -162,41 +172,59 @@ impl NodeStore {
         }
     }
 
-    fn write_nodes(&self, mut nodes: Vec<Arc<Node>>, object: Option<Chunk>) -> Result<()> {
-        // Versions of a tree that are persisted together share nodes.
-        let mut seen = std::collections::HashSet::with_capacity(nodes.len());
-        nodes.retain(|node| seen.insert(Arc::as_ptr(node)));
+    fn write_trees(
+        &self,
+        trees: &[LayeredTree],
+        mut delta_chunks: Vec<Arc<NewChunk>>,
+        object: Option<Chunk>,
+    ) -> Result<()> {
+        let mut nodes = Vec::new();
+        for tree in trees {
+            self.collect_unwritten(tree.get_canonical_layer().get_memory_root(), &mut nodes);
+        }
+        delta_chunks.retain(|chunk| chunk.store_id.load(Ordering::Acquire) != self.id);
+        // Versions of a tree that are persisted together share nodes and deltas.
+        remove_repeats(&mut nodes);
+        remove_repeats(&mut delta_chunks);
+        let other_chunks = delta_chunks.iter().map(|it| it.chunk.clone()).chain(object).collect();
         if nodes.len() >= PARALLEL_NODE_COUNT {
             let batches: Vec<_> = nodes.chunks(NODES_PER_WRITE).collect();
-            let write_batch = |batch: &&[_]| self.write_batch(batch, None);
+            let write_batch = |batch: &&[_]| self.write_batch(batch, Vec::new());
             map_batch::<_, _, Result<()>>(&batches, nodes.len(), 0, write_batch)?;
-            self.write_batch(&[], object)?;
+            self.write_batch(&[], other_chunks)?;
         } else {
-            self.write_batch(&nodes, object)?;
+            self.write_batch(&nodes, other_chunks)?;
         }
         nodes.iter().for_each(|node| node.set_store_id(self.id));
+        delta_chunks.iter().for_each(|chunk| chunk.store_id.store(self.id, Ordering::Release));
         Ok(())
     }
 
-    fn write_batch(&self, nodes: &[Arc<Node>], object: Option<Chunk>) -> Result<()> {
-        let chunks: Vec<_> = nodes.iter().map(|node| node.chunk().clone()).chain(object).collect();
+    fn write_batch(&self, nodes: &[Arc<Node>], other_chunks: Vec<Chunk>) -> Result<()> {
+        let chunks: Vec<_> =
+            nodes.iter().map(|node| node.chunk().clone()).chain(other_chunks).collect();
         if !chunks.is_empty() {
             self.chunks.put_chunks(&chunks)?;
         }
-        nodes.iter().for_each(|node| self.cache.insert(node.to_childless()));
+        nodes.iter().for_each(|node| self.cache.nodes.insert(node.to_childless()));
         Ok(())
+    }
+
+    pub(crate) fn get_delta_cache(&self) -> &Cache<StoredChunk, 1> {
+        &self.cache.deltas
     }
 
     /// Returns the target of `link`, checked against the link's entry count.
     fn load_link(&self, link: Link, policy: CachePolicy) -> Result<Arc<Node>> {
-        let find_cached = || (policy != CachePolicy::Bypass).then(|| self.cache.get(&link.hash))?;
+        let find_cached =
+            || (policy != CachePolicy::Bypass).then(|| self.cache.nodes.get(&link.hash))?;
         let node = match link.node.or_else(find_cached) {
             Some(node) => node,
             None => {
                 let chunk = self.chunks.get_chunk(&link.hash)?;
                 let node = Arc::new(Node::decode(chunk, Children::new())?);
                 if policy == CachePolicy::Insert {
-                    self.cache.insert(node.clone());
+                    self.cache.nodes.insert(node.clone());
                 }
                 node
             }
@@ -262,7 +290,7 @@ impl std::fmt::Debug for NodeStore {
     }
 }
 
-/// Writes the unwritten in-memory nodes of `trees`, without a sync.
+/// Writes the unwritten in-memory nodes and deltas of `trees`, without a sync.
 ///
 /// A repeated call writes nothing, and a failed call can be retried. Nodes that the trees do not
 /// hold in memory must already be readable from `nodes`.
@@ -270,11 +298,18 @@ pub fn persist_trees<'a, T: VisitTrees + 'a>(
     nodes: &NodeStore,
     trees: impl IntoIterator<Item = &'a T>,
 ) -> Result<()> {
-    let mut unwritten = Vec::new();
-    for tree in trees {
-        tree.visit_trees(&mut |tree| {
-            nodes.collect_unwritten(tree.canonical.get_memory_root(), &mut unwritten)
-        });
-    }
-    nodes.write_nodes(unwritten, None)
+    let trees = list_trees(trees);
+    nodes.write_trees(&trees, collect_new_chunks(&trees), None)
+}
+
+fn list_trees<'a, T: VisitTrees + 'a>(values: impl IntoIterator<Item = &'a T>) -> Vec<LayeredTree> {
+    let mut trees = Vec::new();
+    values.into_iter().for_each(|value| value.visit_trees(&mut |tree| trees.push(tree.clone())));
+    trees
+}
+
+/// Keeps the first of the `items` that point to the same allocation.
+pub(crate) fn remove_repeats<T>(items: &mut Vec<Arc<T>>) {
+    let mut seen = HashSet::with_capacity(items.len());
+    items.retain(|item| seen.insert(Arc::as_ptr(item)));
 }

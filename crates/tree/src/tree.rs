@@ -38,6 +38,21 @@ impl KeyRange {
         ends.map(|end| Self { start: std::mem::replace(&mut start, end.clone()), end }).collect()
     }
 
+    /// Returns at most `count` ranges that hold equal shares of `entry_count` entries.
+    pub(crate) fn split_by_rank(
+        entry_count: u64,
+        count: usize,
+        get_key_at: impl Fn(u64) -> Result<Option<Bytes>>,
+    ) -> Result<Vec<Self>> {
+        let count = entry_count.min(count as u64);
+        let mut split_keys = Vec::new();
+        for index in 1..count {
+            let rank = u128::from(entry_count) * u128::from(index) / u128::from(count);
+            split_keys.extend(get_key_at(rank as u64)?);
+        }
+        Ok(Self::from_split_keys(split_keys))
+    }
+
     /// Returns the lower bound for [`Tree::range`].
     pub fn start_bound(&self) -> Bound<&[u8]> {
         self.start.as_deref().map_or(Bound::Unbounded, Bound::Included)
@@ -159,13 +174,7 @@ impl Tree {
     /// Divides all keys into at least one and at most `count` ascending ranges that hold equal
     /// numbers of entries.
     pub fn split_ranges(&self, nodes: &NodeStore, count: usize) -> Result<Vec<KeyRange>> {
-        let count = self.len().min(count as u64);
-        let mut split_keys = Vec::new();
-        for index in 1..count {
-            let rank = u128::from(self.len()) * u128::from(index) / u128::from(count);
-            split_keys.extend(self.get_key_at(nodes, rank as u64)?);
-        }
-        Ok(KeyRange::from_split_keys(split_keys))
+        KeyRange::split_by_rank(self.len(), count, |rank| self.get_key_at(nodes, rank))
     }
 
     fn get_identity(&self) -> Option<(ChunkHash, u64)> {

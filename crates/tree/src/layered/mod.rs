@@ -1,56 +1,77 @@
 //! A canonical tree with edits that have not been applied to it yet.
+//!
+//! An edit of a canonical tree rewrites a path of nodes. A layered tree instead records each batch
+//! as a delta, merges deltas of similar size, and leaves the nodes to a later compaction. Reads
+//! take each key from the newest layer that has it.
 
-use std::ops::Bound;
+mod apply;
+mod block;
+mod builder;
+mod chunk;
+mod compact;
+mod cursor;
+mod delta;
+mod diff;
+mod filter;
+mod merge;
+mod rank;
+
+use std::borrow::Cow;
+use std::sync::Arc;
 
 use anabranch_store::ChunkHash;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Direction, Edit, KeyRange, NodeStore, Result, Tree};
+pub use self::apply::Change;
+use self::block::{Entry, Summary};
+pub(crate) use self::chunk::{NewChunk, StoredChunk, collect_new_chunks};
+pub use self::cursor::LayeredCursor;
+use self::delta::DeltaLink;
+pub use self::delta::DeltaScope;
+pub use self::diff::LayeredDiff;
+use self::filter::KeyHash;
+use crate::error::Result;
+use crate::node::Link;
+use crate::node_store::NodeStore;
+use crate::tree::Tree;
 
-/// The entries of a key range of a [`LayeredTree`].
-pub type LayeredCursor = crate::Cursor;
-/// The differences of two [`LayeredTree`]s in key order.
-pub type LayeredDiff = crate::Diff;
-
-/// Who reads a delta. Deltas of different scopes are never merged, so a private edit does not copy
-/// shared deltas.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DeltaScope {
-    /// All clones of a store.
-    Shared,
-    /// One clone.
-    Private,
-}
-
-/// An edit whose author knows whether the tree has the key.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Change {
-    /// The key and its new value.
-    pub edit: Edit,
-    /// Whether the tree has the key before the edit.
-    pub existed: bool,
-}
-
-/// An immutable ordered map: a canonical [`Tree`] under a few sorted deltas.
+/// An immutable ordered map: a canonical [`Tree`] under a few sorted deltas. Clones are cheap.
 ///
-/// Equal entries have many representations, so this type has neither `Eq` nor a root hash. Without
-/// deltas it serializes exactly as its canonical tree.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// Equal entries have many representations, so this type has neither `Eq` nor a stored root hash.
+/// Without deltas it serializes exactly as its canonical tree. Persist a tree before serializing
+/// it, so that its new deltas share chunks with those of other trees.
+#[derive(Clone, Default)]
 pub struct LayeredTree {
-    pub(crate) canonical: Tree,
+    canonical: Tree,
+    /// Oldest first, and never empty.
+    deltas: Option<Arc<[DeltaLink]>>,
 }
 
 impl From<Tree> for LayeredTree {
     fn from(canonical: Tree) -> Self {
-        Self { canonical }
+        Self { canonical, deltas: None }
     }
 }
 
 impl LayeredTree {
+    fn with_deltas(&self, deltas: Vec<DeltaLink>) -> Self {
+        let deltas = (!deltas.is_empty()).then(|| deltas.into());
+        Self { canonical: self.canonical.clone(), deltas }
+    }
+
+    #[inline]
+    fn get_deltas(&self) -> &[DeltaLink] {
+        self.deltas.as_deref().unwrap_or_default()
+    }
+
+    fn get_summary(&self) -> Summary {
+        self.get_deltas().iter().map(|link| link.summary).fold(Summary::default(), Summary::add)
+    }
+
     /// The number of entries.
     pub fn len(&self) -> u64 {
-        self.canonical.len()
+        self.canonical.len().saturating_add_signed(self.get_summary().length_change)
     }
 
     /// Returns whether the tree has no entries.
@@ -60,118 +81,116 @@ impl LayeredTree {
 
     /// Returns the canonical tree of the entries, if there are no deltas.
     pub fn as_canonical(&self) -> Option<&Tree> {
-        Some(&self.canonical)
+        self.deltas.is_none().then_some(&self.canonical)
+    }
+
+    /// Returns the tree under the deltas, which lacks their edits.
+    pub fn get_canonical_layer(&self) -> &Tree {
+        &self.canonical
+    }
+
+    /// Returns the number of deltas, each of which a read consults.
+    pub fn get_delta_count(&self) -> usize {
+        self.get_deltas().len()
     }
 
     /// Returns the number of edits in the deltas.
     pub fn get_delta_entry_count(&self) -> u64 {
-        0
+        self.get_summary().entry_count
     }
 
     /// Returns the size of the edits in the deltas, in bytes.
     pub fn get_delta_size(&self) -> u64 {
-        0
+        self.get_summary().size
     }
 
     /// Returns the chunks from which all chunks of this tree are reachable.
     pub fn list_references(&self) -> Vec<ChunkHash> {
-        Vec::from_iter(self.canonical.root_hash())
+        self.canonical.root_hash().into_iter().chain(self.list_delta_references()).collect()
+    }
+
+    pub(crate) fn list_delta_references(&self) -> impl Iterator<Item = ChunkHash> {
+        self.get_deltas().iter().map(|link| link.get_address().hash)
     }
 
     /// Returns the same tree without its in-memory nodes and deltas. It must have been persisted.
     pub fn to_stored(&self) -> Self {
-        self.canonical.to_stored().into()
+        let deltas = self.get_deltas().iter().map(DeltaLink::to_stored).collect();
+        Self::from(self.canonical.to_stored()).with_deltas(deltas)
     }
 
-    /// Returns an upper bound of the bytes that exist only in memory.
+    /// Returns an upper bound of the bytes of nodes and edits that exist only in memory.
     pub fn get_unpersisted_bytes(&self) -> u64 {
-        self.canonical.get_unpersisted_bytes()
+        let links = self.get_deltas().iter().filter(|link| !link.is_persisted());
+        let sizes = links.map(|link| link.summary.size);
+        sizes.fold(self.canonical.get_unpersisted_bytes(), u64::saturating_add)
     }
 
-    /// Returns whether both have the same canonical tree and deltas, which implies equal entries.
-    pub fn is_identical(&self, other: &Self) -> bool {
-        self.canonical == other.canonical
-    }
-
-    /// Returns whether both have the same entries, at the cost of at most a [`LayeredTree::diff`].
-    pub fn has_equal_entries(&self, _nodes: &NodeStore, other: &Self) -> Result<bool> {
-        Ok(self.is_identical(other))
+    /// Returns the newest edit of `key`.
+    #[inline]
+    fn find_edit(&self, nodes: &NodeStore, key: &[u8]) -> Result<Option<Entry>> {
+        let Some(deltas) = &self.deltas else { return Ok(None) };
+        let hash = KeyHash::new(key);
+        for link in deltas.iter().rev() {
+            if let Some(entry) = link.load(nodes)?.find_entry(nodes, key, hash)? {
+                return Ok(Some(entry));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the value of `key`.
     pub fn get(&self, nodes: &NodeStore, key: &[u8]) -> Result<Option<Bytes>> {
-        self.canonical.get(nodes, key)
+        match self.find_edit(nodes, key)? {
+            Some(entry) => Ok(entry.share_value()),
+            None => self.canonical.get(nodes, key),
+        }
     }
 
     /// Returns whether the tree has `key`.
     pub fn contains_key(&self, nodes: &NodeStore, key: &[u8]) -> Result<bool> {
-        self.canonical.contains_key(nodes, key)
+        match self.find_edit(nodes, key)? {
+            Some(entry) => Ok(entry.value().is_some()),
+            None => self.canonical.contains_key(nodes, key),
+        }
     }
+}
 
-    /// Returns the number of keys that are less than `key`.
-    pub fn get_rank(&self, nodes: &NodeStore, key: &[u8]) -> Result<u64> {
-        self.canonical.get_rank(nodes, key)
+impl std::fmt::Debug for LayeredTree {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.canonical.fmt(formatter)?;
+        let mut links = self.get_deltas().iter();
+        links.try_for_each(|link| write!(formatter, " + Delta({})", link.summary.entry_count))
     }
+}
 
-    /// Returns the key that has `rank` smaller keys, or `None` if `rank` is not below the length.
-    pub fn get_key_at(&self, nodes: &NodeStore, rank: u64) -> Result<Option<Bytes>> {
-        self.canonical.get_key_at(nodes, rank)
+/// The serialized form. The first two variants have the encoding of a [`Tree`].
+#[derive(Serialize, Deserialize)]
+enum StoredTree<'a> {
+    Empty,
+    Canonical(ChunkHash, u64),
+    Layered(Tree, Cow<'a, [DeltaLink]>),
+}
+
+impl Serialize for LayeredTree {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let stored = match (&self.deltas, self.canonical.root_hash()) {
+            (None, None) => StoredTree::Empty,
+            (None, Some(hash)) => StoredTree::Canonical(hash, self.canonical.len()),
+            (Some(deltas), _) => StoredTree::Layered(self.canonical.clone(), Cow::Borrowed(deltas)),
+        };
+        stored.serialize(serializer)
     }
+}
 
-    /// Like [`Tree::split_ranges`].
-    pub fn split_ranges(&self, nodes: &NodeStore, count: usize) -> Result<Vec<KeyRange>> {
-        self.canonical.split_ranges(nodes, count)
-    }
-
-    /// Like [`Tree::range`].
-    pub fn range(
-        &self,
-        nodes: &NodeStore,
-        start: Bound<&[u8]>,
-        end: Bound<&[u8]>,
-        direction: Direction,
-    ) -> LayeredCursor {
-        self.canonical.range(nodes, start, end, direction)
-    }
-
-    /// Returns a forward cursor over all entries.
-    pub fn scan(&self, nodes: &NodeStore) -> LayeredCursor {
-        self.canonical.scan(nodes)
-    }
-
-    /// Returns a forward cursor over the entries in `range`.
-    pub fn scan_range(&self, nodes: &NodeStore, range: &KeyRange) -> LayeredCursor {
-        self.canonical.scan_range(nodes, range)
-    }
-
-    /// Returns the changes that turn this tree into `other`.
-    pub fn diff(&self, nodes: &NodeStore, other: &Self) -> LayeredDiff {
-        self.canonical.diff(nodes, &other.canonical)
-    }
-
-    /// Returns this tree with `edits` applied. Their keys must be strictly ascending.
-    pub fn apply(&self, nodes: &NodeStore, edits: &[Edit]) -> Result<Self> {
-        Ok(self.canonical.apply(nodes, edits)?.into())
-    }
-
-    /// Like [`LayeredTree::apply`], but deferring `changes` reads no node of the canonical tree.
-    pub fn apply_changes(&self, nodes: &NodeStore, changes: &[Change]) -> Result<Self> {
-        self.apply(nodes, &Vec::from_iter(changes.iter().map(|change| change.edit.clone())))
-    }
-
-    /// Returns the canonical tree of the entries.
-    pub fn compact(&self, _nodes: &NodeStore) -> Result<Tree> {
-        Ok(self.canonical.clone())
-    }
-
-    /// Returns this tree's entries as deltas over `compacted`, which is the result of
-    /// [`LayeredTree::compact`] on `ancestor`.
-    pub fn rebase(&self, _nodes: &NodeStore, _ancestor: &Self, _compacted: Tree) -> Result<Self> {
-        Ok(self.clone())
-    }
-
-    /// Checks the canonical tree as [`Tree::validate`] does, and every delta.
-    pub fn validate(&self, nodes: &NodeStore) -> Result<()> {
-        self.canonical.validate(nodes, &Tree::default())
+impl<'de> Deserialize<'de> for LayeredTree {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match StoredTree::deserialize(deserializer)? {
+            StoredTree::Empty => Self::default(),
+            StoredTree::Canonical(hash, entry_count) => {
+                Tree { root: Some(Link { hash, entry_count, node: None }) }.into()
+            }
+            StoredTree::Layered(tree, deltas) => Self::from(tree).with_deltas(deltas.into_owned()),
+        })
     }
 }

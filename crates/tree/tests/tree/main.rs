@@ -3,6 +3,7 @@
 mod bulk;
 mod cost;
 mod format;
+mod layered;
 mod model;
 mod persistence;
 mod resume;

@@ -1,0 +1,86 @@
+//! Applies the deltas of a layered tree to its canonical tree, and checks them against it.
+
+use anabranch_store::ChunkHash;
+
+use super::LayeredTree;
+use super::block::Entry;
+use super::filter::{KeyHash, may_contain};
+use super::merge::MergedDeltas;
+use crate::apply::{Bounds, Edit};
+use crate::chunker::Chunker;
+use crate::error::Result;
+use crate::node_store::{CachePolicy, NodeStore};
+use crate::tree::Tree;
+
+/// The edits whose rewritten leaves are in memory at once while a root hash is computed.
+const HASH_BATCH_LENGTH: usize = 256;
+
+impl LayeredTree {
+    /// Returns the canonical tree of the entries. Its new nodes are treated as in [`Tree::apply`].
+    pub fn compact(&self, nodes: &NodeStore) -> Result<Tree> {
+        self.check_length(self.canonical.apply(nodes, &self.list_edits(nodes)?)?)
+    }
+
+    /// Returns the root hash of [`LayeredTree::compact`], without keeping or writing new nodes.
+    pub fn compute_root_hash(&self, nodes: &NodeStore) -> Result<Option<ChunkHash>> {
+        let edits = self.list_edits(nodes)?;
+        if edits.is_empty() {
+            return Ok(self.canonical.root_hash());
+        }
+        let (mut chunker, mut start) = (Chunker::new(nodes, CachePolicy::LookupOnly), None);
+        for (number, batch) in (1..).zip(edits.chunks(HASH_BATCH_LENGTH)) {
+            let end = edits.get(number * HASH_BATCH_LENGTH).map(|edit| &edit.key[..]);
+            chunker.push_edited_tree(&self.canonical, Bounds { start, end }, batch)?;
+            chunker.discard_finished_nodes();
+            start = end;
+        }
+        Ok(self.check_length(chunker.finish()?)?.root_hash())
+    }
+
+    fn list_edits(&self, nodes: &NodeStore) -> Result<Vec<Edit>> {
+        let mut entries = MergedDeltas::load(nodes, self.get_deltas())?.rewind(nodes)?;
+        let mut edits = Vec::new();
+        while let Some(entry) = entries.read_entry(nodes)? {
+            edits.push(Edit { key: entry.share_key(), value: entry.share_value() });
+        }
+        Ok(edits)
+    }
+
+    fn check_length(&self, compacted: Tree) -> Result<Tree> {
+        match self.get_deltas().last().filter(|_| compacted.len() != self.len()) {
+            Some(link) => {
+                let reason = "it or an older delta miscounts the keys of the tree";
+                Err(link.get_address().create_error(reason))
+            }
+            None => Ok(compacted),
+        }
+    }
+
+    /// Checks the canonical tree as [`Tree::validate`] does, and that every delta is present, well
+    /// formed and consistent with the layers below it. Stored deltas are not read from the cache.
+    pub fn validate(&self, nodes: &NodeStore) -> Result<()> {
+        self.canonical.validate(nodes, &Tree::default())?;
+        let uncached_nodes = NodeStore::with_cache_size(nodes.get_chunk_store().clone(), 0);
+        let mut links = Vec::new();
+        for link in self.get_deltas() {
+            let lower_layers = self.with_deltas(links.clone());
+            let link = if link.get_new_delta().is_some() { link.clone() } else { link.to_stored() };
+            for block_link in &link.load(&uncached_nodes)?.blocks {
+                let block = block_link.load(&uncached_nodes)?;
+                for entry in (0..block.len()).map(|index| Entry::new(block.clone(), index)) {
+                    let reason = if !may_contain(block_link.get_filter(), KeyHash::new(entry.key()))
+                    {
+                        "its filter lacks one of its keys"
+                    } else if lower_layers.contains_key(nodes, entry.key())? != entry.existed {
+                        "it contradicts the layers below it about the existence of a key"
+                    } else {
+                        continue;
+                    };
+                    return Err(link.get_address().create_error(reason));
+                }
+            }
+            links.push(link);
+        }
+        Ok(())
+    }
+}

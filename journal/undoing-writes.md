@@ -97,6 +97,10 @@ insert at a newer version therefore added its counter to that of the moved row.
 - *A foreign key conflict is caused by every write to its rows.* That retracted unrelated updates of the parent.
 - *A cell conflict is caused by every write to the cell.* When the sides amended one increment in opposite ways, the
   loser's other increments were retracted too. The disputed write is now resolved alone.
+- *A round of a resolution is final.* `ours` let a move defeat a newer write, and `theirs` for a child then retracted the
+  move, so the row had neither write. The defeated writes now return, unless they have foreign key actions.
+- *Only a delete removes a parent.* A late move does too. `ours` could not keep its child against it, and `theirs` also
+  retracted the late updates that had not moved the parent.
 - *Uncommitted changes are just edited rows.* A delete that the remote also made changes no row, and neither does a
   resolution that writes the remote's value. Both are now carried as commits.
 - *Conflicts can be judged one version at a time.* An update followed by a migration and a delete conflicted with a

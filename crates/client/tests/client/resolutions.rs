@@ -560,6 +560,40 @@ fn restoring_a_move_restores_the_writes_that_were_retracted_with_it() {
 }
 
 #[test]
+fn retracting_a_move_restores_the_writes_that_it_defeated_in_the_same_merge() {
+    for (other_assignment, expected_body) in [("", "text"), (", body = 'c'", "c")] {
+        let script = format!(
+            "c commit UPDATE issues SET title = 'moved'{other_assignment}
+             a publish ALTER TABLE issues REKEY id FROM (title)
+             a push INSERT INTO comments SELECT 'child', id FROM issues
+             a push UPDATE issues SET title = 'new', total = total + 10
+             c migrate
+             c sync => conflict
+             c resolve ours issues
+             c resolve theirs comments
+             c sync
+             remote SELECT title, body, total FROM issues => new|{expected_body}|11"
+        );
+        run_scenario(ISSUES, ISSUE, &script);
+    }
+}
+
+#[test]
+fn our_child_wins_against_a_late_move_of_its_parent() {
+    let script = "
+        a branch topic
+        a switch topic
+        a commit UPDATE issues SET title = 'moved', body = 'topic'
+        a switch main
+        a publish ALTER TABLE issues REKEY id FROM (title)
+        a push INSERT INTO comments SELECT 'child', id FROM issues
+        a merge topic ours
+        a sync
+        remote SELECT title, body FROM issues JOIN comments ON issue_id = issues.id => old|topic";
+    run_scenario(ISSUES, ISSUE, script);
+}
+
+#[test]
 fn restoring_an_insert_restores_a_dependent_write_unless_its_author_retracted_it() {
     for (retraction, expected_total) in [
         ("c sync\na revert HEAD\na choose ours", 11),

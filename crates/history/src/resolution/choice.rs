@@ -15,7 +15,7 @@ use super::causes::CauseSearch;
 use super::dependents::DependencyIndex;
 use super::permanent_moves::PermanentMoves;
 use super::sides::{Cells, SideWrite, Sides};
-use super::{ConflictedMerge, Resolution, Side};
+use super::{AmendedPart, ConflictedMerge, Resolution, Side, WonMove};
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{index_commits, visit_entries};
@@ -87,7 +87,8 @@ enum SearchScope {
 impl Choice<'_> {
     fn resolve(&self, resolution: &mut Resolution, conflicts: &[Conflict]) -> Result<()> {
         let (mut undone, mut superseded, mut untraced) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut moves, mut byte_budget) = (Vec::new(), BULK_BYTE_COUNT);
+        let (mut moves, mut won_moves, mut byte_budget) = (Vec::new(), Vec::new(), BULK_BYTE_COUNT);
+        let loser = self.winner.to_opposite();
         for conflict in conflicts {
             match self.decide_conflict(conflict, &mut byte_budget)? {
                 Decision::Undo(writes) => {
@@ -96,6 +97,9 @@ impl Choice<'_> {
                         for row in &conflict.rows {
                             resolution.writes.take_update(self.version, row);
                         }
+                    }
+                    if (conflict.kind, self.winner) == (ConflictKind::Moved, Side::Ours) {
+                        won_moves.push((conflict, writes.iter().map(SideWrite::to_part).collect()));
                     }
                     undone.extend(writes);
                 }
@@ -109,11 +113,11 @@ impl Choice<'_> {
             }
             self.confirm_winner(resolution, conflict)?;
         }
-        undone.extend(self.select_moving_updates(moves)?);
+        undone.extend(self.select_moving_updates(loser, moves)?);
         if undone.is_empty() && !untraced.is_empty() {
-            undone = self.search_causes(&untraced, SearchScope::Cells)?;
+            undone = self.search_causes(loser, &untraced, SearchScope::Cells)?;
             if undone.is_empty() {
-                undone = self.search_causes(&untraced, SearchScope::Sources)?;
+                undone = self.search_causes(loser, &untraced, SearchScope::Sources)?;
             }
             if undone.is_empty() {
                 let mut moves = PermanentMoves::new(
@@ -128,9 +132,16 @@ impl Choice<'_> {
                 }
             }
         }
-        let side_position = self.sides.get_first_position(self.winner.to_opposite());
-        for (id, version, cells) in list_cascaded_cells(self.merge, &undone, side_position)? {
-            let writes = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
+        let side_position = self.sides.get_first_position(loser);
+        let cascades = list_cascaded_cells(self.merge, &undone, side_position)?;
+        // A write must not return without its foreign key actions.
+        let cascading_ids: BTreeSet<_> = cascades.iter().map(|(id, ..)| *id).collect();
+        won_moves.retain(|(_, parts): &(_, Vec<AmendedPart>)| {
+            parts.iter().all(|(_, id, ..)| !cascading_ids.contains(id))
+        });
+        self.record_won_moves(resolution, won_moves)?;
+        for (id, version, cells) in cascades {
+            let writes = self.sides.list_writes(loser, version, &cells)?;
             undone.extend(writes.into_iter().filter(|it| match it.version == version {
                 true => it.stamp.id == id,
                 false => it.kind == WriteKind::Provisional,
@@ -152,6 +163,35 @@ impl Choice<'_> {
         }
         undone.into_iter().for_each(|write| resolution.amend_write(write.undo, write));
         Ok(())
+    }
+
+    /// Records which writes of the winner have defeated the `losers` of each conflict.
+    fn record_won_moves(
+        &self,
+        resolution: &mut Resolution,
+        won_moves: Vec<(&Conflict, Vec<AmendedPart>)>,
+    ) -> Result<()> {
+        let (first_index, mut moves) = (resolution.won_moves.len(), Vec::new());
+        for (conflict, losers) in won_moves {
+            let winning = self.list_conflicting_writes(self.winner, conflict)?;
+            let winners = winning.iter().map(SideWrite::to_part).collect();
+            resolution.won_moves.push(WonMove { winners, losers });
+            moves.extend(self.are_older_updates(&winning).then_some((conflict, winning)));
+        }
+        let mut unrelated: BTreeSet<_> =
+            moves.iter().flat_map(|(_, updates)| updates).map(SideWrite::to_part).collect();
+        for update in self.select_moving_updates(self.winner, moves)? {
+            unrelated.remove(&update.to_part());
+        }
+        for won_move in &mut resolution.won_moves[first_index..] {
+            won_move.winners.retain(|part| !unrelated.contains(part));
+        }
+        Ok(())
+    }
+
+    /// Returns whether `writes` are several older updates, of which only some may have moved the row.
+    fn are_older_updates(&self, writes: &[SideWrite]) -> bool {
+        writes.len() > 1 && writes.iter().all(|it| it.is_update() && it.version < self.version)
     }
 
     /// Returns the loser's retracted updates of the rows of `conflicts` that depend on a write which
@@ -222,32 +262,29 @@ impl Choice<'_> {
                 return Ok(Decision::Supersede);
             }
         }
-        if let Some(parent) = self.find_absent_parent(conflict)? {
+        let absent_parent = self.find_absent_parent(conflict)?;
+        if let Some(parent) = &absent_parent {
             let version = self.sides.find_last_version(self.version, &parent.row)?;
-            let list_writes = |side| self.sides.list_decisive_writes(side, version, &parent, false);
+            let list_writes = |side| self.sides.list_decisive_writes(side, version, parent, false);
             let (winning, losing_parent) =
                 (list_writes(self.winner)?, list_writes(self.winner.to_opposite())?);
+            let winning_row = self.merge.find_side_row(self.winner, self.version, &parent.row)?;
+            let winner_has_parent = winning_row.flatten().is_some();
+            let is_moved_by_loser = winner_has_parent
+                && losing_parent.first().is_some_and(|newest| newest.version < self.version);
             // The winner can have removed one insert of the parent and kept another.
-            if winning.iter().any(SideWrite::is_removal)
-                && self
-                    .merge
-                    .find_side_row(self.winner, self.version, &parent.row)?
-                    .flatten()
-                    .is_none()
-            {
+            if winning.iter().any(SideWrite::is_removal) && !winner_has_parent {
                 // The parent stays absent, whatever the loser did to it.
                 losing.truncate(losing.len() - losing_parent.len());
-            } else if losing_parent.iter().any(SideWrite::is_removal) {
+            } else if is_moved_by_loser || losing_parent.iter().any(SideWrite::is_removal) {
                 losing = losing_parent;
             } else if self.winner == Side::Ours {
                 // Nobody deleted the parent, so its children must not be discarded.
                 return Ok(Decision::Unresolved);
             }
         }
-        if conflict.kind == ConflictKind::Moved
-            && losing.len() > 1
-            && losing.iter().all(|write| write.is_update() && write.version < self.version)
-        {
+        let may_be_move = conflict.kind == ConflictKind::Moved || absent_parent.is_some();
+        if may_be_move && self.are_older_updates(&losing) {
             return Ok(Decision::UndoMove(losing));
         }
         Ok(if losing.is_empty() { Decision::SearchCauses } else { Decision::Undo(losing) })
@@ -256,13 +293,14 @@ impl Choice<'_> {
     /// Returns those updates of `moves` that changed a key, or all of them if none is found to.
     fn select_moving_updates(
         &self,
+        side: Side,
         moves: Vec<(&Conflict, Vec<SideWrite>)>,
     ) -> Result<Vec<SideWrite>> {
         if moves.is_empty() {
             return Ok(Vec::new());
         }
         let (conflicts, updates): (Vec<_>, Vec<_>) = moves.into_iter().unzip();
-        let causes = self.search_causes(&conflicts, SearchScope::Key)?;
+        let causes = self.search_causes(side, &conflicts, SearchScope::Key)?;
         let causes: BTreeSet<_> = causes.iter().map(SideWrite::encode_identity).collect();
         let (moving, others): (Vec<_>, _) =
             updates.into_iter().flatten().partition(|it| causes.contains(&it.encode_identity()));
@@ -368,10 +406,14 @@ impl Choice<'_> {
             && self.sides.list_writes(side, version, cells)?.iter().any(is_retracted_delete))
     }
 
-    /// Returns the losing side's writes that cause `conflicts` through lookups and aggregates.
-    fn search_causes(&self, conflicts: &[&Conflict], scope: SearchScope) -> Result<Vec<SideWrite>> {
+    /// Returns the writes of `side` that cause `conflicts` through lookups and aggregates.
+    fn search_causes(
+        &self,
+        side: Side,
+        conflicts: &[&Conflict],
+        scope: SearchScope,
+    ) -> Result<Vec<SideWrite>> {
         let ConflictedMerge { history, branch, merged, incoming_side, .. } = *self.merge;
-        let loser = self.winner.to_opposite();
         let (mut version, mut targets) = (self.version, Vec::new());
         if conflicts[0].kind == ConflictKind::Migration {
             version.0 += 1;
@@ -388,10 +430,10 @@ impl Choice<'_> {
         if version <= oldest_version {
             return Ok(Vec::new());
         }
-        let (before, after) = if loser == incoming_side {
+        let (before, after) = if side == incoming_side {
             (branch.clone(), merged)
         } else {
-            let (mut index, position) = (branch.tip.index, self.sides.get_first_position(loser));
+            let (mut index, position) = (branch.tip.index, self.sides.get_first_position(side));
             visit_entries(history.get_nodes(), branch, position, |it| index = it.previous.index)?;
             let oldest = branch.get_version_info(oldest_version).unwrap_or_default();
             (history.rewind(branch, index.max(oldest.entry_index))?, branch)
@@ -416,7 +458,7 @@ impl Choice<'_> {
             for cells in
                 targets.iter().filter(|it| scope != SearchScope::Key || it.columns.is_some())
             {
-                writes.extend(self.sides.list_decisive_writes(loser, version, cells, false)?);
+                writes.extend(self.sides.list_decisive_writes(side, version, cells, false)?);
             }
             if targets.is_empty() {
                 break;

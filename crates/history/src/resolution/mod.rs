@@ -160,6 +160,13 @@ impl History {
 /// The version, the commit, the row and the updated column of an amended write.
 type AmendedPart = (SchemaVersion, CommitId, RowId, Option<ColumnId>);
 
+/// A `moved` conflict that [`Side::Ours`] has won.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct WonMove {
+    winners: Vec<AmendedPart>,
+    losers: Vec<AmendedPart>,
+}
+
 /// The content of a resolving commit so far.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Resolution {
@@ -169,6 +176,7 @@ pub struct Resolution {
     accepted_consequences: BTreeSet<(SchemaVersion, RowId)>,
     /// The rows of the conflicts for which a side was chosen.
     decided_rows: BTreeSet<(SchemaVersion, RowId)>,
+    won_moves: Vec<WonMove>,
 }
 
 impl From<ResolvingWrites> for Resolution {
@@ -202,8 +210,14 @@ impl Resolution {
         let conflicts = &conflicts.collect::<Result<Vec<_>>>()?;
         let mut next = self.clone();
         choice::choose_side(&mut next, merge, conflicts, winner)?;
-        if next == *self {
+        if next.writes == self.writes
+            && next.amendments == self.amendments
+            && next.accepted_consequences == self.accepted_consequences
+        {
             return Ok(false);
+        }
+        if winner == Side::Theirs {
+            next.restore_losers();
         }
         for Conflict { version, rows, .. } in conflicts {
             next.decided_rows.extend(rows.iter().map(|row| (*version, row.clone())));
@@ -222,11 +236,20 @@ impl Resolution {
     }
 
     fn amend_write(&mut self, kind: AmendmentKind, write: SideWrite) {
-        let [column] = write.delta.list_amendable_parts()[..] else {
-            unreachable!("the write of a side is one insert, delete or cell");
-        };
-        let part = (write.version, write.stamp.id, write.row, column);
-        self.amendments.insert(part, (kind, write.delta));
+        self.amendments.insert(write.to_part(), (kind, write.delta));
+    }
+
+    /// Restores the writes that lost to a move which a later choice has retracted.
+    fn restore_losers(&mut self) {
+        self.won_moves.retain(|WonMove { winners, losers }| {
+            let is_retracted =
+                |part| matches!(self.amendments.get(part), Some((AmendmentKind::Retract, _)));
+            let is_undone = !winners.is_empty() && winners.iter().all(is_retracted);
+            if is_undone {
+                losers.iter().for_each(|part| drop(self.amendments.remove(part)));
+            }
+            !is_undone
+        });
     }
 
     /// Returns `header` with this resolution as its content. Its parents must cover both sides.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_base::encode;
 use anabranch_table::{ColumnId, RowId, SchemaVersion};
 
-use super::{ConflictedMerge, Side};
+use super::{AmendedPart, ConflictedMerge, Side};
 use crate::base_view::LineageView;
 use crate::history::get_table;
 use crate::merge::{AmendedWrite, WriteReader, WriteStatus, list_amended_writes};
@@ -45,6 +45,13 @@ pub(super) struct SideWrite {
 impl SideWrite {
     pub fn encode_identity(&self) -> Vec<u8> {
         encode(&(self.stamp.position, self.version, &self.row, &self.delta))
+    }
+
+    pub fn to_part(&self) -> AmendedPart {
+        let [column] = self.delta.list_amendable_parts()[..] else {
+            unreachable!("the write of a side is one insert, delete or cell");
+        };
+        (self.version, self.stamp.id, self.row.clone(), column)
     }
 
     pub fn is_update(&self) -> bool {

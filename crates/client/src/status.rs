@@ -46,8 +46,8 @@ pub(crate) fn get_status(workspace: &Workspace) -> Result<Status> {
     let (state, head) = (&workspace.state, workspace.get_head());
     let (snapshot, committed) =
         (workspace.get_snapshot()?, workspace.get_history().get_head(head)?);
-    let tables = snapshot.schema.tables.values().filter(|table| !table.is_local);
-    let changed = tables.filter(|t| snapshot.get_rows_tree(t.id) != committed.get_rows_tree(t.id));
+    let nodes = workspace.stores.get_nodes();
+    let changed = snapshot.list_changed_tables(nodes, &committed)?;
     let claim_in_doubt = workspace.read_claim()?.map(|claim| claim.commit.id());
     let unpushed_count =
         head.get_commit_count().saturating_sub(state.branch.progress.pushed_commit_count);
@@ -56,9 +56,9 @@ pub(crate) fn get_status(workspace: &Workspace) -> Result<Status> {
         branch: state.branch_name.clone(),
         schema_version: head.get_version(),
         schema_hash: head.get_chain_hash(),
-        root_hash: snapshot.compute_root_hash(),
+        root_hash: snapshot.compute_root_hash(nodes)?,
         is_dirty: workspace.get_working_set().is_dirty(),
-        changed_tables: changed.map(|table| table.name.clone()).collect(),
+        changed_tables: changed.iter().map(|table| table.name.clone()).collect(),
         commit_count: head.get_commit_count(),
         unpushed_commit_count: unpushed_count + u64::from(claim_in_doubt.is_some()),
         conflict_count: workspace.read_stopped_merge()?.map_or(0, |merge| merge.reports.len()),

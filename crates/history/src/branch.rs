@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use anabranch_base::{HASH_LENGTH, Record, compute_hash, encode};
 use anabranch_migrate::{Lineage, MigrationRun, Plan};
-use anabranch_table::{ChainHash, SchemaVersion, Snapshot, TableId, TableTrees};
+use anabranch_table::{CanonicalTables, ChainHash, SchemaVersion, TableId, TableTrees};
 use anabranch_tree::{LayeredTree, NodeStore, Tree, VisitTrees, persist_trees};
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +39,7 @@ pub(crate) struct VersionState {
 }
 
 impl VersionState {
-    pub fn get_head_tree(&self, table: TableId) -> Tree {
+    pub fn get_head_tree(&self, table: TableId) -> LayeredTree {
         self.head.get(&table).map(|trees| trees.rows.clone()).unwrap_or_default()
     }
 
@@ -48,9 +48,9 @@ impl VersionState {
     }
 }
 
-/// Returns the non-empty primary trees of `snapshot`.
-pub(crate) fn collect_rows_trees(snapshot: &Snapshot) -> BTreeMap<TableId, Tree> {
-    let trees = snapshot.tables.iter().map(|(&table, trees)| (table, trees.rows.clone()));
+/// Returns the non-empty primary trees of `tables`.
+pub(crate) fn collect_rows_trees(tables: &CanonicalTables) -> BTreeMap<TableId, Tree> {
+    let trees = tables.iter().map(|(&table, trees)| (table, trees.rows.clone()));
     trees.filter(|(_, rows)| !rows.is_empty()).collect()
 }
 
@@ -66,7 +66,7 @@ pub struct Branch {
     pub(crate) late_end_position: u64,
     pub(crate) visible_commit_count: u64,
     /// Encoded entries by big-endian index, consecutive up to `tip`.
-    pub(crate) log: Tree,
+    pub(crate) log: LayeredTree,
     /// Element `n` describes version `n + 1`.
     pub(crate) chain: Vec<VersionInfo>,
     /// An encoded `VersionRecord` by big-endian version number.
@@ -89,7 +89,7 @@ impl Default for Branch {
             bulk_end_position: 0,
             late_end_position: 0,
             visible_commit_count: 0,
-            log: Tree::default(),
+            log: LayeredTree::default(),
             chain: Vec::new(),
             version_records: Tree::default(),
             first_live_version: SchemaVersion(0),
@@ -177,7 +177,7 @@ impl Branch {
         let version = plan.schema().version;
         self.set_lineage(version, run.get_lineage().clone());
         let state = self.get_state_mut(version)?;
-        (state.base, state.run) = (collect_rows_trees(&run.get_output(plan)), Some(run));
+        (state.base, state.run) = (collect_rows_trees(run.get_output_tables()), Some(run));
         Ok(())
     }
 
@@ -191,7 +191,7 @@ impl Branch {
 
     /// Releases the whole log and the trees that it names.
     pub fn release_log(&mut self) {
-        self.log = Tree::default();
+        self.log = LayeredTree::default();
         self.bulk_trees.clear();
     }
 
@@ -214,6 +214,15 @@ impl Branch {
             self.visit_trees(&mut |tree| trees.push(tree.clone()));
             persist_trees(nodes, &trees)?;
             *self = self.to_stored()?;
+        }
+        Ok(())
+    }
+
+    /// Builds the canonical trees of the head of `version`. A migration needs them as its input, and
+    /// would otherwise build them again for each propagation.
+    pub(crate) fn compact_head(&mut self, nodes: &NodeStore, version: SchemaVersion) -> Result<()> {
+        for trees in self.get_state_mut(version)?.head.values_mut() {
+            *trees = trees.compact(nodes)?.into();
         }
         Ok(())
     }

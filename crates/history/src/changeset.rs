@@ -9,7 +9,7 @@ use anabranch_table::{
     ColumnId, Key, MergeRule, Row, RowChange, RowId, Schema, SchemaVersion, TableId, TableSchema,
     Value, diff_rows,
 };
-use anabranch_tree::{Edit, NodeStore, Tree};
+use anabranch_tree::{Edit, LayeredTree, NodeStore, Tree};
 use bytes::Bytes;
 use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
@@ -108,7 +108,7 @@ impl TableWrites {
                 writes.iter().map(|write| Ok((write.key.clone(), write.delta.clone()))),
             ),
             Self::Bulk(write) => {
-                let changes = diff_rows(nodes, table, &write.before, &write.after);
+                let changes = write.diff_rows(nodes, table);
                 Either::Right(changes.map(|change| Ok(change?)).filter_map_ok(compute_delta))
             }
         }
@@ -133,6 +133,15 @@ pub struct BulkWrite {
 }
 
 impl BulkWrite {
+    /// Returns the changes of the rows of `table`, in key order.
+    pub fn diff_rows<'a>(
+        &self,
+        nodes: &NodeStore,
+        table: &'a TableSchema,
+    ) -> impl Iterator<Item = anabranch_table::Result<RowChange>> + use<'a> {
+        diff_rows(nodes, table, &self.before.clone().into(), &self.after.clone().into())
+    }
+
     pub(crate) fn list_trees(&self) -> impl Iterator<Item = &Tree> {
         let lineage_trees = self.lineage.values().flat_map(|lineage| lineage.values());
         [&self.before, &self.after, &self.base].into_iter().chain(lineage_trees)
@@ -358,10 +367,27 @@ impl RowDelta {
 pub(crate) fn read_row(
     nodes: &NodeStore,
     table: &TableSchema,
-    rows: &Tree,
+    rows: &impl PrimaryTree,
     key: &Key,
 ) -> Result<Option<Row>> {
-    Ok(rows.get(nodes, key)?.map(|encoded| table.decode_row(key, &encoded)).transpose()?)
+    Ok(rows.get_value(nodes, key)?.map(|encoded| table.decode_row(key, &encoded)).transpose()?)
+}
+
+/// A canonical or a layered primary tree.
+pub(crate) trait PrimaryTree {
+    fn get_value(&self, nodes: &NodeStore, key: &Key) -> Result<Option<Bytes>>;
+}
+
+impl PrimaryTree for Tree {
+    fn get_value(&self, nodes: &NodeStore, key: &Key) -> Result<Option<Bytes>> {
+        Ok(self.get(nodes, key)?)
+    }
+}
+
+impl PrimaryTree for LayeredTree {
+    fn get_value(&self, nodes: &NodeStore, key: &Key) -> Result<Option<Bytes>> {
+        Ok(self.get(nodes, key)?)
+    }
 }
 
 /// Returns the primary tree `rows` with the sorted `changes` applied.

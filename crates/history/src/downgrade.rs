@@ -6,9 +6,9 @@ use anabranch_migrate::LineageMap;
 use anabranch_sql::ReadColumns;
 use anabranch_table::{
     Column, ColumnId, Key, MergeRule, Row, RowChange, RowId, SchemaVersion, Snapshot, TableId,
-    TableSchema, Value, diff_rows,
+    TableSchema, Value,
 };
-use anabranch_tree::{NodeStore, Tree, persist_trees};
+use anabranch_tree::{LayeredTree, NodeStore, Tree, persist_trees};
 use itertools::Itertools;
 
 use crate::base_view::BaseView;
@@ -119,7 +119,7 @@ pub(crate) struct TableConverter<'a> {
     /// The table before it.
     pub target: BaseView<'a>,
     /// The table's rows in the migration's input and output.
-    input_rows: Tree,
+    input_rows: LayeredTree,
     output_rows: Tree,
 }
 
@@ -219,10 +219,9 @@ impl<'a> TableConverter<'a> {
 
     fn convert_bulk_write(&self, write: &BulkWrite) -> Result<Option<BulkWrite>> {
         let (nodes, table) = (self.nodes, self.target.table);
-        let mut trees = [self.input_rows.clone(), self.input_rows.clone()];
-        for batch in
-            &diff_rows(nodes, self.source, &write.before, &write.after).chunks(BULK_ROW_COUNT)
-        {
+        let input_rows = self.input_rows.compact(&nodes.with_write_through())?;
+        let mut trees = [input_rows.clone(), input_rows];
+        for batch in &write.diff_rows(nodes, self.source).chunks(BULK_ROW_COUNT) {
             let mut edits = [Vec::new(), Vec::new()];
             for change in batch {
                 let RowChange { key, before, after } = change?;
@@ -246,7 +245,7 @@ impl<'a> TableConverter<'a> {
                 *tree = edited.to_stored();
             }
         }
-        let [before, after] = trees;
+        let [before, after] = trees.map(LayeredTree::from);
         let read_columns = self.select_kept_columns(&write.read_columns);
         record_bulk_write(&self.target, before, after, read_columns).map(Some)
     }

@@ -17,8 +17,10 @@ use crate::{AcceptedCommit, RowDelta, TableWrites};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct VersionEffect {
     pub version: SchemaVersion,
-    /// The root hash of the head after the entry.
-    pub root_hash: RootHash,
+    /// The root hash of the head after the entry. A clone's own entry has none if the head has
+    /// deltas.
+    #[serde(with = "zero_if_absent")]
+    pub root_hash: Option<RootHash>,
     /// The head changes that differ from the implied ones. `None` cancels an implied change.
     pub head: BTreeMap<TableId, TreeEffect<Option<RowDelta>>>,
     /// Present if the entry created the version or wrote to an older one.
@@ -26,6 +28,21 @@ pub(crate) struct VersionEffect {
     /// The origins of bulk-written rows whose source maps to no row any more. A bulk write does
     /// not list its origins, so nothing else leads to these rows if the source returns.
     pub observers: BTreeSet<Observer>,
+}
+
+/// Encodes an optional hash as the hash alone, so that the bytes and IDs of entries that have one are
+/// those of format version 1.
+mod zero_if_absent {
+    use anabranch_table::RootHash;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    pub fn serialize<S: Serializer>(hash: &Option<RootHash>, output: S) -> Result<S::Ok, S::Error> {
+        hash.unwrap_or_default().serialize(output)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Option<RootHash>, D::Error> {
+        Ok(Some(RootHash::deserialize(input)?).filter(|hash| *hash != RootHash::default()))
+    }
 }
 
 /// The fact that a writer of `row` saw the migration to `version` map `source` towards that row.

@@ -159,9 +159,10 @@ impl Entry {
         EntryReference { index: self.get_index(), id: self.to_commit().id() }
     }
 
-    /// Returns the root hash of `version` after this entry, if the entry affects that version.
+    /// Returns the root hash of `version` after this entry, if the entry affects that version. An
+    /// entry that a clone made may lack it.
     pub fn get_root_hash(&self, version: SchemaVersion) -> Option<RootHash> {
-        self.get_effect(version).map(|effect| effect.root_hash)
+        self.get_effect(version)?.root_hash
     }
 
     /// Returns the trees of bulk writes and bulk effects. Their chunks must be present to replay

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anabranch_base::{HASH_LENGTH, Record};
 use anabranch_migrate::{LineageMap, MigrationFile, Plan, Source};
 use anabranch_table::{
-    ChainHash, ColumnId, Row, RowId, Schema, SchemaVersion, Snapshot, TableId, TableSchema,
+    ChainHash, ColumnId, RootHash, Row, RowId, Schema, SchemaVersion, Snapshot, TableId,
+    TableSchema,
 };
 use anabranch_tree::{BulkContext, Edit, NodeStore};
 use bytes::Bytes;
@@ -125,6 +126,11 @@ impl History {
     /// Returns the rows of the newest version.
     pub fn get_head(&self, branch: &Branch) -> Result<Snapshot> {
         self.get_head_at(branch, branch.get_version())
+    }
+
+    /// Computes the root hash of the newest version from its rows.
+    pub fn compute_root_hash(&self, branch: &Branch) -> Result<RootHash> {
+        Ok(self.get_head(branch)?.compute_root_hash(self.get_nodes())?)
     }
 
     /// Returns the rows of the held `version`.

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use anabranch_base::Record;
-use anabranch_tree::{Direction, NodeStore, map_batch};
+use anabranch_tree::{Change, Direction, NodeStore, map_batch};
 use bytes::Bytes;
 
 use crate::log_records::{
@@ -27,8 +27,7 @@ pub fn map_entries<'a, T: Send>(
 impl Branch {
     /// Returns the index of the first entry that this value holds, or the next index if none.
     pub fn find_first_held_index(&self, nodes: &NodeStore) -> Result<u64> {
-        let first_key = self.log.get_key_at(nodes, 0)?;
-        first_key.map_or(Ok(self.tip.index + 1), |key| decode_index(&key))
+        self.log.scan(nodes).next_key()?.map_or(Ok(self.tip.index + 1), decode_index)
     }
 
     /// Returns whether this value holds the entry with `index`.
@@ -218,7 +217,8 @@ impl Branch {
             let excerpt = Excerpt::from_entry(entry);
             edits.extend(excerpt.map(|it| create_excerpt_insertion(entry.get_index(), &it)));
         }
-        self.log = self.log.apply(nodes, &edits)?;
+        let insertions = edits.into_iter().map(|edit| Change { edit, existed: false });
+        self.log = self.log.apply_changes(nodes, &Vec::from_iter(insertions))?;
         Ok(())
     }
 }

@@ -10,7 +10,7 @@
 use std::ops::{Bound, RangeInclusive};
 
 use anabranch_base::{decode, encode};
-use anabranch_tree::{Cursor, Direction, Edit, NodeStore, Tree};
+use anabranch_tree::{Change, Direction, Edit, LayeredCursor, LayeredTree, NodeStore};
 use bytes::Bytes;
 
 use crate::timeline::Excerpt;
@@ -44,7 +44,7 @@ pub(crate) fn create_excerpt_insertion(index: u64, excerpt: &Excerpt) -> Edit {
 /// Returns the last excerpt of an entry up to `last_index`, with the entry's index.
 pub(crate) fn find_last_excerpt(
     nodes: &NodeStore,
-    log: &Tree,
+    log: &LayeredTree,
     last_index: u64,
 ) -> Result<Option<(u64, Excerpt)>> {
     let mut excerpts = scan_excerpts(nodes, log, 0..=last_index, Direction::Backward);
@@ -71,24 +71,24 @@ pub(crate) fn list_insertions(index: u64, mut record: Bytes) -> Vec<Edit> {
 /// Returns `log` without the entries with the given indexes.
 pub(crate) fn remove_records(
     nodes: &NodeStore,
-    log: &Tree,
+    log: &LayeredTree,
     indexes: RangeInclusive<u64>,
-) -> Result<Tree> {
+) -> Result<LayeredTree> {
     let mut edits = Vec::new();
     for scan in [scan_parts, scan_excerpts] {
         let mut cursor = scan(nodes, log, indexes.clone(), Direction::Forward);
         while let Some(key) = cursor.next_key()? {
-            edits.push(Edit { key: Bytes::copy_from_slice(key), value: None });
+            edits.push(Change { edit: Edit::delete(Bytes::copy_from_slice(key)), existed: true });
         }
     }
-    Ok(log.apply(nodes, &edits)?)
+    Ok(log.apply_changes(nodes, &edits)?)
 }
 
 /// Returns the records that `log` has of the entries with the given indexes, in `direction`, up to
 /// the first that is longer than `max_length`.
 pub(crate) fn read_records(
     nodes: &NodeStore,
-    log: &Tree,
+    log: &LayeredTree,
     indexes: RangeInclusive<u64>,
     direction: Direction,
     max_length: usize,
@@ -124,10 +124,10 @@ pub(crate) fn read_records(
 
 fn scan_parts(
     nodes: &NodeStore,
-    log: &Tree,
+    log: &LayeredTree,
     indexes: RangeInclusive<u64>,
     direction: Direction,
-) -> Cursor {
+) -> LayeredCursor {
     let (first, last) = (
         encode_first_key(*indexes.start()),
         encode_part_key(MAX_INDEX.min(*indexes.end()), u32::MAX),
@@ -137,10 +137,10 @@ fn scan_parts(
 
 fn scan_excerpts(
     nodes: &NodeStore,
-    log: &Tree,
+    log: &LayeredTree,
     indexes: RangeInclusive<u64>,
     direction: Direction,
-) -> Cursor {
+) -> LayeredCursor {
     let (first, last) = (encode_excerpt_key(*indexes.start()), encode_excerpt_key(*indexes.end()));
     log.range(nodes, Bound::Included(&first[..]), Bound::Included(&last[..]), direction)
 }

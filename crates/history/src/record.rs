@@ -6,7 +6,7 @@ use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{
     ColumnId, RowChange, RowId, SchemaVersion, Snapshot, TableSchema, diff_rows,
 };
-use anabranch_tree::{Tree, persist_trees};
+use anabranch_tree::{LayeredTree, Tree, persist_trees};
 use itertools::Itertools;
 
 use crate::base_view::{BaseView, LineageView};
@@ -23,7 +23,11 @@ pub const BULK_ROW_COUNT: usize = 10_000;
 pub(crate) const BULK_BYTE_COUNT: usize = 4 << 20;
 
 /// Returns whether the difference between two trees is too large to list.
-pub(crate) fn is_bulk_difference(history: &History, before: &Tree, after: &Tree) -> Result<bool> {
+pub(crate) fn is_bulk_difference(
+    history: &History,
+    before: &LayeredTree,
+    after: &LayeredTree,
+) -> Result<bool> {
     if before.len().abs_diff(after.len()) > history.bulk_row_count as u64 {
         return Ok(true);
     }
@@ -43,8 +47,8 @@ pub(crate) fn is_bulk_difference(history: &History, before: &Tree, after: &Tree)
 pub(crate) fn list_row_changes(
     history: &History,
     table: &TableSchema,
-    before: &Tree,
-    after: &Tree,
+    before: &LayeredTree,
+    after: &LayeredTree,
 ) -> Result<Option<Vec<RowChange>>> {
     if is_bulk_difference(history, before, after)? {
         return Ok(None);
@@ -93,11 +97,21 @@ impl RowWrite {
     }
 }
 
+/// Returns the canonical trees that stand for a change which is too large to list.
+pub(crate) fn compact_pair(
+    history: &History,
+    before: &LayeredTree,
+    after: &LayeredTree,
+) -> Result<[Tree; 2]> {
+    let nodes = history.get_nodes().with_write_through();
+    Ok([before.compact(&nodes)?, after.compact(&nodes)?])
+}
+
 /// Returns the write that turns the primary tree `before` into `after`.
 pub(crate) fn record_bulk_write(
     base: &BaseView,
-    before: Tree,
-    after: Tree,
+    before: LayeredTree,
+    after: LayeredTree,
     read_columns: Vec<ColumnId>,
 ) -> Result<BulkWrite> {
     let LineageView { history, branch, .. } = base.lineage;
@@ -105,6 +119,7 @@ pub(crate) fn record_bulk_write(
         history.get_record(branch, base.version)?.traced_tables.contains(&base.table.id);
     let mut lineage = branch.lineage.clone();
     lineage.retain(|&version, _| is_traced && version <= base.version);
+    let [before, after] = compact_pair(history, &before, &after)?;
     let write = BulkWrite {
         is_legacy: false,
         before,
@@ -132,7 +147,7 @@ impl History {
         let mut tables = Vec::new();
         for table in edited.schema.tables.values().filter(|table| !table.is_local) {
             let (before, after) = (head.get_rows_tree(table.id), edited.get_rows_tree(table.id));
-            if before == after {
+            if before.has_equal_entries(self.get_nodes(), &after)? {
                 continue;
             }
             let base = BaseView::new(self, branch, version, table)?;
@@ -163,13 +178,15 @@ impl History {
         let mut snapshot = self.get_head(&branch)?;
         let mut head = BTreeMap::new();
         for (table, writes) in commit.changesets.iter().flat_map(|changeset| &changeset.tables) {
-            snapshot.set_table_trees(*table, edited.get_table_trees(*table));
+            let mut trees = edited.get_table_trees(*table);
             if let TableWrites::Bulk(BulkWrite { before, after, .. }) = writes {
+                trees.rows = after.clone().into();
                 let (before, after) = (before.clone(), after.clone());
                 head.insert(*table, TreeEffect::Replace { before, after });
             }
+            snapshot.set_table_trees(*table, trees);
         }
-        let root_hash = snapshot.compute_root_hash();
+        let root_hash = snapshot.get_root_hash();
         branch.get_state_mut(version)?.head = snapshot.tables;
         let ancestors = Ancestors::from_prefix(branch.end_position);
         let mut entry = Entry::new(&branch, commit.time);

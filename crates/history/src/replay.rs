@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use anabranch_base::format_hash;
 use anabranch_migrate::MigrationRun;
 use anabranch_table::{Key, RowChange, SchemaVersion, TableId, TableSchema};
-use anabranch_tree::{Direction, Edit, NodeStore, Tree, map_batch};
+use anabranch_tree::{Direction, Edit, LayeredTree, NodeStore, Tree, map_batch};
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -64,7 +64,7 @@ impl PendingEffect<'_, RowDelta> {
         &mut self,
         nodes: &NodeStore,
         table: &TableSchema,
-        rows: &Tree,
+        rows: &LayeredTree,
         direction: Direction,
     ) -> Result<Vec<RowChange>> {
         let compute_change = |deltas: &&[(&Key, &RowDelta)]| -> Result<RowChange> {
@@ -300,7 +300,8 @@ impl History {
             branch.get_state_mut(version)?.base.extend(replacement);
             loop {
                 let rows = branch.get_state_mut(version)?.base.entry(table_id).or_default();
-                let changes = effect.take_row_changes(nodes, table, rows, direction)?;
+                let changes =
+                    effect.take_row_changes(nodes, table, &rows.clone().into(), direction)?;
                 *rows = edit_rows(nodes, table, rows, changes)?;
                 if effect.changes.is_empty() {
                     break;
@@ -340,9 +341,11 @@ impl History {
         Ok(())
     }
 
+    /// Deltas postpone this check to the compaction that builds the trees.
     fn verify_root(&self, branch: &Branch, entry: &Entry, effect: &VersionEffect) -> Result<()> {
-        let actual = self.get_head_at(branch, effect.version)?.compute_root_hash();
-        verify_hash("root hash", entry, effect, &effect.root_hash.0, &actual.0)
+        let actual = self.get_head_at(branch, effect.version)?.get_root_hash();
+        let Some((expected, actual)) = effect.root_hash.zip(actual) else { return Ok(()) };
+        verify_hash("root hash", entry, effect, &expected.0, &actual.0)
     }
 }
 

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_migrate::{MigrationRun, Plan};
-use anabranch_table::{SchemaVersion, TableId};
+use anabranch_table::{SchemaVersion, Snapshot, TableId};
+use anabranch_tree::NodeStore;
 
 use crate::branch::{VersionState, collect_rows_trees};
 use crate::effect::{BaseEffect, VersionEffect};
@@ -26,6 +27,7 @@ impl Branch {
     /// have changed since `earlier`. None of them may be an input of the migration.
     pub(crate) fn bypass_migration(
         &mut self,
+        nodes: &NodeStore,
         earlier: &Self,
         version: SchemaVersion,
     ) -> Result<()> {
@@ -34,9 +36,12 @@ impl Branch {
         let base = &mut self.get_state_mut(version)?.base;
         for &table in old_state.head.keys().chain(state.head.keys()).collect::<BTreeSet<_>>() {
             let (old_rows, rows) = (old_state.get_head_tree(table), state.get_head_tree(table));
-            if old_rows != rows {
-                let replaced = base.insert(table, rows).unwrap_or_default();
-                assert!(replaced == old_rows, "table {table} is an input of migration {version}");
+            if !old_rows.has_equal_entries(nodes, &rows)? {
+                let replaced = base.insert(table, rows.compact(nodes)?).unwrap_or_default();
+                assert!(
+                    old_rows.has_equal_entries(nodes, &replaced.into())?,
+                    "table {table} is an input of migration {version}"
+                );
             }
         }
         base.retain(|_, rows| !rows.is_empty());
@@ -66,7 +71,10 @@ impl History {
             let run = match self.get_plan(branch, version)? {
                 plan if plan.is_refused() => None,
                 plan if !includes_outdated && !plan.is_current(run) => continue,
-                plan => self.reproduce_base(branch, &plan, run)?,
+                plan => {
+                    refreshed.compact_head(self.get_nodes(), plan.previous_schema().version)?;
+                    self.reproduce_base(&refreshed, &plan, run)?
+                }
             };
             refreshed.replace_run(version, run);
         }
@@ -138,7 +146,7 @@ impl History {
     ) -> Result<Option<MigrationRun>> {
         let (version, context) = (plan.schema().version, self.get_context());
         let input = self.get_head_at(branch, plan.previous_schema().version)?;
-        if plan.is_current(run) && run.get_input_root() == input.compute_root_hash() {
+        if plan.is_current(run) && Some(run.get_input_root()) == input.get_root_hash() {
             return Ok(Some(run.clone()));
         }
         if self.get_record(branch, version)?.lineage_map != *plan.lineage_map() {
@@ -151,7 +159,7 @@ impl History {
                 Ok(None)
             }
             result => result.map(|run| {
-                let is_equal = collect_rows_trees(&run.get_output(plan)) == *base
+                let is_equal = collect_rows_trees(run.get_output_tables()) == *base
                     && *run.get_lineage() == lineage;
                 is_equal.then_some(run)
             }),
@@ -185,11 +193,13 @@ impl History {
             for &table in plan.previous_schema().tables.keys() {
                 if !plan.get_data_flow().is_input(table) {
                     let rows = branch.get_state(previous)?.get_head_tree(table);
-                    head.replace_rows(self.get_context(), table, rows)?;
+                    head.replace_rows(self.get_context(), table, rows.compact(self.get_nodes())?)?;
                 }
             }
         }
-        let (root_hash, base) = (head.compute_root_hash(), collect_rows_trees(&head));
+        let tables = head.compact(self.get_nodes())?;
+        let head = Snapshot::from_canonical(head.schema, &tables);
+        let (root_hash, base) = (head.get_root_hash(), collect_rows_trees(&tables));
         adopted.versions.insert(version, VersionState { head: head.tables, base, run: None });
         adopted.set_lineage(version, published.lineage.get(&version).cloned().unwrap_or_default());
         let base = Some(BaseEffect::from_new_version(adopted.compute_base_hash(version)?));
@@ -233,9 +243,10 @@ impl History {
         let (input, output) = (branch.get_state(previous)?, branch.get_state(version)?);
         let schema = self.get_schema(branch, previous)?;
         for table in tables.iter().filter_map(|&table| schema.get_table(table)) {
+            let base = output.get_base_tree(table.id).into();
             // The earlier release may have changed a table that this one would leave alone.
             if plan.get_data_flow().is_input(table.id)
-                || input.get_head_tree(table.id) != output.get_base_tree(table.id)
+                || !input.get_head_tree(table.id).has_equal_entries(self.get_nodes(), &base)?
             {
                 let table = table.name.clone();
                 return Err(HistoryError::IrreproducibleMigration { version, table });

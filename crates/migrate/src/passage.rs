@@ -5,14 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_table::RowId;
+use anabranch_table::{CanonicalTables, RowId};
 use anabranch_tree::BulkContext;
 
 use crate::Result;
 use crate::analysis::Reference;
 use crate::execute::StepExecutor;
 use crate::plan::apply_state;
-use crate::run::{RunState, Tables};
+use crate::run::RunState;
 use crate::step::{Operation, Origin, Regroup, Rewrite, Step};
 
 /// One run of a migration, as the path that each input row takes.
@@ -104,7 +104,11 @@ impl Passage<'_> {
         Ok(Trace { rows: Vec::from_iter(rows), is_filtered })
     }
 
-    fn select_existing(&self, tables: &Tables, rows: BTreeSet<RowId>) -> Result<BTreeSet<RowId>> {
+    fn select_existing(
+        &self,
+        tables: &CanonicalTables,
+        rows: BTreeSet<RowId>,
+    ) -> Result<BTreeSet<RowId>> {
         let mut existing = BTreeSet::new();
         for row in rows {
             if let Some(trees) = tables.get(&row.table)

@@ -1,17 +1,20 @@
 //! A compiled migration, and the operations that take all its steps in order.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_base::{HASH_LENGTH, Hasher};
-use anabranch_table::{ChainHash, Column, RowId, Schema, Snapshot, TableId};
+use anabranch_table::{
+    CanonicalTables, ChainHash, Column, RootHash, RowId, Schema, Snapshot, TableId, TableTrees,
+};
 use anabranch_tree::{BulkContext, NodeStore};
 
 use crate::compile::{Omission, compile_migration};
 use crate::execute::{Failures, Previous, StepError, StepExecutor};
 use crate::lineage::LineageEntry;
 use crate::rules::Rules;
-use crate::run::{RunState, StepState, Tables};
+use crate::run::{RunState, StepState, get_rows_tree};
 use crate::step::{Operation, Regroup, Step};
 use crate::{
     DataFlow, Lineage, LineageMap, MigrateError, MigrationFile, MigrationRun, Passage, Result,
@@ -244,6 +247,18 @@ impl Plan {
         Err(MigrateError::Uncompilable { version: self.schema.version, cause: cause.clone() })
     }
 
+    /// Returns the canonical trees of the non-local tables of `input`, and its root hash.
+    fn compact_input(
+        &self,
+        context: &BulkContext,
+        input: &Snapshot,
+    ) -> Result<(CanonicalTables, RootHash)> {
+        check_chain_hash("input", self.previous_schema.chain_hash, input.schema.chain_hash)?;
+        let tables = select_tables(&input.compact(context.nodes())?, &self.previous_schema, false);
+        let compacted = Snapshot::from_canonical(input.schema.clone(), &tables);
+        Ok((tables, compacted.compute_root_hash(context.nodes())?))
+    }
+
     /// Moves the `run` of an earlier release to `input` without executing a step. Fails if they
     /// differ in a table that the migration reads or rewrites.
     fn bypass_steps(
@@ -252,25 +267,24 @@ impl Plan {
         run: &MigrationRun,
         input: &Snapshot,
     ) -> Result<MigrationRun> {
-        check_chain_hash("input", self.previous_schema.chain_hash, input.schema.chain_hash)?;
         let (mut state, mut output) = (RunState::clone(&run.0), run.get_output(self));
-        let old_input = Snapshot { schema: input.schema.clone(), tables: state.input };
+        let (tables, input_root) = self.compact_input(context, input)?;
         for table in input.schema.tables.values().filter(|table| !table.is_local) {
-            let rows = input.get_rows_tree(table.id);
-            if rows != old_input.get_rows_tree(table.id) {
+            let [old_rows, rows] = [&state.input, &tables].map(|it| get_rows_tree(it, table.id));
+            if rows != old_rows {
                 if self.get_data_flow().is_input(table.id) {
                     self.require_complete()?;
                 }
                 output.replace_rows(context, table.id, rows)?;
                 // The trees of the output are persisted through the steps.
-                let trees = output.tables.get(&table.id).cloned();
-                state.steps.push(StepState { trees, ..StepState::default() });
+                let trees = output.tables.get(&table.id).map(|it| it.compact(context.nodes()));
+                state.steps.push(StepState { trees: trees.transpose()?, ..StepState::default() });
             }
         }
         Ok(MigrationRun(Arc::new(RunState {
-            input_root: input.compute_root_hash(),
-            input: select_tables(&input.tables, &self.previous_schema, false),
-            output: select_tables(&output.tables, &self.schema, false),
+            input_root,
+            input: tables,
+            output: select_tables(&output.compact(context.nodes())?, &self.schema, false),
             ..state
         })))
     }
@@ -301,7 +315,7 @@ impl Plan {
         input: &Snapshot,
     ) -> Result<MigrationRun> {
         check_chain_hash("run", self.schema.chain_hash, run.0.chain_hash)?;
-        if !self.is_current(run) && run.0.input_root == input.compute_root_hash() {
+        if !self.is_current(run) && run.0.input_root == input.compute_root_hash(context.nodes())? {
             return Ok(run.clone());
         }
         if self.is_current(run) || self.omission.is_some() || run.0.steps.len() != self.steps.len()
@@ -327,8 +341,7 @@ impl Plan {
         previous: Option<&RunState>,
         input: &Snapshot,
     ) -> Result<MigrationRun> {
-        check_chain_hash("input", self.previous_schema.chain_hash, input.schema.chain_hash)?;
-        let synced_input = select_tables(&input.tables, &self.previous_schema, false);
+        let (synced_input, input_root) = self.compact_input(context, input)?;
         let mut tables = synced_input.clone();
         let mut previous_tables =
             previous.map(|previous| previous.input.clone()).unwrap_or_default();
@@ -368,7 +381,7 @@ impl Plan {
         Ok(MigrationRun(Arc::new(RunState {
             chain_hash: self.schema.chain_hash,
             plan_hash: self.hash,
-            input_root: input.compute_root_hash(),
+            input_root,
             input: synced_input,
             steps: states,
             output: select_tables(&tables, &self.schema, false),
@@ -387,9 +400,11 @@ impl Plan {
         &self,
         context: &BulkContext,
         run: &MigrationRun,
-        local: &Tables,
-    ) -> Result<Tables> {
-        let mut tables = select_tables(local, &self.previous_schema, true);
+        local: &BTreeMap<TableId, TableTrees>,
+    ) -> Result<BTreeMap<TableId, TableTrees>> {
+        let local = Snapshot { schema: self.previous_schema.clone(), tables: local.clone() };
+        let mut tables =
+            select_tables(&local.compact(context.nodes())?, &self.previous_schema, true);
         if self.steps.iter().any(|step| step.is_local) {
             let run = self.check_run(run)?;
             tables.extend(run.input.clone());
@@ -404,7 +419,8 @@ impl Plan {
                 apply_state(&mut tables, step, &states[index]);
             }
         }
-        Ok(select_tables(&tables, &self.schema, true))
+        let migrated = select_tables(&tables, &self.schema, true);
+        Ok(Snapshot::from_canonical(self.schema.clone(), &migrated).tables)
     }
 
     /// Returns the paths that the input rows took in `run`.
@@ -518,12 +534,12 @@ fn check_chain_hash(subject: &'static str, expected: ChainHash, actual: ChainHas
     }
 }
 
-pub(crate) fn apply_state(tables: &mut Tables, step: &Step, state: &StepState) {
+pub(crate) fn apply_state(tables: &mut CanonicalTables, step: &Step, state: &StepState) {
     tables.extend(state.trees.clone().map(|trees| (step.table.id, trees)));
 }
 
 /// Returns the non-empty trees of the local or of the other tables of `schema`.
-fn select_tables(tables: &Tables, schema: &Schema, is_local: bool) -> Tables {
+fn select_tables(tables: &CanonicalTables, schema: &Schema, is_local: bool) -> CanonicalTables {
     let selected = tables.iter().filter_map(|(&id, trees)| {
         let table = schema
             .get_table(id)

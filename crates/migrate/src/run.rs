@@ -1,16 +1,13 @@
 //! The result of a migration on one input, with all that propagation needs.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_base::{HASH_LENGTH, Record};
-use anabranch_table::{ChainHash, RootHash, Snapshot, TableId, TableTrees};
+use anabranch_table::{CanonicalTables, ChainHash, RootHash, Snapshot, TableId, TableTrees};
 use anabranch_tree::{LayeredTree, Tree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use crate::{Lineage, Plan};
-
-pub(crate) type Tables = BTreeMap<TableId, TableTrees>;
 
 /// A migration applied to one input. Clones are cheap.
 ///
@@ -25,9 +22,9 @@ pub(crate) struct RunState {
     /// Identifies how the migration was compiled, which may change between releases.
     pub plan_hash: [u8; HASH_LENGTH],
     pub input_root: RootHash,
-    pub input: Tables,
+    pub input: CanonicalTables,
     pub steps: Vec<StepState>,
-    pub output: Tables,
+    pub output: CanonicalTables,
     pub lineage: Lineage,
 }
 
@@ -35,7 +32,7 @@ pub(crate) struct RunState {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StepState {
     /// The trees of the step's table, unless the step only verifies it.
-    pub trees: Option<TableTrees>,
+    pub trees: Option<TableTrees<Tree>>,
     pub lineage: Tree,
     /// The lineage entries of the rows that COLLAPSE dropped.
     pub dropped_rows: Tree,
@@ -66,7 +63,12 @@ impl MigrationRun {
 
     /// Returns the migrated snapshot, with all its indexes. Local tables are empty in it.
     pub fn get_output(&self, plan: &Plan) -> Snapshot {
-        Snapshot { schema: plan.schema().clone(), tables: self.0.output.clone() }
+        Snapshot::from_canonical(plan.schema().clone(), &self.0.output)
+    }
+
+    /// Returns the trees of [`Self::get_output`].
+    pub fn get_output_tables(&self) -> &CanonicalTables {
+        &self.0.output
     }
 
     /// Returns the trees that [`LineageMap::get_sources`](crate::LineageMap::get_sources) reads.
@@ -82,10 +84,12 @@ impl MigrationRun {
     /// Returns the same run without its in-memory nodes. Its trees must have been persisted.
     pub fn to_stored(&self) -> Self {
         let RunState { input, steps, output, lineage, .. } = &*self.0;
-        let store_tables =
-            |tables: &Tables| tables.iter().map(|(&id, trees)| (id, trees.to_stored())).collect();
+        let store_trees = |trees: &TableTrees<Tree>| trees.map_trees(Tree::to_stored);
+        let store_tables = |tables: &CanonicalTables| {
+            tables.iter().map(|(&id, trees)| (id, store_trees(trees))).collect()
+        };
         let store_step = |step: &StepState| StepState {
-            trees: step.trees.as_ref().map(TableTrees::to_stored),
+            trees: step.trees.as_ref().map(store_trees),
             lineage: step.lineage.to_stored(),
             dropped_rows: step.dropped_rows.to_stored(),
         };
@@ -97,4 +101,9 @@ impl MigrationRun {
             ..*self.0
         }))
     }
+}
+
+/// Returns the primary tree of `table`.
+pub(crate) fn get_rows_tree(tables: &CanonicalTables, table: TableId) -> Tree {
+    tables.get(&table).map(|trees| trees.rows.clone()).unwrap_or_default()
 }

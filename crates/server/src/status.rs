@@ -63,7 +63,7 @@ impl StatusReporter {
                 name: path.branch,
                 tip: log.branch.get_tip(),
                 commit_count: log.branch.get_commit_count(),
-                root_hash: self.storage.history.get_head(&log.branch)?.compute_root_hash(),
+                root_hash: self.storage.history.compute_root_hash(&log.branch)?,
                 chain: log.branch.get_chain().to_vec(),
                 first_live_version: log.branch.get_first_live_version(),
                 irreproducible_versions: log.branch.list_irreproducible_versions().collect(),

@@ -1,7 +1,7 @@
 //! Schemas, rows, keys, indexes and constraints.
 //!
 //! This crate maps typed rows onto prolly trees. Every value, key and row has exactly one encoding,
-//! so equal contents have equal trees and an equal [`RootHash`]. It holds SQL only as text.
+//! so equal contents have equal canonical trees and an equal [`RootHash`]. It holds SQL only as text.
 //!
 //! | Layer | Types |
 //! |---|---|
@@ -28,6 +28,7 @@ mod schema;
 mod schema_validation;
 mod snapshot;
 mod timestamp;
+mod trees;
 mod value;
 
 pub use bulk::{
@@ -49,6 +50,7 @@ pub use schema::{
     AccessPath, Check, ChildEffect, ChildValue, Column, ForeignKey, ForeignKeyAction,
     HIDDEN_KEY_NAME, Index, MergeRule, ParentEvent, Schema, TableSchema, View,
 };
-pub use snapshot::{RowChange, Snapshot, TableTrees, diff_rows};
+pub use snapshot::{RowChange, Snapshot, diff_rows};
 pub use timestamp::{DateOrder, format_timestamp, parse_local_timestamp, parse_timestamp};
+pub use trees::{CanonicalTables, TableTrees};
 pub use value::{AsValueRef, Row, Value, ValueRef, format_uuid};

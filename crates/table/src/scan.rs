@@ -1,6 +1,6 @@
 //! Finding keys by ranges of the primary tree or of an index.
 
-use anabranch_tree::{Cursor, Direction, NodeStore, Tree};
+use anabranch_tree::{Direction, LayeredCursor, LayeredTree, NodeStore};
 
 use crate::{
     AccessPath, AsValueRef, ColumnId, Key, KeyRange, Result, Row, Snapshot, TableError,
@@ -9,7 +9,12 @@ use crate::{
 
 impl KeyRange {
     /// Returns a cursor over the entries of `tree` in this range.
-    pub fn open_cursor(&self, nodes: &NodeStore, tree: &Tree, direction: Direction) -> Cursor {
+    pub fn open_cursor(
+        &self,
+        nodes: &NodeStore,
+        tree: &LayeredTree,
+        direction: Direction,
+    ) -> LayeredCursor {
         let (start, end) = self.get_bounds();
         tree.range(nodes, start, end, direction)
     }
@@ -75,7 +80,7 @@ pub(crate) fn list_positions(
 pub fn list_ordinal_rows(
     nodes: &NodeStore,
     table: &TableSchema,
-    rows: &Tree,
+    rows: &LayeredTree,
     first_uuid: [u8; 16],
 ) -> Result<Vec<(Key, Row)>> {
     let mut entries = get_ordinal_range(first_uuid).open_cursor(nodes, rows, Direction::Forward);
@@ -90,7 +95,7 @@ pub fn list_ordinal_rows(
 /// tree `rows`. `first_uuid` is the key with ordinal 0.
 pub fn find_free_ordinal(
     nodes: &NodeStore,
-    rows: &Tree,
+    rows: &LayeredTree,
     first_uuid: [u8; 16],
     min_ordinal: u64,
 ) -> Result<u64> {

@@ -8,27 +8,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_base::{Hasher, Record};
-use anabranch_tree::{Edit, LayeredTree, NodeStore, Tree, VisitTrees};
+use anabranch_store::ChunkHash;
+use anabranch_tree::{Change, Edit, LayeredTree, NodeStore, Tree, VisitTrees};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessPath, AsValueRef, Index, IndexId, Key, Result, RootHash, Row, Schema, TableId,
-    TableSchema,
+    AccessPath, AsValueRef, CanonicalTables, Index, Key, Result, RootHash, Row, Schema, TableId,
+    TableSchema, TableTrees,
 };
 
 /// The number of row changes from which trees are edited in parallel. Below it, starting the
 /// thread pool costs a one-shot process more than it saves.
 const PARALLEL_CHANGE_COUNT: usize = 64;
-
-/// The trees of one table. An index without an entry in `indexes` is empty.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TableTrees {
-    /// Maps each primary key to the row's other cells.
-    pub rows: Tree,
-    /// The secondary indexes. Their values are empty.
-    pub indexes: BTreeMap<IndexId, Tree>,
-}
 
 /// A schema and the trees of its tables. A table without an entry in `tables` is empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -55,43 +47,9 @@ impl Record for Snapshot {
     const FORMAT_VERSION: u8 = 1;
 }
 
-impl VisitTrees for TableTrees {
-    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
-        std::iter::once(&self.rows)
-            .chain(self.indexes.values())
-            .for_each(|tree| tree.visit_trees(visit));
-    }
-}
-
 impl VisitTrees for Snapshot {
     fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         self.tables.values().for_each(|trees| trees.visit_trees(visit));
-    }
-}
-
-impl TableTrees {
-    /// Returns the primary tree or an index.
-    pub fn get_tree(&self, path: AccessPath) -> Tree {
-        match path {
-            AccessPath::PrimaryKey => self.rows.clone(),
-            AccessPath::Index(id) => self.indexes.get(&id).cloned().unwrap_or_default(),
-        }
-    }
-
-    /// Replaces the primary tree or an index. An empty index is removed, so that equal contents
-    /// compare equal.
-    pub fn set_tree(&mut self, path: AccessPath, tree: Tree) {
-        match path {
-            AccessPath::PrimaryKey => self.rows = tree,
-            AccessPath::Index(id) if tree.is_empty() => drop(self.indexes.remove(&id)),
-            AccessPath::Index(id) => drop(self.indexes.insert(id, tree)),
-        }
-    }
-
-    /// Returns the same trees without their in-memory nodes. They must have been persisted.
-    pub fn to_stored(&self) -> Self {
-        let indexes = self.indexes.iter().map(|(&id, tree)| (id, tree.to_stored()));
-        Self { rows: self.rows.to_stored(), indexes: indexes.collect() }
     }
 }
 
@@ -101,13 +59,26 @@ impl Snapshot {
         Self { schema, tables: BTreeMap::new() }
     }
 
+    /// Returns a snapshot without deltas.
+    pub fn from_canonical(schema: Arc<Schema>, tables: &CanonicalTables) -> Self {
+        Self {
+            schema,
+            tables: tables.iter().map(|(&id, trees)| (id, trees.clone().into())).collect(),
+        }
+    }
+
+    /// Returns [`TableTrees::compact`] of each table.
+    pub fn compact(&self, nodes: &NodeStore) -> Result<CanonicalTables> {
+        self.tables.iter().map(|(&id, trees)| Ok((id, trees.compact(nodes)?))).collect()
+    }
+
     /// Returns the primary tree or an index of `table`.
-    pub fn get_tree(&self, table: TableId, path: AccessPath) -> Tree {
+    pub fn get_tree(&self, table: TableId, path: AccessPath) -> LayeredTree {
         self.tables.get(&table).map(|trees| trees.get_tree(path)).unwrap_or_default()
     }
 
     /// Returns the primary tree of `table`.
-    pub fn get_rows_tree(&self, table: TableId) -> Tree {
+    pub fn get_rows_tree(&self, table: TableId) -> LayeredTree {
         self.get_tree(table, AccessPath::PrimaryKey)
     }
 
@@ -128,6 +99,38 @@ impl Snapshot {
     /// Returns the number of rows in all tables.
     pub fn count_rows(&self) -> u64 {
         self.tables.values().map(|trees| trees.rows.len()).sum()
+    }
+
+    /// Returns whether `table` has the same rows in `other`. The cost is at most that of finding
+    /// the first difference.
+    pub fn has_equal_rows(&self, nodes: &NodeStore, table: TableId, other: &Self) -> Result<bool> {
+        Ok(self.get_rows_tree(table).has_equal_entries(nodes, &other.get_rows_tree(table))?)
+    }
+
+    /// Returns whether every table has the same rows in `other`.
+    pub fn has_equal_tables(&self, nodes: &NodeStore, other: &Self) -> Result<bool> {
+        let added_tables = other.tables.keys().filter(|id| !self.tables.contains_key(id));
+        for &table in self.tables.keys().chain(added_tables) {
+            if !self.has_equal_rows(nodes, table, other)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the non-local tables whose rows differ in `other`.
+    pub fn list_changed_tables(
+        &self,
+        nodes: &NodeStore,
+        other: &Self,
+    ) -> Result<Vec<&TableSchema>> {
+        let mut changed = Vec::new();
+        for table in self.schema.tables.values().filter(|table| !table.is_local) {
+            if !self.has_equal_rows(nodes, table.id, other)? {
+                changed.push(&**table);
+            }
+        }
+        Ok(changed)
     }
 
     /// Returns [`diff_rows`] for `table`, from this snapshot to `after`.
@@ -169,7 +172,7 @@ impl Snapshot {
                     (AccessPath::Index(index.id), list_index_edits(table, index, changes))
                 }
             };
-            Ok((table.id, path, self.get_tree(table.id, path).apply(nodes, &edits)?))
+            Ok((table.id, path, self.get_tree(table.id, path).apply_changes(nodes, &edits)?))
         };
         let change_count: usize = changes.iter().map(|(_, changes)| changes.as_ref().len()).sum();
         let edited_trees: Result<Vec<_>> =
@@ -182,40 +185,57 @@ impl Snapshot {
     }
 
     /// Returns the hash of the migration chain, which determines the schema, and of the primary
-    /// trees of the non-local tables.
-    pub fn compute_root_hash(&self) -> RootHash {
+    /// trees of the non-local tables. The cost follows the number of edits in their deltas.
+    pub fn compute_root_hash(&self, nodes: &NodeStore) -> Result<RootHash> {
+        self.hash_roots(|rows| Ok(rows.compute_root_hash(nodes)?))
+    }
+
+    /// Returns [`Self::compute_root_hash`] if no tree that it covers has deltas.
+    pub fn get_root_hash(&self) -> Option<RootHash> {
+        self.hash_roots(|rows| rows.as_canonical().map(Tree::root_hash).ok_or(())).ok()
+    }
+
+    /// Returns the primary trees of the non-local tables.
+    pub fn list_synced_rows_trees(&self) -> impl Iterator<Item = (TableId, &LayeredTree)> {
+        let trees = self.tables.iter().map(|(&id, trees)| (id, &trees.rows));
+        trees.filter(|(id, _)| self.schema.get_table(*id).is_some_and(|table| !table.is_local))
+    }
+
+    fn hash_roots<E>(
+        &self,
+        get_root: impl Fn(&LayeredTree) -> Result<Option<ChunkHash>, E>,
+    ) -> Result<RootHash, E> {
         let mut hasher = Hasher::with_domain("anabranch root");
         hasher.update(&self.schema.version.0.to_le_bytes()).update(&self.schema.chain_hash.0);
-        for (&id, trees) in &self.tables {
-            if let (Some(table), Some(hash)) = (self.schema.get_table(id), trees.rows.root_hash())
-                && !table.is_local
-            {
+        for (id, rows) in self.list_synced_rows_trees() {
+            if let Some(hash) = get_root(rows)? {
                 hasher.update(&id.0.to_le_bytes()).update(&hash.0);
             }
         }
-        RootHash(hasher.finalize())
+        Ok(RootHash(hasher.finalize()))
     }
 }
 
-fn list_row_edits(table: &TableSchema, changes: &[RowChange]) -> Vec<Edit> {
-    let edits = changes.iter().map(|change| Edit {
-        key: change.key.0.clone(),
-        value: change.after.as_ref().map(|row| table.encode_row(row)),
+fn list_row_edits(table: &TableSchema, changes: &[RowChange]) -> Vec<Change> {
+    let edits = changes.iter().map(|RowChange { key, before, after }| {
+        let value = after.as_ref().map(|row| table.encode_row(row));
+        Change { edit: Edit { key: key.0.clone(), value }, existed: before.is_some() }
     });
     edits.collect()
 }
 
 /// Returns the sorted edits that bring `index` in line with `changes`.
-fn list_index_edits(table: &TableSchema, index: &Index, changes: &[RowChange]) -> Vec<Edit> {
+fn list_index_edits(table: &TableSchema, index: &Index, changes: &[RowChange]) -> Vec<Change> {
     let mut edits = Vec::new();
     for change in changes.iter().filter(|change| change.affects_columns(table, &index.columns)) {
         for (row, value) in [(&change.before, None), (&change.after, Some(Bytes::new()))] {
             if let Some(row) = row {
-                edits.push(Edit { key: table.encode_index_entry(index, row, &change.key), value });
+                let key = table.encode_index_entry(index, row, &change.key);
+                edits.push(Change { existed: value.is_none(), edit: Edit { key, value } });
             }
         }
     }
-    edits.sort_unstable_by(|left, right| left.key.cmp(&right.key));
+    edits.sort_unstable_by(|left, right| left.edit.key.cmp(&right.edit.key));
     edits
 }
 
@@ -238,8 +258,8 @@ impl RowChange {
 pub fn diff_rows<'a>(
     nodes: &NodeStore,
     table: &'a TableSchema,
-    before: &Tree,
-    after: &Tree,
+    before: &LayeredTree,
+    after: &LayeredTree,
 ) -> impl Iterator<Item = Result<RowChange>> + use<'a> {
     before.diff(nodes, after).map(|difference| {
         let difference = difference?;

@@ -79,7 +79,7 @@ pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<V
         chunk_count,
         byte_count,
         row_count: snapshot.count_rows(),
-        root_hash: snapshot.compute_root_hash(),
+        root_hash: snapshot.compute_root_hash(nodes)?,
         is_repaired: false,
     })
 }

@@ -108,9 +108,9 @@ fn has_equal_rows(
     oldest_version: SchemaVersion,
 ) -> Result<bool> {
     for version in (oldest_version.0..=left.get_version().0).map(SchemaVersion) {
-        let compute_root =
-            |branch| history.get_head_at(branch, version).map(|it| it.compute_root_hash());
-        if compute_root(left)? != compute_root(right)? {
+        let (left, right) =
+            (history.get_head_at(left, version)?, history.get_head_at(right, version)?);
+        if !left.has_equal_tables(history.get_nodes(), &right)? {
             return Ok(false);
         }
     }

@@ -127,7 +127,8 @@ pub(super) fn register_system_tables(
         let (connections, workspace) = (connections.clone(), Arc::clone(workspace));
         let start_scan = move |snapshot: &Snapshot, arguments: &[Value]| -> Result<Rows> {
             let mut workspace = Arc::clone(&workspace.lock());
-            if is_working_set && snapshot.tables != workspace.get_snapshot()?.tables {
+            let nodes = workspace.stores.get_nodes();
+            if is_working_set && !snapshot.has_equal_tables(nodes, &workspace.get_snapshot()?)? {
                 Arc::make_mut(&mut workspace).set_snapshot(snapshot, &ReadLog::default())?;
             }
             let arguments = arguments.iter().map(convert_to_text).collect_vec();

@@ -152,9 +152,7 @@ impl OpenTransaction {
                     .map(|savepoint| rebase(&savepoint.start, &savepoint.snapshot, &current))
                     .try_collect()?;
                 let rebased = rebase(&self.start, &self.rows.snapshot, &current)?;
-                if self.is_serializable
-                    && self.start.get_snapshot()?.tables != current.get_snapshot()?.tables
-                {
+                if self.is_serializable && self.differs_from_start(&current.get_snapshot()?)? {
                     return Err(Error::Serialization("another transaction changed rows".into()));
                 }
                 for (savepoint, snapshot) in self.savepoints.iter_mut().zip(saved_snapshots) {
@@ -176,7 +174,11 @@ impl OpenTransaction {
     }
 
     fn is_changed(&self) -> Result<bool> {
-        Ok(self.rows.snapshot.tables != self.start.get_snapshot()?.tables)
+        self.differs_from_start(&self.rows.snapshot)
+    }
+
+    fn differs_from_start(&self, rows: &Snapshot) -> Result<bool> {
+        Ok(!self.start.get_snapshot()?.has_equal_tables(self.start.stores.get_nodes(), rows)?)
     }
 
     /// Returns the clone's unchanged state under its lock, and the state that the transaction made.

@@ -170,12 +170,10 @@ impl Workspace {
     /// Like [`Workspace::set_snapshot`], but leaves the local tables as they are.
     pub fn set_synced_rows(&mut self, edited: &Snapshot) -> Result<()> {
         let clean = self.get_history().get_head(self.get_clean_branch())?;
-        let synced_tables = edited.schema.tables.values().filter(|table| !table.is_local);
-        let changed =
-            synced_tables.filter(|t| clean.get_rows_tree(t.id) != edited.get_rows_tree(t.id));
+        let changed = edited.list_changed_tables(self.stores.get_nodes(), &clean)?;
         let working_set = self.edit_working_set();
         working_set.tables =
-            changed.map(|table| (table.id, edited.get_table_trees(table.id))).collect();
+            changed.iter().map(|table| (table.id, edited.get_table_trees(table.id))).collect();
         if working_set.tables.is_empty() {
             working_set.reads = ReadLog::default();
         }
@@ -185,6 +183,13 @@ impl Workspace {
     /// Returns the local tables at the current branch's version.
     pub fn get_local_tables(&self) -> LocalTables {
         self.working_set.local_tables.get(&self.head.get_chain_hash()).cloned().unwrap_or_default()
+    }
+
+    /// Returns whether [`Workspace::get_local_tables`] has exactly the rows of `tables`.
+    pub fn has_local_tables(&self, tables: LocalTables) -> Result<bool> {
+        let [current, expected] = [self.get_local_tables(), tables]
+            .map(|tables| Snapshot { tables, ..Snapshot::default() });
+        Ok(current.has_equal_tables(self.stores.get_nodes(), &expected)?)
     }
 
     /// Drops the local tables of schemas that no branch has. Those of the versions before an

@@ -197,7 +197,7 @@ impl Exchange<'_> {
         self.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
         let Some(edited) = edited.filter(|_| is_logged) else {
             // The next pull brings the claim's rows, if it has any.
-            self.accept_local_tables(claim);
+            self.accept_local_tables(claim)?;
             return Ok(());
         };
         *self.update.edit_working_set() = edited.get_working_set().clone();
@@ -243,19 +243,20 @@ impl Exchange<'_> {
         self.update.state.claim_in_doubt = None;
         if let Some(claim) = claim.filter(|claim| accepted.contains(&claim.commit.id())) {
             self.report.acknowledged_commits.push(claim.commit.id());
-            self.accept_local_tables(claim);
+            self.accept_local_tables(claim)?;
         }
         Ok(accepted)
     }
 
     /// Applies the claim's changes of local tables, unless those tables have changed since.
-    fn accept_local_tables(&mut self, claim: Claim) {
+    fn accept_local_tables(&mut self, claim: Claim) -> Result<()> {
         let [before, after] = claim.local_tables;
         let chain_hash = claim.commit.chain_hash;
         if chain_hash == self.update.get_head().get_chain_hash()
-            && self.update.get_local_tables() == before
+            && self.update.has_local_tables(before)?
         {
             self.update.set_local_tables(chain_hash, after);
         }
+        Ok(())
     }
 }

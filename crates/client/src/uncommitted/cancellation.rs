@@ -80,8 +80,7 @@ fn list_undone_changes(
     let committed = history.get_head(workspace.get_head())?;
     let clean = history.get_head(workspace.get_clean_branch())?;
     let mut undone = Vec::new();
-    let tables = edited.schema.tables.values();
-    for table in tables.filter(|it| committed.get_rows_tree(it.id) != clean.get_rows_tree(it.id)) {
+    for table in committed.list_changed_tables(nodes, &clean)? {
         for change in previous.diff_table(nodes, table, edited) {
             let RowChange { key, before, after } = change?;
             let original = committed.get_row(nodes, table.id, &key)?;

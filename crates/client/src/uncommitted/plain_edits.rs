@@ -70,7 +70,10 @@ fn has_absorbed_write(
 ) -> Result<bool> {
     for (id, writes) in commit.changesets.iter().flat_map(|changeset| &changeset.tables) {
         let Some(table) = rows.schema.get_table(*id) else { continue };
-        if matches!(writes, TableWrites::Bulk(write) if write.before == rows.get_rows_tree(*id)) {
+        if let TableWrites::Bulk(write) = writes
+            && let before = write.before.clone().into()
+            && rows.get_rows_tree(*id).has_equal_entries(history.get_nodes(), &before)?
+        {
             continue;
         }
         for delta in writes.list_deltas(history.get_nodes(), table) {

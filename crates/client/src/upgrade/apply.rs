@@ -85,7 +85,7 @@ fn compute_migration(
     if is_marked(&update.state, &plan) {
         report.is_resumed = true;
     } else {
-        let source_root = update.get_history().get_head(update.get_head())?.compute_root_hash();
+        let source_root = update.get_history().compute_root_hash(update.get_head())?;
         let (version, chain_hash) = (file.version, plan.schema().chain_hash);
         update.state.migration = Some(MigrationMarker { version, chain_hash, source_root });
         update.save()?;

@@ -44,7 +44,11 @@ pub(super) fn adopt_local_tables(workspace: &mut Workspace, published: &Branch) 
         let copy = |tables: &LocalTables| {
             let mut copied = Snapshot::new(schema.clone());
             for (&id, trees) in tables.iter().filter(|(id, _)| schema.get_table(**id).is_some()) {
-                copied.replace_rows(history.get_context(), id, trees.rows.clone())?;
+                copied.replace_rows(
+                    history.get_context(),
+                    id,
+                    trees.rows.compact(history.get_nodes())?,
+                )?;
             }
             Ok(copied.tables)
         };

@@ -57,5 +57,5 @@ pub fn push_backlog(
         branch.release_log();
     }
     benchmark.progress.print_message(format_args!("Pushed {commit_count} commits"));
-    Ok(history.get_head(&branch)?.compute_root_hash())
+    Ok(history.compute_root_hash(&branch)?)
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{Key, RowChange, RowId, Snapshot, TableId, TableSchema};
-use anabranch_tree::{Tree, map_batch, persist_trees};
+use anabranch_tree::{LayeredTree, Tree, map_batch, persist_trees};
 use itertools::{Either, Itertools};
 
 use super::constraints::{find_change_conflicts, find_difference_conflicts};
@@ -20,7 +20,7 @@ use crate::changeset::{edit_rows, read_row};
 use crate::effect::{BaseEffect, ImpliedDeltas, TreeEffect, list_implied_deltas, list_overrides};
 use crate::history::get_table;
 use crate::memory::{drain_and_map, list_batches};
-use crate::record::list_row_changes;
+use crate::record::{compact_pair, list_row_changes};
 use crate::{BulkWrite, Conflict, Entry, Result, RowDelta, TableWrites};
 
 /// The head changes of one version, as an entry records them.
@@ -39,12 +39,16 @@ struct TableWork {
     /// Sorted and distinct once the work is planned. Each is given with whether its row is rebased.
     keys: Vec<(Key, bool)>,
     /// Every key that differs within one of these pairs of trees is evaluated too.
-    differences: Vec<(Tree, Tree)>,
+    differences: Vec<(LayeredTree, LayeredTree)>,
     /// A tree that is already the result for every row that is not evaluated.
-    adopted_rows: Option<Tree>,
+    adopted_rows: Option<LayeredTree>,
 }
 
 impl TableWork {
+    fn add_difference(&mut self, before: Tree, after: impl Into<LayeredTree>) {
+        self.differences.push((before.into(), after.into()));
+    }
+
     fn is_streamed(&self) -> bool {
         !self.differences.is_empty() || self.adopted_rows.is_some()
     }
@@ -186,7 +190,7 @@ impl HeadMerger<'_> {
             let (written, key_trees) = scan_long_window(history, reader, version, first_position)?;
             add_rows(written.rows, true);
             for (table, keys) in key_trees {
-                work.entry(table).or_default().differences.push((Tree::default(), keys));
+                work.entry(table).or_default().add_difference(Tree::default(), keys);
             }
             differences.extend(written.bulk_writes);
         } else if let Some((first_position, bulk_writes)) = self.find_adoptable_writes()? {
@@ -200,10 +204,11 @@ impl HeadMerger<'_> {
                 add_rows(unseen.rows.into_iter().filter(is_adopted).collect(), false);
                 for (table, write) in bulk_writes {
                     let work = work.entry(table).or_default();
-                    work.differences.push((write.before, current.get_rows_tree(table)));
-                    work.differences
-                        .extend(key_trees.remove(&table).map(|keys| (Tree::default(), keys)));
-                    work.adopted_rows = Some(write.after);
+                    work.add_difference(write.before, current.get_rows_tree(table));
+                    if let Some(keys) = key_trees.remove(&table) {
+                        work.add_difference(Tree::default(), keys);
+                    }
+                    work.adopted_rows = Some(write.after.into());
                 }
                 return Ok(work);
             }
@@ -211,11 +216,11 @@ impl HeadMerger<'_> {
         for (table, BulkWrite { before, after, .. }) in
             differences.into_iter().chain(incoming.bulk_writes)
         {
-            work.entry(table).or_default().differences.push((before, after));
+            work.entry(table).or_default().add_difference(before, after);
         }
         for (table, effect) in self.base.iter().flat_map(|base| &base.tables) {
             if let TreeEffect::Replace { before, after } = effect {
-                work.entry(*table).or_default().differences.push((before.clone(), after.clone()));
+                work.entry(*table).or_default().add_difference(before.clone(), after.clone());
             }
         }
         Ok(work)
@@ -278,7 +283,10 @@ impl HeadMerger<'_> {
             let effect = match overrides {
                 Some(overrides) if overrides.is_empty() => continue,
                 Some(overrides) => TreeEffect::Keys(overrides),
-                None => TreeEffect::Replace { before, after },
+                None => {
+                    let [before, after] = compact_pair(self.rows.history, &before, &after)?;
+                    TreeEffect::Replace { before, after }
+                }
             };
             effects.insert(table.id, effect);
         }
@@ -291,9 +299,9 @@ struct TableMerger<'a> {
     rows: &'a RowMerger<'a>,
     base: BaseView<'a>,
     /// The table's rows before the merge.
-    current_rows: Tree,
+    current_rows: LayeredTree,
     /// The tree that the results are applied to.
-    start_rows: Tree,
+    start_rows: LayeredTree,
     max_conflict_count: usize,
 }
 
@@ -329,10 +337,10 @@ impl TableMerger<'_> {
 
     fn merge_key(&self, key: &Key, is_rebased: bool) -> Result<(RowChange, Option<Conflict>)> {
         let table: &TableSchema = self.base.table;
-        let get_row = |tree: &Tree| read_row(self.rows.reader.nodes, table, tree, key);
+        let get_row = |tree: &LayeredTree| read_row(self.rows.reader.nodes, table, tree, key);
         let current = get_row(&self.current_rows)?;
         let outcome = self.rows.merge_row(&self.base, key, current.as_ref(), is_rebased)?;
-        let before = match self.start_rows == self.current_rows {
+        let before = match self.start_rows.is_identical(&self.current_rows) {
             true => current,
             false => get_row(&self.start_rows)?,
         };
@@ -359,7 +367,7 @@ impl TableMerger<'_> {
         // Among equal keys a rebased one is first, and the first is kept.
         let keys =
             keys.dedup_by(|left, right| matches!((left, right), (Ok(a), Ok(b)) if a.0 == b.0));
-        let mut rows = self.start_rows.clone();
+        let mut rows = self.start_rows.compact(&nodes.with_write_through())?;
         let merge_key = |(key, is_rebased): &(Key, bool)| self.merge_key(key, *is_rebased);
         for batch in list_batches(keys, |(key, _)| key.len()) {
             let mut batch = batch?;

@@ -492,7 +492,7 @@ impl Merger<'_> {
                 consequences: Vec::new(),
             }]));
         }
-        let root_hash = head.compute_root_hash();
+        let root_hash = head.get_root_hash();
         self.output.get_state_mut(version)?.head = head.tables;
         Ok(effects.map(|head| VersionEffect {
             version,

@@ -49,10 +49,10 @@ pub(super) struct Rebaser<'a> {
 impl History {
     /// Adds the state of the new `version` to `branch`, from the run on the previous head.
     pub(crate) fn install_version(&self, branch: &mut Branch, plan: &Plan, run: MigrationRun) {
-        let (output, version) = (run.get_output(plan), plan.schema().version);
+        let (head, version) = (run.get_output(plan).tables, plan.schema().version);
         branch.set_lineage(version, run.get_lineage().clone());
-        let base = collect_rows_trees(&output);
-        branch.versions.insert(version, VersionState { head: output.tables, base, run: Some(run) });
+        let base = collect_rows_trees(run.get_output_tables());
+        branch.versions.insert(version, VersionState { head, base, run: Some(run) });
     }
 }
 
@@ -61,7 +61,12 @@ impl Rebaser<'_> {
         SchemaVersion(self.version.0 - 1)
     }
 
-    fn propagate(&self, branch: &Branch, run: &MigrationRun) -> Result<OrConflicts<MigrationRun>> {
+    fn propagate(
+        &self,
+        branch: &mut Branch,
+        run: &MigrationRun,
+    ) -> Result<OrConflicts<MigrationRun>> {
+        branch.compact_head(self.reader.nodes, self.get_previous_version())?;
         let input = self.history.get_head_at(branch, self.get_previous_version())?;
         self.history.propagate(&*self.history.get_plan(branch, self.version)?, run, &input)
     }
@@ -117,7 +122,7 @@ impl Rebaser<'_> {
     /// Like [`Self::rebase`], for an irreproducible migration whose inputs have not changed.
     fn bypass(&self, branch: &mut Branch, rebased: &mut RebasedRows) -> Result<BaseEffect> {
         let (version, unmerged) = (self.version, self.reader.branch);
-        branch.bypass_migration(unmerged, version)?;
+        branch.bypass_migration(self.reader.nodes, unmerged, version)?;
         let (mut effect, changed_rows) =
             self.diff_base(branch, unmerged.get_state(version)?, rebased)?;
         let mut rows = rebased.take_rows(self.get_previous_version());
@@ -150,7 +155,13 @@ impl Rebaser<'_> {
             if before == after {
                 continue;
             }
-            let Some(changes) = list_row_changes(self.history, table, &before, &after)? else {
+            let Some(changes) = list_row_changes(
+                self.history,
+                table,
+                &before.clone().into(),
+                &after.clone().into(),
+            )?
+            else {
                 effect.tables.insert(table.id, TreeEffect::Replace { before, after });
                 rebased.is_unbounded = true;
                 continue;
@@ -167,7 +178,7 @@ impl Rebaser<'_> {
     }
 
     fn compute_lineage_effect(&self, before: Tree, after: Tree) -> Result<LineageEffect> {
-        if is_bulk_difference(self.history, &before, &after)? {
+        if is_bulk_difference(self.history, &before.clone().into(), &after.clone().into())? {
             return Ok(TreeEffect::Replace { before, after });
         }
         let differences = before.diff(self.reader.nodes, &after);

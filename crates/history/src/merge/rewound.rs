@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{Key, Row, RowId, SchemaVersion, TableId, TableSchema};
-use anabranch_tree::{NodeStore, Tree};
+use anabranch_tree::{LayeredTree, NodeStore};
 
 use super::amended::list_amended_writes;
 use super::window::{Window, visit_entries};
@@ -31,7 +31,7 @@ struct RewoundTable {
     has_bulk_amendment: bool,
     /// Whether a migration can have given the table's rows other keys.
     is_traced: bool,
-    rows: Tree,
+    rows: LayeredTree,
     /// The deltas to apply to `rows`, in order.
     deltas: BTreeMap<Key, Vec<RowDelta>>,
     /// The rows that an older version may have changed since, so that they cannot be rewound.
@@ -103,7 +103,7 @@ impl RewoundRows {
         }
         for (table_id, table) in &mut self.tables {
             if let Some(TreeEffect::Replace { before, .. }) = effect.head.get(table_id) {
-                (table.rows, table.deltas) = (before.clone(), BTreeMap::new());
+                (table.rows, table.deltas) = (before.clone().into(), BTreeMap::new());
             }
         }
         if effect.base.is_some() {

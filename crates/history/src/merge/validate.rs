@@ -280,7 +280,9 @@ impl Validator<'_> {
         write: &BulkWrite,
     ) -> Validation {
         let state = self.branch.versions.get(&version).cloned().unwrap_or_default();
-        let head = state.head.get(&table.id).map(|trees| trees.rows.clone()).unwrap_or_default();
+        let head =
+            state.get_head_tree(table.id).compact(&self.history.get_nodes().with_write_through());
+        let head = head.map_err(reject)?;
         self.validate_rows_tree(table, &write.before, &head)?;
         self.validate_rows_tree(table, &write.after, &write.before)?;
         self.validate_rows_tree(table, &write.base, &state.get_base_tree(table.id))?;

@@ -117,7 +117,9 @@ fn repeated_merges_of_a_fleet_cost_the_same_each_time() {
             fleet.measure_merge(&fleet.main, LogTimeline::default(), &returning);
         let round_count = costs.len() + 1;
         let expected = fleet.main.execute(&format!("UPDATE t SET n = {round_count} WHERE id = 1"));
-        let get_tables = |branch| topic.history.get_head(branch).unwrap().tables;
+        let get_tables = |branch| {
+            topic.history.get_head(branch).unwrap().compact(topic.history.get_nodes()).unwrap()
+        };
         assert_eq!(get_tables(&topic.branch), get_tables(&expected.branch));
         assert_eq!(get_tables(&back.branch), get_tables(&expected.branch));
         // A long scan bypasses the cache, so the log of `main` is read up to twice.

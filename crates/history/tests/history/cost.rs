@@ -54,7 +54,7 @@ fn late_commit_reads_the_same_number_of_records_however_often_its_row_was_writte
         else {
             panic!("the late commit was not merged");
         };
-        let compute_root = |branch| history.get_head(branch).unwrap().compute_root_hash();
+        let compute_root = |branch| history.get_head(branch).unwrap().get_root_hash().unwrap();
         let expected = new.execute(LATE_UPDATE);
         assert_eq!(compute_root(&merged.branch), compute_root(&expected.branch));
         timeline.record_count.into_inner()
@@ -142,7 +142,7 @@ fn resolving_conflicts_reads_records_in_proportion_to_their_number() {
             let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
             let outcome = history.merge_and_resolve(&branch, &timeline, request, &header, side);
             let Ok(MergeOutcome::Merged(merged)) = outcome else { panic!("{side:?} did not win") };
-            let compute_root = |branch| history.get_head(branch).unwrap().compute_root_hash();
+            let compute_root = |branch| history.get_head(branch).unwrap().get_root_hash().unwrap();
             assert_eq!(compute_root(&merged.branch), compute_root(expected));
             assert_eq!(merged.entry.commits.len(), 2);
         }
@@ -171,7 +171,7 @@ fn revert_needs_no_entry_from_before_the_reverted_commit() {
         });
         let after = Database { history, branch }.merge(revert);
         let compute_root =
-            |it: &Database| it.history.get_head(&it.branch).unwrap().compute_root_hash();
+            |it: &Database| it.history.get_head(&it.branch).unwrap().get_root_hash().unwrap();
         assert_eq!(compute_root(&after), compute_root(&before));
     }
 }

@@ -315,8 +315,8 @@ fn mutated_entries_fail_or_give_the_recorded_root() {
             continue;
         };
         WriteIndex::default().add_entry(&entry);
-        let root = history.get_head(&applied).unwrap().compute_root_hash();
-        let unchanged_root = history.get_head(branch).unwrap().compute_root_hash();
+        let root = history.get_head(&applied).unwrap().get_root_hash().unwrap();
+        let unchanged_root = history.get_head(branch).unwrap().get_root_hash().unwrap();
         assert_eq!(root, entry.get_root_hash(SchemaVersion(3)).unwrap_or(unchanged_root));
     }
 }

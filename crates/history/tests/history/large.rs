@@ -7,7 +7,7 @@ use anabranch_history::{Commit, ConflictKind};
 use crate::fixture::Database;
 
 fn compute_root(database: &Database) -> anabranch_table::RootHash {
-    database.history.get_head(&database.branch).unwrap().compute_root_hash()
+    database.history.get_head(&database.branch).unwrap().get_root_hash().unwrap()
 }
 
 #[test]

@@ -54,8 +54,8 @@ fn claim_is_not_lost_to_the_separating_commit_that_follows_it() {
     let outcome = history.merge_pushes(&new.branch, &index, &[push], None, 0);
     assert!(matches!(outcome.results[..], [PushResult::Accepted { .. }]), "{:?}", outcome.results);
     let expected = new.execute("INSERT INTO t (a, b) VALUES (2, 0), (2, 0); UPDATE u SET a = 2");
-    let [actual, expected] =
-        [outcome.branch, expected.branch].map(|it| history.get_head(&it).unwrap().tables);
+    let [actual, expected] = [outcome.branch, expected.branch]
+        .map(|it| history.get_head(&it).unwrap().compact(history.get_nodes()).unwrap());
     assert_eq!(actual, expected);
 }
 

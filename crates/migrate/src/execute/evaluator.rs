@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anabranch_sql::{DeterministicEngine, QueryLimits, RowSelection, SourceRows, SqlError};
 use anabranch_table::{Key, Row, RowId, Snapshot, TableSchema, Value};
-use anabranch_tree::{BulkContext, Cursor};
+use anabranch_tree::{BulkContext, LayeredCursor};
 use bytes::Bytes;
 
 use super::Failures;
@@ -97,7 +97,7 @@ impl<'a> Evaluator<'a> {
     }
 
     /// Evaluates the source rows that `entries` returns.
-    pub fn evaluate_range(&mut self, entries: &mut Cursor, sink: Sink<'_>) -> Result<()> {
+    pub fn evaluate_range(&mut self, entries: &mut LayeredCursor, sink: Sink<'_>) -> Result<()> {
         let Some(query) = &self.producer.query else {
             while let Some(entry) = entries.next()? {
                 self.produce_row(entry.0, Some(entry), None, sink)?;

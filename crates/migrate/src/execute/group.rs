@@ -149,8 +149,12 @@ impl<'a> GroupResolver<'a> {
         let first_uuid = *key.last_chunk().expect("a content key is a UUID");
         let mut ordinal = 0;
         for member in members {
-            ordinal =
-                find_free_ordinal(self.executor.nodes, &self.existing_rows, first_uuid, ordinal)?;
+            ordinal = find_free_ordinal(
+                self.executor.nodes,
+                &self.existing_rows.clone().into(),
+                first_uuid,
+                ordinal,
+            )?;
             let target = shift_ordinal(key, ordinal.cast_signed());
             sink(Output::Rows, &target, member.value)?;
             self.write_entry(

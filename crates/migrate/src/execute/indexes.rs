@@ -14,13 +14,17 @@ use crate::run::StepState;
 use crate::step::{Cell, Operation, Producer};
 
 impl StepExecutor<'_> {
+    fn get_input_trees(&self) -> TableTrees<Tree> {
+        self.tables.get(&self.step.table.id).cloned().unwrap_or_default()
+    }
+
     /// Returns `indexes` for `rows`. `similar` holds the same indexes for rows of the same encoding.
     fn compute_indexes(
         &self,
         indexes: &[IndexId],
         rows: &Tree,
-        similar: Option<&TableTrees>,
-        output: &mut TableTrees,
+        similar: Option<&TableTrees<Tree>>,
+        output: &mut TableTrees<Tree>,
     ) -> Result<()> {
         let trees = match similar {
             _ if indexes.is_empty() => return Ok(()),
@@ -42,7 +46,7 @@ impl StepExecutor<'_> {
         previous: Option<&Previous<'_>>,
     ) -> StepResult<StepState> {
         let table = &self.step.table;
-        let mut trees = self.input.get_table_trees(table.id);
+        let mut trees = self.get_input_trees();
         let result = self.compute_indexes(
             indexes,
             &self.get_input_rows(),
@@ -65,9 +69,8 @@ impl StepExecutor<'_> {
         &self,
         rows: Tree,
         previous: Option<&Previous<'_>>,
-    ) -> Result<TableTrees> {
-        let (table, input_trees) =
-            (&self.step.table, self.input.get_table_trees(self.step.table.id));
+    ) -> Result<TableTrees<Tree>> {
+        let (table, input_trees) = (&self.step.table, self.get_input_trees());
         let input_table = self.input.schema.require_table(table.id)?;
         let (mut trees, mut stale_indexes) =
             (TableTrees { rows: rows.clone(), ..TableTrees::default() }, Vec::new());

@@ -17,13 +17,13 @@ mod rewrite;
 mod row_builder;
 
 use anabranch_base::Hasher;
-use anabranch_table::{Snapshot, TableError, TableTrees};
+use anabranch_table::{CanonicalTables, Snapshot, TableError, TableTrees};
 use anabranch_tree::bulk::Job;
 use anabranch_tree::{BulkContext, NodeStore, Tree, TreeError};
 pub(crate) use failures::Failures;
 
 use crate::MigrateError;
-use crate::run::{StepState, Tables};
+use crate::run::{StepState, get_rows_tree};
 use crate::step::{Operation, Step};
 
 pub(crate) enum StepError {
@@ -56,6 +56,8 @@ pub(crate) struct StepExecutor<'a> {
     context: &'a BulkContext,
     nodes: &'a NodeStore,
     step: &'a Step,
+    tables: &'a CanonicalTables,
+    /// `tables`, in the form that queries read.
     input: Snapshot,
     /// The states of at least the steps before this one.
     states: &'a [StepState],
@@ -63,6 +65,8 @@ pub(crate) struct StepExecutor<'a> {
 
 /// The input and the result of the same step in the run that is being propagated.
 pub(crate) struct Previous<'a> {
+    tables: &'a CanonicalTables,
+    /// `tables`, in the form that queries read.
     input: Snapshot,
     state: &'a StepState,
     states: &'a [StepState],
@@ -70,12 +74,12 @@ pub(crate) struct Previous<'a> {
 
 impl<'a> Previous<'a> {
     /// `states` ends with the state of `step`.
-    pub fn new(step: &Step, tables: &Tables, states: &'a [StepState]) -> Self {
-        let input = Snapshot { schema: step.input_schema.clone(), tables: tables.clone() };
-        Self { input, state: &states[states.len() - 1], states }
+    pub fn new(step: &Step, tables: &'a CanonicalTables, states: &'a [StepState]) -> Self {
+        let input = Snapshot::from_canonical(step.input_schema.clone(), tables);
+        Self { tables, input, state: &states[states.len() - 1], states }
     }
 
-    fn get_output(&self) -> TableTrees {
+    fn get_output(&self) -> TableTrees<Tree> {
         self.state.trees.clone().unwrap_or_default()
     }
 }
@@ -84,11 +88,11 @@ impl<'a> StepExecutor<'a> {
     pub fn new(
         context: &'a BulkContext,
         step: &'a Step,
-        tables: &Tables,
+        tables: &'a CanonicalTables,
         states: &'a [StepState],
     ) -> Self {
-        let input = Snapshot { schema: step.input_schema.clone(), tables: tables.clone() };
-        Self { context, nodes: context.nodes(), step, input, states }
+        let input = Snapshot::from_canonical(step.input_schema.clone(), tables);
+        Self { context, nodes: context.nodes(), step, tables, input, states }
     }
 
     /// Computes the step from its input alone.
@@ -106,7 +110,7 @@ impl<'a> StepExecutor<'a> {
     /// Returns the result of [`Self::run`], using `previous` to avoid most of the work.
     pub fn propagate(&self, previous: &Previous<'_>) -> StepResult<StepState> {
         let is_unchanged =
-            |table| self.input.get_rows_tree(table) == previous.input.get_rows_tree(table);
+            |table| get_rows_tree(self.tables, table) == get_rows_tree(previous.tables, table);
         let state = match &self.step.operation {
             &Operation::MapKeys { rekey_step } => self.propagate_key_map(previous, rekey_step)?,
             _ if self.step.list_read_tables().all(is_unchanged) => Some(previous.state.clone()),
@@ -123,7 +127,7 @@ impl<'a> StepExecutor<'a> {
 
     /// The rows of the step's table before the step.
     fn get_input_rows(&self) -> Tree {
-        self.input.get_rows_tree(self.step.table.id)
+        get_rows_tree(self.tables, self.step.table.id)
     }
 
     /// Runs `body` as a job that is identified by the step, its input and `extra_input`.
@@ -139,7 +143,7 @@ impl<'a> StepExecutor<'a> {
         for tree in self
             .step
             .list_read_tables()
-            .map(|table| self.input.get_rows_tree(table))
+            .map(|table| get_rows_tree(self.tables, table))
             .chain([extra_input.clone()])
         {
             hasher.update(&tree.root_hash().unwrap_or_default().0);

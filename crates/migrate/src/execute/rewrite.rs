@@ -42,7 +42,8 @@ impl StepExecutor<'_> {
         producer: &Producer,
         write: impl Fn(&mut TaskOutput, &mut Vec<u8>, &[u8], Entry<'_>) -> Result<()> + Sync,
     ) -> Result<StageOutput<Failures>> {
-        let run_task = |entries: Option<&mut anabranch_tree::Cursor>, output: &mut TaskOutput| {
+        let run_task = |entries: Option<&mut anabranch_tree::LayeredCursor>,
+                        output: &mut TaskOutput| {
             let (mut evaluator, mut buffer) = (self.create_evaluator(producer)?, Vec::new());
             let sink =
                 &mut |origin: &[u8], entry: Entry<'_>| write(output, &mut buffer, origin, entry);

@@ -318,7 +318,7 @@ fn local_tables_are_migrated_apart_and_may_read_synced_ones() {
     );
     let mut output = migration.get_output();
     assert_eq!(output.query("SELECT * FROM leases"), "");
-    let root = output.snapshot.compute_root_hash();
+    let root = output.snapshot.get_root_hash().unwrap();
     let local = migration.plan.migrate_local_tables(
         &database.create_context(),
         &migration.run,
@@ -327,5 +327,5 @@ fn local_tables_are_migrated_apart_and_may_read_synced_ones() {
     output.snapshot.tables.extend(local.unwrap());
     assert_eq!(output.query("SELECT * FROM leases WHERE n = 2"), "a|me|2");
     assert_eq!(output.query("SELECT count(*) FROM local_events"), "4");
-    assert_eq!(output.snapshot.compute_root_hash(), root);
+    assert_eq!(output.snapshot.get_root_hash().unwrap(), root);
 }

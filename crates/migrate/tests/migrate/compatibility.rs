@@ -20,7 +20,7 @@ fn digest_run(Migration { plan, run, .. }: &Migration) -> String {
     let trees = run.get_lineage().iter();
     let lineage: String =
         trees.map(|(index, tree)| format!("{index}:{}", tree.root_hash().unwrap())).collect();
-    format!("{:.8} {}", run.get_output(plan).compute_root_hash(), hash_text(&lineage))
+    format!("{:.8} {}", run.get_output(plan).get_root_hash().unwrap(), hash_text(&lineage))
 }
 
 #[test]

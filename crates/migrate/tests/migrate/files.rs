@@ -19,7 +19,7 @@ fn hash_text(text: &str) -> ChainHash {
 
 #[test]
 fn formatting_changes_neither_the_chain_hash_nor_the_rows() {
-    let expected = Database::new(TEXT, "").snapshot.compute_root_hash();
+    let expected = Database::new(TEXT, "").snapshot.get_root_hash().unwrap();
     for variant in [
         format!("\u{feff}{TEXT}"),
         TEXT.replace('\n', "\r\n"),
@@ -28,7 +28,11 @@ fn formatting_changes_neither_the_chain_hash_nor_the_rows() {
         "create table T(id text primary key);insert into T values('a\nb')".into(),
     ] {
         assert_eq!(hash_text(&variant), hash_text(TEXT), "{variant}");
-        assert_eq!(Database::new(&variant, "").snapshot.compute_root_hash(), expected, "{variant}");
+        assert_eq!(
+            Database::new(&variant, "").snapshot.get_root_hash().unwrap(),
+            expected,
+            "{variant}"
+        );
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan, Result, RowFailure};
 use anabranch_sql::{Engine, ResultSet, SqlError, Transaction, parse_statements};
 use anabranch_store::MemoryStore;
-use anabranch_table::{RowId, SchemaVersion, Snapshot};
+use anabranch_table::{CanonicalTables, RowId, SchemaVersion, Snapshot};
 use anabranch_tree::{BulkContext, NodeStore};
 
 #[derive(Clone)]
@@ -107,6 +107,10 @@ impl Database {
         let plan = Arc::new(plan);
         let run = plan.run(&self.create_context(), &self.snapshot)?;
         Ok(Migration { input: self.clone(), plan, run })
+    }
+
+    pub fn get_tables(&self) -> CanonicalTables {
+        self.snapshot.compact(&self.nodes).unwrap()
     }
 
     #[track_caller]

@@ -48,7 +48,7 @@ fn keys_equal_those_of_later_inserts_and_follow_time() {
 #[test]
 fn second_rekey_changes_no_tree() {
     let output = create_tracker().migrate(KEEP).get_output();
-    assert_eq!(output.migrate(KEEP).get_output().snapshot.tables, output.snapshot.tables);
+    assert_eq!(output.migrate(KEEP).get_output().get_tables(), output.get_tables());
 }
 
 #[test]

@@ -20,7 +20,7 @@ fn catalog_changes_have_no_steps_and_keep_every_tree() {
     );
     assert_eq!(migration.plan.describe_steps(), []);
     let mut output = migration.get_output();
-    assert_eq!(output.snapshot.tables, database.snapshot.tables);
+    assert_eq!(output.get_tables(), database.get_tables());
     output.execute("INSERT INTO issues (id) VALUES ('d')");
     assert_eq!(
         output.query("SELECT id, weight, type FROM issues WHERE id IN ('a', 'd')"),
@@ -36,15 +36,11 @@ fn update_keeps_the_trees_of_other_tables_and_unassigned_indexes() {
         .get_output();
     for table in output.snapshot.schema.tables.values() {
         let is_written = ["issues", "events"].contains(&table.name.as_str());
-        assert_eq!(
-            output.snapshot.get_rows_tree(table.id) != database.snapshot.get_rows_tree(table.id),
-            is_written
-        );
+        let [before, after] =
+            [&database, &output].map(|it| it.get_tables().remove(&table.id).unwrap_or_default());
+        assert_eq!(after.rows != before.rows, is_written);
         for path in table.indexes.iter().map(|index| AccessPath::Index(index.id)) {
-            assert_eq!(
-                output.snapshot.get_tree(table.id, path),
-                database.snapshot.get_tree(table.id, path)
-            );
+            assert_eq!(after.get_tree(path), before.get_tree(path));
         }
     }
 }

@@ -42,7 +42,8 @@ fn rekey_has_pinned_keys_and_hashes() {
         "019b76da-a800-82b9-8a0f-f73cbf25b458; 019b76da-a800-82b9-8a0f-f73cbf25b459; \
          019b7c01-0400-8440-9e5f-1cf3e08c068a; 019b8127-6000-88df-855e-9dd0cdf74f6a"
     );
-    let (chain, root) = (output.snapshot.schema.chain_hash, output.snapshot.compute_root_hash());
+    let (chain, root) =
+        (output.snapshot.schema.chain_hash, output.snapshot.get_root_hash().unwrap());
     let lineage = migration.run.get_lineage()[&0].root_hash().unwrap();
     assert_eq!(
         format!("{chain:.16} {root:.16} {lineage:.16}"),

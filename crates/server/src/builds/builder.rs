@@ -114,7 +114,7 @@ impl Builder {
         let branch = self.get_branch()?;
         let history = &self.storage.history;
         let plan = history.compile_applied_plan(&branch, &self.upgrade.migration)?;
-        let root = history.get_head(&branch)?.compute_root_hash();
+        let root = history.compute_root_hash(&branch)?;
         let BuildStatus { run, failure, .. } = self.build.get_status();
         let known_roots =
             [run.as_ref().map(MigrationRun::get_input_root), failure.map(|(root, _)| root)];

@@ -104,7 +104,7 @@ impl Builds {
         entry: &Entry,
     ) -> Result<MigrationRun> {
         let history = &self.storage.history;
-        let run = self.wait_for_run(id, Some(history.get_head(branch)?.compute_root_hash()));
+        let run = self.wait_for_run(id, Some(history.compute_root_hash(branch)?));
         let outdated = self.find_build(id).and_then(|build| build.get_status().outdated_run);
         let candidates = match (history.compile_applied_plan(branch, &entry.upgrades[0]), outdated)
         {

@@ -68,7 +68,7 @@ impl TestClone {
     }
 
     pub fn compute_root_hash(&self) -> RootHash {
-        self.history.get_head(&self.branch).unwrap().compute_root_hash()
+        self.history.get_head(&self.branch).unwrap().get_root_hash().unwrap()
     }
 
     /// Returns a commit of the changes that `sql` makes to the last pulled state.

@@ -13,7 +13,7 @@ use anabranch_table::{
     AccessPath, Index, IndexId, Key, Row, RowChange, Snapshot, TableId, TableSchema, TableTrees,
     Value, encode_content_key, has_ordinal_of, list_ordinal_rows, update_indexes,
 };
-use anabranch_tree::{BulkContext, NodeStore, VisitTrees, persist_trees};
+use anabranch_tree::{BulkContext, LayeredTree, NodeStore, VisitTrees, persist_trees};
 
 use crate::SqlError;
 
@@ -181,10 +181,13 @@ impl<'a> WriteBuffer<'a> {
         *self.has_stored_chunks = true;
         let schema = self.snapshot.schema.require_table(table)?;
         let indexes: Vec<_> = list_non_unique_indexes(schema).map(|index| index.id).collect();
-        let mut trees = self.snapshot.get_table_trees(table);
-        for (id, tree) in update_indexes(self.context, schema, &indexes, &previous, &trees.rows)? {
-            trees.set_tree(AccessPath::Index(id), tree);
+        let (previous, mut trees) =
+            (previous.compact(self.nodes)?, self.snapshot.get_table_trees(table));
+        let rows = trees.rows.compact(self.nodes)?;
+        for (id, tree) in update_indexes(self.context, schema, &indexes, &previous, &rows)? {
+            trees.set_tree(AccessPath::Index(id), tree.into());
         }
+        trees.rows = rows.into();
         self.snapshot.set_table_trees(table, trees);
         Ok(())
     }
@@ -236,7 +239,9 @@ impl<'a> WriteBuffer<'a> {
         {
             *self.has_stored_chunks = true;
             persist_trees(self.nodes, &trees)?;
-            self.snapshot.tables.values_mut().for_each(|trees| *trees = trees.to_stored());
+            for trees in self.snapshot.tables.values_mut() {
+                *trees = trees.map_trees(LayeredTree::to_stored);
+            }
         }
         Ok(())
     }

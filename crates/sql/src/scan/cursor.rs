@@ -9,7 +9,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use anabranch_table::{RowReader, TableError, TableTrees, ValueRef};
-use anabranch_tree::{Cursor, Direction, NodeStore};
+use anabranch_tree::{Direction, LayeredCursor, NodeStore};
 use bytes::Bytes;
 use rusqlite::vtab::{self, Filters, VTabCursor, sqlite3_vtab_cursor};
 
@@ -37,7 +37,7 @@ enum Position {
     End,
     /// A position in [`TableCursor::searches`].
     Search(usize),
-    SourceRange(Box<Cursor>),
+    SourceRange(Box<LayeredCursor>),
     SourceKeys {
         selection: Arc<RowSelection>,
         next_index: usize,

@@ -1,7 +1,7 @@
 //! Row count estimates. Trees count their entries, so no statistics are stored or go stale.
 
 use anabranch_table::{KeyRange, TableTrees, Value, decode_key_cells};
-use anabranch_tree::{NodeStore, Tree};
+use anabranch_tree::{LayeredTree, NodeStore};
 
 use super::planner::Constraint;
 use super::table::{Definition, TreeLayout};
@@ -89,7 +89,7 @@ impl Estimator {
 /// Returns the ranks of the first entry that starts with `prefix`, and of the first after those.
 fn get_rank_range(
     nodes: &NodeStore,
-    tree: &Tree,
+    tree: &LayeredTree,
     prefix: &[Value],
 ) -> Result<(u64, u64), SqlError> {
     if prefix.is_empty() {

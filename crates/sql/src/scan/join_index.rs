@@ -7,7 +7,8 @@
 use std::hash::{DefaultHasher, Hasher};
 
 use anabranch_table::{AsValueRef, ColumnType, RowReader, TableSchema, ValueRef, append_key_cell};
-use anabranch_tree::{NodeStore, Tree};
+use anabranch_tree::{LayeredTree, NodeStore};
+use bytes::Bytes;
 
 use super::key_ranges::Condition;
 use super::plan::Operator;
@@ -23,6 +24,27 @@ pub(super) struct JoinIndex {
     scanned_row_count: u64,
     /// The hash of the compared cells and the rank in the primary tree of each row, sorted.
     entries: Option<Vec<(u32, u32)>>,
+    /// Empty unless the primary tree has deltas, which make a search by rank about ten times slower.
+    keys: KeyList,
+}
+
+/// The primary keys, by rank.
+#[derive(Default)]
+struct KeyList {
+    bytes: Vec<u8>,
+    end_offsets: Vec<usize>,
+}
+
+impl KeyList {
+    fn push(&mut self, key: &[u8]) {
+        self.bytes.extend_from_slice(key);
+        self.end_offsets.push(self.bytes.len());
+    }
+
+    fn get(&self, rank: usize) -> Option<&[u8]> {
+        let (&end, earlier) = self.end_offsets.get(..=rank)?.split_last()?;
+        Some(&self.bytes[earlier.last().copied().unwrap_or(0)..end])
+    }
 }
 
 impl JoinIndex {
@@ -32,13 +54,26 @@ impl JoinIndex {
         self.scanned_row_count += row_count;
     }
 
+    /// Returns the key of a rank that [`Self::find_ranks`] returned for `rows`.
+    pub(super) fn get_key(
+        &self,
+        nodes: &NodeStore,
+        rows: &LayeredTree,
+        rank: u32,
+    ) -> Result<Option<Bytes>, SqlError> {
+        match self.keys.get(rank as usize) {
+            Some(key) => Ok(Some(Bytes::copy_from_slice(key))),
+            None => Ok(rows.get_key_at(nodes, rank.into())?),
+        }
+    }
+
     /// Returns the ascending ranks of the rows that may satisfy `conditions`, or `None` if the planned
     /// scan is cheaper.
     pub(super) fn find_ranks(
         &mut self,
         nodes: &NodeStore,
         schema: &TableSchema,
-        rows: &Tree,
+        rows: &LayeredTree,
         conditions: &[Condition],
     ) -> Result<Option<Vec<u32>>, SqlError> {
         let rows_per_scan = self.scanned_row_count / self.scan_count.max(1);
@@ -50,7 +85,13 @@ impl JoinIndex {
             conditions.iter().filter(|condition| condition.term.operator.is_hashable()).collect();
         let entries = match &mut self.entries {
             Some(entries) => entries,
-            None => self.entries.insert(build_entries(nodes, schema, rows, &equalities)?),
+            None => self.entries.insert(build_entries(
+                nodes,
+                schema,
+                rows,
+                &equalities,
+                &mut self.keys,
+            )?),
         };
         let bucket = find_bucket(entries, &equalities)
             .filter(|bucket| bucket.len() as u64 * RANK_LOOKUP_COST <= rows_per_scan);
@@ -61,8 +102,9 @@ impl JoinIndex {
 fn build_entries(
     nodes: &NodeStore,
     schema: &TableSchema,
-    rows: &Tree,
+    rows: &LayeredTree,
     equalities: &[&Condition],
+    keys: &mut KeyList,
 ) -> Result<Vec<(u32, u32)>, SqlError> {
     let (mut reader, mut cursor) = (RowReader::new(schema), rows.scan(nodes));
     let (mut entries, mut cells) = (Vec::with_capacity(rows.len() as usize), Vec::new());
@@ -76,6 +118,9 @@ fn build_entries(
             }
         }
         entries.push((hash_cells(&cells), entries.len() as u32));
+        if rows.as_canonical().is_none() {
+            keys.push(key);
+        }
     }
     entries.sort_unstable();
     Ok(entries)

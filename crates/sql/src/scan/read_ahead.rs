@@ -10,7 +10,7 @@ use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
 
 use anabranch_table::{Index, KeyRange, RowReader};
-use anabranch_tree::{Direction, NodeStore, Tree};
+use anabranch_tree::{Direction, LayeredTree, NodeStore};
 use bytes::Bytes;
 
 use super::plan::Route;
@@ -26,13 +26,13 @@ const MAX_BATCH_SIZE: usize = 1 << 20;
 #[derive(Clone)]
 pub(super) struct RangeReader {
     pub(super) nodes: NodeStore,
-    pub(super) tree: Tree,
+    pub(super) tree: LayeredTree,
     pub(super) ranks: Range<u64>,
     pub(super) direction: Direction,
     pub(super) part_length: u64,
     pub(super) is_primary: bool,
     /// The index and the primary tree, if `tree` is an index that is not covering.
-    pub(super) lookup: Option<(Index, Tree)>,
+    pub(super) lookup: Option<(Index, LayeredTree)>,
     pub(super) row_reader: RowReader,
     /// Column indexes, with the ascending ranges that their cells must be in.
     pub(super) filters: Vec<(usize, Vec<KeyRange>)>,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use anabranch_table::{KeyRange, RowReader, TableTrees, Value, decode_key_cells};
-use anabranch_tree::{BulkContext, Cursor, Direction, NodeStore, Tree};
+use anabranch_tree::{BulkContext, Direction, LayeredCursor, LayeredTree, NodeStore};
 use bytes::Bytes;
 use rusqlite::vtab::Filters;
 
@@ -48,9 +48,9 @@ pub(super) struct Search<'a> {
     table: &'a StoredTable,
     plan: Arc<ScanPlan>,
     nodes: NodeStore,
-    rows: Tree,
+    rows: LayeredTree,
     /// The tree of each route, with a cursor over it.
-    trees: Vec<(Tree, Cursor)>,
+    trees: Vec<(LayeredTree, LayeredCursor)>,
     route_index: usize,
     conditions: Vec<Condition>,
     remainder: Remainder,
@@ -217,7 +217,7 @@ impl<'a> Search<'a> {
             }
             Remainder::Ranks(ranks) => {
                 let Some(rank) = ranks.pop() else { return Ok(None) };
-                let key = self.rows.get_key_at(&self.nodes, rank.into())?;
+                let key = self.join_index.get_key(&self.nodes, &self.rows, rank)?;
                 key.map_or(Ok(None), |key| find_row(&self.nodes, &self.rows, key))
             }
             Remainder::Ranges { ranges, current, read_ahead, read_count } => loop {
@@ -304,7 +304,7 @@ fn get_part_length(route: &Route) -> u64 {
 /// Returns the entry of `key` in the primary tree `rows`.
 pub(super) fn find_row(
     nodes: &NodeStore,
-    rows: &Tree,
+    rows: &LayeredTree,
     key: Bytes,
 ) -> Result<Option<Entry>, SqlError> {
     Ok(rows.get(nodes, &key)?.map(|value| Entry::Row { key, value }))

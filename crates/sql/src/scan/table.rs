@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use anabranch_frontend::{KEY_COLUMN, SOURCE_TABLE};
 use anabranch_table::{AccessPath, ColumnType, Index, TableSchema, TableTrees};
-use anabranch_tree::Tree;
+use anabranch_tree::LayeredTree;
 use rusqlite::vtab::{IndexInfo, Module, VTab, VTabConnection, sqlite3_vtab};
 
 use super::cursor::TableCursor;
@@ -51,7 +51,7 @@ impl TreeLayout {
         Self { index: index.cloned(), columns, unique_length }
     }
 
-    pub(super) fn get_tree(&self, trees: &TableTrees) -> Tree {
+    pub(super) fn get_tree(&self, trees: &TableTrees) -> LayeredTree {
         trees.get_tree(
             self.index.as_ref().map_or(AccessPath::PrimaryKey, |index| AccessPath::Index(index.id)),
         )

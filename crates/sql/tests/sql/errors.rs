@@ -6,7 +6,7 @@ use anabranch_base::ErrorCode;
 use anabranch_sql::{Engine, ExternalFunction, SqlError, tokenize};
 use anabranch_store::MemoryStore;
 use anabranch_table::Value;
-use anabranch_tree::{NodeStore, persist_trees};
+use anabranch_tree::{LayeredTree, NodeStore, persist_trees};
 use rand::prelude::*;
 
 use crate::support::{Database, format_numbers};
@@ -110,7 +110,7 @@ fn missing_chunks_are_an_error_and_never_an_empty_result() {
     ));
     for trees in database.transaction.snapshot.tables.values_mut() {
         persist_trees(&database.nodes, trees.indexes.values().chain([&trees.rows])).unwrap();
-        *trees = trees.to_stored();
+        *trees = trees.map_trees(LayeredTree::to_stored);
     }
     database.engine = Engine::new(NodeStore::new(Arc::new(MemoryStore::default())));
     for sql in [

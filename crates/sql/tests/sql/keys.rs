@@ -103,7 +103,7 @@ fn rows_without_a_key_keep_their_order_and_differ_between_clones() {
             Transaction::with_start_time(database.transaction.snapshot.clone(), 1, clone_id);
         database.execute("INSERT INTO t VALUES (3), (1), (3); INSERT INTO t VALUES (2); UPDATE t SET x = 9 WHERE x = 1");
         assert_eq!(database.query("SELECT * FROM t"), "3; 9; 3; 2");
-        database.transaction.snapshot.compute_root_hash()
+        database.transaction.snapshot.get_root_hash().unwrap()
     };
     assert_eq!(compute_root(b"a"), compute_root(b"a"));
     assert_ne!(compute_root(b"a"), compute_root(b"b"));
@@ -112,8 +112,8 @@ fn rows_without_a_key_keep_their_order_and_differ_between_clones() {
 #[test]
 fn local_rows_are_readable_and_outside_the_root_hash() {
     let mut database = Database::new("CREATE LOCAL TABLE leases (id TEXT PRIMARY KEY)");
-    let root = database.transaction.snapshot.compute_root_hash();
+    let root = database.transaction.snapshot.get_root_hash().unwrap();
     database.execute("INSERT INTO leases VALUES ('a')");
     assert_eq!(database.query("SELECT * FROM leases"), "a");
-    assert_eq!(database.transaction.snapshot.compute_root_hash(), root);
+    assert_eq!(database.transaction.snapshot.get_root_hash().unwrap(), root);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_sql::Engine;
 use anabranch_store::MemoryStore;
-use anabranch_tree::{NodeStore, persist_trees};
+use anabranch_tree::{LayeredTree, NodeStore, persist_trees};
 
 use crate::support::{Database, format_numbers};
 
@@ -60,7 +60,7 @@ fn a_missing_leaf_fails_exactly_the_scans_that_reach_it() {
     for trees in database.transaction.snapshot.tables.values_mut() {
         let nodes = NodeStore::new(store.clone());
         persist_trees(&nodes, trees.indexes.values().chain([&trees.rows])).unwrap();
-        *trees = trees.to_stored();
+        *trees = trees.map_trees(LayeredTree::to_stored);
     }
     let mut chunks = store.list_chunks().into_iter();
     let leaf = chunks.find(|chunk| chunk.bytes().windows(7).any(|bytes| bytes == b"removed"));

@@ -93,7 +93,9 @@ impl Database {
     pub fn get_error(&mut self, sql: &str) -> SqlError {
         let before = self.transaction.clone();
         let Err(error) = self.try_execute(sql, &[]) else { panic!("{sql} succeeded") };
-        assert!(self.transaction.snapshot.tables == before.snapshot.tables, "{sql} changed rows");
+        let [actual, expected] =
+            [&self.transaction, &before].map(|it| it.snapshot.compact(&self.nodes).unwrap());
+        assert!(actual == expected, "{sql} changed rows");
         assert_eq!(self.transaction.reads, before.reads);
         error
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use anabranch_tree::bulk::Stage;
-use anabranch_tree::{BulkContext, Cursor, Direction, Tree};
+use anabranch_tree::{BulkContext, Direction, LayeredCursor, LayeredTree};
 use smallvec::SmallVec;
 
 use crate::constraints::Checker;
@@ -31,7 +31,7 @@ pub fn find_bulk_violations(
     context: &BulkContext,
     after: &Snapshot,
     table: TableId,
-    before: &Tree,
+    before: &LayeredTree,
     limit: usize,
 ) -> Result<Vec<Violation>> {
     let (schema, rows) = (after.schema.require_table(table)?, after.get_rows_tree(table));
@@ -144,7 +144,7 @@ impl<'a> ConstraintScanner<'a> {
     fn find_candidates<P: FnMut(&[u8], bool) -> Result<bool>>(
         &self,
         constraint_name: &str,
-        tree: &Tree,
+        tree: &LayeredTree,
         cell_count: usize,
         create_predicate: impl Fn() -> P + Sync,
     ) -> Result<BTreeSet<Vec<u8>>> {
@@ -184,7 +184,11 @@ impl<'a> ConstraintScanner<'a> {
 }
 
 /// Returns whether an entry of `parents` starts with the `cells` at `positions`.
-fn contains_cells(parents: &mut Cursor, mut cells: &[u8], positions: &[usize]) -> Result<bool> {
+fn contains_cells(
+    parents: &mut LayeredCursor,
+    mut cells: &[u8],
+    positions: &[usize],
+) -> Result<bool> {
     let mut split_cells = SmallVec::<[&[u8]; 4]>::new();
     while !cells.is_empty() {
         let cell;

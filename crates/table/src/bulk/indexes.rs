@@ -82,7 +82,7 @@ pub fn build_index_trees(
     job: &mut Job,
     table: &TableSchema,
     indexes: &[IndexId],
-    base: &TableTrees,
+    base: &TableTrees<Tree>,
     streams: impl IntoIterator<Item = RecordStream>,
 ) -> Result<BTreeMap<IndexId, Tree>> {
     let trees = indexes.iter().zip(streams).map(|(&id, stream)| {
@@ -130,7 +130,7 @@ pub fn update_indexes(
     context: &BulkContext,
     table: &TableSchema,
     indexes: &[IndexId],
-    previous: &TableTrees,
+    previous: &TableTrees<Tree>,
     rows: &Tree,
 ) -> Result<BTreeMap<IndexId, Tree>> {
     let max_change_count = (rows.len() / REBUILD_DIVISOR).max(MAX_IN_MEMORY_CHANGE_COUNT);
@@ -177,14 +177,6 @@ pub fn update_indexes(
     trees.collect()
 }
 
-impl TableTrees {
-    /// Returns the primary tree `rows` with its `indexes`.
-    pub fn new(rows: Tree, mut indexes: BTreeMap<IndexId, Tree>) -> Self {
-        indexes.retain(|_, tree| !tree.is_empty());
-        Self { rows, indexes }
-    }
-}
-
 impl Snapshot {
     /// Makes `rows` the primary tree of `table`, and brings its indexes in line.
     pub fn replace_rows(
@@ -193,9 +185,10 @@ impl Snapshot {
         table: TableId,
         rows: Tree,
     ) -> Result<()> {
-        let (schema, previous) = (self.schema.require_table(table)?, self.get_table_trees(table));
+        let schema = self.schema.require_table(table)?;
+        let previous = self.get_table_trees(table).compact(context.nodes())?;
         let indexes = update_indexes(context, schema, &schema.list_index_ids(), &previous, &rows)?;
-        self.set_table_trees(table, TableTrees::new(rows, indexes));
+        self.set_table_trees(table, TableTrees::new(rows, indexes).into());
         Ok(())
     }
 }

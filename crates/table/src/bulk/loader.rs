@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_tree::bulk::{Job, RecordStream, SortedRecords, Stage, StreamWriter, TaskOutput};
-use anabranch_tree::{BulkContext, NodeStore, Tree};
+use anabranch_tree::{BulkContext, LayeredTree, NodeStore};
 use serde::{Deserialize, Serialize};
 
 use super::{IndexEmitter, build_index_trees, find_bulk_violations};
@@ -72,7 +72,7 @@ impl RowWriter<'_> {
     /// Adds `row`. A content key that is NULL is derived and written to `row`, with ordinal 0. Any
     /// other is kept.
     ///
-    /// Any error but [`TableError::Tree`] concerns only this row, and the writer remains usable.
+    /// Any error but [`TableError::LayeredTree`] concerns only this row, and the writer remains usable.
     pub fn add_row(&mut self, row: &mut [Value], tag: u64) -> Result<()> {
         let mut source = KeySource::Fixed;
         if let Some((index, deriver)) = &mut self.content_key
@@ -121,7 +121,8 @@ impl<'a> BulkLoader<'a> {
     /// Builds the trees from the rows of finished writers, or returns at most `limit` rejected rows.
     pub fn finish(mut self, streams: Vec<RecordStream>, limit: usize) -> Result<LoadOutcome> {
         let (table, context) = (self.table, self.job.context().clone());
-        let (base, index_ids) = (self.snapshot.get_table_trees(table.id), table.list_index_ids());
+        let base = self.snapshot.get_table_trees(table.id).compact(context.nodes())?;
+        let (existing_rows, index_ids) = (base.rows.clone().into(), table.list_index_ids());
         let mut records = RecordStream::default();
         streams.into_iter().for_each(|stream| records.append(stream));
 
@@ -141,7 +142,7 @@ impl<'a> BulkLoader<'a> {
                     unique_content: unique_content_key.map(|key| KeyDeriver::new(table, key)),
                     table,
                     nodes: context.nodes(),
-                    existing_rows: &base.rows,
+                    existing_rows: &existing_rows,
                     emitter: IndexEmitter::new(table, &index_ids)?,
                     records_tags: table.has_key_constraints(),
                     output,
@@ -156,9 +157,12 @@ impl<'a> BulkLoader<'a> {
         let tags = output.streams.remove(0);
         let indexes = build_index_trees(&mut self.job, table, &index_ids, &base, output.streams)?;
         let mut loaded = self.snapshot.clone();
-        loaded.set_table_trees(table.id, TableTrees::new(output.trees.swap_remove(0), indexes));
+        loaded.set_table_trees(
+            table.id,
+            TableTrees::new(output.trees.swap_remove(0), indexes).into(),
+        );
         let violations =
-            find_bulk_violations(&context, &loaded, table.id, &base.rows, limit.max(1))?;
+            find_bulk_violations(&context, &loaded, table.id, &existing_rows, limit.max(1))?;
         if violations.is_empty() {
             return Ok(LoadOutcome::Loaded(loaded));
         }
@@ -236,7 +240,7 @@ struct WaitingRows {
 struct Inserter<'a> {
     table: &'a TableSchema,
     nodes: &'a NodeStore,
-    existing_rows: &'a Tree,
+    existing_rows: &'a LayeredTree,
     emitter: IndexEmitter<'a>,
     records_tags: bool,
     /// Present if the table has a content key under which equal content is a duplicate.

@@ -1,8 +1,8 @@
 //! Checks everything that a snapshot promises, without writing.
 
 use anabranch_base::compute_hash;
+use anabranch_tree::BulkContext;
 use anabranch_tree::bulk::Stage;
-use anabranch_tree::{BulkContext, Tree};
 
 use super::IndexEmitter;
 use super::constraints::ConstraintScanner;
@@ -28,9 +28,9 @@ impl Snapshot {
 fn verify_table(context: &BulkContext, table: &TableSchema, trees: &TableTrees) -> Result<()> {
     for (&id, tree) in &trees.indexes {
         table.get_index(id)?;
-        tree.validate(context.nodes(), &Tree::default())?;
+        tree.validate(context.nodes())?;
     }
-    trees.rows.validate(context.nodes(), &Tree::default())?;
+    trees.rows.validate(context.nodes())?;
 
     let (mut job, index_ids) = (context.start_job(), table.list_index_ids());
     let stage = Stage::new(format!("verify {}", table.name));

@@ -72,7 +72,11 @@ fn load_equals_row_by_row_inserts() {
             EVENTS,
             derived.into_iter().chain(supplied).map(|row| (row, true)),
         );
-        assert_eq!(actual.tables, base.tables, "seed {seed}");
+        assert_eq!(
+            actual.compact(context.nodes()).unwrap(),
+            base.compact(context.nodes()).unwrap(),
+            "seed {seed}"
+        );
     }
 }
 
@@ -97,7 +101,10 @@ fn only_unedited_rows_are_duplicates_of_loaded_content() {
     };
     for outcome in [load_over(&[&edited], &[&derived]), load_over(&[], &[&derived, &edited])] {
         let LoadOutcome::Loaded(actual) = outcome else { panic!("{outcome:?}") };
-        assert_eq!(actual.tables, create_snapshot(&[&edited, &second]).tables);
+        assert_eq!(
+            actual.compact(context.nodes()).unwrap(),
+            create_snapshot(&[&edited, &second]).compact(context.nodes()).unwrap()
+        );
     }
     assert_eq!(list_rejections(load_over(&[], &[&derived, &derived])), [(1, Some(0))]);
     assert_eq!(list_rejections(load_over(&[&edited], &[&derived, &derived])), [(1, None)]);
@@ -143,7 +150,12 @@ fn replaced_rows_have_the_indexes_of_a_rebuild() {
         Edit { key: table.encode_key(&row).0, value: code.map(|_| table.encode_row(&row)) }
     };
     let edits: Vec<_> = (0..320_000).map(|a| create_edit(a, Some(a))).collect();
-    let rows = base.get_rows_tree(PARENTS).apply(context.nodes(), &edits).unwrap();
+    let rows = base
+        .get_rows_tree(PARENTS)
+        .compact(context.nodes())
+        .unwrap()
+        .apply(context.nodes(), &edits)
+        .unwrap();
     base.replace_rows(&context, PARENTS, rows.clone()).unwrap();
     for change_count in [100, 18_000, 30_000] {
         let edits: Vec<_> =
@@ -151,7 +163,7 @@ fn replaced_rows_have_the_indexes_of_a_rebuild() {
         let (mut snapshot, rows) = (base.clone(), rows.apply(context.nodes(), &edits).unwrap());
         snapshot.replace_rows(&context, PARENTS, rows.clone()).unwrap();
         let expected = build_indexes(&context, &table, &table.list_index_ids(), &rows).unwrap();
-        assert_eq!(snapshot.tables[&PARENTS].indexes, expected);
+        assert_eq!(snapshot.tables[&PARENTS].compact(context.nodes()).unwrap().indexes, expected);
         assert_eq!(snapshot.verify(&context, 1).unwrap(), []);
     }
 }

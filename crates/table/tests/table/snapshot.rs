@@ -74,8 +74,8 @@ fn random_changes_agree_with_a_naive_model() {
         assert_eq!(differences.map(Result::unwrap).collect::<Vec<_>>(), changes);
 
         let mut replaced = before.clone();
-        replaced.replace_rows(&context, table, new_rows).unwrap();
-        assert_eq!(replaced.tables, snapshot.tables);
+        replaced.replace_rows(&context, table, new_rows.compact(nodes).unwrap()).unwrap();
+        assert_eq!(replaced.compact(nodes).unwrap(), snapshot.compact(nodes).unwrap());
 
         let expected = list_expected(&context, &snapshot);
         let all = find_table_violations(&context, &snapshot, PARENTS, usize::MAX).unwrap();
@@ -129,10 +129,10 @@ fn verify_reports_a_dangling_index_entry() {
 fn root_hash_covers_the_chain_and_non_local_rows_only() {
     let (context, mut snapshot) = create_database();
     Arc::make_mut(&mut snapshot.schema).get_table_mut(EVENTS).unwrap().is_local = true;
-    let empty_hash = snapshot.compute_root_hash();
+    let empty_hash = snapshot.get_root_hash().unwrap();
     let parent: Row = vec![1.into(), "x".into(), Value::Null];
     write_rows(&context, &mut snapshot, PARENTS, [(parent.clone(), true)]);
-    assert_ne!(snapshot.compute_root_hash(), empty_hash);
+    assert_ne!(snapshot.get_root_hash().unwrap(), empty_hash);
     write_rows(&context, &mut snapshot, PARENTS, [(parent, false)]);
     write_rows(
         &context,
@@ -140,9 +140,9 @@ fn root_hash_covers_the_chain_and_non_local_rows_only() {
         EVENTS,
         [(vec![Value::Uuid([1; 16]), Value::Null, Value::Null], true)],
     );
-    assert_eq!(snapshot.compute_root_hash(), empty_hash);
+    assert_eq!(snapshot.get_root_hash().unwrap(), empty_hash);
     Arc::make_mut(&mut snapshot.schema).chain_hash.0[0] = 1;
-    assert_ne!(snapshot.compute_root_hash(), empty_hash);
+    assert_ne!(snapshot.get_root_hash().unwrap(), empty_hash);
 }
 
 #[test]

@@ -84,5 +84,5 @@ fn root_hash_is_pinned() {
         (0..2000).map(|a| (vec![a.into(), format!("b{}", a % 7).into(), (a * a).into()], true));
     write_rows(&context, &mut snapshot, PARENTS, rows);
     let expected = "f46263c809059143ecf050e972eb235c5d1c06291c59083609ed5a82b32fdcb7";
-    assert_eq!(snapshot.compute_root_hash().to_string(), expected);
+    assert_eq!(snapshot.get_root_hash().unwrap().to_string(), expected);
 }

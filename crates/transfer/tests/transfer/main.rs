@@ -36,12 +36,12 @@ impl Database {
         input: impl AsRef<[u8]>,
         options: &ImportOptions,
     ) -> Result<ImportReport> {
-        let root_hash = self.transaction.snapshot.compute_root_hash();
+        let root_hash = self.transaction.snapshot.get_root_hash().unwrap();
         let result =
             import_rows(&self.context, &mut self.transaction, "t", input.as_ref(), options);
         assert_eq!(self.transaction.snapshot.verify(&self.context, 1).unwrap(), []);
         if result.is_err() {
-            assert_eq!(self.transaction.snapshot.compute_root_hash(), root_hash);
+            assert_eq!(self.transaction.snapshot.get_root_hash().unwrap(), root_hash);
         }
         result
     }

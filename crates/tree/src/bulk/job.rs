@@ -23,8 +23,8 @@ use super::sort_buffer::SortBuffer;
 use super::stage::{Stage, StageOutput, StageRun};
 use super::stream::RecordStream;
 use super::writers::ChunkWriters;
-use crate::cursor::Cursor;
 use crate::error::{Result, TreeError};
+use crate::layered::{LayeredCursor, LayeredTree};
 use crate::node_store::persist_trees;
 use crate::parallel::run_in_parallel;
 use crate::tree::{KeyRange, Tree};
@@ -145,13 +145,14 @@ impl Job {
     pub fn scan_tree<R, E>(
         &mut self,
         stage: &Stage,
-        tree: &Tree,
-        run_task: impl Fn(&mut Cursor, &mut TaskOutput) -> Result<R, E> + Sync,
+        tree: &(impl Clone + Into<LayeredTree>),
+        run_task: impl Fn(&mut LayeredCursor, &mut TaskOutput) -> Result<R, E> + Sync,
     ) -> Result<StageOutput<R>, E>
     where
         R: Serialize + DeserializeOwned + Send,
         E: From<TreeError> + Send,
     {
+        let tree: LayeredTree = tree.clone().into();
         let task_count = self.context.get_task_count(tree.len());
         let resources = self.start_stage(stage, task_count)?;
         let nodes = self.context.nodes();

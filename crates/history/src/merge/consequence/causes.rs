@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 
 use anabranch_migrate::MigrateError;
 use anabranch_table::{Key, RowId, SchemaVersion, TableId};
-use anabranch_tree::{Edit, Tree, persist_trees};
+use anabranch_tree::{Edit, LayeredTree, persist_trees};
 use bytes::Bytes;
 use itertools::Itertools;
 
@@ -114,7 +114,7 @@ impl CauseFinder<'_> {
 
             let next = SchemaVersion(version.0 + 1);
             let Some(run) = start.get_run(next) else {
-                state.bypass_migration(start, next)?;
+                state.bypass_migration(self.0.history.get_nodes(), start, next)?;
                 continue;
             };
             let plan = history.get_plan(start, next)?;
@@ -162,7 +162,7 @@ impl CauseFinder<'_> {
     ) -> Result<()> {
         let (history, nodes) = (self.0.history, self.0.history.get_nodes());
         let mut head = history.get_head_at(state, version)?;
-        let mut trees = BTreeMap::<TableId, Tree>::new();
+        let mut trees = BTreeMap::<TableId, LayeredTree>::new();
         let get_size = |(_, value): &(_, Option<Bytes>)| value.as_ref().map_or(0, Bytes::len);
         for (batch_index, batch) in list_batches(edits, get_size).enumerate() {
             let batch = BTreeMap::from_iter(batch?);
@@ -177,7 +177,7 @@ impl CauseFinder<'_> {
             }
         }
         for (table, rows) in trees {
-            head.replace_rows(history.get_context(), table, rows)?;
+            head.replace_rows(history.get_context(), table, rows.compact(nodes)?)?;
         }
         state.get_state_mut(version)?.head = head.tables;
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anabranch_history::{Branch, Commit, Conflict, ConflictKind, History, MergeOutcome, Upgrade};
 use anabranch_table::{Key, RootHash, Row, RowId, SchemaVersion, Snapshot, TableSchema, diff_rows};
-use anabranch_tree::Tree;
+use anabranch_tree::LayeredTree;
 
 use super::claim::Claim;
 use crate::oracle::schema::{ColumnNumber, RowName, Rows, Table, TableNumber};
@@ -96,7 +96,8 @@ impl Checker {
         for table in snapshot.schema.tables.values() {
             let (number, definition) = self.find_table(snapshot.schema.version, table);
             let tree = snapshot.get_rows_tree(table.id);
-            for change in diff_rows(self.history.get_nodes(), table, &Tree::default(), &tree) {
+            for change in diff_rows(self.history.get_nodes(), table, &LayeredTree::default(), &tree)
+            {
                 let row: Row = change.unwrap().after.unwrap();
                 let cells = definition.columns.keys().copied().zip(row).collect();
                 rows.insert((number, definition.get_key(&cells)), cells);
@@ -120,7 +121,7 @@ impl Checker {
             );
             let head = self.history.get_head_at(branch, version).unwrap();
             assert_eq!(self.read_rows(&head), expected.rows, "version {version} of {commits:?}");
-            let root = head.compute_root_hash();
+            let root = head.compute_root_hash(self.history.get_nodes()).unwrap();
             assert_eq!(
                 *self.roots.borrow_mut().entry((commits.clone(), version)).or_insert(root),
                 root
@@ -141,7 +142,7 @@ impl Checker {
                 branch.get_run(version).unwrap(),
                 plan.run(history.get_context(), &input).unwrap(),
             );
-            assert_eq!(run.get_output(&plan).tables, expected.get_output(&plan).tables);
+            assert_eq!(run.get_output_tables(), expected.get_output_tables());
             assert_eq!(run.get_lineage(), expected.get_lineage());
             let expected_rows = &self.oracle.compute_state(commits, version.0).base.rows;
             assert_eq!(self.read_rows(&run.get_output(&plan)), *expected_rows);
@@ -149,9 +150,18 @@ impl Checker {
             let head = history.get_head_at(&branch, version).unwrap();
             let mut rebuilt = Snapshot::new(head.schema.clone());
             for (&table, trees) in &head.tables {
-                rebuilt.replace_rows(history.get_context(), table, trees.rows.clone()).unwrap();
+                rebuilt
+                    .replace_rows(
+                        history.get_context(),
+                        table,
+                        trees.rows.compact(history.get_nodes()).unwrap(),
+                    )
+                    .unwrap();
             }
-            assert_eq!(head.tables, rebuilt.tables);
+            assert_eq!(
+                head.compact(history.get_nodes()).unwrap(),
+                rebuilt.compact(history.get_nodes()).unwrap()
+            );
         }
     }
 

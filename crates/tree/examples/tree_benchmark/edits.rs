@@ -9,7 +9,7 @@ use anabranch_tree::{BulkContext, Edit, NodeStore, Tree, persist_trees};
 use crate::{Result, generate_tree, mix_bits};
 
 /// Returns a key of 39 bytes: an issue, a time and a row ID. The tree has the even numbers.
-fn generate_key(number: u64) -> Vec<u8> {
+pub fn generate_key(number: u64) -> Vec<u8> {
     let time = 1_700_000_000_000_000 + number % 100 * 1_000_000_000 + mix_bits(number) % 1_000_000;
     let words = [time, mix_bits(!number), mix_bits(number << 1)].map(u64::to_be_bytes);
     [format!("issue-{:08}\0", number / 100).as_bytes(), words.as_flattened()].concat()

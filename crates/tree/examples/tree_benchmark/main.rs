@@ -1,12 +1,14 @@
 //! Measures trees on a disk store, and checks the results.
 //!
 //! ```text
+//! tree_benchmark deltas DIRECTORY ENTRY_COUNT COMMIT_COUNT BATCH_LENGTH
 //! tree_benchmark edits DIRECTORY ENTRY_COUNT
 //! tree_benchmark rekey DIRECTORY ROW_COUNT THREAD_COUNT MEMORY_MIB
 //! ```
 //!
 //! `DIRECTORY` must not exist, and is removed afterwards.
 
+mod deltas;
 mod edits;
 mod rekey;
 
@@ -22,7 +24,7 @@ type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 fn main() -> Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let [command, directory, numbers @ ..] = &arguments[..] else {
-        return Err("expected a command (edits or rekey) and a directory".into());
+        return Err("expected a command (deltas, edits or rekey) and a directory".into());
     };
     let numbers =
         numbers.iter().map(|text| text.parse()).collect::<std::result::Result<Vec<u64>, _>>()?;
@@ -30,6 +32,10 @@ fn main() -> Result<()> {
     std::fs::create_dir(directory)?;
     let store = DiskStore::create(Arc::new(OsFileSystem), &directory.join("store"))?;
     let result = match (command.as_str(), &numbers[..]) {
+        (
+            "deltas",
+            &[entry_count @ 1..=u64::MAX, commit_count @ 1..=u64::MAX, batch_length @ 1..=u64::MAX],
+        ) => deltas::run_benchmark(&store, entry_count, commit_count, batch_length),
         ("edits", &[entry_count]) => edits::run_benchmark(&store, entry_count),
         ("rekey", &[row_count, thread_count, memory_mib]) => {
             let context = BulkContext::new(&NodeStore::new(Arc::new(store.clone())))
@@ -40,7 +46,9 @@ fn main() -> Result<()> {
             rekey::run_benchmark(&store, context, row_count)
         }
         _ => {
-            Err("expected `edits ENTRY_COUNT` or `rekey ROW_COUNT THREAD_COUNT MEMORY_MIB`".into())
+            Err("expected `deltas ENTRY_COUNT COMMIT_COUNT BATCH_LENGTH`, `edits ENTRY_COUNT` or \
+                 `rekey ROW_COUNT THREAD_COUNT MEMORY_MIB`"
+                .into())
         }
     };
     std::fs::remove_dir_all(directory)?;

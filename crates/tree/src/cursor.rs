@@ -164,17 +164,6 @@ impl Cursor {
         )
     }
 
-    /// Returns whether the scan ends before it would reach `key`.
-    #[inline]
-    pub(crate) fn ends_before(&self, key: &[u8]) -> bool {
-        let compare = |bound: &[u8]| self.direction.orient(bound.cmp(key));
-        match if self.direction == Direction::Forward { &self.end } else { &self.start } {
-            Bound::Included(bound) => compare(bound).is_lt(),
-            Bound::Excluded(bound) => compare(bound).is_le(),
-            Bound::Unbounded => false,
-        }
-    }
-
     /// Returns how many of the next entries, within one leaf, the scan returns before `key`. If the
     /// next entry has `key`, it is skipped.
     pub(crate) fn count_or_skip_to(&mut self, key: &[u8]) -> Result<usize> {

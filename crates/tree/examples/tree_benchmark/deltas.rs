@@ -161,8 +161,10 @@ fn measure_writes(
 #[derive(Clone, Copy, Debug)]
 enum Query {
     Point,
-    /// That many index entries.
-    Range(usize),
+    /// 50 index entries.
+    Range,
+    /// 100 seeks of one cursor to ranges of about one index entry, as in a join.
+    Seeks,
     /// 50 index entries, and a point read for each.
     RangeWithRows,
     RowScan,
@@ -171,13 +173,25 @@ enum Query {
 
 /// Returns a checksum of the result.
 fn run_query(nodes: &NodeStore, trees: &[LayeredTree], query: Query, seed: u64) -> Result<u64> {
-    let key = generate_key(mix_bits(seed) % trees[0].len() * 2);
+    let row_count = trees[0].len();
+    let choose_key = |seed| generate_key(mix_bits(seed) % row_count * 2);
+    let key = choose_key(seed);
     let (tree, start, limit) = match query {
         Query::Point => {
             return Ok(trees[0].get(nodes, &key)?.ok_or("a row is missing")?[0].into());
         }
-        Query::Range(length) => (ROW_TREE_COUNT, Bound::Included(&key[..]), length),
-        Query::RangeWithRows => (ROW_TREE_COUNT, Bound::Included(&key[..]), 50),
+        Query::Seeks => {
+            let (mut cursor, mut length) = (trees[ROW_TREE_COUNT].scan(nodes), 0);
+            for start in (0..100).map(|index| choose_key(seed ^ index)) {
+                let end = [&start[..], &[0xff]].concat();
+                cursor.seek(Bound::Included(&start), Bound::Excluded(&end), Direction::Forward);
+                while let Some((key, _)) = cursor.next_shared()? {
+                    length += key.len() as u64;
+                }
+            }
+            return Ok(length);
+        }
+        Query::Range | Query::RangeWithRows => (ROW_TREE_COUNT, Bound::Included(&key[..]), 50),
         Query::RowScan => (0, Bound::Unbounded, usize::MAX),
         Query::IndexScan => (ROW_TREE_COUNT, Bound::Unbounded, usize::MAX),
     };
@@ -272,8 +286,8 @@ pub fn run_benchmark(
     let compacted = nodes.put_object(&Database(compacted.collect::<Result<_>>()?), &[])?;
     for (query, count) in [
         (Query::Point, 5000),
-        (Query::Range(1), 5000),
-        (Query::Range(50), 2000),
+        (Query::Seeks, 50),
+        (Query::Range, 2000),
         (Query::RangeWithRows, 200),
         (Query::RowScan, 1),
         (Query::IndexScan, 1),

@@ -14,6 +14,7 @@ use anabranch_base::read_varint;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::key_heads::KeyHeads;
 use crate::node::{MAX_KEY_LENGTH, MAX_VALUE_LENGTH, write_entry};
 
 /// The totals of a block or a delta.
@@ -55,10 +56,18 @@ struct Slot {
     existed: bool,
 }
 
+impl Slot {
+    #[inline]
+    fn get_key<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        &bytes[self.key_start as usize..][..self.key_length.into()]
+    }
+}
+
 /// A decoded block. It has at least one entry, and its keys are strictly ascending.
 pub(super) struct Block {
     bytes: Bytes,
     slots: Box<[Slot]>,
+    key_heads: KeyHeads,
     length_change: i32,
 }
 
@@ -91,7 +100,8 @@ impl Block {
             length_change += i32::from(has_value) - i32::from(existed);
         }
         let is_complete = offset == bytes.len() && !slots.is_empty();
-        is_complete.then(|| Self { bytes, slots: slots.into(), length_change })
+        let key_heads = KeyHeads::new(&slots, |slot| slot.get_key(&bytes));
+        is_complete.then(|| Self { bytes, slots: slots.into(), key_heads, length_change })
     }
 
     pub fn bytes(&self) -> &[u8] {
@@ -108,13 +118,8 @@ impl Block {
     }
 
     #[inline]
-    fn get_slot_key(&self, slot: &Slot) -> &[u8] {
-        &self.bytes[slot.key_start as usize..][..slot.key_length.into()]
-    }
-
-    #[inline]
     pub fn get_key(&self, index: usize) -> &[u8] {
-        self.get_slot_key(&self.slots[index])
+        self.slots[index].get_key(&self.bytes)
     }
 
     /// Returns the value of an entry, or `None` if it is a delete.
@@ -133,20 +138,25 @@ impl Block {
     /// Returns the number of leading entries whose keys satisfy `is_before`.
     #[inline]
     pub fn partition_point(&self, mut is_before: impl FnMut(&[u8]) -> bool) -> usize {
-        self.slots.partition_point(|slot| is_before(self.get_slot_key(slot)))
+        self.slots.partition_point(|slot| is_before(slot.get_key(&self.bytes)))
     }
 
     /// Returns the number of entries whose key is less than `key`.
     #[inline]
     pub fn find_lower_bound(&self, key: &[u8]) -> usize {
-        self.partition_point(|other| other < key)
+        self.key_heads.partition_point(&self.slots, key, |slot| slot.get_key(&self.bytes) < key)
     }
 
-    /// Returns the index of the entry with `key`, or else the index where it would be inserted.
+    /// Returns the number of entries whose key is at most `key`.
     #[inline]
-    pub fn find_key(&self, key: &[u8]) -> Result<usize, usize> {
-        let index = self.find_lower_bound(key);
-        if index < self.len() && self.get_key(index) == key { Ok(index) } else { Err(index) }
+    pub fn find_upper_bound(&self, key: &[u8]) -> usize {
+        self.key_heads.partition_point(&self.slots, key, |slot| slot.get_key(&self.bytes) <= key)
+    }
+
+    /// Returns the index of the entry with `key`.
+    #[inline]
+    pub fn find_key(&self, key: &[u8]) -> Option<usize> {
+        Some(self.find_lower_bound(key)).filter(|&it| it < self.len() && self.get_key(it) == key)
     }
 
     /// Returns a shared handle to `slice`, which this block returned.

@@ -78,7 +78,7 @@ pub(super) fn merge_deltas(nodes: &NodeStore, deltas: &[Arc<Delta>]) -> Result<O
         remainders.push(Arc::new(Delta::new(rewritten)));
     }
     reused_blocks.sort_by(|left, right| right.first_key.cmp(&left.first_key));
-    let mut entries = MergedDeltas::new(remainders).rewind(nodes)?;
+    let mut entries = MergedDeltas::new(remainders).select_all_keys(nodes)?;
     let mut builder = DeltaBuilder::default();
     while let Some(entry) = entries.read_entry(nodes)? {
         while let Some(block) = reused_blocks.pop_if(|block| *block.first_key < *entry.key()) {

@@ -38,7 +38,7 @@ impl LayeredTree {
     }
 
     fn list_edits(&self, nodes: &NodeStore) -> Result<Vec<Edit>> {
-        let mut entries = MergedDeltas::load(nodes, self.get_deltas())?.rewind(nodes)?;
+        let mut entries = MergedDeltas::load(nodes, self.get_deltas())?.select_all_keys(nodes)?;
         let mut edits = Vec::new();
         while let Some(entry) = entries.read_entry(nodes)? {
             edits.push(Edit { key: entry.share_key(), value: entry.share_value() });

@@ -165,7 +165,7 @@ impl Overlay {
             edits.seek(canonical.nodes(), start, end, direction)?;
         }
         let run_length = loop {
-            let Some(key) = edits.peek_key().filter(|key| !canonical.ends_before(key)) else {
+            let Some(key) = edits.peek_key() else {
                 break u64::MAX;
             };
             let run_length = canonical.count_or_skip_to(key)?;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::block::{Block, Entry, Summary};
 use super::chunk::{Address, NewChunk, create_index_chunk, load_delta, pack_blocks};
 use super::filter::{KeyHash, build_filter, may_contain};
+use super::key_heads::KeyHeads;
 use crate::error::Result;
 use crate::node_store::NodeStore;
 
@@ -84,6 +85,8 @@ impl BlockLink {
 pub(super) struct Delta {
     pub blocks: Vec<Arc<BlockLink>>,
     pub summary: Summary,
+    /// The heads of the blocks' last keys.
+    key_heads: KeyHeads,
     /// For each block, the length change of the blocks before it.
     rank_changes: Vec<i64>,
     /// The chunk that lists the blocks, if there are several and the delta is new.
@@ -97,13 +100,14 @@ impl Delta {
             rank_changes.push(summary.length_change);
             summary = summary.add(block.summary);
         }
-        Self { blocks, summary, rank_changes, index_chunk: OnceLock::new() }
+        let key_heads = KeyHeads::new(&blocks, |block| &block.last_key);
+        Self { blocks, summary, key_heads, rank_changes, index_chunk: OnceLock::new() }
     }
 
     /// Returns the number of blocks whose keys are all less than `key`.
     #[inline]
     pub fn find_block(&self, key: &[u8]) -> usize {
-        self.blocks.partition_point(|block| *block.last_key < *key)
+        self.key_heads.partition_point(&self.blocks, key, |block| *block.last_key < *key)
     }
 
     /// Returns whether the key range of one of the blocks intersects that of `other`.
@@ -122,7 +126,7 @@ impl Delta {
         match self.blocks.get(self.find_block(key)) {
             Some(link) if may_contain(link.get_filter(), hash) && *link.first_key <= *key => {
                 let block = link.load(nodes)?;
-                Ok(block.find_key(key).ok().map(|index| Entry::new(block.clone(), index)))
+                Ok(block.find_key(key).map(|index| Entry::new(block.clone(), index)))
             }
             _ => Ok(None),
         }

@@ -73,7 +73,7 @@ impl Merger {
     fn new(trees: &[LayeredTree; 2], shared_count: usize, canonical: &mut Diff) -> Result<Self> {
         let [before, after] = trees.each_ref().map(|tree| {
             let nodes = canonical.nodes();
-            MergedDeltas::load(nodes, &tree.get_deltas()[shared_count..])?.rewind(nodes)
+            MergedDeltas::load(nodes, &tree.get_deltas()[shared_count..])?.select_all_keys(nodes)
         });
         Ok(Self {
             shared_layers: trees[0].with_deltas(trees[0].get_deltas()[..shared_count].to_vec()),

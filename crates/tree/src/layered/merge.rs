@@ -10,54 +10,87 @@ use crate::cursor::Direction;
 use crate::error::Result;
 use crate::node_store::NodeStore;
 
-/// A position in one delta.
+/// A block's index in its delta, and an entry's index in that block.
+type Position = (usize, usize);
+
+/// The unread part of one delta.
 struct Source {
     delta: Arc<Delta>,
-    /// The blocks that intersect the range and have not been read.
+    /// The positions of the range.
+    range: Range<Position>,
+    /// The blocks of `range` that have not been entered.
     blocks: Range<usize>,
-    /// The block and the index of the next entry.
-    head: Option<(Arc<Block>, usize)>,
+    /// The current block, the index of the next entry, and the other entries that remain in it.
+    head: Option<(Arc<Block>, usize, Range<usize>)>,
+}
+
+/// Returns the position after the keys that are less than `key`, or equal to it if `skips_key`.
+/// It reads a block only if `key` is within that block's keys.
+fn find_position(
+    nodes: &NodeStore,
+    delta: &Delta,
+    key: &[u8],
+    skips_key: bool,
+) -> Result<Position> {
+    let block_index = delta.find_block(key);
+    let link = delta.blocks.get(block_index);
+    let Some(link) = link.filter(|it| it.block.get().is_some() || *it.first_key <= *key) else {
+        return Ok((block_index, 0));
+    };
+    let block = link.load(nodes)?;
+    let index = if skips_key { block.find_upper_bound(key) } else { block.find_lower_bound(key) };
+    Ok((block_index, index))
 }
 
 impl Source {
     #[inline]
     fn peek_key(&self) -> Option<&[u8]> {
-        self.head.as_ref().map(|(block, index)| block.get_key(*index))
+        self.head.as_ref().map(|(block, index, _)| block.get_key(*index))
     }
 
-    /// Moves to the first entry of the remaining blocks, in `direction`, that is within `bound`.
-    fn enter_block(
+    fn set_range(
         &mut self,
         nodes: &NodeStore,
-        bound: Bound<&[u8]>,
-        direction: Direction,
+        start: Bound<&[u8]>,
+        end: Bound<&[u8]>,
     ) -> Result<()> {
+        let start = match start {
+            Bound::Included(key) => find_position(nodes, &self.delta, key, false)?,
+            Bound::Excluded(key) => find_position(nodes, &self.delta, key, true)?,
+            Bound::Unbounded => (0, 0),
+        };
+        let end = match end {
+            Bound::Included(key) => find_position(nodes, &self.delta, key, true)?,
+            Bound::Excluded(key) => find_position(nodes, &self.delta, key, false)?,
+            Bound::Unbounded => (self.delta.blocks.len(), 0),
+        };
+        self.blocks = if start < end { start.0..end.0 + usize::from(end.1 > 0) } else { 0..0 };
+        self.range = start..end;
+        Ok(())
+    }
+
+    /// Moves to the first entry of the remaining blocks in `direction`.
+    fn enter_block(&mut self, nodes: &NodeStore, direction: Direction) -> Result<()> {
         self.head = None;
         while self.head.is_none()
             && let Some(block_index) = direction.take_next(&mut self.blocks)
         {
-            let block = self.delta.blocks[block_index].load(nodes)?;
-            let find_upper_bound = |key| block.find_key(key).map_or_else(|it| it, |it| it + 1);
-            let mut entries = match (direction, bound) {
-                (_, Bound::Unbounded) => 0..block.len(),
-                (Direction::Forward, Bound::Included(key)) => {
-                    block.find_lower_bound(key)..block.len()
-                }
-                (Direction::Forward, Bound::Excluded(key)) => find_upper_bound(key)..block.len(),
-                (Direction::Backward, Bound::Included(key)) => 0..find_upper_bound(key),
-                (Direction::Backward, Bound::Excluded(key)) => 0..block.find_lower_bound(key),
-            };
-            self.head = direction.take_next(&mut entries).map(|index| (block.clone(), index));
+            let (block, Range { start, end }) =
+                (self.delta.blocks[block_index].load(nodes)?, &self.range);
+            let first_index = if block_index == start.0 { start.1 } else { 0 };
+            let mut entries = first_index..if block_index == end.0 { end.1 } else { block.len() };
+            self.head =
+                direction.take_next(&mut entries).map(|index| (block.clone(), index, entries));
         }
         Ok(())
     }
 
     fn take_entry(&mut self, nodes: &NodeStore, direction: Direction) -> Result<Option<Entry>> {
-        let Some((block, index)) = &mut self.head else { return Ok(None) };
+        let Some((block, index, entries)) = &mut self.head else { return Ok(None) };
         let entry = Entry::new(block.clone(), *index);
-        *index = if direction == Direction::Forward { *index + 1 } else { index.wrapping_sub(1) };
-        if *index >= block.len() {
-            self.enter_block(nodes, Bound::Unbounded, direction)?;
+        match direction.take_next(entries) {
+            Some(next_index) => *index = next_index,
+            None => self.enter_block(nodes, direction)?,
         }
         Ok(Some(entry))
     }
@@ -76,7 +109,12 @@ pub(super) struct MergedDeltas {
 impl MergedDeltas {
     /// Returns a reader of `deltas`, which are given oldest first. It is exhausted until a seek.
     pub fn new(deltas: impl IntoIterator<Item = Arc<Delta>>) -> Self {
-        let sources = deltas.into_iter().map(|delta| Source { delta, blocks: 0..0, head: None });
+        let sources = deltas.into_iter().map(|delta| Source {
+            delta,
+            range: Range::default(),
+            blocks: 0..0,
+            head: None,
+        });
         Self { sources: sources.collect(), order: Vec::new(), direction: Direction::Forward }
     }
 
@@ -86,14 +124,13 @@ impl MergedDeltas {
         deltas.map(Self::new)
     }
 
-    /// Moves to the smallest key.
-    pub fn rewind(mut self, nodes: &NodeStore) -> Result<Self> {
+    /// Selects all keys, in ascending order.
+    pub fn select_all_keys(mut self, nodes: &NodeStore) -> Result<Self> {
         self.seek(nodes, Bound::Unbounded, Bound::Unbounded, Direction::Forward)?;
         Ok(self)
     }
 
-    /// Moves to the first key of a range in `direction`. The bound at which the scan ends only
-    /// limits the blocks that are read, so the caller compares the returned keys with it.
+    /// Moves to the first key of a range in `direction`.
     pub fn seek(
         &mut self,
         nodes: &NodeStore,
@@ -105,23 +142,8 @@ impl MergedDeltas {
         self.order.clear();
         for index in 0..self.sources.len() {
             let source = &mut self.sources[index];
-            let first_block = match start {
-                Bound::Included(key) | Bound::Excluded(key) => source.delta.find_block(key),
-                Bound::Unbounded => 0,
-            };
-            let blocks = &source.delta.blocks[first_block..];
-            let block_count = match end {
-                Bound::Included(key) | Bound::Excluded(key) => {
-                    // Most ranges end before the second block.
-                    let is_short = blocks.get(1).is_some_and(|block| *key < *block.first_key);
-                    let blocks = if is_short { &blocks[..1] } else { blocks };
-                    blocks.partition_point(|block| *block.first_key <= *key)
-                }
-                Bound::Unbounded => blocks.len(),
-            };
-            source.blocks = first_block..first_block + block_count;
-            let bound = if direction == Direction::Forward { start } else { end };
-            source.enter_block(nodes, bound, direction)?;
+            source.set_range(nodes, start, end)?;
+            source.enter_block(nodes, direction)?;
             self.insert_source(index);
         }
         Ok(())

@@ -13,6 +13,7 @@ mod cursor;
 mod delta;
 mod diff;
 mod filter;
+mod key_heads;
 mod merge;
 mod rank;
 

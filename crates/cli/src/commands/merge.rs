@@ -33,9 +33,10 @@ pub struct ConflictHandling {
     on_conflict: ConflictAction,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum ConflictAction {
+#[derive(Clone, Copy, Default, clap::ValueEnum)]
+pub enum ConflictAction {
     /// Leave the clone as it was and exit with status 3
+    #[default]
     Stop,
     /// Keep this branch's side
     Ours,
@@ -45,7 +46,13 @@ enum ConflictAction {
 
 impl ConflictHandling {
     pub fn get_policy(&self) -> ConflictPolicy {
-        match self.on_conflict {
+        self.on_conflict.get_policy()
+    }
+}
+
+impl ConflictAction {
+    pub fn get_policy(self) -> ConflictPolicy {
+        match self {
             ConflictAction::Stop => ConflictPolicy::Stop,
             ConflictAction::Ours => ConflictPolicy::Choose(Side::Ours),
             ConflictAction::Theirs => ConflictPolicy::Choose(Side::Theirs),

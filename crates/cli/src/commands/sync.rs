@@ -25,9 +25,13 @@ pub struct Arguments {
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let policy = arguments.conflicts.get_policy();
     let report = context.open_repository()?.sync(arguments.remote.as_deref(), policy)?;
+    print_sync_report(&report, &mut context.output)
+}
+
+pub fn print_sync_report(report: &SyncReport, output: &mut Output) -> Result<()> {
     let pushed = format_count(report.acknowledged_commits.len(), "commit");
     let pulled = format_count(report.pulled_commit_count, "commit");
-    print_report(&report, &format!("Pushed {pushed}, pulled {pulled}"), &mut context.output)
+    print_report(report, &format!("Pushed {pushed}, pulled {pulled}"), output)
 }
 
 pub fn print_report(report: &SyncReport, summary: &str, output: &mut Output) -> Result<()> {

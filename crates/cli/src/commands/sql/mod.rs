@@ -6,11 +6,15 @@ mod shell;
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
-use anabranch_client::{Connection, Repository, SchemaVersion, ScriptOptions, SyncReport};
+use anabranch_client::{
+    CommitId, Connection, Repository, SchemaVersion, ScriptOptions, SyncReport,
+};
 use serde_json::json;
 
 use self::results::{ResultFormat, ResultPrinter};
 use super::commit::describe_commit;
+use super::merge::ConflictAction;
+use super::sync::print_sync_report;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::quantity::{format_count, parse_version};
@@ -19,7 +23,7 @@ const EXAMPLES: &str = "\
 Examples:
   anabranch sql
   anabranch sql 'SELECT * FROM issues' --format csv --as-of HEAD~3
-  anabranch sql -f triage.sql --commit 'Triage the new issues'
+  anabranch sql -f triage.sql --commit 'Triage the new issues' --sync
   anabranch sql \"UPDATE issues SET owner = 'me' WHERE id = 'a-1' AND owner IS NULL\" \\
       --commit 'Claim a-1' --push --expect-rows 1";
 
@@ -41,6 +45,12 @@ pub struct Arguments {
     /// Make the commit a claim: the remote acknowledges it, or it is discarded with status 3
     #[arg(long, requires = "commit")]
     push: bool,
+    /// Sync after the commit. The commit stays if the sync fails
+    #[arg(long, requires = "commit", conflicts_with_all = ["push", "as_of"])]
+    sync: bool,
+    /// What the sync does if rows conflict [default: stop]
+    #[arg(long, value_name = "ACTION", requires = "sync", conflicts_with_all = ["push", "as_of"])]
+    on_conflict: Option<ConflictAction>,
     /// Discard everything with status 3 unless the first statement changes this many rows
     #[arg(long, value_name = "N")]
     expect_rows: Option<u64>,
@@ -95,13 +105,19 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
         output,
         arguments.format,
         &script,
-        arguments.push,
+        arguments.push || arguments.sync,
         |printer| connection.execute_script(&script, options, printer),
     )?;
+    drop(connection);
+    let sync = || {
+        let result = repository.sync(None, arguments.on_conflict.unwrap_or_default().get_policy());
+        result.map_err(|error| describe_sync_failure(error.into(), report.commit))
+    };
+    let sync_report = arguments.sync.then(sync).transpose()?;
     if output.is_json() {
         let mut fields = match arguments.push {
             true => report.push.as_ref().unwrap_or(&SyncReport::default()).to_json(),
-            false => json!({}),
+            false => sync_report.as_ref().map_or(json!({}), SyncReport::to_json),
         };
         fields["changed_row_count"] = report.changed_row_count.into();
         fields["commit"] = report.commit.map(|id| id.to_string()).into();
@@ -119,6 +135,20 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
         }
         id if arguments.commit.is_some() => output.print_line(describe_commit(id)),
         _ => Ok(()),
+    }?;
+    sync_report.map_or(Ok(()), |report| print_sync_report(&report, output))
+}
+
+/// Names the `commit` that stays, so that the user does not run the script a second time.
+fn describe_sync_failure(error: CommandError, commit: Option<CommitId>) -> CommandError {
+    let Some(commit) = commit else { return error };
+    const RETRY_ADVICE: &str = "repeat the command";
+    let hint = error.hint.as_deref().unwrap_or(RETRY_ADVICE);
+    let hint = hint.replace(RETRY_ADVICE, "run `anabranch sync`");
+    CommandError {
+        message: format!("committed {commit:.12}, but the sync failed: {}", error.message),
+        hint: Some(format!("do not repeat the script; {hint}")),
+        ..error
     }
 }
 

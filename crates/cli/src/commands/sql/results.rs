@@ -47,10 +47,10 @@ impl<'a> ResultPrinter<'a> {
         output: &'a mut Output,
         format: ResultFormat,
         script: &str,
-        is_claim: bool,
+        uses_remote: bool,
         execute: impl FnOnce(&mut Self) -> anabranch_client::Result<T>,
     ) -> Result<T> {
-        let should_withhold = output.is_json() || is_claim || !is_single_query(script);
+        let should_withhold = output.is_json() || uses_remote || !is_single_query(script);
         output.get_raw_stdout().set_withholding(should_withhold);
         let mut printer = Self {
             format: if output.is_json() { ResultFormat::Json } else { format },

@@ -2,9 +2,45 @@
 
 ## Problem
 
-A figure that meets its target may still be far from what the hardware allows. Each bound here is for this design: it
-takes the tree nodes and syncs that the product needs as given, and counts everything else as free. That includes SQL,
-merging, sorting, allocation and scheduling, so no bound is attainable. They bound medians, and say nothing of a p99.
+A figure that meets its target may still be far from what the hardware allows. The first bounds, which are now the last two
+sections, took the tree nodes and syncs of 0.1.0 as given. That was a mistake for syncs and pulls: a commit of 360 bytes was charged
+with 16 to 60 kB of nodes, so a wasteful design looked close to its roofline. The next section counts only what the job needs.
+
+All bounds count SQL, merging, sorting, allocation and scheduling as free, so none is attainable. They bound medians, and say
+nothing of a p99.
+
+## Bounds of a sync, from the job
+
+The job is to make a commit durable on two nodes, and to make the entries that the store lacks durable on the host. These values
+are for separate machines. The bounds are computed and not measured.
+
+| Symbol | Meaning | Value | Source |
+|---|---|---|---|
+| R | Round trip | 2.7 ms | Median of a TCP echo |
+| P | Start and exit of an empty process | 2.1 ms | Median on the same machines |
+| F | Append and `fdatasync` | 1 ms | An upper estimate: PostgreSQL's commit took 7.4 ms there, and needs 2R + 2F |
+| e | One commit on the wire | 362 bytes; 509 alone | Compressed in blocks of 64 |
+| S(B) | Further round trips of TCP slow start for B bytes | ⌈log2(B / 14.6 kB + 1)⌉ − 1 | Ten initial segments at an MTU of 1,500. Jumbo frames remove most of it |
+| A(B) | Decompress, hash and append B bytes | 8.7 ms for each MB | 125 MiB/s of a cloud disk, with H and U below |
+
+| Measure | Formula | Bound | Target |
+|---|---|---|---|
+| Sync with a fetch daemon, at any rate | T = P + 2R + 2F | 9.5 ms | p99 of 25 ms; 50 ms at 2 million syncs an hour |
+| Sync without a daemon, 100 commits behind | T + 2R + S(100e)·R + A(100e) | 18 ms | p99 of 50 ms |
+| Sync on a private store, 3,400 commits behind | T + 2R + S(3,400e)·R + A(3,400e) | 42 ms | p99 of 250 ms |
+| Pull of 3,400 commits | The same, less one F | 41 ms; 25 ms without slow start | 60 ms |
+| The same on one machine | P + C + 2R + Fa + 3,400e × (1/N + 1/U + 1/H + 1/W), with the primitives below | 3.6 ms | |
+| Write, commit and sync on an open connection | 2R + 3F | 8.4 ms, or 1.14 times PostgreSQL | 1.3 times |
+| The same from a new process | P + 2R + 3F; without a daemon, 2R more | 10.5 ms; 15.9 ms | Half of `psql`, which took 27 ms without TLS |
+| A host at 556 commits and 5.6 own syncs a second | 556 × 509 bytes, and one F for each own commit and sync | 0.28 MB and 11 syncs a second; 0.03% of a core | 10 MB, 300 writes, 15% |
+
+- The two round trips are to the leader and from it to a follower. A pull needs the second one to confirm the leader. A new
+  connection adds one for TCP and one for TLS.
+- The syncs are the follower's log, the host's log and, for a write, the clone's commit. The leader's own sync overlaps replication.
+  In one `sql --commit --sync`, the commit's sync could overlap the push too.
+- A new process cannot take half of 27 ms unless a daemon holds the connection.
+- Nearly all of a host's cost is compaction, which the job does not require but reads do. Its bound depends on the backlog that reads
+  tolerate: rewriting trees appended 27 kB for each commit in batches of 100, and 16 kB in batches of 3,400, or 15 and 9 MB a second.
 
 ## Primitives
 
@@ -30,7 +66,7 @@ Two costs recur, both in time of one core. With a cold page cache, d replaces c.
 - **Load(k, B) = k·c + B/U** reads k nodes of B bytes in all.
 - **Build(B) = B/H + B/Z** hashes and compresses B bytes of new nodes.
 
-## Counts
+## Counts of 0.1.0
 
 A temporary build counted in `Chunk::new`, `Chunk::from_bytes`, `Record::encode_all` and `Record::into_chunk`, during one
 run of `fleet operations --rows 6000000` and on the data of `benchmarks/queries`. Repeated commands give their median,
@@ -51,7 +87,7 @@ and queries their mean. `strace` counted the client's syncs, on a small database
 | Indexed range of 50 rows, likewise | 69, 243 kB | | | |
 | Scan of events | 215,000, 785 MB | | | |
 
-## Bounds
+## Bounds of the design of 0.1.0
 
 Targets 6 and 10 multiply the counts by ten for 60 million rows. The others use them as they are, although a larger
 database has deeper trees and fewer shared leaves. The counts for 100 commits are interpolated.

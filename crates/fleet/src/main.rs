@@ -10,6 +10,7 @@ mod driver;
 mod faults;
 mod files;
 mod operations;
+mod postgres_peer;
 mod process;
 mod procfs;
 mod product;
@@ -78,6 +79,8 @@ enum Command {
     Branches(branches::BranchOptions),
     /// Measure acknowledged pushes a second on three nodes, and check the final rows
     Throughput(throughput::ThroughputOptions),
+    /// Time a replicated write of one row, in turn with PostgreSQL
+    Postgres(postgres_peer::PostgresOptions),
     /// Measure this machine's process start, network, hashing, compression and disk
     Roofline(roofline::RooflineOptions),
     /// Measure sync latency, memory and disk use over a million commits
@@ -162,6 +165,12 @@ fn run_command(arguments: Arguments) -> Result<bool> {
             }
         }
         Some(Command::Branches(options)) => branches::measure_branches(&options, &find_product()?)?,
+        Some(Command::Postgres(options)) => {
+            match postgres_peer::compare_with_postgres(&options, &find_product()?)? {
+                report if prints_json => println!("{}", serde_json::to_string(&report)?),
+                report => print!("{report}"),
+            }
+        }
         Some(Command::Roofline(options)) => roofline::measure_primitives(options)?,
         Some(Command::Soak(options)) => match soak::run_soak(&options, &find_product()?)? {
             report if prints_json => println!("{}", serde_json::to_string(&report)?),

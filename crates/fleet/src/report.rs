@@ -25,7 +25,7 @@ const MISS: u64 = u64::MAX;
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub struct Distribution {
     count: usize,
-    p50_ms: Option<f64>,
+    pub p50_ms: Option<f64>,
     p99_ms: Option<f64>,
     p999_ms: Option<f64>,
     max_ms: Option<f64>,

@@ -12,13 +12,15 @@ use crate::procfs::{ProcessDirectory, read_disk_writes, read_machine_cpu_seconds
 use crate::time::{MILLISECOND, convert_to_seconds, get_time, sleep_until};
 
 /// A background process loses at most this much of its last CPU time on each core.
-const SAMPLE_INTERVAL: u64 = 50 * MILLISECOND;
+const SAMPLE_INTERVAL: u64 = 100 * MILLISECOND;
 
 /// Means over one period.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct HostCost {
     /// The fetch daemons, and the maintenance processes that the product starts by itself.
     background_core_count: f64,
+    /// The processes in which fetch daemons run the agents' commands.
+    worker_core_count: f64,
     /// The whole machine, with the agents' commands and the checker's reads.
     machine_core_count: f64,
     /// Write requests to the machine's disks.
@@ -38,12 +40,24 @@ impl HostCost {
                     && !arguments.contains("\0--json\0")
                     && !arguments.contains("\0server\0")
             });
-            background.filter_map(|(it, _)| it.read_cpu_seconds().map(|seconds| (it, seconds)))
+            background.filter_map(|(process, arguments)| {
+                let seconds = process.read_cpu_seconds()?;
+                Some(((process, arguments.contains("\0--worker\0")), seconds))
+            })
         };
-        let read_totals = |cpu_seconds: &HashMap<_, f64>| {
+        let read_totals = |cpu_seconds: &HashMap<(_, bool), f64>| {
             let (write_count, byte_count) = read_disk_writes();
             let machine_seconds = read_machine_cpu_seconds().unwrap_or_default();
-            [cpu_seconds.values().sum(), machine_seconds, write_count as f64, byte_count as f64]
+            let sum_seconds = |is_worker| {
+                cpu_seconds.iter().filter(|it| it.0.1 == is_worker).fold(0.0, |sum, it| sum + it.1)
+            };
+            [
+                sum_seconds(false),
+                sum_seconds(true),
+                machine_seconds,
+                write_count as f64,
+                byte_count as f64,
+            ]
         };
         sleep_until(period.start)?;
         let mut cpu_seconds: HashMap<_, _> = read_background_cpu_seconds().collect();
@@ -56,9 +70,10 @@ impl HostCost {
         let get_rate = |index: usize| (after[index] - before[index]) / seconds;
         Ok(Self {
             background_core_count: get_rate(0),
-            machine_core_count: get_rate(1),
-            writes_per_second: get_rate(2),
-            written_bytes_per_second: get_rate(3),
+            worker_core_count: get_rate(1),
+            machine_core_count: get_rate(2),
+            writes_per_second: get_rate(3),
+            written_bytes_per_second: get_rate(4),
         })
     }
 
@@ -66,6 +81,7 @@ impl HostCost {
     pub fn max(self, other: Self) -> Self {
         Self {
             background_core_count: self.background_core_count.max(other.background_core_count),
+            worker_core_count: self.worker_core_count.max(other.worker_core_count),
             machine_core_count: self.machine_core_count.max(other.machine_core_count),
             writes_per_second: self.writes_per_second.max(other.writes_per_second),
             written_bytes_per_second: (self.written_bytes_per_second)
@@ -78,8 +94,10 @@ impl Display for HostCost {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{:.0}% of a core in the background, {:.0}% in all, {:.0} writes and {:.1} MB a second",
+            "{:.0}% of a core in the background, {:.0}% in workers, {:.0}% in all; \
+             {:.0} writes and {:.1} MB a second",
             100.0 * self.background_core_count,
+            100.0 * self.worker_core_count,
             100.0 * self.machine_core_count,
             self.writes_per_second,
             self.written_bytes_per_second / 1e6

@@ -131,9 +131,10 @@ impl Workload {
         self.get_simulated_agents().contains(&agent)
     }
 
+    /// Simulated clones share stores even if measured ones do not. A run with private stores is
+    /// hundreds of times faster than its fleet, and their pulls would exceed any network.
     pub fn get_simulated_store_count(&self) -> usize {
-        let clones_per_store = if self.has_shared_stores() { CLONES_PER_STORE } else { 1 };
-        self.simulated_clone_count.div_ceil(clones_per_store) as usize
+        self.simulated_clone_count.div_ceil(CLONES_PER_STORE) as usize
     }
 
     /// Returns whether measured agents may write `issue`. If its index modulo the agent count names

@@ -21,17 +21,17 @@ Both took the processor from the one process that could have ended the wait.
 
 - A pull states how many entries it wants in the reply: 3 if another process follows or advances the mirror, and otherwise
   1,000. More are downloaded under the lock, and so once.
-- A sync without entries leaves the lock to the follower, whose node cache is warm, unless the follower shows no activity
-  for 25 ms. With up to 3 entries it competes for the lock as before, so at a low rate a slow follower delays nobody.
+- A sync without entries leaves the lock to the fetch daemon, whose node cache is warm, unless the fetch daemon shows no activity
+  for 25 ms. With up to 3 entries it competes for the lock as before, so at a low rate a slow fetch daemon delays nobody.
 - The backoff runs over the whole wait, and a poll reads only the reference.
-- The follower no longer waits for entries of a version that the remote has left, which had delayed its switch by up to 1 s.
+- The fetch daemon no longer waits for entries of a version that the remote has left, which had delayed its switch by up to 1 s.
 
 | One run each, same machines | Sync p50 | p99 | Maximum | Slowest `migrate` |
 |---|---|---|---|---|
 | Before | 40 ms | 45,590 ms | 72,147 ms | 72 s |
 | After | 43 ms | 510 ms | 2,186 ms | 14 s |
 
-The four parts were not measured apart. The median may have risen because a sync now waits for the follower's round trip.
+The four parts were not measured apart. The median may have risen because a sync now waits for the fetch daemon's round trip.
 
 ## 3,400 clones on one store
 
@@ -45,8 +45,20 @@ ended 120 s after its schedule, with every check passed. The machine is still ov
 queue at the disk, and a quarter of the processor time goes to closing the control file, which also scans the list. Spreading
 guards over several files would remove that quarter. It was not built, because a store is meant for tens of clones.
 
+## A paused writer
+
+The lock's name was the mirror's name and a number, and a waiter moved to the next number after 500 ms without progress. Every
+new sync started at number 0, which the paused process still held. So each later sync of the store waited 500 ms.
+
+The name now includes the index of the entry that the writer continues from. Once one waiter has replaced the paused writer and
+moved the mirror, nobody asks for the old lock again. A writer of several batches takes the next lock before it moves the
+reference. The other option was a marker file for a stalled holder, which needs a rule for removing it; it was not built.
+
+A writer that has held the first lock for less than the timeout cannot have been replaced, so it writes the reference without
+reading it again. A pull then reads the reference twice: for its request, and under the lock.
+
 ## Not built
 
 - `inotify` in place of polling. Closing its descriptor waits for a kernel grace period, on the exit path of every sync.
-- Fetching the next entries while the follower applies the previous ones. It would take one round trip out of the
-  follower's cycle, but makes batches smaller, and a small batch writes more bytes for each commit.
+- Fetching the next entries while the fetch daemon applies the previous ones. It would take one round trip out of the
+  fetch daemon's cycle, but makes batches smaller, and a small batch writes more bytes for each commit.

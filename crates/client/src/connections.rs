@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_mirror::Mirrors;
-use anabranch_protocol::{CloneIdentity, RemoteClient};
+use anabranch_protocol::RemoteClient;
 use parking_lot::Mutex;
 
 use crate::remote::{
-    DEFAULT_REMOTE, RemoteBranch, create_unknown_remote_error, list_work_versions, open_client,
+    DEFAULT_REMOTE, RemoteBranch, create_identity, create_unknown_remote_error, open_client,
     read_leader_hint,
 };
 use crate::storage::{BranchState, CloneState, Stores, Upstream, Workspace};
@@ -57,15 +57,7 @@ impl ConnectionCache {
             state,
             Upstream { remote: remote.to_owned(), branch: state.branch_name.clone() },
         )?;
-        connection.identity = Some(CloneIdentity {
-            id: state.id,
-            name: state.name.clone(),
-            version: workspace.get_version(),
-            chain_hash: workspace.get_head().get_chain_hash(),
-            push_epoch: state.remotes.get(remote).map_or(0, |config| config.push_epoch),
-            work_versions: list_work_versions(workspace)?,
-            ancestry: state.ancestry.clone(),
-        });
+        connection.identity = Some(create_identity(workspace, remote)?);
         Ok(connection)
     }
 

@@ -1,5 +1,6 @@
 //! Copies trees and old log entries from the remote into the shared store.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_base::ErrorCode;
@@ -21,6 +22,11 @@ const PARALLELISM: usize = 16;
 const RECENT_ENTRY_COUNT: u64 = 256;
 /// It comes with fewer once they hold this many commits, since one entry can hold thousands.
 const RECENT_COMMIT_COUNT: usize = 10_000;
+
+/// Older entries are fetched in batches of about this many commits and row writes.
+const BATCH_WRITE_COUNT: u64 = 8192;
+/// The number of entries in the first of those batches, when their sizes are unknown.
+const FIRST_BATCH_ENTRY_COUNT: u64 = 64;
 
 /// How often a download starts again from a newer state after its node has failed.
 const MAX_RESTART_COUNT: usize = 5;
@@ -146,6 +152,29 @@ impl Downloader<'_> {
         if roots.is_empty() { Ok(()) } else { self.download_chunks(&roots, complete_roots) }
     }
 
+    /// Adds the entries with `indexes`, which end where the log of `branch` starts. Only a later
+    /// entry verifies an earlier one, so this goes backward, in batches of bounded size.
+    fn prepend_entries(
+        &self,
+        history: &History,
+        branch: &mut Branch,
+        mut indexes: Range<u64>,
+    ) -> Result<()> {
+        let (nodes, mut entry_count) = (history.get_nodes(), FIRST_BATCH_ENTRY_COUNT);
+        while !indexes.is_empty() {
+            let first_index = indexes.end.saturating_sub(entry_count).max(indexes.start);
+            let entries = self.remote.fetch_entries(first_index, indexes.end - 1)?;
+            branch.prepend_entries(nodes, &entries)?;
+            nodes.put_object(branch, &[])?;
+            *branch = branch.to_stored()?;
+            let commits = entries.iter().flat_map(|entry| &entry.commits);
+            let write_count: usize = commits.map(|it| 1 + it.commit.count_writes()).sum();
+            let fitting_count = entry_count * BATCH_WRITE_COUNT / write_count.max(1) as u64;
+            (indexes.end, entry_count) = (first_index, fitting_count.clamp(1, 4 * entry_count));
+        }
+        Ok(())
+    }
+
     /// Returns `branch` with its log complete from at least the entry with `index`. The held part
     /// at least doubles, so a caller that learns its need one entry at a time retries rarely.
     pub fn extend_log(
@@ -161,10 +190,7 @@ impl Downloader<'_> {
         if index < first_held {
             let doubled =
                 first_held.saturating_sub((last + 1 - first_held).max(RECENT_ENTRY_COUNT));
-            branch.prepend_entries(
-                nodes,
-                &self.remote.fetch_entries(index.min(doubled).max(1), first_held - 1)?,
-            )?;
+            self.prepend_entries(history, &mut branch, index.min(doubled).max(1)..first_held)?;
         }
         for entry in branch.read_entries(nodes, index..=last, Direction::Forward)? {
             let entry = entry?;

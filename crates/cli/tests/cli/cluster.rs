@@ -57,7 +57,7 @@ fn fetch_follow_updates_only_the_store_until_a_signal_arrives() {
     for (markers, signal) in
         [(["QZXJKVWP", "BF7391MH"], Signal::TERM), (["UYTC8502", "GRNDLA46"], Signal::INT)]
     {
-        let mut follower =
+        let mut daemon =
             Process::spawn_piped(&mut reader.create_command(&["fetch", "--follow", "--json"]));
         for marker in markers {
             writer.run_json(&[
@@ -70,8 +70,8 @@ fn fetch_follow_updates_only_the_store_until_a_signal_arrives() {
             let search = format!("grep -rq {marker} reader");
             wait_until("the store has the commit", || sandbox.run_shell(&search).status.success());
         }
-        follower.send_signal(signal);
-        follower.wait_for_output().expect_success().parse_json();
+        daemon.send_signal(signal);
+        daemon.wait_for_output().expect_success().parse_json();
     }
     assert_eq!(reader.query_cell("SELECT count(*) FROM t"), 0);
     assert_eq!(reader.run_json(&["pull"])["pulled_commit_count"], 4);

@@ -42,6 +42,7 @@ impl Merging<'_> {
                 {
                     continue;
                 }
+                Err(error) if !self.fetches_history => return Err(error),
                 Err(error) => error.record_missing_history(&mut missing)?,
             }
             widen_merge_target(self.update, self.connections, &mut self.source, missing)?;

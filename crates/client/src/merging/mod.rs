@@ -89,6 +89,7 @@ pub(crate) struct Merging<'a> {
     resolutions: [Resolution; STAGE_COUNT],
     signature: Signature,
     lists_all_conflicts: bool,
+    fetches_history: bool,
 }
 
 impl<'a> Merging<'a> {
@@ -105,7 +106,14 @@ impl<'a> Merging<'a> {
             resolutions: Default::default(),
             signature,
             lists_all_conflicts: false,
+            fetches_history: true,
         }
+    }
+
+    /// Makes a merge with a mirror fail if that lacks a version or an entry, so that it never waits
+    /// for the network.
+    pub fn without_fetching(self) -> Self {
+        Self { fetches_history: false, ..self }
     }
 
     /// Continues the stopped merge. Its resolutions are discarded if the clone has changed since.

@@ -1,6 +1,7 @@
 //! The commits of a local branch that its upstream's log, as far as it was pulled, does not have.
 
 mod batches;
+mod claim;
 
 use std::collections::HashSet;
 
@@ -9,6 +10,7 @@ use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, NodeStore};
 
 pub(crate) use self::batches::{RequestSize, count_batch_commits};
+pub(crate) use self::claim::Claim;
 use crate::Result;
 use crate::storage::BranchState;
 
@@ -58,6 +60,35 @@ pub(crate) fn list_pending_commits(
     Ok(pending)
 }
 
+/// Returns the commits of `head`, which `state` describes, that its upstream has not acknowledged.
+pub(crate) fn list_unacknowledged_commits(
+    nodes: &NodeStore,
+    head: &Branch,
+    state: &BranchState,
+) -> Result<Vec<PendingCommit>> {
+    if state.progress.common_index >= state.published.index
+        && state.progress.pushed_position >= head.get_end_position()
+    {
+        return Ok(Vec::new());
+    }
+    // A clone that pushes without pulling has any number of acknowledged entries to skip.
+    let mut index = head.get_tip().index;
+    let entries =
+        head.read_entries(nodes, state.published.index + 1..=index, Direction::Backward)?;
+    for entry in entries {
+        if entry?.get_end_position() <= state.progress.pushed_position {
+            break;
+        }
+        index -= 1;
+    }
+    if state.progress.common_index < state.published.index {
+        index = state.progress.common_index;
+    }
+    let mut pending = list_pending_commits(nodes, head, state, index)?;
+    pending.retain(|commit| !commit.is_acknowledged(state));
+    Ok(pending)
+}
+
 /// Returns the commits that are not a parent of another of `commits`.
 pub(crate) fn find_tips(commits: &[Commit]) -> Vec<Parent> {
     let parents = commits.iter().flat_map(|commit| &commit.parents);
@@ -90,23 +121,12 @@ impl PendingCommit {
 impl crate::storage::Workspace {
     /// Returns the commits of the current branch that the upstream has not acknowledged.
     pub(crate) fn list_unacknowledged_commits(&self) -> Result<Vec<PendingCommit>> {
-        let (nodes, head, state) = (self.stores.get_nodes(), self.get_head(), &self.state.branch);
-        // A clone that pushes without pulling has any number of acknowledged entries to skip.
-        let mut index = head.get_tip().index;
-        let entries =
-            head.read_entries(nodes, state.published.index + 1..=index, Direction::Backward)?;
-        for entry in entries {
-            if entry?.get_end_position() <= state.progress.pushed_position {
-                break;
-            }
-            index -= 1;
-        }
-        if state.progress.common_index < state.published.index {
-            index = state.progress.common_index;
-        }
-        let mut pending = list_pending_commits(nodes, head, state, index)?;
-        pending.retain(|commit| !commit.is_acknowledged(state));
-        Ok(pending)
+        list_unacknowledged_commits(self.stores.get_nodes(), self.get_head(), &self.state.branch)
+    }
+
+    /// Returns whether the current branch has such a commit, without reading its log.
+    pub(crate) fn has_unacknowledged_commits(&self) -> bool {
+        self.state.branch.progress.pushed_position < self.get_head().get_end_position()
     }
 
     /// Records that the upstream has `delivered`, the oldest of the unacknowledged commits.

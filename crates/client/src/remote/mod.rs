@@ -7,12 +7,10 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{
-    Branch, ClaimGuard, Commit, CommitId, EntryReference, Parent, VersionInfo,
-};
+use anabranch_history::{Branch, CommitId, Parent, VersionInfo};
 use anabranch_mirror::{Mirrors, RemoteLog};
 use anabranch_protocol::{
-    ClientOptions, CloneIdentity, DatabaseId, PullRequest, RemoteClient, RemoteUrl, Response,
+    ClientOptions, CloneIdentity, DatabaseId, RemoteClient, RemoteError, RemoteUrl, Response,
     SyncReply, SyncRequest,
 };
 use anabranch_table::SchemaVersion;
@@ -68,33 +66,23 @@ impl RemoteBranch {
         Ok(SchemaVersion(branch.chain.len() as u32))
     }
 
-    /// Pushes `commits` and asks for `pull`, in one round trip. Either may be empty.
-    pub fn exchange(
-        &self,
+    /// Sends `request`, by default with the caller's identity, and learns the database's ID.
+    pub fn send_request(
+        &mut self,
         stores: &Stores,
-        commits: Vec<Commit>,
-        claim_guard: Option<ClaimGuard>,
-        pull: Option<PullRequest>,
-    ) -> Result<Response<SyncReply>> {
-        let clone = self.identity.clone();
-        let request = SyncRequest { clone, commits, claim_guard, pull, ..SyncRequest::default() };
+        mut request: SyncRequest,
+    ) -> Result<Response<SyncReply>, RemoteError> {
+        request.clone = request.clone.or_else(|| self.identity.clone());
         let chunks = stores.get_nodes().get_chunk_store();
-        Ok(self.to_log().send_request(&stores.mirror_store, request, chunks.as_ref())?)
+        let response =
+            self.to_log().send_request(&stores.mirror_store, request, chunks.as_ref())?;
+        self.database_id = Some(response.reply.database_id);
+        Ok(response)
     }
 
-    /// Returns the branch's tip and chain, and learns the database's ID.
+    /// Returns the branch's tip and chain.
     pub fn request_status(&mut self, stores: &Stores) -> Result<SyncReply> {
-        let reply = self.exchange(stores, Vec::new(), None, None)?.reply;
-        self.database_id = Some(reply.database_id);
-        Ok(reply)
-    }
-
-    /// Fails unless the branch's log has `entry`.
-    pub fn require_entry(&self, stores: &Stores, entry: EntryReference) -> Result<()> {
-        // No entry belongs to version 0, so the reply has none.
-        let max_version = Some(SchemaVersion(0));
-        let pull = PullRequest { after: entry, max_version, ..PullRequest::default() };
-        self.exchange(stores, Vec::new(), None, Some(pull)).map(drop)
+        Ok(self.send_request(stores, SyncRequest::default())?.reply)
     }
 
     /// Returns those of `commits` that the branch has. No earlier push of this clone can deliver
@@ -116,12 +104,26 @@ impl RemoteBranch {
     pub fn record_contact(&self, workspace: &mut Workspace) {
         write_leader_hint(&workspace.stores, &self.client);
         if let Some(config) = workspace.state.remotes.get_mut(&self.upstream.remote) {
-            config.database_id = self.database_id;
+            config.database_id = self.database_id.or(config.database_id);
             config.leader_hint = self.client.get_leader_hint().or(config.leader_hint.take());
-            config.push_epoch =
-                self.identity.as_ref().map_or(config.push_epoch, |identity| identity.push_epoch);
+            let push_epoch = self.identity.as_ref().map_or(0, |identity| identity.push_epoch);
+            config.push_epoch = config.push_epoch.max(push_epoch);
         }
     }
+}
+
+/// Returns what the remote named `remote` learns of the clone from a request.
+pub(crate) fn create_identity(workspace: &Workspace, remote: &str) -> Result<CloneIdentity> {
+    let state = &workspace.state;
+    Ok(CloneIdentity {
+        id: state.id,
+        name: state.name.clone(),
+        version: workspace.get_version(),
+        chain_hash: workspace.get_head().get_chain_hash(),
+        push_epoch: state.remotes.get(remote).map_or(0, |config| config.push_epoch),
+        work_versions: list_work_versions(workspace)?,
+        ancestry: state.ancestry.clone(),
+    })
 }
 
 pub(crate) fn open_client(
@@ -153,6 +155,13 @@ pub(crate) fn require_common_chain(
             first_different: SchemaVersion(index as u32 + 1),
         })),
     }
+}
+
+/// Returns the error for a push that the remote, whose migrations are `chain`, refused for its version.
+pub(crate) fn create_version_error(branch: &Branch, chain: &[VersionInfo]) -> Error {
+    require_same_version(branch, chain).err().unwrap_or_else(|| {
+        Error::refuse(ErrorCode::Unavailable, "the remote switched schema versions during the push")
+    })
 }
 
 /// Fails unless `branch` is at the version that the remote's `chain` ends with.

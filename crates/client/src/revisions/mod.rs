@@ -34,7 +34,9 @@ pub(crate) use revert::revert_commit;
 pub(crate) use rewrite::{CommitRewriter, record_reads, set_uncommitted_changes};
 pub use row_history::RowRevision;
 pub(crate) use row_history::read_row_history;
-pub(crate) use shared_commits::{list_shared_commits, record_pushed_commits, record_sent_commits};
+pub(crate) use shared_commits::{
+    forget_sent_commits, list_shared_commits, record_pushed_commits, record_sent_commits,
+};
 
 use crate::{Error, Result};
 

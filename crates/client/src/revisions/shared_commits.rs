@@ -111,10 +111,14 @@ pub(crate) fn record_pushed_commits(
 }
 
 /// Records those of `commits`, which the current branch is about to send, that another branch has.
-pub(crate) fn record_sent_commits(workspace: &mut Workspace, commits: &[Commit]) -> Result<()> {
+/// Returns the IDs that the record lacked.
+pub(crate) fn record_sent_commits(
+    workspace: &mut Workspace,
+    commits: &[Commit],
+) -> Result<Vec<CommitId>> {
     let saved_branches = workspace.state.saved_branches.map(|(object, _)| object);
     if commits.is_empty() || saved_branches == workspace.state.disjoint_branches {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let saved_ids = PushEvidence::from_saved_branches(workspace)?.headerless_ids;
     let pending = workspace.list_unacknowledged_commits()?;
@@ -122,12 +126,26 @@ pub(crate) fn record_sent_commits(workspace: &mut Workspace, commits: &[Commit])
     let mut unpushed = pending.iter().map(AsRef::as_ref).chain(carried);
     if unpushed.any(|commit| saved_ids.contains(&commit.id())) {
         let mut pushed = PushedCommits::read(workspace)?;
-        pushed.0.extend(commits.iter().map(Commit::id).filter(|id| saved_ids.contains(id)));
-        pushed.write(workspace)?;
-    } else if workspace.state.stopped_merge.is_none() {
+        let ids = commits.iter().map(Commit::id);
+        let added_ids = ids.filter(|id| saved_ids.contains(id) && pushed.0.insert(*id)).collect();
+        return pushed.write(workspace).map(|()| added_ids);
+    }
+    if workspace.state.stopped_merge.is_none() {
         workspace.state.disjoint_branches = saved_branches;
     }
-    Ok(())
+    Ok(Vec::new())
+}
+
+/// Removes `ids`, a result of [`record_sent_commits`], after the remote has refused them.
+pub(crate) fn forget_sent_commits(workspace: &mut Workspace, ids: &[CommitId]) -> Result<()> {
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let mut pushed = PushedCommits::read(workspace)?;
+    for id in ids {
+        pushed.0.remove(id);
+    }
+    pushed.write(workspace)
 }
 
 /// Returns the IDs of those of the current branch's `commits` that a remote or another branch has.

@@ -149,6 +149,7 @@ impl CloneStorage {
             migration: None,
             pushed_commits: None,
             disjoint_branches: None,
+            push_count: 0,
         };
         initialize(&mut state);
         let file_system = Arc::clone(&options.file_system);

@@ -41,6 +41,9 @@ pub(crate) struct CloneState {
     /// A `SavedBranches` object that has no unpushed commit of the current branch, so that a push need
     /// not read it.
     pub disjoint_branches: Option<ChunkHash>,
+    /// The number of push requests, less those that certainly delivered nothing. A push learns from
+    /// it whether another has started while it held no lock.
+    pub push_count: u64,
 }
 
 impl CloneState {

@@ -83,7 +83,10 @@ pub(crate) struct Update {
     oldest_version: SchemaVersion,
     /// Whether a save has allowed a push, whose outcome is lost if a later save fails.
     may_have_pushed: bool,
-    lock: Arc<CloneLock>,
+    /// `None` if [`Update::run_unlocked`] could not take the lock again.
+    lock: Option<Arc<CloneLock>>,
+    /// Guards from before `lock` was taken, whose chunks the workspace may refer to.
+    earlier_guards: Vec<WriteGuard>,
 }
 
 impl Update {
@@ -109,19 +112,49 @@ impl Update {
             workspace,
             saved_state,
             may_have_pushed: false,
-            lock,
+            lock: Some(lock),
+            earlier_guards: Vec::new(),
         }
     }
 
     /// Makes the workspace the clone's durable state. Without a change, this writes nothing.
     pub fn save(&mut self) -> Result<()> {
         let result = self.write_workspace();
-        result.map_err(|error| if self.may_have_pushed { error.into_in_doubt() } else { error })?;
+        result.map_err(|error| self.convert_error(error))?;
         self.may_have_pushed |= self.saved_state.has_push_in_doubt();
         Ok(())
     }
 
+    /// Runs `call` without the lock and the write guards, and continues from the state that the
+    /// clone has afterwards. Unsaved changes are lost.
+    pub fn run_unlocked<T>(&mut self, call: impl FnOnce() -> T) -> Result<T> {
+        (self.lock, self.earlier_guards) = (None, Vec::new());
+        let value = call();
+        let Self { oldest_version, may_have_pushed, .. } = *self;
+        let resumed = Self::begin(&self.storage).map_err(|error| self.convert_error(error))?;
+        *self = Self { oldest_version, may_have_pushed, ..resumed };
+        Ok(value)
+    }
+
+    /// Holds `guards` for as long as the lock, so that their chunks stay until they are pinned.
+    pub fn keep_guards(&mut self, guards: impl IntoIterator<Item = WriteGuard>) {
+        self.earlier_guards.extend(guards);
+    }
+
+    /// Returns whether the workspace differs from the clone's saved state.
+    pub fn has_unsaved_changes(&mut self) -> Result<bool> {
+        self.workspace.store_objects().map_err(|error| self.convert_error(error))?;
+        Ok(self.workspace.state != self.saved_state)
+    }
+
+    fn convert_error(&self, error: Error) -> Error {
+        if self.may_have_pushed { error.into_in_doubt() } else { error }
+    }
+
     fn write_workspace(&mut self) -> Result<()> {
+        if self.lock.is_none() {
+            return Err(Error::refuse(ErrorCode::Internal, "cannot save a clone without its lock"));
+        }
         self.workspace.store_objects()?;
         let Workspace { stores, state, .. } = &mut self.workspace;
         // The workspace may have been replaced by a copy from before the last save.
@@ -134,11 +167,15 @@ impl Update {
         Ok(())
     }
 
-    /// Saves, releases the lock, and starts garbage collection if it is due.
+    /// Saves, releases the lock, and starts garbage collection if it is due. After a failure of
+    /// [`Update::run_unlocked`] it does nothing.
     pub fn finish(mut self) -> Result<()> {
+        if self.lock.is_none() {
+            return Ok(());
+        }
         self.save()?;
-        let Self { storage, workspace, oldest_version, lock, .. } = self;
-        drop(lock);
+        let Self { storage, workspace, oldest_version, lock, earlier_guards, .. } = self;
+        drop((lock, earlier_guards));
         if get_oldest_version(&workspace) > oldest_version {
             release_version(&workspace.stores, oldest_version, storage.get_options().lease_timeout);
         }

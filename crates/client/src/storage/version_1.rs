@@ -43,6 +43,7 @@ impl From<CloneStateVersion1> for CloneState {
             migration: old.migration,
             pushed_commits: None,
             disjoint_branches: None,
+            push_count: 0,
         }
     }
 }

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_mirror::{FetchDaemon, RemoteLog, VersionRange};
 
-use super::{Meter, SyncReport};
+use super::report::{Meter, SyncReport};
+use super::round_trip::{PullTarget, fetch_mirror};
 use crate::Result;
 use crate::connections::ConnectionCache;
 use crate::remote::open_client;
@@ -18,20 +19,21 @@ pub(crate) fn fetch_entries(
     remote: Option<&str>,
 ) -> Result<SyncReport> {
     let workspace = storage.load_workspace()?;
-    let _guards = workspace.stores.begin_write()?;
     let mut remote = connections.get_remote_branch(&workspace, remote)?;
     let meter = Meter::start(&remote);
     let range = VersionRange::from_version(workspace.get_version());
-    remote.request_status(&workspace.stores)?;
     let mirrors = remote.open_mirrors(&workspace.stores)?;
     let old_count = mirrors
         .get_catalog()
         .find_start(range)?
         .map_or(0, |mirror| mirror.branch.get_commit_count());
-    let new_count = mirrors.fetch_mirror(range)?.0.branch.get_commit_count();
+    let target = PullTarget { range, head: None };
+    let new_count = fetch_mirror(&mut remote, &workspace.stores, &target, None)?
+        .mirror
+        .branch
+        .get_commit_count();
     let pulled_commit_count = new_count.saturating_sub(old_count);
     let report = meter.finish(SyncReport { pulled_commit_count, ..SyncReport::default() });
-    drop(_guards);
     storage.collect_garbage_if_due(&workspace.stores);
     Ok(report)
 }

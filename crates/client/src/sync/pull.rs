@@ -1,15 +1,20 @@
 //! Moving the clone to the remote's state.
+//!
+//! A pull never moves a clone backwards. Its mirror was fetched after the branch's last change
+//! other than a commit, or else the operation has restarted. So the mirror has every entry that the
+//! clone has pulled, and every commit that the clone knows to be acknowledged.
 
-use anabranch_history::{Commit, Conflict};
-use anabranch_mirror::VersionRange;
+use anabranch_history::{Commit, Conflict, HistoryError};
+use anabranch_mirror::{Mirror, MirrorError, MissingHistory, VersionRange};
 use anabranch_table::SchemaVersion;
 
-use super::{Exchange, PulledEntries};
-use crate::merging::keep_undeliverable_commits;
-use crate::merging::{MergeSource, Merging};
-use crate::remote::{require_common_chain, require_same_version};
+use super::exchange::{Exchange, Interruption, StepResult};
+use super::push::Refusal;
+use super::round_trip::{FetchedMirror, PullTarget, fetch_mirror};
+use crate::merging::{MergeSource, Merging, keep_undeliverable_commits};
+use crate::remote::{create_version_error, require_common_chain, require_same_version};
 use crate::storage::{BranchState, Workspace};
-use crate::{ConflictPolicy, Result};
+use crate::{ConflictPolicy, Error, Result};
 
 impl Workspace {
     /// Returns the versions that merging `pending` and the working set with the remote needs.
@@ -24,69 +29,118 @@ impl Workspace {
     }
 }
 
-impl Exchange<'_> {
-    /// Pulls, using `pulled` if a push already brought the entries. `refusals` are the conflicts
-    /// for which the remote refused the clone's commits.
-    pub(super) fn pull(
-        &mut self,
-        pulled: Option<Box<PulledEntries>>,
-        policy: ConflictPolicy,
-        refusals: Vec<Conflict>,
-    ) -> Result<()> {
-        let pending = self.update.list_unacknowledged_commits()?;
+/// Pulls, using `fetched` if a push has brought the entries. `refusal` is the remote's answer to
+/// that push, if it did not accept the commits.
+pub(super) fn pull_entries(
+    exchange: &mut Exchange,
+    mut fetched: Option<Box<FetchedMirror>>,
+    policy: ConflictPolicy,
+    refusal: Option<Refusal>,
+) -> StepResult<()> {
+    let refusals = refusal.as_ref().map_or(&[][..], |refusal| &refusal.conflicts);
+    let mut missing = MissingHistory::default();
+    let chain = loop {
+        let head = exchange.update.get_head();
+        // A later commit may have removed the cause of the refusal.
+        if refusal.as_ref().is_some_and(|refusal| refusal.tip != head.get_tip()) {
+            return Err(Interruption::Restart);
+        }
+        let pending = exchange.update.list_unacknowledged_commits()?;
         let pending: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
-        let mut range = self.update.get_pull_range(&pending);
-        range.oldest =
-            refusals.iter().map(|conflict| conflict.version).fold(range.oldest, Ord::min);
-        let mirrors = self.open_mirrors()?;
-        let (mirror, reply) = match pulled.filter(|pulled| pulled.range == range) {
-            Some(pulled) => {
-                let PulledEntries { pull, reply, .. } = *pulled;
-                require_common_chain(self.update.get_head(), &reply.chain, "the remote")?;
-                (mirrors.complete_pull(pull, &reply)?, reply)
-            }
-            None => {
-                let chain = self.remote.request_status(&self.update.stores)?.chain;
-                require_common_chain(self.update.get_head(), &chain, "the remote")?;
-                mirrors.fetch_mirror(range)?
-            }
+        let mut range = exchange.update.get_pull_range(&pending);
+        range.oldest = refusals.iter().map(|it| it.version).fold(range.oldest, Ord::min);
+        fetched.take_if(|fetched| fetched.range != range);
+        let Some(current) = &mut fetched else {
+            let target = PullTarget { range, head: Some(head.clone()) };
+            let entry = exchange.update.state.branch.get_last_upstream_entry();
+            let fetch = |remote: &mut _, stores: &_| fetch_mirror(remote, stores, &target, entry);
+            (fetched, missing) = (Some(exchange.call_remote(fetch)?), MissingHistory::default());
+            continue;
         };
-        let remote_version = SchemaVersion(reply.chain.len() as u32);
-        require_common_chain(self.update.get_head(), mirror.branch.get_chain(), "the remote")?;
-        let state = &self.update.state.branch;
-        if let Some(entry) = state.get_last_upstream_entry() {
-            match mirror.branch.find_entry_reference(self.update.stores.get_nodes(), entry.index) {
-                Ok(Some(found)) if found == entry => {}
-                _ => self.remote.require_entry(&self.update.stores, entry)?,
-            }
+        exchange.update.keep_guards(current.guard.take());
+        match merge_mirror(exchange, &current.mirror, &pending, policy, refusals) {
+            Ok(()) => break &current.chain,
+            Err(error) => error.record_missing_history(&mut missing)?,
         }
-
-        keep_undeliverable_commits(self.update, &mirror.branch, &pending)?;
-        let state = &self.update.state.branch;
-        let known_count = state.progress.pushed_commit_count;
-        let is_same_version = mirror.branch.get_version() == self.update.get_version();
-        let mut delivered_count = 0;
-        if pending.is_empty() && is_same_version && !self.update.get_working_set().is_dirty() {
-            let state =
-                BranchState::from_published(&mirror.branch, mirror.hash, state.upstream.clone());
-            self.update.set_stored_branch(state, mirror.branch.clone());
-            self.update.state.stopped_merge = None;
-        } else {
-            let source =
-                MergeSource::Remote { mirror: mirror.hash, refusals, checks_late_commits: true };
-            let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;
-            let report = Merging::new(self.update, self.connections, source).run(policy)?;
-            self.report.resolved_conflict_count += report.resolved_conflict_count;
-            delivered_count = unpushed_count.saturating_sub(report.merged_commit_count);
-        }
-        let pulled_count =
-            mirror.branch.get_commit_count().saturating_sub(known_count + delivered_count);
-        self.report.pulled_commit_count += pulled_count;
-        self.update.state.branch.progress.upstream_version = remote_version;
-        self.update.release_unused_local_tables()?;
-        match self.update.get_version() < remote_version {
-            true => require_same_version(self.update.get_head(), &reply.chain),
-            false => Ok(()),
-        }
+        let branch = &current.mirror.branch;
+        (current.mirror, current.guard) = exchange.call_remote(|remote, stores| {
+            let (mirrors, missing) =
+                (remote.open_mirrors(stores)?, missing.with_held_versions(branch));
+            let guard = stores.shared.begin_write()?;
+            Ok((mirrors.load_state(branch.get_tip(), branch.get_version(), missing)?, Some(guard)))
+        })?;
+    };
+    let (update, remote_version) = (&mut *exchange.update, SchemaVersion(chain.len() as u32));
+    update.state.branch.progress.upstream_version = remote_version;
+    update.release_unused_local_tables()?;
+    if update.get_version() < remote_version {
+        require_same_version(update.get_head(), chain)?;
     }
+    Ok(())
+}
+
+/// Pulls up to the remote's upgrade, and fails with a version error. A conflict is left to the
+/// sync after `migrate`, because a commit that follows the upgrade may have ended it.
+pub(super) fn pull_older_version(
+    exchange: &mut Exchange,
+    fetched: Box<FetchedMirror>,
+) -> StepResult<()> {
+    let version_error = create_version_error(exchange.update.get_head(), &fetched.chain);
+    let stopped_merge = exchange.update.state.stopped_merge.clone();
+    match pull_entries(exchange, Some(fetched), ConflictPolicy::Stop, None) {
+        Err(Interruption::Failure(Error::Conflict { .. })) => {
+            exchange.update.state.stopped_merge = stopped_merge;
+            Err(version_error.into())
+        }
+        result => result,
+    }
+}
+
+/// Puts the unacknowledged commits `pending` and the uncommitted changes on top of `mirror`. It
+/// makes no network call, and fails without a change if `mirror` lacks history that the merge needs.
+fn merge_mirror(
+    exchange: &mut Exchange,
+    mirror: &Mirror,
+    pending: &[Commit],
+    policy: ConflictPolicy,
+    refusals: &[Conflict],
+) -> Result<()> {
+    let Exchange { update, connections, report, .. } = exchange;
+    require_common_chain(update.get_head(), mirror.branch.get_chain(), "the remote")?;
+    require_last_entry(update, mirror)?;
+    keep_undeliverable_commits(update, &mirror.branch, pending)?;
+    let mut known_count = update.state.branch.progress.pushed_commit_count;
+    let is_same_version = mirror.branch.get_version() == update.get_version();
+    if pending.is_empty() && is_same_version && !update.get_working_set().is_dirty() {
+        let upstream = update.state.branch.upstream.clone();
+        let state = BranchState::from_published(&mirror.branch, mirror.hash, upstream);
+        update.set_stored_branch(state, mirror.branch.clone());
+        update.state.stopped_merge = None;
+    } else {
+        let (mirror, refusals) = (mirror.hash, refusals.to_vec());
+        let source = MergeSource::Remote { mirror, refusals, checks_late_commits: true };
+        let merged = Merging::new(update, connections, source).without_fetching().run(policy)?;
+        report.resolved_conflict_count += merged.resolved_conflict_count;
+        // The commits that the merge found in the mirror were delivered by an unanswered push.
+        let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;
+        known_count += unpushed_count.saturating_sub(merged.merged_commit_count);
+    }
+    report.pulled_commit_count += mirror.branch.get_commit_count().saturating_sub(known_count);
+    Ok(())
+}
+
+/// Fails if `mirror` shows that the remote has lost the last entry that the clone knows of. The
+/// remote has just confirmed that entry, so only a restore from a backup since then can do that.
+fn require_last_entry(workspace: &Workspace, mirror: &Mirror) -> Result<()> {
+    let state = &workspace.state.branch;
+    let Some(entry) = state.get_last_upstream_entry() else { return Ok(()) };
+    let is_lost =
+        match mirror.branch.find_entry_reference(workspace.stores.get_nodes(), entry.index) {
+            Ok(Some(found)) => found != entry,
+            // An acknowledging entry can follow the upgrade before which the mirror ends.
+            Ok(None) => entry == state.published,
+            Err(HistoryError::EntryNotHeld(_)) => false,
+            Err(error) => return Err(error.into()),
+        };
+    if is_lost { Err(MirrorError::LostEntry(entry).into()) } else { Ok(()) }
 }

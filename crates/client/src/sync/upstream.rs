@@ -7,16 +7,17 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError};
 use anabranch_mirror::MissingHistory;
-use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncReply};
+use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncReply, SyncRequest};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
-use super::Exchange;
+use super::exchange::{Exchange, StepResult};
 use super::grafts::{create_grafts, find_backup_end, find_last_absent_index, list_outside_parents};
 use crate::merging::widen_branch;
 use crate::pending::list_pending_commits;
+use crate::remote::{RemoteBranch, create_version_error};
 use crate::revisions::record_pushed_commits;
-use crate::storage::PushProgress;
+use crate::storage::{BranchState, PushProgress, Stores};
 use crate::{Error, Result};
 
 /// The branch that keeps the rows of lost commits which the clone cannot push.
@@ -32,157 +33,161 @@ pub(super) enum Attachment {
     Recover,
 }
 
-impl Exchange<'_> {
-    /// Makes the remote branch the upstream. Returns whether its log is empty, as far as is known.
-    pub(super) fn attach_upstream(&mut self, attachment: Attachment) -> Result<bool> {
-        let state = &self.update.state.branch;
-        if state.upstream.as_ref() == Some(&self.remote.upstream)
-            && attachment != Attachment::Recover
-        {
-            return Ok(state.published.index == 0 && state.progress.upstream_version.0 == 0);
+/// Makes the remote branch the upstream. Returns whether its log is empty, as far as is known.
+/// Only the first request, which waits for an unavailable remote, runs without the clone's lock.
+pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -> StepResult<bool> {
+    let state = &exchange.update.state.branch;
+    if state.upstream.as_ref() == Some(&exchange.remote.upstream)
+        && attachment != Attachment::Recover
+    {
+        return Ok(state.published.index == 0 && state.progress.upstream_version.0 == 0);
+    }
+    let state = state.clone();
+    let reply = exchange.call_remote(|remote, stores| match remote.request_status(stores) {
+        Err(error) if error.get_code() == ErrorCode::NotFound && attachment != Attachment::Pull => {
+            create_remote_branch(remote, stores, &state)
         }
-        let reply = match self.remote.request_status(&self.update.stores) {
+        reply => reply,
+    })?;
+    let mut missing = MissingHistory::default();
+    let index = loop {
+        match find_common_index(exchange, reply.tip) {
+            Ok(index) => break index,
+            Err(error) => error.record_missing_history(&mut missing)?,
+        }
+        match widen_branch(exchange.update, exchange.connections, missing) {
             Err(error)
-                if error.get_code() == ErrorCode::NotFound && attachment != Attachment::Pull =>
+                if attachment == Attachment::Recover
+                    && matches!(
+                        error.get_code(),
+                        ErrorCode::HistoryMismatch | ErrorCode::Missing
+                    ) =>
             {
-                self.create_remote_branch()?
+                break graft_log(exchange, &reply)?;
             }
-            reply => reply?,
-        };
-        let mut missing = MissingHistory::default();
-        let index = loop {
-            match self.find_common_index(reply.tip) {
-                Ok(index) => break index,
-                Err(error) => error.record_missing_history(&mut missing)?,
-            }
-            match widen_branch(self.update, self.connections, missing) {
-                Err(error)
-                    if attachment == Attachment::Recover
-                        && matches!(
-                            error.get_code(),
-                            ErrorCode::HistoryMismatch | ErrorCode::Missing
-                        ) =>
-                {
-                    break self.graft_log(&reply)?;
-                }
-                result => result?,
-            }
-        };
-        let (head, old_state) = (self.update.get_head().clone(), self.update.state.branch.clone());
-        record_pushed_commits(self.update, &head, &old_state)?;
-        let (mut position, mut commit_count) = (head.get_end_position(), head.get_commit_count());
-        for entry in head.read_entries(
-            self.update.stores.get_nodes(),
-            index + 1..=u64::MAX,
-            Direction::Backward,
-        )? {
-            let entry = entry?;
-            position = entry.first_position;
-            commit_count -= entry.count_visible_commits();
+            result => result?,
         }
-        let state = &mut self.update.state.branch;
-        let version = SchemaVersion(reply.chain.len() as u32);
-        let mut progress = PushProgress::new(index, position, commit_count, version);
-        // Commits that were sent to another upstream are not in doubt on this one.
-        if attachment == Attachment::Recover {
-            progress.copy_commits_in_doubt(&state.progress);
-        }
-        (state.upstream, state.progress) = (Some(self.remote.upstream.clone()), progress);
-        self.remote.record_contact(self.update);
-        Ok(reply.tip.index == 0)
+    };
+    let (head, old_state) =
+        (exchange.update.get_head().clone(), exchange.update.state.branch.clone());
+    record_pushed_commits(exchange.update, &head, &old_state)?;
+    let (mut position, mut commit_count) = (head.get_end_position(), head.get_commit_count());
+    for entry in head.read_entries(
+        exchange.update.stores.get_nodes(),
+        index + 1..=u64::MAX,
+        Direction::Backward,
+    )? {
+        let entry = entry?;
+        position = entry.first_position;
+        commit_count -= entry.count_visible_commits();
     }
-
-    /// Gives the remote, whose state is `status`, a graft for each lost parent of the commits that the
-    /// clone holds. Returns the index of the entry that those commits follow.
-    fn graft_log(&mut self, status: &SyncReply) -> Result<u64> {
-        let (stores, head) = (self.update.stores.clone(), self.update.get_head());
-        let index = find_last_absent_index(stores.get_nodes(), head)?;
-        let held =
-            list_pending_commits(stores.get_nodes(), head, &self.update.state.branch, index)?;
-        let mut parents = list_outside_parents(&held);
-        let present_ids = self.remote.settle_commits(&parents)?;
-        parents.retain(|parent| !present_ids.contains(&parent.get_id()));
-        if parents.is_empty() {
-            return Ok(index);
-        }
-        let backup_end = find_backup_end(
-            &self.remote.to_log(),
-            stores.get_nodes(),
-            head,
-            index.min(status.tip.index),
-        )?;
-
-        // The remote may have lost migrations too, and a graft fits every version.
-        let mut remote = self.remote.clone();
-        if let Some(identity) = &mut remote.identity {
-            identity.version = SchemaVersion(status.chain.len() as u32);
-            identity.chain_hash = status.chain.last().map(|it| it.chain_hash).unwrap_or_default();
-        }
-        let reply = remote.exchange(&stores, create_grafts(parents, backup_end), None, None)?.reply;
-        if !matches!(reply.push_status, Some(PushStatus::Accepted(..))) {
-            return Err(self.create_version_error(&reply.chain));
-        }
-        self.update.store_objects()?;
-        let state = self.update.state.branch.clone();
-        self.report.recovery_branch = Some(self.update.add_branch(RECOVERY_BRANCH, state)?);
-        Ok(index)
+    let state = &mut exchange.update.state.branch;
+    let version = SchemaVersion(reply.chain.len() as u32);
+    let mut progress = PushProgress::new(index, position, commit_count, version);
+    // Commits that were sent to another upstream are not in doubt on this one.
+    if attachment == Attachment::Recover {
+        progress.copy_commits_in_doubt(&state.progress);
     }
+    (state.upstream, state.progress) = (Some(exchange.remote.upstream.clone()), progress);
+    exchange.remote.record_contact(exchange.update);
+    Ok(reply.tip.index == 0)
+}
 
-    fn create_remote_branch(&mut self) -> Result<SyncReply> {
-        let (client, name) = (&self.remote.client, self.remote.get_name());
-        if self.remote.database_id.is_none() {
-            let has_database = client.get_database_status().is_ok();
-            if !has_database {
-                client.create_database()?;
-            }
-        }
-        if name != DEFAULT_BRANCH {
-            let state = &self.update.state.branch;
-            let source = state.upstream.as_ref().filter(|upstream| {
-                upstream.remote == self.remote.upstream.remote
-                    && upstream.branch != name
-                    && state.progress.common_index == state.published.index
-            });
-            match source {
-                Some(source) => client
-                    .create_branch(name, &source.branch, state.published)
-                    .map_err(|error| explain_failed_fork(error.into(), name, &source.branch))?,
-                None => client.create_branch(name, DEFAULT_BRANCH, EntryReference::default())?,
-            }
-        }
-        self.remote.request_status(&self.update.stores)
+/// Gives the remote, whose state is `status`, a graft for each lost parent of the commits that the
+/// clone holds. Returns the index of the entry that those commits follow.
+fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
+    let (stores, head) = (exchange.update.stores.clone(), exchange.update.get_head());
+    let index = find_last_absent_index(stores.get_nodes(), head)?;
+    let held =
+        list_pending_commits(stores.get_nodes(), head, &exchange.update.state.branch, index)?;
+    let mut parents = list_outside_parents(&held);
+    let present_ids = exchange.remote.settle_commits(&parents)?;
+    parents.retain(|parent| !present_ids.contains(&parent.get_id()));
+    if parents.is_empty() {
+        return Ok(index);
     }
+    let backup_end = find_backup_end(
+        &exchange.remote.to_log(),
+        stores.get_nodes(),
+        head,
+        index.min(status.tip.index),
+    )?;
 
-    /// Returns the index of the last entry that the clone's log and the remote's both have, after
-    /// making sure that the clone holds all of its later entries.
-    fn find_common_index(&self, remote_tip: EntryReference) -> Result<u64> {
-        let (stores, head) = (&self.update.stores, self.update.get_head());
-        let log = self.remote.to_log();
-        let is_common = |index: u64| -> Result<bool> {
-            Ok(index == 0
-                || head.contains_entry(stores.get_nodes(), &log.fetch_entry_reference(index)?)?)
-        };
-        // The logs usually differ near their ends, and the clone may hold nothing older.
-        let mut different = self.update.state.branch.published.index.min(remote_tip.index) + 1;
-        let first_known = head.find_first_held_index(stores.get_nodes())? - 1;
-        let (mut common, mut step) = (different - 1, 1);
-        while !is_common(common)? {
-            different = common;
-            let limit = if common > first_known { first_known } else { 0 };
-            (common, step) = (common.saturating_sub(step).max(limit), step * 2);
-        }
-        while different - common > 1 {
-            let middle = common.midpoint(different);
-            *(if is_common(middle)? { &mut common } else { &mut different }) = middle;
-        }
-        let later_count = (head.get_tip().index - common) as usize;
-        let mut later_entries =
-            head.read_history(stores.get_nodes(), head.get_tip().index)?.take(later_count);
-        later_entries
-            .try_for_each(|entry| entry.map(drop))
-            .map_err(|error: HistoryError| Error::from(error))?;
-        Ok(common)
+    // The remote may have lost migrations too, and a graft fits every version.
+    let mut remote = exchange.remote.clone();
+    if let Some(identity) = &mut remote.identity {
+        identity.version = SchemaVersion(status.chain.len() as u32);
+        identity.chain_hash = status.chain.last().map(|it| it.chain_hash).unwrap_or_default();
     }
+    let request =
+        SyncRequest { commits: create_grafts(parents, backup_end), ..SyncRequest::default() };
+    let reply = remote.send_request(&stores, request)?.reply;
+    if !matches!(reply.push_status, Some(PushStatus::Accepted(..))) {
+        return Err(create_version_error(exchange.update.get_head(), &reply.chain));
+    }
+    exchange.update.store_objects()?;
+    let state = exchange.update.state.branch.clone();
+    exchange.report.recovery_branch = Some(exchange.update.add_branch(RECOVERY_BRANCH, state)?);
+    Ok(index)
+}
+
+fn create_remote_branch(
+    remote: &mut RemoteBranch,
+    stores: &Stores,
+    state: &BranchState,
+) -> Result<SyncReply> {
+    let (client, name) = (&remote.client, remote.get_name());
+    if remote.database_id.is_none() {
+        let has_database = client.get_database_status().is_ok();
+        if !has_database {
+            client.create_database()?;
+        }
+    }
+    if name != DEFAULT_BRANCH {
+        let source = state.upstream.as_ref().filter(|upstream| {
+            upstream.remote == remote.upstream.remote
+                && upstream.branch != name
+                && state.progress.common_index == state.published.index
+        });
+        match source {
+            Some(source) => client
+                .create_branch(name, &source.branch, state.published)
+                .map_err(|error| explain_failed_fork(error.into(), name, &source.branch))?,
+            None => client.create_branch(name, DEFAULT_BRANCH, EntryReference::default())?,
+        }
+    }
+    remote.request_status(stores)
+}
+
+/// Returns the index of the last entry that the clone's log and the remote's both have, after
+/// making sure that the clone holds all of its later entries.
+fn find_common_index(exchange: &Exchange, remote_tip: EntryReference) -> Result<u64> {
+    let (stores, head) = (&exchange.update.stores, exchange.update.get_head());
+    let log = exchange.remote.to_log();
+    let is_common = |index: u64| -> Result<bool> {
+        Ok(index == 0
+            || head.contains_entry(stores.get_nodes(), &log.fetch_entry_reference(index)?)?)
+    };
+    // The logs usually differ near their ends, and the clone may hold nothing older.
+    let mut different = exchange.update.state.branch.published.index.min(remote_tip.index) + 1;
+    let first_known = head.find_first_held_index(stores.get_nodes())? - 1;
+    let (mut common, mut step) = (different - 1, 1);
+    while !is_common(common)? {
+        different = common;
+        let limit = if common > first_known { first_known } else { 0 };
+        (common, step) = (common.saturating_sub(step).max(limit), step * 2);
+    }
+    while different - common > 1 {
+        let middle = common.midpoint(different);
+        *(if is_common(middle)? { &mut common } else { &mut different }) = middle;
+    }
+    let later_count = (head.get_tip().index - common) as usize;
+    let mut later_entries =
+        head.read_history(stores.get_nodes(), head.get_tip().index)?.take(later_count);
+    later_entries
+        .try_for_each(|entry| entry.map(drop))
+        .map_err(|error: HistoryError| Error::from(error))?;
+    Ok(common)
 }
 
 /// Adds a hint to `error` if the branch `name` starts at a version that `source` has retired.

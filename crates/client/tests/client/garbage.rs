@@ -56,12 +56,12 @@ fn old_version_is_collected_when_the_last_clone_leaves_it() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn follower_closes_removed_segments() {
+fn fetch_daemon_closes_removed_segments() {
     use std::time::{Duration, Instant};
 
     let remote = Remote { shares_store: true, ..Remote::start_tracker() };
-    let follower = remote.create_clone("follower");
-    follower.get_status().unwrap();
+    let daemon = remote.create_clone("daemon");
+    daemon.get_status().unwrap();
     remote.create_clone("other").collect_garbage(false).unwrap();
     let directory = remote.get_store_directory().unwrap().canonicalize().unwrap();
     let has_removed_segment = || {
@@ -73,7 +73,7 @@ fn follower_closes_removed_segments() {
     let (should_stop, deadline) =
         (AtomicBool::new(false), Instant::now() + Duration::from_secs(120));
     std::thread::scope(|scope| {
-        scope.spawn(|| follower.follow(None, &should_stop).unwrap());
+        scope.spawn(|| daemon.follow(None, &should_stop).unwrap());
         while has_removed_segment() && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(10));
         }

@@ -3,6 +3,7 @@
 pub mod checker;
 mod host;
 mod identity;
+mod interleavings;
 mod pauses;
 mod random_histories;
 

@@ -1,5 +1,6 @@
 //! A process that is paused at any step blocks no other clone of its store.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 
 use anabranch_client::{MigrationSource, Result, SchemaVersion};
@@ -69,6 +70,30 @@ fn sync_that_is_paused_at_any_step_does_not_block_another_clone() {
             assert_eq!(clone.query("SELECT view_count FROM issues"), "3, 3", "step {step}");
         }
     });
+}
+
+#[test]
+fn paused_pull_makes_only_the_first_later_sync_wait() {
+    let remote = Remote { shares_store: true, ..Remote::start_tracker() };
+    let host = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
+    host.create_clone(VICTIM).unwrap();
+    // A sync that waits polls a lock and a reference, which are file operations.
+    let count_sync_operations = || {
+        let (active, count) = (host.spawn_process(), Arc::new(AtomicU64::new(0)));
+        let (neighbor, hook_count) = (active.open_clone(NEIGHBOR).unwrap(), Arc::clone(&count));
+        neighbor.commit_sql(INCREMENT);
+        active.process.set_operation_hook(move || _ = hook_count.fetch_add(1, Ordering::Relaxed));
+        neighbor.sync();
+        count.load(Ordering::Relaxed)
+    };
+    let idle_count = count_sync_operations();
+    push_from_neighbor(&host, INCREMENT);
+    let pull = |host: &Host| host.open_clone(VICTIM)?.try_pull().map(drop);
+    let mut counts = [0; 3];
+    run_while_paused(&host, 1, pull, || counts.fill_with(count_sync_operations)).unwrap();
+    let has_waited = counts.map(|count| count > idle_count + 30);
+    assert_eq!(has_waited, [true, false, false], "{counts:?} operations, and {idle_count} idle");
+    assert_eq!(host.open_clone(NEIGHBOR).unwrap().query("SELECT view_count FROM issues"), "5, 5");
 }
 
 #[test]

@@ -1,0 +1,120 @@
+//! Sends commits in requests of a size that the remote accepts.
+
+use anabranch_base::ErrorCode;
+use anabranch_history::Commit;
+use anabranch_protocol::{PushStatus, SyncRequest};
+use anabranch_table::{ChainHash, SchemaVersion};
+
+use super::exchange::{Exchange, Interruption, StepResult};
+use super::round_trip::{PullTarget, ReceivedReply, make_round_trip};
+use super::sent_commits::SentCommits;
+use crate::pending::{Claim, PendingCommit, RequestSize};
+
+/// What accompanies the commits of a push.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PushPlan<'a> {
+    /// Follows the last commit.
+    pub claim: Option<&'a Claim>,
+    /// The mirror whose entries the last request asks for.
+    pub target: Option<&'a PullTarget>,
+    /// The schema to push at, if that is not the clone's own.
+    pub schema: Option<(SchemaVersion, ChainHash)>,
+}
+
+/// Pushes `pending` in order, until a request is refused, and returns the last reply. Sets
+/// `has_unanswered_attempt` if an attempt may still reach the remote.
+pub(super) fn push_batches(
+    exchange: &mut Exchange,
+    mut pending: &[PendingCommit],
+    plan: PushPlan,
+    has_unanswered_attempt: &mut bool,
+) -> StepResult<ReceivedReply> {
+    let (mut size, mut conflicted) = (RequestSize::new(pending), None);
+    loop {
+        let (batch, rest) = pending.split_at(size.commit_count);
+        let plan =
+            if rest.is_empty() { plan } else { PushPlan { claim: None, target: None, ..plan } };
+        let received = match push_batch(exchange, batch, plan, has_unanswered_attempt) {
+            Err(Interruption::Failure(error)) if error.get_code() == ErrorCode::Limit => {
+                match conflicted {
+                    None if size.try_shrink() => continue,
+                    conflicted => return conflicted.ok_or(error.into()),
+                }
+            }
+            result => result?,
+        };
+        match (&received.reply.push_status, &mut exchange.remote.identity) {
+            (Some(PushStatus::Accepted(_)), _) if !rest.is_empty() => {
+                (pending, size, conflicted) = (rest, RequestSize::new(rest), None);
+            }
+            (Some(PushStatus::Conflicted(_)), _) if size.try_grow(pending) => {
+                conflicted = Some(received);
+            }
+            (Some(PushStatus::Fenced { push_epoch }), Some(identity))
+                if *push_epoch > identity.push_epoch =>
+            {
+                // A later settlement must cover the next attempt, so the epoch is saved before it.
+                identity.push_epoch = *push_epoch;
+                exchange.remote.record_contact(exchange.update);
+            }
+            _ => return Ok(received),
+        }
+    }
+}
+
+/// Sends one request and records its outcome.
+fn push_batch(
+    exchange: &mut Exchange,
+    batch: &[PendingCommit],
+    plan: PushPlan,
+    has_unanswered_attempt: &mut bool,
+) -> StepResult<ReceivedReply> {
+    let request = create_request(exchange, batch, plan);
+    let visible = request.commits.iter().filter(|commit| commit.is_visible());
+    let visible_ids: Vec<_> = visible.map(Commit::id).collect();
+    let sent = SentCommits::mark_in_doubt(exchange.update, batch)?;
+    // The marks are durable before the request leaves, also if the lock is kept.
+    exchange.update.save()?;
+
+    let mut is_unanswered = false;
+    let (result, must_restart) = exchange.run_unlocked(|remote, stores| {
+        make_round_trip(remote, stores, request, plan.target, &mut is_unanswered)
+    })?;
+
+    *has_unanswered_attempt |= is_unanswered;
+    match result.as_ref().map(|received| &received.reply.push_status) {
+        Ok(Some(PushStatus::Accepted(entry))) => {
+            sent.record_acceptance(exchange.update, *entry, must_restart)?;
+            exchange.report.acknowledged_commits.extend(visible_ids);
+        }
+        _ if is_unanswered => {}
+        _ => sent.record_refusal(exchange.update, must_restart)?,
+    }
+    let received = match result {
+        // The caller would send fewer commits, from a list that is out of date.
+        Err(error) if must_restart && error.get_code() == ErrorCode::Limit => {
+            return Err(Interruption::Restart);
+        }
+        result => result?,
+    };
+    exchange.report.dropped_rows.extend_from_slice(&received.reply.dropped_rows);
+    if must_restart { Err(Interruption::Restart) } else { Ok(received) }
+}
+
+fn create_request(exchange: &Exchange, batch: &[PendingCommit], plan: PushPlan) -> SyncRequest {
+    let claimed = plan.claim.into_iter().flat_map(Claim::list_commits);
+    let commits: Vec<_> = batch.iter().map(AsRef::as_ref).chain(claimed).cloned().collect();
+    let mut clone = exchange.remote.identity.clone();
+    if let (Some(identity), Some(schema)) = (&mut clone, plan.schema) {
+        (identity.version, identity.chain_hash) = schema;
+    }
+    // The remote accepts commits only if it has their ancestors, which is the same check.
+    let last_entry = exchange.update.state.branch.get_last_upstream_entry();
+    SyncRequest {
+        required_entry: last_entry.filter(|_| commits.is_empty()),
+        clone,
+        commits,
+        claim_guard: plan.claim.map(|claim| claim.guard.clone()),
+        ..SyncRequest::default()
+    }
+}

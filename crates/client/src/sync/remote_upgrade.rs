@@ -1,0 +1,100 @@
+//! Publishing the clone's migrations.
+
+use anabranch_base::ErrorCode;
+use anabranch_history::CommitKind;
+use anabranch_protocol::{UpgradeProgress, UpgradeState};
+use anabranch_table::SchemaVersion;
+
+use super::batches::{PushPlan, push_batches};
+use super::exchange::{Exchange, Interruption, StepResult};
+use crate::Error;
+use crate::remote::require_common_chain;
+
+/// What a push does with migrations that the remote lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum UpgradeMode {
+    /// The push fails with a version error.
+    #[default]
+    Refuse,
+    /// The remote builds the next version and keeps accepting the current one.
+    Stage,
+    /// The remote builds and switches to each version.
+    Switch,
+}
+
+/// Advances the remote to the clone's version, or stages its next one. The commits written before
+/// each migration go first, since the migration may succeed only on the rows that they corrected.
+pub(super) fn upgrade_remote(exchange: &mut Exchange, mode: UpgradeMode) -> StepResult<()> {
+    let chain = exchange.call_remote(|remote, stores| remote.request_status(stores))?.chain;
+    let (head, options) = (exchange.update.get_head().clone(), exchange.connections.get_options());
+    require_common_chain(&head, &chain, "the remote")?;
+    let mut report_progress = |progress: &UpgradeProgress| {
+        let phase = format!("remote: {}", progress.phase);
+        options.report_progress(&phase, progress.done, progress.total);
+    };
+    for (index, info) in head.get_chain().iter().enumerate().skip(chain.len()) {
+        let next = SchemaVersion(index as u32 + 1);
+        push_older_commits(exchange, SchemaVersion(index as u32))?;
+        let (history, current_head) = (exchange.update.get_history(), exchange.update.get_head());
+        let file = history.get_migration(current_head, next)?;
+        if let Err(error) = history.compile_plan(current_head, &file) {
+            let hint = "an earlier release applied this migration; run `anabranch migrate abort`, \
+                        correct the file, then migrate and push again";
+            return Err(Error::refuse_with_hint(error.get_code(), error.to_string(), hint).into());
+        }
+        let (state, must_restart) = exchange.run_unlocked(|remote, _| {
+            let (name, should_switch) = (remote.get_name(), mode == UpgradeMode::Switch);
+            remote.client.upgrade(name, file, info.chain_hash, should_switch, &mut report_progress)
+        })?;
+        match state? {
+            UpgradeState::Switched { .. } => exchange.report.upgraded_versions.push(next),
+            UpgradeState::Staged => {
+                exchange.report.staged_version = Some(next);
+                return Ok(());
+            }
+            UpgradeState::Failed(failure) => {
+                let message = format!("migration {next} failed on the remote: {}", failure.message);
+                let hint = get_failure_hint(failure.code);
+                return Err(Error::refuse_with_hint(failure.code, message, hint).into());
+            }
+            UpgradeState::Building(_) | UpgradeState::Absent => {
+                let message =
+                    format!("the remote's upgrade to schema version {next} was cancelled");
+                return Err(Error::refuse(ErrorCode::Cancelled, message).into());
+            }
+        }
+        if must_restart {
+            return Err(Interruption::Restart);
+        }
+        exchange.update.state.branch.progress.upstream_version = next;
+    }
+    Ok(())
+}
+
+fn get_failure_hint(code: ErrorCode) -> &'static str {
+    match code {
+        ErrorCode::Corrupt | ErrorCode::Missing => {
+            "run `anabranch remote status`, repair the remote, then push again"
+        }
+        _ => {
+            "run `anabranch migrate abort` and `anabranch pull`, correct the rows with a commit, \
+             then migrate and push again"
+        }
+    }
+}
+
+/// Pushes the leading commits that were written at `version` or earlier, as a clone of that
+/// version would. If they are refused, they go with the later commits instead.
+fn push_older_commits(exchange: &mut Exchange, version: SchemaVersion) -> StepResult<()> {
+    let mut pending = exchange.update.list_unacknowledged_commits()?;
+    let older = pending.iter().take_while(|it| it.commit.get_required_version() <= version);
+    pending.truncate(older.count());
+    // Carried changes leave only together with the commit that the user made of them.
+    while pending.pop_if(|last| last.commit.kind == CommitKind::Carried).is_some() {}
+    if pending.is_empty() {
+        return Ok(());
+    }
+    let info = exchange.update.get_head().get_version_info(version).unwrap_or_default();
+    let plan = PushPlan { schema: Some((version, info.chain_hash)), ..PushPlan::default() };
+    push_batches(exchange, &pending, plan, &mut false).map(drop)
+}

@@ -1,0 +1,62 @@
+//! The result of an exchange with a remote.
+
+use std::sync::Arc;
+
+use anabranch_history::CommitId;
+use anabranch_protocol::RemoteClient;
+use anabranch_table::SchemaVersion;
+
+use crate::remote::RemoteBranch;
+
+/// What a push, a pull, a sync or a fetch did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SyncReport {
+    /// The commits that the remote acknowledged in this call. They are durable on a quorum.
+    pub acknowledged_commits: Vec<CommitId>,
+    /// The number of other clones' commits that arrived.
+    pub pulled_commit_count: u64,
+    /// The number of conflicts that the [`ConflictPolicy`] resolved.
+    pub resolved_conflict_count: usize,
+    /// Descriptions of the first rows that `ON DUPLICATE COLLAPSE` dropped while the remote accepted
+    /// the clone's late commits.
+    pub dropped_rows: Vec<String>,
+    /// The versions that the remote switched to.
+    pub upgraded_versions: Vec<SchemaVersion>,
+    /// The version that the remote built without switching to it.
+    pub staged_version: Option<SchemaVersion>,
+    /// Set if a recovery found that the clone's log does not reach back to the remote's. The commits in
+    /// between need another clone, and this new branch keeps the rows that the clone had.
+    pub recovery_branch: Option<String>,
+    /// Whether the clone has uncommitted changes, which are never pushed.
+    pub has_uncommitted_changes: bool,
+    /// The total length of the requests.
+    pub bytes_sent: u64,
+    /// The total length of the responses.
+    pub bytes_received: u64,
+}
+
+/// Measures the traffic of one operation on a connection that outlives it.
+pub(super) struct Meter {
+    client: Arc<RemoteClient>,
+    bytes_sent: u64,
+    bytes_received: u64,
+}
+
+impl Meter {
+    pub fn start(remote: &RemoteBranch) -> Self {
+        let client = Arc::clone(&remote.client);
+        Self {
+            bytes_sent: client.get_bytes_sent(),
+            bytes_received: client.get_bytes_received(),
+            client,
+        }
+    }
+
+    pub fn finish(&self, report: SyncReport) -> SyncReport {
+        SyncReport {
+            bytes_sent: self.client.get_bytes_sent() - self.bytes_sent,
+            bytes_received: self.client.get_bytes_received() - self.bytes_received,
+            ..report
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! The part of a sync that runs without the clone: one request, and its entries for the mirror.
+
+use anabranch_base::ErrorCode;
+use anabranch_history::{Branch, EntryReference, VersionInfo};
+use anabranch_mirror::{Mirror, VersionRange};
+use anabranch_protocol::{PushStatus, SyncReply, SyncRequest};
+use anabranch_store::WriteGuard;
+
+use crate::Result;
+use crate::remote::{RemoteBranch, require_common_chain};
+use crate::storage::Stores;
+
+/// The mirror that a request brings up to date.
+#[derive(Clone)]
+pub(super) struct PullTarget {
+    pub range: VersionRange,
+    /// The clone's branch. If the remote has other migrations, the store does not build them.
+    pub head: Option<Branch>,
+}
+
+impl PullTarget {
+    fn require_common_chain(&self, chain: &[VersionInfo]) -> Result<()> {
+        self.head.iter().try_for_each(|head| require_common_chain(head, chain, "the remote"))
+    }
+}
+
+/// A mirror with everything that the remote had acknowledged before a request.
+pub(super) struct FetchedMirror {
+    pub mirror: Mirror,
+    pub range: VersionRange,
+    /// The remote's migrations, including those above `range`.
+    pub chain: Vec<VersionInfo>,
+    /// Keeps the chunks of `mirror` until the locked clone takes it over.
+    pub guard: Option<WriteGuard>,
+}
+
+/// The answer to a request.
+pub(super) struct ReceivedReply {
+    pub reply: SyncReply,
+    /// `None` after a refused push, and if the store has no valid mirror to continue.
+    pub fetched: Option<Result<Box<FetchedMirror>>>,
+}
+
+/// Sends `request` together with the pull for `target`, and gives the entries to the mirror.
+/// Sets `has_unanswered_attempt` if an attempt may still reach the remote.
+pub(super) fn make_round_trip(
+    remote: &mut RemoteBranch,
+    stores: &Stores,
+    request: SyncRequest,
+    target: Option<&PullTarget>,
+    has_unanswered_attempt: &mut bool,
+) -> Result<ReceivedReply> {
+    let mut prepared = None;
+    if let Some(target) = target {
+        let mirrors = remote.open_mirrors(stores)?;
+        prepared = mirrors.prepare_pull(target.range)?.map(|pull| (target, mirrors, pull));
+    }
+    let reply = loop {
+        let pull = prepared.as_ref().map(|(.., pull)| pull.request.clone());
+        let result = remote.send_request(stores, SyncRequest { pull, ..request.clone() });
+        *has_unanswered_attempt |= match &result {
+            Ok(response) => response.has_unanswered_attempt,
+            Err(error) => error.may_have_been_delivered(),
+        };
+        match result {
+            // The mirror may have entries that the remote lost while the clone has none of them.
+            Err(error) if error.get_code() == ErrorCode::HistoryMismatch && prepared.is_some() => {
+                prepared = None;
+            }
+            result => break result?.reply,
+        }
+    };
+    let is_accepted = matches!(reply.push_status, None | Some(PushStatus::Accepted(_)));
+    let fetched = prepared.filter(|_| is_accepted).map(|(target, mirrors, pull)| {
+        target.require_common_chain(&reply.chain)?;
+        let guard = Some(stores.shared.begin_write()?);
+        let (mirror, chain) = (mirrors.complete_pull(pull, &reply)?, reply.chain.clone());
+        Ok(Box::new(FetchedMirror { mirror, range: target.range, chain, guard }))
+    });
+    Ok(ReceivedReply { reply, fetched })
+}
+
+/// Brings the mirror of `target` up to date. Fails if the remote's log lacks `required_entry`.
+pub(super) fn fetch_mirror(
+    remote: &mut RemoteBranch,
+    stores: &Stores,
+    target: &PullTarget,
+    required_entry: Option<EntryReference>,
+) -> Result<Box<FetchedMirror>> {
+    let request = SyncRequest { required_entry, ..SyncRequest::default() };
+    let ReceivedReply { reply, fetched } =
+        make_round_trip(remote, stores, request, Some(target), &mut false)?;
+    fetched.unwrap_or_else(|| {
+        target.require_common_chain(&reply.chain)?;
+        let guard = Some(stores.shared.begin_write()?);
+        let (mirror, reply) = remote.open_mirrors(stores)?.fetch_mirror(target.range)?;
+        Ok(Box::new(FetchedMirror { mirror, range: target.range, chain: reply.chain, guard }))
+    })
+}

@@ -1,6 +1,6 @@
 //! The fetch daemon, which keeps a mirror current so that pulls find their entries applied.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
 use anabranch_store::Lock;
@@ -10,6 +10,8 @@ use crate::{MirrorStore, Mirrors, RemoteLog, Result, RunCache, VersionRange};
 
 /// How long the daemon pauses when it cannot advance.
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The least time between two batches, each of which syncs the disk. See `journal/daemon-batches.md`.
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Applies a remote branch's entries to a store as they appear. It moves to a new schema version
 /// once the store has that migration's result.
@@ -20,17 +22,29 @@ pub struct FetchDaemon {
     is_superseded: bool,
     /// Tells the pulls at `version` to wait for this process.
     registration: Option<Lock>,
+    next_batch_time: Instant,
 }
 
 impl FetchDaemon {
     /// Returns a daemon that starts at `version`, or at the store's newest if that is later.
     pub fn new(remote: RemoteLog, version: SchemaVersion) -> Self {
-        Self { remote, version, is_superseded: false, registration: None }
+        Self {
+            remote,
+            version,
+            is_superseded: false,
+            registration: None,
+            next_batch_time: Instant::now(),
+        }
     }
 
     /// Waits about a second at most for entries, and applies them. An unavailable remote and a
     /// full disk are not errors, because a later call can succeed.
     pub fn poll_remote(&mut self, store: &MirrorStore) -> Result<()> {
+        if let Some(delay) = self.next_batch_time.checked_duration_since(Instant::now()) {
+            // Meanwhile a pull does not wait for the daemon, and applies the entries of its own reply.
+            self.registration = None;
+            std::thread::sleep(delay);
+        }
         match self.apply_next_entries(store) {
             Err(error)
                 if matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::DiskFull) =>
@@ -63,6 +77,7 @@ impl FetchDaemon {
             pull.request.should_wait = !self.is_superseded;
             mirrors.request_entries(pull.request.clone()).ok().map(|reply| (pull, reply))
         });
+        self.next_batch_time = Instant::now() + MIN_BATCH_INTERVAL;
         let guard = store.chunks.begin_write()?;
         let (mirror, reply) = match waited {
             Some((pull, reply)) => (mirrors.complete_pull(pull, &reply)?, reply),

@@ -8,6 +8,7 @@ mod conflicts;
 mod copied_rows;
 mod copies;
 mod crashes;
+mod daemon;
 mod duplicates;
 mod garbage;
 mod key_updates;

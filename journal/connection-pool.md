@@ -45,3 +45,8 @@ direct rounds used a CA file with one more byte, which selects no pool. This clu
 Each clone remembered the leader by itself. At 20,000 syncs an hour a clone syncs every ten minutes, so for at least that
 long after a failover most syncs would first try the old leader, and wait 400 ms if its host is silent. The address is now
 also in a file of the shared store. This gain was not measured by itself.
+
+## Replacement
+
+In 0.2.0 the daemon's [workers](command-forwarding.md) run the whole command on connections of their own, and the pool is
+deleted. A command that is not forwarded, and a short-lived program that uses the library, connect by themselves again.

@@ -67,3 +67,11 @@ mimalloc's constructor runs before `main` whether or not it is used: it reads `/
 nodes and maps its page table. Switching stays, because the rest is 0.6 to 1 ms on this loaded machine and a
 node is limited by one thread that spent 20% of its time in glibc's allocator. Removing the constructor needs
 a change in mimalloc, and is the next step if the sync budget needs it.
+
+For 0.2.0, deleting the switch was tried again, with two builds that differ in nothing else. The method is that of
+[command forwarding](command-forwarding.md), with forwarding off. The switch saves 12 to 15% of the page faults, so it stays.
+
+| Allocator | `status`, page faults | `sql --commit` | `sync` | `sql --commit`, CPU in three rounds |
+|---|---|---|---|---|
+| mimalloc | 581 | 670 | 620 | 8.0, 7.9, 8.3 ms |
+| Switching | 513 | 570 | 534 | 7.4, 7.2, 7.8 ms |

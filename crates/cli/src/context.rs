@@ -1,36 +1,41 @@
 //! What every command receives: the global options, the output, and the way to its clone or remote.
 
 use std::path::{Path, PathBuf};
-use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_client::{GarbageCollector, Options, Repository};
+use anabranch_client::{ClientFactory, GarbageCollector, Options, Repository};
 use anabranch_protocol::{ClientOptions, RemoteClient};
 
+use crate::arguments::CommandLine;
 use crate::commands::spawn_garbage_collector;
 use crate::config::load_author;
 use crate::error::Result;
 use crate::output::Output;
 
-/// Never dropped, because the process's exit releases the node cache faster than its destructors do.
-/// The handles that the shell's subcommands open later are dropped, and so close their files.
-static FIRST_REPOSITORY: OnceLock<Repository> = OnceLock::new();
-
 pub struct Context {
     directory: Option<PathBuf>,
     retry_timeout: Option<Duration>,
+    /// The handles that the shell's subcommands open later are not kept, and so close their files.
+    first_repository: OnceLock<Repository>,
+    /// The `ANABRANCH_AUTHOR` of a forwarded command.
+    pub author: Option<String>,
+    /// Supplies the credentials and the connections of a forwarded command.
+    pub client_factory: Option<ClientFactory>,
     pub output: Output,
 }
 
 impl Context {
-    pub fn new(
-        directory: Option<PathBuf>,
-        retry_timeout: Option<Duration>,
-        output: Output,
-    ) -> Self {
-        Self { directory, retry_timeout, output }
+    pub fn new(command_line: &CommandLine) -> Self {
+        Self {
+            directory: command_line.clone_directory.clone(),
+            retry_timeout: command_line.retry_timeout,
+            first_repository: OnceLock::new(),
+            author: None,
+            client_factory: None,
+            output: Output::new(command_line.json, command_line.color),
+        }
     }
 
     /// Returns the argument of `-C`, or the current directory.
@@ -40,7 +45,8 @@ impl Context {
 
     pub fn create_options(&self) -> Result<Options> {
         Ok(Options {
-            author: load_author()?,
+            author: if self.author.is_some() { self.author.clone() } else { load_author()? },
+            client_factory: self.client_factory.clone(),
             retry_timeout: self.retry_timeout,
             warnings: Some(self.output.create_warning_callback()),
             progress: self.output.create_progress_callback(),
@@ -55,13 +61,13 @@ impl Context {
 
     pub fn open_repository_with(&self, options: Options) -> Result<Repository> {
         let repository = Repository::open(self.get_directory(), options)?;
-        FIRST_REPOSITORY.get_or_init(|| repository.clone());
+        self.first_repository.get_or_init(|| repository.clone());
         Ok(repository)
     }
 
     /// Delivers the output or reports the error, and returns the exit status.
-    pub fn finish(self, result: Result<()>) -> ExitCode {
-        self.output.finish(result, FIRST_REPOSITORY.get().is_some_and(Repository::has_written))
+    pub fn finish(&mut self, result: Result<()>) -> u8 {
+        self.output.finish(result, self.first_repository.get().is_some_and(Repository::has_written))
     }
 
     /// Returns a client of `remote`, which is a URL or the name of one of the clone's remotes. By

@@ -9,10 +9,12 @@ mod commands;
 mod config;
 mod context;
 mod error;
+mod forwarding;
 mod output;
 mod quantity;
 mod signals;
 
+use std::mem::ManuallyDrop;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -23,17 +25,25 @@ use crate::output::{ColorChoice, Output};
 
 fn main() -> ExitCode {
     match CommandLine::try_parse() {
-        Ok(CommandLine { clone_directory, json, color, retry_timeout, command }) => {
-            let mut context =
-                Context::new(clone_directory, retry_timeout, Output::new(json, color));
-            let result = command.run(&mut context);
-            context.finish(result)
-        }
+        Ok(command_line) => run_command(command_line).into(),
         Err(error) if arguments::is_json_requested() => {
             let mut output = Output::new(true, ColorChoice::Never);
             let result = arguments::convert_parse_error(&error, &mut output);
-            output.finish(result, false)
+            output.finish(result, false).into()
         }
         Err(error) => error.exit(),
     }
+}
+
+/// Runs the command here or in a worker of the fetch daemon, and returns its exit status.
+fn run_command(command_line: CommandLine) -> u8 {
+    // The process's exit releases the node cache faster than its destructors do.
+    let mut context = ManuallyDrop::new(Context::new(&command_line));
+    if let Some(idempotence) = command_line.command.classify_for_forwarding()
+        && let Some(status) = forwarding::forward_command(idempotence, &mut context)
+    {
+        return status;
+    }
+    let result = command_line.command.run(&mut context);
+    context.finish(result)
 }

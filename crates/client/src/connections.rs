@@ -76,7 +76,7 @@ impl ConnectionCache {
             None => {
                 let url = config.url.parse()?;
                 let hint = read_leader_hint(stores, &url).or(config.leader_hint.clone());
-                Arc::new(open_client(url, &self.options, hint)?)
+                open_client(url, &self.options, hint)?
             }
         };
         clients.insert(config.url.clone(), Arc::clone(&client));

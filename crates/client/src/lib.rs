@@ -56,7 +56,7 @@ pub use anabranch_transfer::{DateOrder, Format, ImportOptions, ImportReport};
 pub use error::{Error, Result, VersionError};
 pub use maintenance::{GarbageReport, VerifyReport};
 pub use merging::{ConflictPolicy, ConflictReport, MergeReport, NamedRow, ResolveReport, Side};
-pub use options::{GarbageCollector, Options};
+pub use options::{ClientFactory, GarbageCollector, Options};
 pub use remote::DEFAULT_REMOTE;
 pub use repository::Repository;
 pub use revisions::{BranchInfo, CommitInfo, ResetMode, RowDifference, RowRevision};

@@ -4,10 +4,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_protocol::Credentials;
+use anabranch_protocol::{ClientOptions, Credentials, RemoteClient, RemoteError, RemoteUrl};
 use anabranch_store::{BulkPriority, DEFAULT_LEASE_TIMEOUT, FileSystem, OsFileSystem};
 
 use crate::{Progress, ProgressCallback, WarningCallback};
+
+/// Returns a client of the remote at the URL. It may be one that an earlier handle has used.
+pub type ClientFactory =
+    Arc<dyn Fn(RemoteUrl, ClientOptions) -> Result<Arc<RemoteClient>, RemoteError> + Send + Sync>;
 
 /// Who collects garbage when a write finds that it is due.
 #[derive(Clone, Default)]
@@ -29,6 +33,8 @@ pub struct Options {
     pub author: Option<String>,
     /// The remote's credentials. By default those of [`Credentials::load`].
     pub credentials: Option<Credentials>,
+    /// Lets connections outlive the handle. The factory then chooses the credentials.
+    pub client_factory: Option<ClientFactory>,
     /// How long a request is retried while the remote is unavailable. `None` is the protocol's
     /// default.
     pub retry_timeout: Option<Duration>,
@@ -61,6 +67,7 @@ impl Default for Options {
         Self {
             author: None,
             credentials: None,
+            client_factory: None,
             retry_timeout: None,
             lock_timeout: Duration::from_secs(60),
             memory_limit: None,

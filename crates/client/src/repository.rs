@@ -2,7 +2,7 @@
 //! that owns the operation, with the parts of the handle that the operation needs.
 
 use std::io::{Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -73,6 +73,12 @@ impl Repository {
         Self::assemble(options, |_, connections, maintenance| {
             sync::create_clone(url, directory, request, connections, maintenance)
         })
+    }
+
+    /// Returns the shared store of the clone that [`Repository::open`] would open, or else the
+    /// clone's own store. It reads only the state file.
+    pub fn find_store_directory(directory: &Path) -> Result<PathBuf> {
+        CloneStorage::find_store_directory(directory)
     }
 
     fn assemble(
@@ -351,9 +357,9 @@ impl Repository {
     }
 
     /// Applies entries to the store as the remote accepts them, until `should_stop` is set, which
-    /// takes that work out of every sync on the store. It also lends its TLS connections to those
-    /// syncs. It moves to a new schema version once the store has that migration's result. It
-    /// outlasts an unavailable remote and a full disk; any other error ends it.
+    /// takes that work out of every sync on the store. It moves to a new schema version once the
+    /// store has that migration's result. It outlasts an unavailable remote and a full disk; any
+    /// other error ends it.
     pub fn follow(&self, remote: Option<&str>, should_stop: &AtomicBool) -> Result<()> {
         sync::run_fetch_daemon(&self.storage, &self.connections, remote, should_stop)
     }

@@ -28,7 +28,7 @@ pub fn compute_token_hash(token: &str) -> TokenHash {
 }
 
 /// What a client presents to a remote, and what it expects the remote to present.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Credentials {
     /// The access token.
     pub token: String,
@@ -65,7 +65,8 @@ impl Credentials {
         Self::load_with(url, get_variable)
     }
 
-    fn load_with(
+    /// Like [`Credentials::load`], with the environment that `get_variable` describes.
+    pub fn load_with(
         url: &RemoteUrl,
         get_variable: impl Fn(&str) -> Option<String>,
     ) -> Result<Self, RemoteError> {

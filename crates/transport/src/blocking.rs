@@ -35,8 +35,7 @@ impl BlockingConnection {
     ) -> Result<Self, TransportError> {
         let limits =
             TimeLimits { deadline: Some(deadline), silence_timeout: options.silence_timeout };
-        let mut socket =
-            Socket { stream: connect_socket(address, options, limits)?.into(), limits };
+        let mut socket = Socket { stream: connect_socket(address, options, limits)?, limits };
         let preamble = Preamble { channel: Channel::Client, uses_tls: options.tls.is_some() };
         let mut unsent_handshake = Vec::new();
         let stream = if let Some(tls) = &options.tls {
@@ -48,77 +47,22 @@ impl BlockingConnection {
             unsent_handshake.extend(preamble.encode());
             Stream::Plain(socket)
         };
-        let mut connection = Self { unsent_handshake, ..Self::from_stream(stream, options) };
-        connection.queue_credential(options.credential.as_bytes())?;
-        Ok(connection)
-    }
-
-    /// Returns either end of a connection between two processes of this host.
-    pub(crate) fn from_local_socket(stream: socket2::Socket, options: &ConnectOptions) -> Self {
-        let limits = TimeLimits { deadline: None, silence_timeout: options.silence_timeout };
-        Self::from_stream(Stream::Plain(Socket { stream, limits }), options)
-    }
-
-    fn from_stream(stream: Stream, options: &ConnectOptions) -> Self {
-        Self {
+        let credential = options.credential.as_bytes();
+        unsent_handshake.extend(encode_header(FrameKind::Credential, 0, credential.len())?);
+        unsent_handshake.extend(credential);
+        Ok(Self {
             stream: BufReader::with_capacity(BUFFER_LENGTH, stream),
-            unsent_handshake: Vec::new(),
+            unsent_handshake,
             max_response_length: options.max_response_length,
             failure: None,
-        }
-    }
-
-    pub(crate) fn queue_credential(&mut self, credential: &[u8]) -> Result<(), TransportError> {
-        self.unsent_handshake.extend(encode_header(FrameKind::Credential, 0, credential.len())?);
-        self.unsent_handshake.extend(credential);
-        Ok(())
-    }
-
-    /// Sends the credential without a request, and lifts the deadline.
-    pub(crate) fn finish_handshake(&mut self) -> io::Result<()> {
-        let stream = self.stream.get_mut();
-        stream.get_socket().limits.deadline = None;
-        stream.write_parts([&std::mem::take(&mut self.unsent_handshake), &[]])
+        })
     }
 
     /// Returns whether the server has neither closed this idle connection nor sent a refusal.
-    pub(crate) fn is_reusable(&mut self) -> bool {
+    pub fn is_reusable(&mut self) -> bool {
         let socket = &self.stream.get_mut().get_socket().stream;
         let result = rustix::net::recv(socket, &mut [0], RecvFlags::PEEK | RecvFlags::DONTWAIT);
         matches!(result, Err(rustix::io::Errno::AGAIN))
-    }
-
-    /// Copies the next frame, which must be one of `kinds`, as it arrives. Returns its kind.
-    pub(crate) fn forward_frame(
-        &mut self,
-        destination: &mut Self,
-        kinds: &[FrameKind],
-    ) -> Result<FrameKind, TransportError> {
-        let header = self.read_header(self.max_response_length)?;
-        if !kinds.contains(&header.kind) {
-            return Err(header.to_unexpected_error());
-        }
-        let mut buffer = encode_header(header.kind, 0, header.length)?.to_vec();
-        let mut remaining_length = header.length;
-        loop {
-            let length = remaining_length.min(BUFFER_LENGTH);
-            self.append_payload(&mut buffer, length)?;
-            destination.stream.get_mut().write_parts([&buffer, &[]])?;
-            buffer.clear();
-            remaining_length -= length;
-            if remaining_length == 0 {
-                return Ok(header.kind);
-            }
-        }
-    }
-
-    /// Returns the payload of the next frame, which must be of `kind`.
-    pub(crate) fn receive_small_frame(
-        &mut self,
-        kind: FrameKind,
-    ) -> Result<Vec<u8>, TransportError> {
-        let (header, payload) = self.read_frame(BUFFER_LENGTH)?;
-        if header.kind == kind { Ok(payload) } else { Err(header.to_unexpected_error()) }
     }
 
     /// Sends `request` and returns its response. After an error every later call fails too.
@@ -127,7 +71,7 @@ impl BlockingConnection {
             return Err(error.clone());
         }
         self.stream.get_mut().get_socket().limits.deadline = Some(deadline);
-        let result = match self.send_frame(FrameKind::Request, request) {
+        let result = match self.send_request(request) {
             Ok(()) => self.receive_response(),
             // The server may have closed the connection with a reason, which is more useful.
             Err(error @ TransportError::Io(_)) => match self.receive_response() {
@@ -140,14 +84,10 @@ impl BlockingConnection {
         result
     }
 
-    pub(crate) fn send_frame(
-        &mut self,
-        kind: FrameKind,
-        payload: &[u8],
-    ) -> Result<(), TransportError> {
+    fn send_request(&mut self, payload: &[u8]) -> Result<(), TransportError> {
         let (head, tail) = payload.split_at(payload.len().min(BUFFER_LENGTH));
         let mut first_write = std::mem::take(&mut self.unsent_handshake);
-        first_write.extend(encode_header(kind, 0, payload.len())?);
+        first_write.extend(encode_header(FrameKind::Request, 0, payload.len())?);
         first_write.extend(head);
         let stream = self.stream.get_mut();
         let result = stream.write_parts([&first_write, tail]);
@@ -156,36 +96,23 @@ impl BlockingConnection {
 
     fn receive_response(&mut self) -> Result<Bytes, TransportError> {
         loop {
-            let (header, payload) = self.read_frame(self.max_response_length)?;
+            let (header, payload) = self.read_frame()?;
             if let Some(response) = header.into_response(payload.into())? {
                 return Ok(response);
             }
         }
     }
 
-    fn read_header(&mut self, max_length: usize) -> Result<Header, TransportError> {
-        let mut header = [0; HEADER_LENGTH];
+    fn read_frame(&mut self) -> Result<(Header, Vec<u8>), TransportError> {
+        let (mut header, mut payload) = ([0; HEADER_LENGTH], Vec::new());
         self.read_exact(&mut header)?;
-        Header::decode(header, max_length)
-    }
-
-    fn read_frame(&mut self, max_length: usize) -> Result<(Header, Vec<u8>), TransportError> {
-        let (header, mut payload) = (self.read_header(max_length)?, Vec::new());
+        let header = Header::decode(header, self.max_response_length)?;
         while payload.len() < header.length {
-            let length = (header.length - payload.len()).min(MAX_RESERVED_LENGTH);
-            self.append_payload(&mut payload, length)?;
+            let offset = payload.len();
+            payload.resize(header.length.min(offset + MAX_RESERVED_LENGTH), 0);
+            self.read_exact(&mut payload[offset..])?;
         }
         Ok((header, payload))
-    }
-
-    fn append_payload(
-        &mut self,
-        buffer: &mut Vec<u8>,
-        length: usize,
-    ) -> Result<(), TransportError> {
-        let offset = buffer.len();
-        buffer.resize(offset + length, 0);
-        self.read_exact(&mut buffer[offset..])
     }
 
     fn read_exact(&mut self, buffer: &mut [u8]) -> Result<(), TransportError> {
@@ -261,7 +188,7 @@ impl TimeLimits {
 
 /// A socket whose every system call observes the time limits.
 struct Socket {
-    stream: socket2::Socket,
+    stream: TcpStream,
     limits: TimeLimits,
 }
 

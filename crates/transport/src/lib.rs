@@ -17,7 +17,6 @@ mod frame;
 mod frame_io;
 mod multiplexed;
 mod options;
-mod pool;
 mod server;
 #[cfg(test)]
 mod tests;
@@ -28,6 +27,5 @@ pub use error::{Refusal, TransportError};
 pub use frame::{Channel, PROTOCOL_VERSION};
 pub use multiplexed::{MultiplexedConnection, PendingCall};
 pub use options::{ConnectOptions, ServiceLimits, parse_host};
-pub use pool::{ConnectionPool, PoolKey};
 pub use server::{Server, Service};
 pub use tls::{ClientTls, ServerTls};

@@ -5,6 +5,7 @@ use serde_json::json;
 use super::sync::print_report;
 use crate::context::Context;
 use crate::error::Result;
+use crate::forwarding::{run_worker, start_workers};
 use crate::quantity::format_size;
 use crate::signals::register_stop_flag;
 
@@ -21,12 +22,21 @@ pub struct Arguments {
     /// Apply commits as they arrive, until SIGTERM or SIGINT. This speeds up each sync on the store
     #[arg(long)]
     follow: bool,
+    /// Run forwarded commands until stdin is closed. `--follow` starts these processes
+    #[arg(long, hide = true, conflicts_with = "follow")]
+    worker: bool,
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
-    let (repository, remote) = (context.open_repository()?, arguments.remote.as_deref());
+    let remote = arguments.remote.as_deref();
+    if arguments.worker {
+        return run_worker(context, remote);
+    }
+    let repository = context.open_repository()?;
     if arguments.follow {
-        repository.follow(remote, &*register_stop_flag()?)?;
+        let should_stop = register_stop_flag()?;
+        start_workers(repository.get_directory(), remote);
+        repository.follow(remote, &should_stop)?;
         return context.output.print_json(json!({}));
     }
     let report = repository.fetch(remote)?;

@@ -37,6 +37,7 @@ mod verify;
 pub use self::gc::spawn_garbage_collector;
 use crate::context::Context;
 use crate::error::Result;
+use crate::forwarding::Idempotence;
 
 // With `defer`, only the selected command's arguments are built.
 #[derive(clap::Subcommand)]
@@ -111,6 +112,18 @@ pub enum Command {
 }
 
 impl Command {
+    /// Returns `None` for a command that must run in its own process, because it is usually long or
+    /// reads stdin.
+    pub fn classify_for_forwarding(&self) -> Option<Idempotence> {
+        match self {
+            Self::Status(_) | Self::Sync(_) | Self::Pull(_) => Some(Idempotence::Idempotent),
+            Self::Push(arguments) if arguments.is_ordinary() => Some(Idempotence::Idempotent),
+            Self::Commit(_) => Some(Idempotence::NotIdempotent),
+            Self::Sql(arguments) if arguments.has_script() => Some(Idempotence::NotIdempotent),
+            _ => None,
+        }
+    }
+
     pub fn run(self, context: &mut Context) -> Result<()> {
         match self {
             Self::Init(arguments) => init::run(arguments, context),

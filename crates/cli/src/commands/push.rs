@@ -29,6 +29,12 @@ pub struct Arguments {
     recover: bool,
 }
 
+impl Arguments {
+    pub fn is_ordinary(&self) -> bool {
+        !self.upgrade && !self.recover
+    }
+}
+
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let report = context.open_repository()?.push(PushOptions {
         remote: arguments.remote.as_deref(),

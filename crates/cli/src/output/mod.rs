@@ -17,7 +17,6 @@ mod table;
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
-use std::process::ExitCode;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
@@ -199,11 +198,11 @@ impl Output {
     }
 
     /// Delivers the output or reports the error, and returns the exit status.
-    pub fn finish(mut self, result: Result<()>, has_written: bool) -> ExitCode {
-        let Err(mut error) = result.and_then(|()| self.flush()) else { return ExitCode::SUCCESS };
+    pub fn finish(&mut self, result: Result<()>, has_written: bool) -> u8 {
+        let Err(mut error) = result.and_then(|()| self.flush()) else { return 0 };
         // The reader has stopped reading. Commands print only after their changes are durable.
         if self.stdout.is_closed() {
-            return ExitCode::SUCCESS;
+            return 0;
         }
         if has_written && self.stdout.has_failed() {
             let message =
@@ -221,7 +220,7 @@ impl Output {
         if self.print_json(object).and_then(|()| self.flush()).is_err() || !self.is_json {
             self.print_error(&error);
         }
-        code.get_exit_status().into()
+        code.get_exit_status()
     }
 }
 

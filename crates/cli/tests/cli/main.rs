@@ -3,6 +3,7 @@
 mod cluster;
 mod compatibility;
 mod concurrency;
+mod forwarding;
 mod irreproducible;
 mod maintenance;
 mod manual;

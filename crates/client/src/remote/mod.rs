@@ -130,12 +130,13 @@ pub(crate) fn open_client(
     url: RemoteUrl,
     options: &Options,
     leader_hint: Option<String>,
-) -> Result<RemoteClient> {
+) -> Result<Arc<RemoteClient>> {
     let mut client_options = ClientOptions { leader_hint, ..ClientOptions::default() };
     client_options.retry_timeout = options.retry_timeout.unwrap_or(client_options.retry_timeout);
-    Ok(match &options.credentials {
-        Some(credentials) => RemoteClient::new(url, credentials, client_options)?,
-        None => RemoteClient::open(url, client_options)?,
+    Ok(match (&options.client_factory, &options.credentials) {
+        (Some(create_client), _) => create_client(url, client_options)?,
+        (None, Some(credentials)) => RemoteClient::new(url, credentials, client_options)?.into(),
+        (None, None) => RemoteClient::open(url, client_options)?.into(),
     })
 }
 

@@ -9,9 +9,10 @@ use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
 use anabranch_mirror::Mirror;
 use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH};
-use anabranch_store::{DiskStore, IoResultExt, StateFile};
+use anabranch_store::{DiskStore, FileSystem, IoResultExt, OsFileSystem, StateFile};
 
 use super::collection::CollectionScheduler;
+use super::stores::STORE_DIRECTORY;
 use super::{
     BranchState, CloneLock, CloneState, Location, MissingChunkPolicy, OpenStore, StateCache,
     Stores, Workspace, register_complete_clone, try_register_clone,
@@ -69,19 +70,7 @@ impl CloneStorage {
         open_store: OpenStore,
     ) -> Result<Self> {
         let file_system = &options.file_system;
-        let absolute = std::path::absolute(directory).with_path("resolve", directory)?;
-        let mut candidates = absolute.ancestors();
-        let is_clone =
-            |directory: &&Path| file_system.exists(&get_state_path(directory)).unwrap_or(true);
-        let exists = || file_system.exists(&absolute).unwrap_or(false);
-        let directory = candidates.find(is_clone).filter(|found| *found == absolute || exists());
-        let directory = directory.ok_or_else(|| {
-            Error::refuse_with_hint(
-                ErrorCode::NotFound,
-                format!("{} is not inside a clone", absolute.display()),
-                "pass `-C DIRECTORY`, or create a clone with `anabranch init` or `anabranch clone`",
-            )
-        })?;
+        let directory = &find_clone_directory(&**file_system, directory)?;
         let state_file = StateFile::open(Arc::clone(file_system), &get_state_path(directory))?;
         let state = CloneState::from_record(&state_file.read()?.payload)?;
         let metadata_directory = directory.join(METADATA_DIRECTORY);
@@ -98,6 +87,14 @@ impl CloneStorage {
             _ => error,
         })?;
         Ok(Self::assemble(directory, stores, state_file, options, maintenance))
+    }
+
+    /// Implements [`crate::Repository::find_store_directory`].
+    pub fn find_store_directory(directory: &Path) -> Result<PathBuf> {
+        let directory = find_clone_directory(&OsFileSystem, directory)?;
+        let state_file = StateFile::open(Arc::new(OsFileSystem), &get_state_path(&directory))?;
+        let shared = CloneState::from_record(&state_file.read()?.payload)?.store_directory;
+        Ok(shared.unwrap_or_else(|| directory.join(METADATA_DIRECTORY).join(STORE_DIRECTORY)))
     }
 
     /// Creates the directories and stores of a new clone. A repeat continues an unfinished one.
@@ -235,6 +232,23 @@ impl CloneStorage {
     pub fn collect_garbage_if_due(&self, stores: &Stores) {
         self.0.scheduler.start_if_due(self, stores);
     }
+}
+
+/// Returns the absolute path of `directory`, or of the nearest directory above it, that is a clone.
+fn find_clone_directory(file_system: &dyn FileSystem, directory: &Path) -> Result<PathBuf> {
+    let absolute = std::path::absolute(directory).with_path("resolve", directory)?;
+    let mut candidates = absolute.ancestors();
+    let is_clone =
+        |directory: &&Path| file_system.exists(&get_state_path(directory)).unwrap_or(true);
+    let exists = || file_system.exists(&absolute).unwrap_or(false);
+    let directory = candidates.find(is_clone).filter(|found| *found == absolute || exists());
+    directory.map(Path::to_owned).ok_or_else(|| {
+        Error::refuse_with_hint(
+            ErrorCode::NotFound,
+            format!("{} is not inside a clone", absolute.display()),
+            "pass `-C DIRECTORY`, or create a clone with `anabranch init` or `anabranch clone`",
+        )
+    })
 }
 
 fn get_state_path(directory: &Path) -> PathBuf {

@@ -16,7 +16,7 @@ use anabranch_tree::{BulkContext, NodeStore};
 
 use crate::{Options, Result};
 
-const STORE_DIRECTORY: &str = "store";
+pub(super) const STORE_DIRECTORY: &str = "store";
 
 /// A constructor of [`DiskStore`].
 pub(crate) type OpenStore = fn(Arc<dyn FileSystem>, &Path) -> Result<DiskStore, StoreError>;

@@ -1,6 +1,5 @@
 //! Keeping a store current without moving any clone.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_mirror::{FetchDaemon, RemoteLog, VersionRange};
@@ -48,14 +47,11 @@ pub(crate) fn run_fetch_daemon(
     let workspace = storage.load_workspace()?;
     let remote = connections.get_remote_branch(&workspace, remote)?.to_log();
     // A client of its own, without the leader's address, spreads daemons over the nodes.
-    let client =
-        Arc::new(open_client(remote.client.get_url().clone(), storage.get_options(), None)?);
-    let remote = RemoteLog { client: Arc::clone(&client), ..remote };
+    let client = open_client(remote.client.get_url().clone(), storage.get_options(), None)?;
+    let remote = RemoteLog { client, ..remote };
     let mut daemon = FetchDaemon::new(remote, workspace.get_version());
     drop(workspace);
-    let mut connection_pool = None;
     while !should_stop.load(Ordering::Relaxed) {
-        connection_pool = connection_pool.or_else(|| client.start_connection_pool());
         storage.get_cache().revalidate(storage.get_options())?;
         let stores = storage.get_cache().renew_stores();
         daemon.poll_remote(&stores.mirror_store)?;

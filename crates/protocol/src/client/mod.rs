@@ -12,9 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anabranch_base::{ErrorCode, Record, decode};
-use anabranch_transport::{
-    BlockingConnection, ClientTls, ConnectOptions, ConnectionPool, PoolKey, TransportError,
-};
+use anabranch_transport::{BlockingConnection, ClientTls, ConnectOptions, TransportError};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
@@ -25,12 +23,8 @@ use crate::{BranchPath, Credentials, Failure, LeaseId, RemoteError, RemoteUrl, R
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 /// The pause after as many failed attempts as there are nodes.
 const RETRY_DELAY: Duration = Duration::from_millis(15);
-/// A pool forwards no keepalives until it has sent the whole request, which must therefore be short.
-const MAX_POOLED_REQUEST_LENGTH: usize = 64 << 10;
 /// A longer push may be the reason why its connection broke, so the call does not send it to another node.
 const MAX_REPEATED_PUSH_LENGTH: usize = 16 << 20;
-/// A client that makes more calls than this amortizes connections of its own.
-const MAX_CHECKOUT_COUNT: u64 = 16;
 
 type Result<T> = std::result::Result<T, RemoteError>;
 
@@ -57,9 +51,6 @@ pub struct RemoteClient {
     retry_timeout: Duration,
     router: Mutex<Router>,
     idle_connections: Mutex<Vec<(String, BlockingConnection)>>,
-    /// `None` without TLS, where a new connection costs no more than a pooled one.
-    pool_key: Option<PoolKey>,
-    checkout_count: AtomicU64,
     download_lease: Mutex<Option<LeaseId>>,
     bytes_sent: AtomicU64,
     bytes_received: AtomicU64,
@@ -93,19 +84,10 @@ impl RemoteClient {
             connect_options,
             retry_timeout: options.retry_timeout,
             idle_connections: Mutex::default(),
-            pool_key: (credentials.ca_certificate.as_ref())
-                .map(|pem| PoolKey::new(&credentials.token, pem)),
-            checkout_count: AtomicU64::new(0),
             download_lease: Mutex::default(),
             bytes_sent: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
         })
-    }
-
-    /// Keeps connections open for the other clients on this host that have the same credentials.
-    /// Returns `None` if the remote has no TLS, or another process already does so.
-    pub fn start_connection_pool(&self) -> Option<ConnectionPool> {
-        ConnectionPool::start(self.pool_key?, self.url.get_addresses(), &self.connect_options).ok()
     }
 
     /// Returns the remote's URL.
@@ -222,13 +204,7 @@ impl RemoteClient {
         is_unanswered: &mut bool,
     ) -> std::result::Result<std::result::Result<T, Failure>, TransportError> {
         let deadline = Instant::now() + ATTEMPT_TIMEOUT;
-        let idle = self.take_idle_connection(address);
-        // The pool may be the reason for an unanswered attempt.
-        let may_use_pool =
-            idle.is_none() && !*is_unanswered && request.len() <= MAX_POOLED_REQUEST_LENGTH;
-        let pooled = may_use_pool.then(|| self.check_out_connection(address)).flatten();
-        let is_pooled = pooled.is_some();
-        let mut connection = match idle.or(pooled) {
+        let mut connection = match self.take_idle_connection(address) {
             Some(connection) => connection,
             None => BlockingConnection::connect(address, &self.connect_options, deadline)?,
         };
@@ -240,22 +216,19 @@ impl RemoteClient {
         self.bytes_received.fetch_add(response.len() as u64, Ordering::Relaxed);
         let response = decode("response", &response)?;
         *is_unanswered = was_unanswered || matches!(response, Err(Failure::OutcomeUnknown(_)));
-        if !is_pooled {
-            self.idle_connections.lock().push((address.to_owned(), connection));
-        }
+        self.idle_connections.lock().push((address.to_owned(), connection));
         Ok(response)
     }
 
-    fn check_out_connection(&self, address: &str) -> Option<BlockingConnection> {
-        let key = self
-            .pool_key
-            .filter(|_| self.checkout_count.fetch_add(1, Ordering::Relaxed) < MAX_CHECKOUT_COUNT)?;
-        key.check_out_connection(address, &self.connect_options).ok()
-    }
-
+    /// Skips the connections that the node has closed, on which a request would be in doubt.
     fn take_idle_connection(&self, address: &str) -> Option<BlockingConnection> {
         let mut connections = self.idle_connections.lock();
-        let index = connections.iter().rposition(|(idle_address, _)| idle_address == address)?;
-        Some(connections.swap_remove(index).1)
+        loop {
+            let index = connections.iter().rposition(|(known, _)| known == address)?;
+            let (_, mut connection) = connections.swap_remove(index);
+            if connection.is_reusable() {
+                return Some(connection);
+            }
+        }
     }
 }

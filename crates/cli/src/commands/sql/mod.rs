@@ -71,6 +71,10 @@ fn parse_script(text: &str) -> Result<String, &'static str> {
 }
 
 impl Arguments {
+    pub fn has_script(&self) -> bool {
+        self.sql.is_some()
+    }
+
     fn connect(&self, repository: &Repository) -> Result<Connection> {
         let mut connection = match &self.as_of {
             Some(revision) => repository.connect_sql_at(revision)?,

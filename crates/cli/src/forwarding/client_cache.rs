@@ -1,0 +1,78 @@
+//! The clients of remotes, with their open connections, that a worker keeps between commands.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anabranch_base::get_variable;
+use anabranch_client::ClientFactory;
+use anabranch_forwarding::TOKEN_VARIABLE;
+use anabranch_protocol::{ClientOptions, Credentials, RemoteClient, RemoteError, RemoteUrl};
+use parking_lot::Mutex;
+
+const MAX_CLIENT_COUNT: usize = 64;
+/// Below the idle timeouts of nodes and of common address translators.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The entries are ordered by their last use.
+#[derive(Clone, Default)]
+pub struct ClientCache(Arc<Mutex<VecDeque<Entry>>>);
+
+struct Entry {
+    client: Arc<RemoteClient>,
+    credentials: Credentials,
+    /// The options of the last use.
+    options: ClientOptions,
+    last_use_time: Instant,
+}
+
+impl ClientCache {
+    /// Returns the factory for a command whose `ANABRANCH_TOKEN` is `token`. It reads the credentials
+    /// as that command's own process would, and reuses only a client that has the same ones.
+    pub fn create_factory(&self, token: Option<String>) -> ClientFactory {
+        let cache = self.clone();
+        Arc::new(move |url, options| {
+            let credentials = Credentials::load_with(&url, |name| match name {
+                TOKEN_VARIABLE => token.clone(),
+                _ => get_variable(name),
+            })?;
+            cache.get_client(url, credentials, options)
+        })
+    }
+
+    fn get_client(
+        &self,
+        url: RemoteUrl,
+        credentials: Credentials,
+        options: ClientOptions,
+    ) -> Result<Arc<RemoteClient>, RemoteError> {
+        let mut entries = self.0.lock();
+        entries.retain(|entry| entry.last_use_time.elapsed() < IDLE_TIMEOUT);
+        let index = entries.iter().position(|entry| {
+            *entry.client.get_url() == url
+                && entry.credentials == credentials
+                && entry.options.retry_timeout == options.retry_timeout
+        });
+        // Any other hint means that another process has seen a failover.
+        let is_current = |entry: &Entry| {
+            options.leader_hint.is_none()
+                || options.leader_hint == entry.options.leader_hint
+                || options.leader_hint == entry.client.get_leader_hint()
+        };
+        let client = match index.and_then(|index| entries.remove(index)).filter(is_current) {
+            Some(entry) => entry.client,
+            None => Arc::new(RemoteClient::new(url, &credentials, options.clone())?),
+        };
+        if entries.len() == MAX_CLIENT_COUNT {
+            entries.pop_front();
+        }
+        let last_use_time = Instant::now();
+        entries.push_back(Entry {
+            client: Arc::clone(&client),
+            credentials,
+            options,
+            last_use_time,
+        });
+        Ok(client)
+    }
+}

@@ -1,0 +1,36 @@
+//! Forwards a command to a worker process of the fetch daemon. See `journal/command-forwarding.md`.
+//!
+//! A worker runs one command at a time, with the client's stdout, stderr, current directory, token
+//! and author. Invariants:
+//!
+//! - A command runs once: the client runs it only if no worker has started it or still can.
+//! - A command lives no longer than its client, so neither do its locks.
+
+mod channel;
+mod client;
+mod identity;
+mod kill_pipe;
+
+pub use channel::{Channel, Event, Listener, Message, Request, wait_for_events};
+pub use client::forward_command;
+pub use identity::{Privileges, Process, list_addresses};
+pub use kill_pipe::KillPipe;
+
+/// The number of workers of a daemon, and of socket addresses of a store. A command that finds all
+/// workers busy runs in its own process.
+pub const WORKER_COUNT: usize = 4;
+
+/// Sent with each request, so it may differ between a client and its worker.
+pub const AUTHOR_VARIABLE: &str = "ANABRANCH_AUTHOR";
+/// Sent with each request, so it may differ between a client and its worker.
+pub const TOKEN_VARIABLE: &str = "ANABRANCH_TOKEN";
+/// Gives the daemon's token to its workers, under a name that no command reads.
+pub const DAEMON_TOKEN_VARIABLE: &str = "ANABRANCH_DAEMON_TOKEN";
+/// Makes `anabranch` report that `anabranch-forward` has lost its worker, instead of running the
+/// command. The value is `started` or `executed`, after the worker's last [`Event`].
+pub const LOST_WORKER_VARIABLE: &str = "ANABRANCH_LOST_WORKER";
+
+/// Returns whether the environment allows forwarding.
+pub fn is_enabled() -> bool {
+    anabranch_base::get_variable("ANABRANCH_NO_FORWARDING").is_none()
+}

@@ -62,8 +62,8 @@ idle for a whole commit on a slower network, and a bound makes entries larger an
 With 8 clients, the slowest push took 829 ms when the leader was paused and 679 ms when it was killed
 (one run each). A bulk push of 1,000,000 rows with two indexes took 2.9 and 3.5 s, upload included.
 
-## Planted faults
+## Injected faults
 
 The cargo feature `injected-faults` lets `ANABRANCH_INJECTED_FAULT` select `acknowledge-before-quorum`,
-`stale-read` or `accept-old-client`. It exists to show that the history checker detects each. Without
-the feature each check is a constant.
+`stale-read` or `accept-old-client`. It exists to show that the history checker detects each. See
+`server-structure.md`.

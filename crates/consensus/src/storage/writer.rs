@@ -134,7 +134,7 @@ impl Writer {
             if let Some(detector) = &mut self.detector
                 && let Err(error) = detector.write_durably(witnessed, true)
             {
-                tracing::warn!(%error, "cannot close the detector");
+                tracing::warn!(%error, "cannot close the witness file");
             }
             return Err(WriterStep::Exit);
         }

@@ -6,9 +6,7 @@
 //! failure ends the epoch.
 
 use std::collections::VecDeque;
-use std::pin::Pin;
 use std::sync::atomic::Ordering;
-use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
@@ -16,7 +14,7 @@ use openraft::impls::ProgressResponder;
 use openraft::raft::ClientWriteResult;
 use openraft::type_config::alias::OneshotReceiverOf;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 
 use crate::ConsensusError;
 use crate::retention::{Retention, RetentionGuard};
@@ -35,27 +33,29 @@ pub struct Leadership {
     epoch: u64,
 }
 
-type ProposalResult = Result<u64, ConsensusError>;
+/// The log index of a proposal that this node has applied. After an error the [`Leadership`] has
+/// ended.
+pub type ProposalResult = Result<u64, ConsensusError>;
 
-/// Resolves to the log index of a proposal once this node has applied it. After an error the
-/// [`Leadership`] has ended. Dropping the future does not withdraw the proposal.
-pub struct Proposal(oneshot::Receiver<ProposalResult>);
+/// Runs the callback of a proposal exactly once: with an error if it is dropped without a result.
+pub(crate) struct Completion(Option<Box<dyn FnOnce(ProposalResult) + Send>>);
 
-impl Future for Proposal {
-    type Output = ProposalResult;
+impl Completion {
+    pub fn new(callback: impl FnOnce(ProposalResult) + Send + 'static) -> Self {
+        Self(Some(Box::new(callback)))
+    }
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<ProposalResult> {
-        let message = "leadership ended before the proposal was applied; it may still be";
-        let result = Pin::new(&mut self.0).poll(context);
-        result.map(|result| result.unwrap_or_else(|_| Err(ConsensusError::unavailable(message))))
+    pub fn send_result(mut self, result: ProposalResult) {
+        self.0.take().expect("only a drop takes the callback otherwise")(result);
     }
 }
 
-impl Proposal {
-    pub(crate) fn from_error(error: ConsensusError) -> Self {
-        let (sender, receiver) = oneshot::channel();
-        let _ = sender.send(Err(error));
-        Self(receiver)
+impl Drop for Completion {
+    fn drop(&mut self) {
+        if let Some(callback) = self.0.take() {
+            let message = "leadership ended before the proposal was applied; it may still be";
+            callback(Err(ConsensusError::unavailable(message)));
+        }
     }
 }
 
@@ -63,7 +63,7 @@ struct QueuedProposal {
     payload: Bytes,
     /// Present if the proposal has dependencies.
     guard: Option<RetentionGuard>,
-    result: oneshot::Sender<ProposalResult>,
+    completion: Completion,
 }
 
 /// The current leadership of a node, and the queue of its proposals.
@@ -80,19 +80,22 @@ impl LeadershipSlot {
         self.published.subscribe()
     }
 
-    /// Returns `None` if `leadership` has ended.
+    /// Returns `completion` if `leadership` has ended.
     pub fn queue_proposal(
         &self,
         leadership: Leadership,
         payload: Bytes,
         retention: Option<&Retention>,
-    ) -> Option<Proposal> {
+        completion: Completion,
+    ) -> Result<(), Completion> {
         let guard = retention.map(|retention| retention.retain_payloads(vec![payload.clone()]));
-        let (result, receiver) = oneshot::channel();
-        let queue = self.queue.lock();
-        let (_, sender) = queue.as_ref().filter(|(current, _)| *current == leadership)?;
-        sender.send(QueuedProposal { payload, guard, result }).ok()?;
-        Some(Proposal(receiver))
+        match &*self.queue.lock() {
+            Some((current, sender)) if *current == leadership => {
+                let result = sender.send(QueuedProposal { payload, guard, completion });
+                result.map_err(|error| error.0.completion)
+            }
+            _ => Err(completion),
+        }
     }
 
     /// Refuses new proposals. Those already queued continue.
@@ -144,7 +147,7 @@ impl Epoch<'_> {
                     let response = response.ok()?.ok().filter(|response| response.data)?;
                     let (_, proposal) = self.pending.pop_front()?;
                     session.context.counters.lock().proposal_count += 1;
-                    let _ = proposal.result.send(Ok(response.log_id.index));
+                    proposal.completion.send_result(Ok(response.log_id.index));
                 }
                 Some(proposal) = self.proposals.recv() => self.submit_proposal(session, proposal).await?,
                 else => return None,
@@ -157,7 +160,7 @@ impl Epoch<'_> {
         if length > MAX_PAYLOAD_LENGTH {
             let message = format!("a payload of {length} bytes exceeds {MAX_PAYLOAD_LENGTH} bytes");
             self.slot.close_queue();
-            let _ = proposal.result.send(Err(ConsensusError::InvalidArgument(message)));
+            proposal.completion.send_result(Err(ConsensusError::InvalidArgument(message)));
             return None;
         }
         let command = Command::Proposal {

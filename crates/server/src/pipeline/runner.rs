@@ -91,10 +91,8 @@ impl RoundRunner {
         head.add_proposal(proposal.id, state, staged);
         let payload = proposal.to_record();
         let is_large = payload.len() >= LARGE_PROPOSAL_LENGTH;
-        let commit = node.propose(leadership, payload.into(), has_dependencies);
         let states = Arc::clone(&self.states);
-        self.runtime.spawn(async move {
-            let result = commit.await;
+        node.propose(leadership, payload.into(), has_dependencies, move |result| {
             complete_jobs(
                 result.map(drop).map_err(|error| Failure::OutcomeUnknown(error.to_string())),
             );

@@ -34,13 +34,19 @@ pub type CheckpointWriter = Box<dyn FnOnce() -> Result<Bytes, ApplicationError> 
 /// The replicated state.
 ///
 /// The state is a checkpoint plus the entries after it, and the node stores both, so `apply` does
-/// not need to write anything. Every method may block for as long as it needs: none runs on a
-/// thread that sends or answers heartbeats. `apply`, `capture_checkpoint` and `restore_checkpoint`
-/// never overlap each other.
+/// not need to write anything. Every method but `try_apply` may block for as long as it needs:
+/// none runs on a thread that sends or answers heartbeats. `apply`, `try_apply`,
+/// `capture_checkpoint` and `restore_checkpoint` never overlap each other.
 pub trait StateMachine: Send + Sync + 'static {
     /// Applies a non-empty prefix of the committed `proposals`, entirely or not at all, and returns
     /// its length. Each payload is given with its index. Indexes increase, with gaps.
     fn apply(&self, proposals: &[(u64, &Bytes)]) -> Result<usize, ApplicationError>;
+
+    /// Applies a committed proposal of this node if that takes neither time nor a contended lock, and
+    /// returns whether it did. Otherwise the proposal is passed to [`Self::apply`].
+    fn try_apply(&self, _index: u64, _payload: &Bytes) -> bool {
+        false
+    }
 
     /// Captures the current state. The writer runs while later proposals are applied.
     fn capture_checkpoint(&self) -> CheckpointWriter;

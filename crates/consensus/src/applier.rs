@@ -1,4 +1,4 @@
-//! openraft's state machine, which runs the application on blocking threads.
+//! openraft's state machine, which runs the application where it may block.
 //!
 //! It also enforces the order of proposals: one is applied only if it is the next of the current
 //! epoch. Every node evaluates that rule on the same log, so all skip the same entries.
@@ -166,12 +166,32 @@ impl ApplierState {
                 }
             }
         }
-        let byte_count: usize = entries[..entry_count].iter().map(get_payload_length).sum();
+        self.record_applied(&mut applied, &entries[..entry_count]);
+        Ok((entry_count, has_effect))
+    }
+
+    /// Applies `entry` if it is the next proposal and nothing blocks. Returns whether it did.
+    fn try_apply_entry(&self, entry: &Entry) -> bool {
+        let EntryPayload::Normal(Command::Proposal { id, payload, .. }) = &entry.payload else {
+            return false;
+        };
+        let Some(mut applied) = self.applied.try_lock() else { return false };
+        let is_applied = !self.is_stopped.load(Ordering::SeqCst)
+            && applied.next_proposal == Some(*id)
+            && self.context.application.try_apply(entry.log_id.index, payload);
+        if is_applied {
+            applied.next_proposal = Some(ProposalId { sequence: id.sequence + 1, ..*id });
+            self.record_applied(&mut applied, std::slice::from_ref(entry));
+        }
+        is_applied
+    }
+
+    fn record_applied(&self, applied: &mut AppliedState, entries: &[Entry]) {
+        let byte_count: usize = entries.iter().map(get_payload_length).sum();
         self.bytes_since_checkpoint.fetch_add(byte_count as u64, Ordering::Relaxed);
-        let last_log_id = entries[entry_count - 1].log_id;
+        let last_log_id = entries[entries.len() - 1].log_id;
         applied.meta.last_log_id = Some(last_log_id);
         self.applied_index.send_replace(Some(last_log_id.index));
-        Ok((entry_count, has_effect))
     }
 
     fn create_checkpoint(&self) -> Result<Checkpoint, ApplicationError> {
@@ -241,7 +261,18 @@ impl RaftStateMachine<RaftTypes> for Applier {
         S: Stream<Item = io::Result<EntryResponder<RaftTypes>>> + Unpin + Send,
     {
         let entries: Vec<_> = entries.try_collect().await?;
-        let (entries, responders): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+        let mut entries = entries.into_iter().peekable();
+        // Only a proposal of this node has a responder.
+        while let Some((_, Some(responder))) = entries
+            .next_if(|(entry, responder)| responder.is_some() && self.0.try_apply_entry(entry))
+        {
+            responder.send(true);
+        }
+        let (entries, responders): (Vec<_>, Vec<_>) = entries.unzip();
+        if entries.is_empty() {
+            self.0.log.publish_committed();
+            return Ok(());
+        }
         let apply = move |state: &ApplierState| {
             let (mut entries, mut responders) = (&entries[..], responders.into_iter());
             while !entries.is_empty() {

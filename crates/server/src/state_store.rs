@@ -27,13 +27,20 @@ const READ_BARRIER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The built upgrades, propagated to the head. A push must not make one of them fail.
 pub(crate) type StagedUpgrades = HashMap<UpgradeId, Upgrade>;
-/// The ID and the result of each proposal of this node that is not applied yet, oldest first.
-type ProposedStates = VecDeque<(u128, Arc<State>)>;
+
+/// The result of a proposal of this node that is not applied yet.
+pub(crate) struct ProposedState {
+    pub proposal_id: u128,
+    pub state: Arc<State>,
+    /// Whether publishing it frees little memory and concerns no background work.
+    pub is_small_change: bool,
+}
 
 pub(crate) struct StateStore {
     cluster: Arc<ClusterHandle>,
     head: Mutex<Option<Head>>,
-    proposed: Mutex<ProposedStates>,
+    /// Oldest first.
+    proposed: Mutex<VecDeque<ProposedState>>,
     applied: watch::Sender<Arc<State>>,
     /// Parts of `applied` whose watchers must not wake for every push.
     tokens: watch::Sender<Arc<Tokens>>,
@@ -55,7 +62,7 @@ pub(crate) struct HeadGuard<'a> {
 /// The right to advance the applied state.
 pub(crate) struct ApplyGuard<'a> {
     store: &'a StateStore,
-    proposed: MutexGuard<'a, ProposedStates>,
+    proposed: MutexGuard<'a, VecDeque<ProposedState>>,
     /// Dropped last, so that the replaced tree nodes are freed after the lock is released.
     _replaced: Arc<State>,
 }
@@ -142,6 +149,18 @@ impl StateStore {
         ApplyGuard { store: self, proposed: self.proposed.lock(), _replaced: self.get_applied() }
     }
 
+    /// Publishes the result of the proposal with `id` if that is the oldest one, is a small change,
+    /// and needs no waiting for a lock. Returns whether it did.
+    pub fn try_publish_proposed(&self, id: u128) -> bool {
+        let Some(mut proposed) = self.proposed.try_lock() else { return false };
+        let oldest = proposed.pop_front_if(|it| it.proposal_id == id && it.is_small_change);
+        let Some(ProposedState { state, .. }) = oldest else { return false };
+        let mut guard = ApplyGuard { store: self, proposed, _replaced: self.get_applied() };
+        let has_new_upgrades = guard.publish_state(state);
+        assert!(!has_new_upgrades, "the small proposal {id:x} has changed the upgrades");
+        true
+    }
+
     /// Returns the run that pushes are checked against for the upgrade with `id`.
     pub fn find_staged(&self, id: UpgradeId) -> Option<Upgrade> {
         self.head.lock().as_ref()?.staged.get(&id).cloned()
@@ -159,7 +178,7 @@ impl StateStore {
     pub fn list_live_states(&self) -> (Vec<Arc<State>>, Vec<MigrationRun>) {
         let (head, proposed) = (self.head.lock(), self.proposed.lock());
         let speculative = head.iter().map(|head| &head.state);
-        let states = speculative.chain(proposed.iter().map(|(_, state)| state)).cloned();
+        let states = speculative.chain(proposed.iter().map(|it| &it.state)).cloned();
         let staged = head.iter().flat_map(|head| head.staged.values());
         let runs = staged.map(|upgrade| upgrade.run.clone()).collect();
         (states.chain([self.get_applied()]).collect(), runs)
@@ -188,18 +207,17 @@ impl HeadGuard<'_> {
         (State::clone(&self.head.state), self.head.staged.clone())
     }
 
-    /// Records that applying the proposal with `id` to the head gives `state`, the new head.
-    pub fn add_proposal(&mut self, id: u128, state: State, staged: StagedUpgrades) {
-        let state = Arc::new(state);
-        self.store.proposed.lock().push_back((id, Arc::clone(&state)));
-        (self.head.state, self.head.staged) = (state, staged);
+    /// Makes the result of the next proposal the head.
+    pub fn add_proposal(&mut self, proposed: ProposedState, staged: StagedUpgrades) {
+        (self.head.state, self.head.staged) = (Arc::clone(&proposed.state), staged);
+        self.store.proposed.lock().push_back(proposed);
     }
 }
 
 impl ApplyGuard<'_> {
     /// Returns the result of the proposal with `id`, if that is this node's oldest one.
     pub fn take_proposed(&mut self, id: u128) -> Option<Arc<State>> {
-        self.proposed.pop_front_if(|(proposed_id, _)| *proposed_id == id).map(|(_, state)| state)
+        self.proposed.pop_front_if(|oldest| oldest.proposal_id == id).map(|oldest| oldest.state)
     }
 
     /// Discards the results of all proposals, because another state will precede them.

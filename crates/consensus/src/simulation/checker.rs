@@ -86,6 +86,10 @@ impl StateMachine for ListApplication {
         Ok(count)
     }
 
+    fn try_apply(&self, index: u64, payload: &Bytes) -> bool {
+        draw_random(0..2) == 0 && self.apply(&[(index, payload)]).is_ok()
+    }
+
     fn capture_checkpoint(&self) -> CheckpointWriter {
         let manifest = encode(&*self.values.lock());
         Box::new(|| Ok(manifest.into()))

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_base::{Record, decode_prefix};
+use anabranch_base::Record;
 use bytes::Bytes;
 use rayon::ThreadPool;
 
@@ -31,10 +31,15 @@ pub(crate) struct ProposalApplier {
 }
 
 impl ProposalApplier {
+    /// Publishes the result of a small proposal of this node, unless that would block.
+    pub(super) fn try_apply_proposal(&self, payload: &[u8]) -> bool {
+        Proposal::decode_id(payload).is_ok_and(|id| self.states.try_publish_proposed(id))
+    }
+
     /// Applies a non-empty prefix of `proposals` and returns its length.
     pub(super) fn apply_proposals(&self, proposals: &[(u64, &Bytes)]) -> Result<usize> {
         debug_assert!(proposals.is_sorted_by(|left, right| left.0 < right.0));
-        let (_format_version, id): (u8, u128) = decode_prefix(Proposal::NAME, proposals[0].1)?;
+        let id = Proposal::decode_id(proposals[0].1)?;
         let mut guard = self.states.lock_applied();
         if let Some(state) = guard.take_proposed(id) {
             self.publish_state(&mut guard, state);

@@ -39,6 +39,10 @@ impl StateMachine for Machine {
         Ok(self.applier.apply_proposals(proposals)?)
     }
 
+    fn try_apply(&self, _index: u64, payload: &Bytes) -> bool {
+        self.applier.try_apply_proposal(payload)
+    }
+
     fn capture_checkpoint(&self) -> CheckpointWriter {
         Arc::clone(&self.checkpointer).capture_checkpoint()
     }

@@ -13,14 +13,14 @@ use super::merge::PushMerger;
 use super::queue::{Job, JobQueue};
 use super::round::{Completion, Round};
 use crate::cluster_handle::{ClusterHandle, Node};
-use crate::state::Proposal;
-use crate::state_store::{HeadGuard, StateStore};
+use crate::state::{Command, Proposal};
+use crate::state_store::{HeadGuard, ProposedState, StateStore};
 use crate::storage::Storage;
 
 /// The most uncommitted rounds. Jobs that arrive beyond it join the next round, which makes fewer
 /// and larger entries under load.
 const MAX_PENDING_ROUND_COUNT: usize = 3;
-/// The commits of a longer proposal are freed on another thread.
+/// A longer proposal, and the state that it replaces, are freed where no heartbeat or round waits.
 const LARGE_PROPOSAL_LENGTH: usize = 32 << 10;
 
 pub(crate) struct RoundRunner {
@@ -88,9 +88,12 @@ impl RoundRunner {
             return complete_jobs(Err(error.into()));
         }
         staged.retain(|id, _| state.list_active_upgrades().any(|(_, upgrade)| upgrade.id == *id));
-        head.add_proposal(proposal.id, state, staged);
         let payload = proposal.to_record();
         let is_large = payload.len() >= LARGE_PROPOSAL_LENGTH;
+        let is_small_change =
+            !is_large && !has_dependencies && proposal.commands.iter().all(Command::is_batchable);
+        let (proposal_id, state) = (proposal.id, Arc::new(state));
+        head.add_proposal(ProposedState { proposal_id, state, is_small_change }, staged);
         let states = Arc::clone(&self.states);
         node.propose(leadership, payload.into(), has_dependencies, move |result| {
             complete_jobs(

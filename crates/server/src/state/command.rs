@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anabranch_base::{DecodeError, Record};
+use anabranch_base::{DecodeError, Record, decode_prefix};
 use anabranch_history::{Branch, Entry, History, StoredWriteIndex, run_both};
 use anabranch_migrate::MigrationRun;
 use anabranch_protocol::{BranchPath, CloneId, DEFAULT_BRANCH, DatabaseId, TokenHash, TokenRecord};
@@ -173,6 +173,12 @@ impl Command {
 }
 
 impl Proposal {
+    /// Decodes `id` alone, in time independent of the proposal's size.
+    pub fn decode_id(record: &[u8]) -> Result<u128> {
+        let (_format_version, id): (u8, u128) = decode_prefix(Self::NAME, record)?;
+        Ok(id)
+    }
+
     pub fn list_dependencies(&self) -> Vec<ChunkHash> {
         self.commands.iter().flat_map(Command::list_dependencies).collect()
     }

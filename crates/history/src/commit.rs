@@ -1,5 +1,6 @@
 //! Commits. A commit's ID is the hash of its content and never changes.
 
+use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use anabranch_table::{ChainHash, RowId, SchemaVersion};
 use anabranch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
+use crate::legacy::CanonicalCommit;
 use crate::{Amendment, Changeset, EntryReference, OmittedWrite, TableWrites};
 
 define_hash_type! {
@@ -105,10 +107,16 @@ impl CommitContent {
 }
 
 /// An immutable commit. Cloning is cheap.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone)]
 pub struct Commit {
     id: CommitId,
-    content: Arc<CommitContent>,
+    body: Arc<CommitBody>,
+}
+
+struct CommitBody {
+    content: CommitContent,
+    /// The encoding of `content`. A log entry copies it, and its reader hashes it as it is.
+    bytes: Box<[u8]>,
 }
 
 impl Commit {
@@ -117,15 +125,25 @@ impl Commit {
 
     /// Computes the ID of `content`.
     pub fn new(content: CommitContent) -> Self {
-        if matches!(content.kind, CommitKind::Entry { .. }) && content.schema_version.0 > 0 {
+        let bytes = encode(&CanonicalCommit(&content)).into();
+        Self::from_encoded(content, bytes)
+    }
+
+    /// Like [`Self::new`], given the encoding of `content`.
+    pub(crate) fn from_encoded(content: CommitContent, bytes: Box<[u8]>) -> Self {
+        let id = if matches!(content.kind, CommitKind::Entry { .. }) && content.schema_version.0 > 0
+        {
             let (schema_version, late_versions) = Default::default();
-            let id =
-                Self::new(CommitContent { schema_version, late_versions, ..content.clone() }).id;
-            return Self { id, content: Arc::new(content) };
-        }
-        let commit = Self { id: CommitId::default(), content: Arc::new(content) };
-        let id = CommitId(Hasher::with_domain("commit 1").update(&encode(&commit)).finalize());
-        Self { id, ..commit }
+            Self::new(CommitContent { schema_version, late_versions, ..content.clone() }).id
+        } else {
+            CommitId(Hasher::with_domain("commit 1").update(&bytes).finalize())
+        };
+        Self { id, body: Arc::new(CommitBody { content, bytes }) }
+    }
+
+    /// Returns the commit's encoding.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.body.bytes
     }
 
     /// Returns the commit's ID.
@@ -193,6 +211,18 @@ impl Commit {
     }
 }
 
+impl PartialEq for Commit {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_bytes() == other.as_bytes()
+    }
+}
+
+impl fmt::Debug for Commit {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.debug_tuple("Commit").field(&self.id).field(&self.body.content).finish()
+    }
+}
+
 impl AsRef<Self> for Commit {
     fn as_ref(&self) -> &Self {
         self
@@ -203,7 +233,7 @@ impl Deref for Commit {
     type Target = CommitContent;
 
     fn deref(&self) -> &CommitContent {
-        &self.content
+        &self.body.content
     }
 }
 

@@ -23,6 +23,7 @@ pub struct EntryReference {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AcceptedCommit {
     /// The commit.
+    #[serde(with = "crate::legacy::delimited")]
     pub commit: Commit,
     /// The positions of its ancestors.
     pub ancestors: Ancestors,

@@ -9,6 +9,8 @@ use anabranch_base::{HASH_LENGTH, decode, encode};
 use anabranch_migrate::Lineage;
 use anabranch_table::{ChainHash, ColumnId, SchemaVersion};
 use anabranch_tree::Tree;
+use bytes::Bytes;
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{BulkWrite, Changeset, Commit, CommitContent, CommitKind, OmittedWrite, Parent};
@@ -26,15 +28,20 @@ enum EncodedCommit {
     Entry(u64, [u8; HASH_LENGTH], CommitFields),
     Version2(CommitContent),
     WithOmittedWrites(CommitContent, Vec<OmittedWrite>),
+    /// The length and the bytes of another variant. It occurs only in a log entry.
+    Delimited(Bytes),
 }
 
 const COMMIT_VERSION_2_TAG: u8 = 4;
 const OMITTED_WRITES_TAG: u8 = 5;
+const DELIMITED_TAG: u32 = 6;
 
 /// A commit is encoded in version 1 whenever that has room for it, so it has one encoding.
-impl Serialize for Commit {
+pub(crate) struct CanonicalCommit<'a>(pub &'a CommitContent);
+
+impl Serialize for CanonicalCommit<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let content: &CommitContent = self;
+        let content = self.0;
         let CommitContent {
             kind,
             parents,
@@ -75,21 +82,70 @@ impl Serialize for Commit {
 
 impl<'de> Deserialize<'de> for Commit {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (kind, fields) = match EncodedCommit::deserialize(deserializer)? {
-            EncodedCommit::Regular(fields) => (CommitKind::Regular, fields),
-            EncodedCommit::Claim(fields) => (CommitKind::Claim, fields),
-            EncodedCommit::Carried(fields) => (CommitKind::Carried, fields),
-            EncodedCommit::Entry(index, body_hash, fields) => {
+        EncodedCommit::deserialize(deserializer)?.into_content().map(Self::new)
+    }
+}
+
+impl Serialize for Commit {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        CanonicalCommit(self).serialize(serializer)
+    }
+}
+
+/// A commit within a log entry. Its length lets a reader hash its bytes without encoding it again.
+///
+/// A push must not use this form: the nested decoding has no memory limit, and does not check that
+/// the bytes are canonical.
+pub(crate) mod delimited {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(commit: &Commit, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_newtype_variant(
+            "EncodedCommit",
+            DELIMITED_TAG,
+            "Delimited",
+            &ByteString(commit.as_bytes()),
+        )
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Commit, D::Error> {
+        match EncodedCommit::deserialize(deserializer)? {
+            EncodedCommit::Delimited(bytes) => {
+                let encoded: EncodedCommit = decode("commit", &bytes).map_err(D::Error::custom)?;
+                Ok(Commit::from_encoded(encoded.into_content()?, Vec::from(bytes).into()))
+            }
+            version_1 => version_1.into_content().map(Commit::new),
+        }
+    }
+
+    /// Is copied at once, whereas serde encodes a slice byte by byte.
+    struct ByteString<'a>(&'a [u8]);
+
+    impl Serialize for ByteString<'_> {
+        fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+            serializer.serialize_bytes(self.0)
+        }
+    }
+}
+
+impl EncodedCommit {
+    fn into_content<E: Error>(self) -> Result<CommitContent, E> {
+        let (kind, fields) = match self {
+            Self::Regular(fields) => (CommitKind::Regular, fields),
+            Self::Claim(fields) => (CommitKind::Claim, fields),
+            Self::Carried(fields) => (CommitKind::Carried, fields),
+            Self::Entry(index, body_hash, fields) => {
                 (CommitKind::Entry { index, body_hash }, fields)
             }
-            EncodedCommit::Version2(content) => return Ok(Self::new(content)),
-            EncodedCommit::WithOmittedWrites(content, omitted_writes) => {
-                return Ok(Self::new(CommitContent { omitted_writes, ..content }));
+            Self::Version2(content) => return Ok(content),
+            Self::WithOmittedWrites(content, omitted_writes) => {
+                return Ok(CommitContent { omitted_writes, ..content });
             }
+            Self::Delimited(_) => return Err(E::custom("a delimited commit is not allowed here")),
         };
         let (parents, schema_version, chain_hash, author, time, nonce, message, changesets) =
             fields;
-        Ok(Self::new(CommitContent {
+        Ok(CommitContent {
             kind,
             parents,
             schema_version,
@@ -100,7 +156,7 @@ impl<'de> Deserialize<'de> for Commit {
             message,
             changesets,
             ..CommitContent::default()
-        }))
+        })
     }
 }
 

@@ -3,7 +3,6 @@
 //! The remote merges each request by itself and in bounded memory. A copied commit stays with the
 //! header of its entry, and a commit with the part of a resolution that follows it.
 
-use anabranch_base::encode;
 use anabranch_history::{Commit, CommitKind};
 use itertools::Itertools;
 
@@ -18,7 +17,7 @@ const COMMIT_OVERHEAD: usize = 512;
 const WRITE_OVERHEAD: usize = 256;
 
 fn estimate_decoded_size(commit: &Commit) -> usize {
-    encode(commit).len() + COMMIT_OVERHEAD + WRITE_OVERHEAD * commit.count_writes()
+    commit.as_bytes().len() + COMMIT_OVERHEAD + WRITE_OVERHEAD * commit.count_writes()
 }
 
 /// Returns how many leading `commits` form the next batch; at least one, if there is any.

@@ -27,6 +27,19 @@ fn commits_and_entries_of_release_0_1_0_keep_their_bytes_and_ids() {
     assert!(commits[..3].iter().all(is_legacy));
     let entry = Entry::from_record(include_bytes!("../data/entry-0.1.0.bin")).unwrap();
     assert_eq!(entry.compute_reference().id.to_string(), ENTRY_ID);
+    let rewritten = Entry::from_record(&entry.to_record()).unwrap();
+    assert_eq!(rewritten.compute_reference().id.to_string(), ENTRY_ID);
+}
+
+#[test]
+fn commit_is_delimited_in_an_entry_and_nowhere_else() {
+    let entry = Entry::from_record(include_bytes!("../data/entry-0.1.0.bin")).unwrap();
+    let commit = &entry.commits[0].commit;
+    assert_eq!(commit.as_bytes(), encode(commit));
+    let delimited = encode(&(6u8, commit.as_bytes()));
+    assert!(entry.to_record().windows(delimited.len()).any(|bytes| bytes == delimited));
+    // A push in that form would bypass the limit on its decoded size.
+    assert!(decode::<Commit>("commit", &delimited).is_err());
 }
 
 #[test]

@@ -39,7 +39,8 @@ impl Record for VersionRecord {
 #[derive(Default)]
 struct VersionCache {
     records: Mutex<HashMap<RecordKey, Arc<VersionRecord>>>,
-    plans: Mutex<HashMap<ChainHash, Vec<CachedPlan>>>,
+    /// By the previous chain hash and the migration's length. Its own hash would need its tokens.
+    plans: Mutex<HashMap<(ChainHash, usize), Vec<CachedPlan>>>,
     /// The total length of the encoded records and of the plans' migrations.
     byte_count: Mutex<usize>,
 }
@@ -249,19 +250,18 @@ impl History {
     /// Like [`Self::compile_plan`], with [`Plan::compile_applied`].
     pub fn compile_applied_plan(&self, branch: &Branch, file: &MigrationFile) -> Result<Arc<Plan>> {
         let previous = self.get_schema(branch, SchemaVersion(file.version.0.saturating_sub(1)))?;
-        let chain_hash = anabranch_migrate::compute_chain_hash(&previous.chain_hash, file)?;
+        let key = (previous.chain_hash, file.text.len());
         let is_match = |cached: &&CachedPlan| {
             cached.file == *file && *cached.plan.previous_schema() == previous
         };
-        if let Some(cached) =
-            self.cache.plans.lock().get(&chain_hash).into_iter().flatten().find(is_match)
+        if let Some(cached) = self.cache.plans.lock().get(&key).into_iter().flatten().find(is_match)
         {
             return Ok(Arc::clone(&cached.plan));
         }
         let plan = Arc::new(Plan::compile_applied(&previous, file)?);
         let cached = CachedPlan { file: file.clone(), plan: Arc::clone(&plan) };
         self.cache.reserve(file.name.len() + file.text.len());
-        self.cache.plans.lock().entry(chain_hash).or_default().push(cached);
+        self.cache.plans.lock().entry(key).or_default().push(cached);
         Ok(plan)
     }
 

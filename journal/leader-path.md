@@ -72,7 +72,8 @@ gains 1.4%.
 Of the pipeline thread's 3.08 million instructions, most go to rewriting and hashing tree nodes. About 640,000, or 21%, went
 to `compute_chain_hash`: the cache of compiled migrations had the migration's chain hash as its key, so each lookup tokenized
 the migration. The key is now the previous chain hash and the text's length, and the entry compares the text as before.
-The cost was for each round, so it matters at a low rate and not in full batches.
+The cost was for each round, so it matters at a low rate and not in full batches. There is no profile after this
+change: under Callgrind on the loaded machine, the node missed the client's 400 ms timeout in both attempts.
 
 ## Earlier optimizations, each by itself
 

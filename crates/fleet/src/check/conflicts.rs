@@ -55,12 +55,17 @@ impl<'a> ContestedCells<'a> {
                 _ => {}
             }
         }
-        // Whether a sync of the commit resolved a conflict, or was interrupted and may have.
+        // Whether a sync of the commit resolved a conflict, or may have done so before a fault or a
+        // switch of the remote's version stopped it.
         let may_be_resolved = |commit: &Commit| {
             let end = commit.acknowledgement_time.unwrap_or(u64::MAX);
             let mut syncs = (records_by_clone[&commit.record.clone].iter())
                 .filter(|it| it.is_push() && (commit.record.start..end).contains(&it.start));
-            syncs.any(|sync| sync.outcome.is_indeterminate() || sync.has_resolved_conflict())
+            syncs.any(|sync| {
+                sync.has_resolved_conflict()
+                    || sync.outcome.is_indeterminate()
+                    || sync.outcome.is_version_refusal() && !history.is_outdated(sync)
+            })
         };
         // Whether the author of `commit` ran a command that could have pulled `other` before it.
         let may_descend = |commit: &Commit, other: &Commit| {

@@ -394,6 +394,26 @@ fn missed_conflicts_and_silently_resolved_false_conflicts_are_detected() {
 }
 
 #[test]
+fn a_refused_sync_may_have_resolved_a_conflict_only_if_it_started_before_the_switch() {
+    for (switch_lead_time, expected) in [(0, &[][..]), (100, &[Promise::Resolutions])] {
+        let mut simulation = Simulation::run(Profile::Standard);
+        let index = simulation.find_last(Record::has_resolved_conflict);
+        let sync = simulation.records.split_off(index).remove(0);
+        let time = sync.start - switch_lead_time;
+        let (clone, operation) = (AGENT_COUNT, Operation::Switch);
+        let outcome = Outcome::from_error(4, "schema_version");
+        simulation.records.extend([
+            Record { clone, schema_version: 2, start: time, end: time, operation, ..sync.clone() },
+            Record { outcome, operation: create_sync(None), ..sync },
+        ]);
+        let history = History::new(&simulation.records, &simulation.log, AGENT_COUNT, 0);
+        let mut verdict = Verdict::default();
+        ContestedCells::new(&history).check_reports(&history, &mut verdict);
+        assert_eq!(verdict.list_violated_promises(), expected);
+    }
+}
+
+#[test]
 fn a_clone_without_a_final_status_is_detected() {
     assert_violates(&[Promise::Liveness], |it| drop(it.records.pop()));
 }

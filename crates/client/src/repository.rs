@@ -118,8 +118,15 @@ impl Repository {
     }
 
     /// Returns the state of the clone.
+    ///
+    /// After a write of this clone, the root hash takes time that follows the number of buffered edits.
     pub fn get_status(&self) -> Result<Status> {
         status::get_status(&*self.storage.load_workspace()?)
+    }
+
+    /// Like [`Repository::get_status`], without the root hash and its cost.
+    pub fn get_status_without_root(&self) -> Result<Status<()>> {
+        status::build_status(&*self.storage.load_workspace()?, ())
     }
 
     /// Returns a connection to the working set.

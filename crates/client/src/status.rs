@@ -1,4 +1,4 @@
-//! A summary of the clone, computed without the network and without reading rows.
+//! A summary of the clone, computed without the network.
 
 use std::path::PathBuf;
 
@@ -8,9 +8,9 @@ use anabranch_table::{ChainHash, RootHash, SchemaVersion};
 use crate::Result;
 use crate::storage::Workspace;
 
-/// The state of a clone.
+/// The state of a clone. `Status<()>` lacks the root hash.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Status {
+pub struct Status<H = RootHash> {
     /// The clone's name.
     pub name: String,
     /// The current branch.
@@ -20,7 +20,7 @@ pub struct Status {
     /// The hash of its migration chain.
     pub schema_hash: ChainHash,
     /// The hash of the schema and of the synced rows, uncommitted changes included.
-    pub root_hash: RootHash,
+    pub root_hash: H,
     /// Whether there are uncommitted changes.
     pub is_dirty: bool,
     /// The tables that have uncommitted changes.
@@ -43,6 +43,14 @@ pub struct Status {
 
 /// Implements [`crate::Repository::get_status`].
 pub(crate) fn get_status(workspace: &Workspace) -> Result<Status> {
+    let root_hash = match workspace.get_working_set().tables.is_empty() {
+        true => workspace.get_history().find_root_hash(workspace.get_clean_branch())?,
+        false => workspace.get_snapshot()?.compute_root_hash(workspace.stores.get_nodes())?,
+    };
+    build_status(workspace, root_hash)
+}
+
+pub(crate) fn build_status<H>(workspace: &Workspace, root_hash: H) -> Result<Status<H>> {
     let (state, head) = (&workspace.state, workspace.get_head());
     let (snapshot, committed) =
         (workspace.get_snapshot()?, workspace.get_history().get_head(head)?);
@@ -56,7 +64,7 @@ pub(crate) fn get_status(workspace: &Workspace) -> Result<Status> {
         branch: state.branch_name.clone(),
         schema_version: head.get_version(),
         schema_hash: head.get_chain_hash(),
-        root_hash: snapshot.compute_root_hash(nodes)?,
+        root_hash,
         is_dirty: workspace.get_working_set().is_dirty(),
         changed_tables: changed.iter().map(|table| table.name.clone()).collect(),
         commit_count: head.get_commit_count(),

@@ -124,9 +124,24 @@ impl History {
         Ok(Arc::clone(&self.get_record(branch, version)?.schema))
     }
 
+    /// Returns a history that shares this one's caches and uses `nodes`.
+    pub fn with_nodes(&self, nodes: &NodeStore) -> Self {
+        self.with_context(self.get_context().clone().with_nodes(nodes))
+    }
+
     /// Returns the rows of the newest version.
     pub fn get_head(&self, branch: &Branch) -> Result<Snapshot> {
         self.get_head_at(branch, branch.get_version())
+    }
+
+    /// Like [`Self::compute_root_hash`], but trusts the last entry's hash if the head has deltas.
+    pub fn find_root_hash(&self, branch: &Branch) -> Result<RootHash> {
+        let (nodes, index) = (self.get_nodes(), branch.tip.index);
+        let mut known = self.get_head(branch)?.get_root_hash();
+        if known.is_none() && branch.holds_entry(nodes, index)? {
+            known = branch.get_entry(nodes, index)?.get_root_hash(branch.get_version());
+        }
+        known.map_or_else(|| self.compute_root_hash(branch), Ok)
     }
 
     /// Computes the root hash of the newest version from its rows.

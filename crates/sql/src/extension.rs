@@ -10,8 +10,21 @@ use crate::SqlError;
 /// The rows of an [`ExternalTable`], each with one value per column.
 pub type ExternalRows = Box<dyn Iterator<Item = Result<Row, SqlError>>>;
 
-type TableReader = dyn Fn(&Snapshot, &[Value]) -> Result<ExternalRows, SqlError> + Send + Sync;
+type TableReader =
+    dyn Fn(&Snapshot, &[Value], UsedColumns) -> Result<ExternalRows, SqlError> + Send + Sync;
 type FunctionBody = dyn Fn(&Snapshot, &[Value]) -> Result<Value, SqlError> + Send + Sync;
+
+/// The columns of an [`ExternalTable`] that a statement reads.
+#[derive(Clone, Copy, Debug)]
+pub struct UsedColumns(pub(crate) u64);
+
+impl UsedColumns {
+    /// Returns whether the column at `column_index` may be read.
+    pub fn contains(self, column_index: usize) -> bool {
+        // SQLite's last bit stands for all further columns.
+        self.0 & (1 << column_index.min(63)) != 0
+    }
+}
 
 /// A read-only table or table-valued function. A stored table of the same name hides it.
 #[derive(Clone)]
@@ -22,7 +35,8 @@ pub struct ExternalTable {
     pub columns: Vec<(String, ColumnType)>,
     /// The names of at most 30 arguments, which must differ from those of the columns.
     pub parameters: Vec<String>,
-    /// Starts a scan, given the statement's snapshot and one value per parameter (NULL if omitted).
+    /// Starts a scan, given the statement's snapshot, one value per parameter (NULL if omitted), and
+    /// the columns whose values matter.
     pub read: Arc<TableReader>,
 }
 

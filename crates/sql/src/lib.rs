@@ -41,7 +41,7 @@ pub use error::SqlError;
 pub use evaluator::{
     CheckEvaluator, evaluate_constant, evaluate_expression, find_check_violations,
 };
-pub use extension::{ExternalFunction, ExternalRows, ExternalTable};
+pub use extension::{ExternalFunction, ExternalRows, ExternalTable, UsedColumns};
 pub use range_set::{MAX_RANGE_COUNT, RangeSet};
 pub use read_log::{ReadColumns, ReadLog};
 pub use read_set::{ReadSet, Scan, TableReads};

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anabranch_client::Repository;
 
-use super::status::convert_status;
+use super::status::print_json_status;
 use crate::context::Context;
 use crate::error::Result;
 
@@ -28,7 +28,7 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let directory = arguments.destination.unwrap_or_else(|| context.get_directory().to_owned());
     let options = context.create_options()?;
     let repository = Repository::init(&directory, arguments.store.as_deref(), options)?;
-    context.output.print_json(convert_status(&repository, &repository.get_status()?))?;
+    print_json_status(&repository, &mut context.output)?;
     context.output.print_line(format_args!(
         "Created an empty database in {}",
         repository.get_directory().display()

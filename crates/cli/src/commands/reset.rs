@@ -2,7 +2,7 @@
 
 use anabranch_client::ResetMode;
 
-use super::status::convert_status;
+use super::status::print_json_status;
 use crate::context::Context;
 use crate::error::Result;
 
@@ -30,8 +30,8 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let (repository, output) = (context.open_repository()?, &mut context.output);
     let mode = if arguments.hard { ResetMode::Hard } else { ResetMode::KeepChanges };
     repository.reset(&arguments.revision, mode)?;
-    let status = repository.get_status()?;
-    output.print_json(convert_status(&repository, &status))?;
+    let status = repository.get_status_without_root()?;
+    print_json_status(&repository, output)?;
     let changes = if status.is_dirty { ", with uncommitted changes" } else { "" };
     output.print_line(format_args!("Reset {} to {}{changes}", status.branch, arguments.revision))
 }

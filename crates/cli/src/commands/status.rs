@@ -19,10 +19,9 @@ pub struct Arguments {}
 
 pub fn run(_: Arguments, context: &mut Context) -> Result<()> {
     let repository = context.open_repository()?;
-    let (status, output) = (repository.get_status()?, &mut context.output);
-    output.print_json(convert_status(&repository, &status))?;
-    let version =
-        format!(" at schema version {}, root {:.12}", status.schema_version, status.root_hash);
+    let (status, output) = (repository.get_status_without_root()?, &mut context.output);
+    print_json_status(&repository, output)?;
+    let version = format!(" at schema version {}", status.schema_version);
     output.print_spans(&[(PLAIN, "On branch "), (BOLD, &status.branch), (PLAIN, &version)])?;
     match (status.is_dirty, status.changed_tables.join(", ")) {
         (false, _) => output.print_line("No uncommitted changes")?,
@@ -51,7 +50,7 @@ pub fn run(_: Arguments, context: &mut Context) -> Result<()> {
 }
 
 /// Says so if the clone and the remote were at different versions at their last contact.
-pub fn print_upgrade_hint(status: &Status, output: &mut Output) -> Result<()> {
+pub fn print_upgrade_hint<H>(status: &Status<H>, output: &mut Output) -> Result<()> {
     let local = status.schema_version;
     match status.remote_schema_version {
         Some(remote) if remote > local => {
@@ -70,6 +69,14 @@ pub fn print_upgrade_hint(status: &Status, output: &mut Output) -> Result<()> {
         }
         _ => Ok(()),
     }
+}
+
+/// Prints the JSON form of the status, which alone has the root hash, if that form is selected.
+pub fn print_json_status(repository: &Repository, output: &mut Output) -> Result<()> {
+    if !output.is_json() {
+        return Ok(());
+    }
+    output.print_json(convert_status(repository, &repository.get_status()?))
 }
 
 pub fn convert_status(repository: &Repository, status: &Status) -> serde_json::Value {

@@ -1,6 +1,6 @@
 //! `switch`: changes the current branch.
 
-use super::status::convert_status;
+use super::status::print_json_status;
 use crate::context::Context;
 use crate::error::Result;
 
@@ -30,6 +30,6 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     } else {
         repository.switch_branch(&arguments.branch)?;
     }
-    context.output.print_json(convert_status(&repository, &repository.get_status()?))?;
+    print_json_status(&repository, &mut context.output)?;
     context.output.print_line(format_args!("Switched to the branch {}", arguments.branch))
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use anabranch_sql::{Engine, ExternalTable, ReadLog, SqlError};
+use anabranch_sql::{Engine, ExternalTable, ReadLog, SqlError, UsedColumns};
 use anabranch_table::ColumnType::{self, Boolean, Integer, Json, Text, Timestamp};
 use anabranch_table::{Row, SchemaVersion, Snapshot, Value};
 use itertools::Itertools;
@@ -18,7 +18,7 @@ use crate::connections::ConnectionCache;
 use crate::merging::list_conflicts;
 use crate::remote::list_remotes;
 use crate::revisions::{ReadView, list_branches};
-use crate::status::get_status;
+use crate::status::{Status, build_status, get_status};
 use crate::storage::Workspace;
 use crate::upgrade::get_migration_status;
 use crate::{Error, NamedRow, Result, RowDifference, revisions};
@@ -33,6 +33,10 @@ struct SystemTable {
     read: fn(&ReadView, &[Option<String>]) -> Result<Rows>,
 }
 
+const STATUS_TABLE: &str = "anabranch_status";
+/// The column of [`STATUS_TABLE`] that is computed only for statements that read it.
+const ROOT_HASH_COLUMN_INDEX: usize = 4;
+
 const DIFFERENCE_COLUMNS: Columns = &[
     ("schema_version", Integer),
     ("table_name", Text),
@@ -45,7 +49,7 @@ const DIFFERENCE_COLUMNS: Columns = &[
 #[rustfmt::skip]
 const SYSTEM_TABLES: [SystemTable; 8] = [
     SystemTable {
-        name: "anabranch_status",
+        name: STATUS_TABLE,
         columns: &[&[
             ("name", Text), ("branch", Text), ("schema_version", Integer), ("schema_hash", Text),
             ("root_hash", Text), ("dirty", Boolean), ("changed_tables", Json),
@@ -125,7 +129,9 @@ pub(super) fn register_system_tables(
 ) {
     for SystemTable { name, columns, parameters, read } in SYSTEM_TABLES {
         let (connections, workspace) = (connections.clone(), Arc::clone(workspace));
-        let start_scan = move |snapshot: &Snapshot, arguments: &[Value]| -> Result<Rows> {
+        let start_scan = move |snapshot: &Snapshot, arguments: &[Value], used: UsedColumns| {
+            let omits_root = name == STATUS_TABLE && !used.contains(ROOT_HASH_COLUMN_INDEX);
+            let read = if omits_root { read_status_without_root } else { read };
             let mut workspace = Arc::clone(&workspace.lock());
             let nodes = workspace.stores.get_nodes();
             if is_working_set && !snapshot.has_equal_tables(nodes, &workspace.get_snapshot()?)? {
@@ -139,8 +145,8 @@ pub(super) fn register_system_tables(
             name: name.to_owned(),
             columns: columns.map(|&(name, column_type)| (name.to_owned(), column_type)).collect(),
             parameters: parameters.iter().map(|&name| name.to_owned()).collect(),
-            read: Arc::new(move |snapshot, arguments| {
-                let rows = start_scan(snapshot, arguments).map_err(wrap_error)?;
+            read: Arc::new(move |snapshot, arguments, used_columns| {
+                let rows = start_scan(snapshot, arguments, used_columns).map_err(wrap_error)?;
                 Ok(Box::new(rows.map(|row| row.map_err(wrap_error))))
             }),
         });
@@ -179,13 +185,22 @@ fn list_rows<T: 'static>(items: Vec<T>, convert: impl Fn(T) -> Row + 'static) ->
 }
 
 fn read_status(view: &ReadView, _: &[Option<String>]) -> Result<Rows> {
-    list_rows(vec![get_status(&view.workspace)?], |status| {
+    let status = get_status(&view.workspace)?;
+    convert_status(status.root_hash.to_string().into(), status)
+}
+
+fn read_status_without_root(view: &ReadView, _: &[Option<String>]) -> Result<Rows> {
+    convert_status(Value::Null, build_status(&view.workspace, ())?)
+}
+
+fn convert_status<H: 'static>(root_hash: Value, status: Status<H>) -> Result<Rows> {
+    list_rows(vec![status], move |status| {
         vec![
             status.name.into(),
             status.branch.into(),
             convert_version(status.schema_version),
             status.schema_hash.to_string().into(),
-            status.root_hash.to_string().into(),
+            root_hash.clone(),
             status.is_dirty.into(),
             convert_json(json!(status.changed_tables)),
             convert_count(status.commit_count),

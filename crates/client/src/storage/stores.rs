@@ -12,7 +12,7 @@ use anabranch_mirror::{MirrorStore, get_scratch_directory};
 use anabranch_store::{
     Chunk, ChunkHash, ChunkStore, DiskStore, FileSystem, LayeredStore, StoreError, WriteGuard,
 };
-use anabranch_tree::{BulkContext, NodeStore};
+use anabranch_tree::{BulkContext, DeltaScope, NodeStore};
 
 use crate::{Options, Result};
 
@@ -115,6 +115,8 @@ impl Stores {
             }
             None => shared_history.clone(),
         };
+        let history =
+            history.with_nodes(&history.get_nodes().with_deferred_edits(DeltaScope::Private));
         mirror_store.history = shared_history;
         Self { file_system, shared, private, history, mirror_store }
     }

@@ -9,6 +9,7 @@ mod copied_rows;
 mod copies;
 mod crashes;
 mod daemon;
+mod deferred_edits;
 mod duplicates;
 mod garbage;
 mod key_updates;

@@ -288,7 +288,7 @@ pub fn assert_converged(remote: &Remote, clones: &[&TestClone]) {
     for clone in clones {
         assert_eq!(clone.get_root(), fresh.get_root());
         assert_eq!(clone.count_unpushed(), 0);
-        clone.verify().unwrap();
+        assert_eq!(clone.verify().unwrap().root_hash, fresh.get_root());
     }
     std::fs::remove_dir_all(fresh.get_directory()).unwrap();
 }

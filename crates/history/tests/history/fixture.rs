@@ -10,7 +10,7 @@ use anabranch_migrate::MigrationFile;
 use anabranch_sql::{Engine, ResultSet, SqlError, Transaction, parse_statements};
 use anabranch_store::MemoryStore;
 use anabranch_table::{SchemaVersion, Snapshot};
-use anabranch_tree::{BulkContext, NodeStore};
+use anabranch_tree::{BulkContext, DeltaScope, NodeStore};
 
 pub fn create_history() -> History {
     let nodes = NodeStore::new(Arc::new(MemoryStore::default()));
@@ -79,6 +79,14 @@ impl Database {
     /// Returns a database whose first migration is `schema`.
     pub fn new(schema: &str) -> Self {
         Self { history: create_history(), branch: Branch::default() }.migrate(schema)
+    }
+
+    /// Returns the same state after a restart. Its edits become deltas of `scope`.
+    pub fn with_deferred_edits(&self, scope: DeltaScope) -> Self {
+        let hash = self.history.get_nodes().put_object(&self.branch, &[]).unwrap();
+        let chunks = self.history.get_nodes().get_chunk_store().clone();
+        let nodes = NodeStore::new(chunks).with_deferred_edits(scope);
+        Self { history: self.history.with_nodes(&nodes), branch: nodes.get_object(&hash).unwrap() }
     }
 
     pub fn with_bulk_writes(&self) -> Self {

@@ -3,6 +3,7 @@
 mod ancestry;
 mod branch_cost;
 mod cost;
+mod deltas;
 mod fixture;
 mod hostile;
 mod large;

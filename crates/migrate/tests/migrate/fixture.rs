@@ -6,7 +6,7 @@ use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan, Result,
 use anabranch_sql::{Engine, ResultSet, SqlError, Transaction, parse_statements};
 use anabranch_store::MemoryStore;
 use anabranch_table::{CanonicalTables, RowId, SchemaVersion, Snapshot};
-use anabranch_tree::{BulkContext, NodeStore};
+use anabranch_tree::{BulkContext, DeltaScope, NodeStore};
 
 #[derive(Clone)]
 pub struct Database {
@@ -34,6 +34,10 @@ impl Database {
         let mut database = empty.migrate(schema).get_output();
         database.execute(rows);
         database
+    }
+
+    pub fn with_deferred_edits(self) -> Self {
+        Self { nodes: self.nodes.with_deferred_edits(DeltaScope::Private), ..self }
     }
 
     pub fn create_context(&self) -> BulkContext {

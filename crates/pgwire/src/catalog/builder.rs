@@ -94,7 +94,7 @@ impl<T: 'static> TableBuilder<T> {
 
     pub fn build(self) -> ExternalTable {
         let Self { source, name, list, columns, readers } = self;
-        let read = Arc::new(move |snapshot: &Snapshot, _: &[Value]| {
+        let read = Arc::new(move |snapshot: &Snapshot, _: &[Value], _| {
             let create_row = |object: T| Ok(readers.iter().map(|read| read(&object)).collect());
             let objects = list(&source.get_catalog(snapshot));
             let rows: Vec<_> = objects.into_iter().map(create_row).collect();

@@ -14,7 +14,7 @@ use rusqlite::vtab::{
 
 use super::types::convert_value;
 use super::{Context, SqliteValue, declare_column};
-use crate::{ExternalRows, ExternalTable, SqlError};
+use crate::{ExternalRows, ExternalTable, SqlError, UsedColumns};
 
 #[derive(Clone)]
 struct Definition {
@@ -127,6 +127,7 @@ unsafe impl VTab for RowTable {
             }
         }
         info.set_idx_num(supplied);
+        info.set_idx_str(&info.col_used().to_string())?;
         // The cost is high so that the table is read once, in the outer loop of a join.
         info.set_estimated_cost(1e6);
         info.set_estimated_rows(1000);
@@ -162,6 +163,7 @@ impl RowCursor<'_> {
         &mut self,
         table: &ExternalTable,
         supplied: c_int,
+        used_columns: UsedColumns,
         values: &Filters<'_>,
     ) -> Result<(), SqlError> {
         let mut values = values.iter();
@@ -171,7 +173,7 @@ impl RowCursor<'_> {
         });
         self.arguments = arguments.collect::<Result<_, _>>()?;
         let (_, snapshot) = self.definition.context.lock().scope.get_data()?.clone();
-        self.rows = Some((table.read)(&snapshot, &self.arguments)?);
+        self.rows = Some((table.read)(&snapshot, &self.arguments, used_columns)?);
         Ok(())
     }
 }
@@ -181,7 +183,7 @@ unsafe impl VTabCursor for RowCursor<'_> {
     fn filter(
         &mut self,
         supplied: c_int,
-        _: Option<&CStr>,
+        column_mask: Option<&CStr>,
         values: &Filters<'_>,
     ) -> rusqlite::Result<()> {
         let Definition { rows, context } = self.definition;
@@ -190,7 +192,9 @@ unsafe impl VTabCursor for RowCursor<'_> {
             self.row = Some(Row::new());
             return Ok(());
         };
-        self.start_external(table, supplied, values).map_err(|error| context.store_error(error))?;
+        let column_mask = column_mask.and_then(|mask| mask.to_str().ok()?.parse().ok());
+        self.start_external(table, supplied, UsedColumns(column_mask.unwrap_or(u64::MAX)), values)
+            .map_err(|error| context.store_error(error))?;
         self.next()
     }
 

@@ -1,9 +1,12 @@
 //! Runs random queries and DML here and on plain SQLite, and compares results, errors and tables.
 //!
+//! Each history runs once on canonical trees and once on deltas, and both must end in equal trees.
+//!
 //! The generator avoids the documented differences: it writes only values of the column's type, and
 //! changes unique columns one row at a time. `DIFFERENTIAL_SEED_COUNT` sets the length of the run.
 
-use anabranch_table::{Row, Value};
+use anabranch_table::{CanonicalTables, Row, Value};
+use anabranch_tree::{BulkContext, DeltaScope};
 use rand::prelude::*;
 use rusqlite::types::ValueRef;
 
@@ -226,7 +229,8 @@ fn run_on_sqlite(connection: &rusqlite::Connection, sql: &str) -> rusqlite::Resu
         .collect()
 }
 
-fn run_history(seed: u64) {
+/// Returns the final trees. From each step of `scopes` on, writes become deltas of its scope.
+fn run_history(seed: u64, scopes: &[(usize, DeltaScope)]) -> CanonicalTables {
     let mut generator = Generator(StdRng::seed_from_u64(seed));
     let indexes = generator.generate_indexes();
     let mut database = Database::new(&(TABLES.replace('#', "") + &indexes));
@@ -235,7 +239,7 @@ fn run_history(seed: u64) {
     reference
         .execute_batch(&(TABLES.replace('#', " WITHOUT ROWID") + "PRAGMA automatic_index = OFF"))
         .unwrap();
-    let mut compare = |sql: &str, is_ordered: bool| {
+    let compare = |database: &mut Database, sql: &str, is_ordered: bool| {
         let mut actual = database.try_execute(sql, &[]).map(|(_, result)| result.rows);
         let mut expected = run_on_sqlite(&reference, sql);
         if !is_ordered {
@@ -249,21 +253,32 @@ fn run_history(seed: u64) {
             expected.as_ref().err()
         );
     };
-    for _ in 0..150 {
-        compare(&generator.generate_write(), false);
+    for step in 0..150 {
+        if let Some(&(_, scope)) = scopes.iter().find(|(first_step, _)| *first_step == step) {
+            database.defer_edits(scope);
+        }
+        compare(&mut database, &generator.generate_write(), false);
         for table in TABLE_NAMES {
-            compare(&format!("SELECT * FROM {table}"), false);
+            compare(&mut database, &format!("SELECT * FROM {table}"), false);
+            compare(&mut database, &format!("SELECT count(*) FROM {table}"), false);
         }
         for _ in 0..4 {
             let (sql, is_ordered) = generator.generate_query();
-            compare(&sql, is_ordered);
+            compare(&mut database, &sql, is_ordered);
         }
     }
+    let (snapshot, nodes) = (&database.transaction.snapshot, &database.nodes);
+    assert_eq!(database.has_deltas(), !scopes.is_empty(), "seed {seed}");
+    assert_eq!(snapshot.verify(&BulkContext::new(nodes), 1).unwrap(), [], "seed {seed}");
+    snapshot.compact(nodes).unwrap()
 }
 
 #[test]
 fn random_histories_agree_with_sqlite() {
     let seed_count =
         std::env::var("DIFFERENTIAL_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
-    (0..seed_count).for_each(run_history);
+    let scopes = [(40, DeltaScope::Shared), (80, DeltaScope::Private), (120, DeltaScope::Private)];
+    for seed in 0..seed_count {
+        assert_eq!(run_history(seed, &scopes), run_history(seed, &[]), "seed {seed}");
+    }
 }

@@ -5,12 +5,27 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_sql::Engine;
 use anabranch_store::MemoryStore;
-use anabranch_tree::{LayeredTree, NodeStore, persist_trees};
+use anabranch_tree::{DeltaScope, LayeredTree, NodeStore, persist_trees};
 
 use crate::support::{Database, format_numbers};
 
 #[test]
 fn long_scans_return_the_rows_of_sqlite_in_order() {
+    check_long_scans(&[]);
+}
+
+#[test]
+fn long_scans_and_join_indexes_see_deltas() {
+    check_long_scans(&[
+        (DeltaScope::Shared, "DELETE FROM t WHERE id % 11 = 0 OR id BETWEEN 12000 AND 17000"),
+        (DeltaScope::Shared, "UPDATE t SET a = 1 - a, c = c + 1 WHERE id % 97 = 0"),
+        (DeltaScope::Private, "INSERT INTO t SELECT id - 1, a, b, c, 'y' FROM t WHERE id % 55 = 1"),
+        (DeltaScope::Private, "DELETE FROM t WHERE id % 970 = 0"),
+    ]);
+}
+
+/// Compares queries with SQLite after `edits`, which become deltas.
+fn check_long_scans(edits: &[(DeltaScope, &str)]) {
     let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b TEXT, c REAL, body TEXT);
         CREATE INDEX by_a ON t (a); CREATE INDEX by_c ON t (c)";
     // The long bodies divide one part into several batches.
@@ -23,7 +38,15 @@ fn long_scans_return_the_rows_of_sqlite_in_order() {
     database.execute(&insert);
     let reference = rusqlite::Connection::open_in_memory().unwrap();
     reference.execute_batch(&format!("{schema}; {insert}")).unwrap();
+    for &(scope, sql) in edits {
+        database.defer_edits(scope);
+        database.execute(sql);
+        reference.execute_batch(sql).unwrap();
+        assert!(database.has_deltas());
+    }
     for query in [
+        "count(*) FROM t",
+        "u.id FROM t CROSS JOIN t u ON u.body = printf('%.*c', t.id, 'y') WHERE t.id < 9 UNION SELECT 0",
         "id + length(body) FROM t",
         "id FROM t WHERE id > 7 AND id <= 39000 ORDER BY id DESC",
         "id FROM t WHERE b = '2' AND id < 39990",

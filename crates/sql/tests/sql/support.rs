@@ -8,7 +8,7 @@ use anabranch_sql::{
 };
 use anabranch_store::MemoryStore;
 use anabranch_table::{Row, SchemaVersion, Snapshot, TableSchema, Value, ViolationKind};
-use anabranch_tree::{BulkContext, NodeStore};
+use anabranch_tree::{BulkContext, DeltaScope, NodeStore};
 
 /// 2026-03-01T12:00:00Z, the value of `now()`.
 const START_TIME: i64 = 1_772_366_400_000_000;
@@ -40,6 +40,18 @@ impl Database {
         )?;
         *snapshot = plan.run(&BulkContext::new(&self.nodes), snapshot)?.get_output(&plan);
         Ok(())
+    }
+
+    /// Makes later statements write deltas of `scope`, and moves the rows so far to the store.
+    pub fn defer_edits(&mut self, scope: DeltaScope) {
+        let hash = self.nodes.put_object(&self.transaction.snapshot, &[]).unwrap();
+        self.transaction.snapshot.tables = self.nodes.get_object::<Snapshot>(&hash).unwrap().tables;
+        self.nodes = self.nodes.with_deferred_edits(scope);
+        self.engine = Engine::new(self.nodes.clone());
+    }
+
+    pub fn has_deltas(&self) -> bool {
+        self.transaction.snapshot.get_root_hash().is_none()
     }
 
     pub fn get_table(&self, name: &str) -> Arc<TableSchema> {

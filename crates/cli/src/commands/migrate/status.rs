@@ -31,7 +31,8 @@ pub fn run(context: &mut Context) -> Result<()> {
     });
     output.print_table(["version", "name", "schema hash", "state"], rows)?;
     if status.applied.len() > status.published_version.0 as usize
-        && repository.get_status()?.remote_schema_version > Some(status.published_version)
+        && repository.get_status_without_root()?.remote_schema_version
+            > Some(status.published_version)
     {
         output.print_hint("the states are those of the last pull; run `anabranch pull`")?;
     }

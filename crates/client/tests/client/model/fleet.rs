@@ -95,11 +95,9 @@ impl Fleet {
         let expected = ledger.writes.keys().filter(|id| !ledger.refused.contains(id));
         ledger.check_contents(&self.state.contents, &expected.copied().collect())?;
         let root = self.remote.create_clone("fresh").get_root();
-        match self
-            .clones
-            .iter()
-            .position(|clone| clone.get_root() != root || clone.count_unpushed() > 0)
-        {
+        match self.clones.iter().position(|clone| {
+            clone.verify().unwrap().root_hash != root || clone.count_unpushed() > 0
+        }) {
             Some(index) => Err(format!("divergence: clone {index} differs from a new clone")),
             None => Ok(()),
         }

@@ -15,7 +15,10 @@ use crate::oracle::{self, CommitSet, Oracle};
 pub type Statistics = BTreeMap<String, u64>;
 
 pub struct Checker {
+    /// The history of clones, which defers edits.
     pub history: History,
+    /// The history of remotes, which builds canonical trees.
+    pub remote_history: History,
     pub oracle: Oracle,
     /// Element `n` creates version `n + 1`. Its run is on an empty database.
     pub upgrades: Vec<Upgrade>,

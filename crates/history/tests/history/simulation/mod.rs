@@ -20,6 +20,7 @@ use anabranch_history::{
     BULK_ROW_COUNT, Branch, Commit, CommitKind, LogTimeline, MergeOutcome, MergeRequest, Push,
 };
 use anabranch_sql::Engine;
+use anabranch_tree::DeltaScope;
 use itertools::Itertools;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -75,10 +76,20 @@ impl Simulation {
                 merge(&history, &empty_branch, &[], std::slice::from_ref(&upgrade)).branch;
             upgrades.push(upgrade);
         }
+        let nodes = history.get_nodes().with_deferred_edits(DeltaScope::Private);
+        let (history, remote_history) = (history.with_nodes(&nodes), history);
         let engine = Engine::new(history.get_nodes().clone());
         let (claims, roots, statistics) = Default::default();
-        let checker =
-            Checker { history, oracle, upgrades, empty_branch, claims, roots, statistics };
+        let checker = Checker {
+            history,
+            remote_history,
+            oracle,
+            upgrades,
+            empty_branch,
+            claims,
+            roots,
+            statistics,
+        };
         let remote_count = if random.random_bool(0.25) { 2 } else { 1 };
         let remotes = (0..remote_count).map(|_| Remote::new(&checker)).collect_vec();
         let replicas = (0..REPLICA_COUNT)

@@ -2,7 +2,7 @@
 
 use anabranch_base::Record;
 use anabranch_history::{
-    Branch, Commit, ConflictKind, Entry, MergeOutcome, MergeRequest, Push, PushResult,
+    Branch, Commit, ConflictKind, Entry, History, MergeOutcome, MergeRequest, Push, PushResult,
     SeparationOptions, Upgrade, WriteIndex,
 };
 use anabranch_table::SchemaVersion;
@@ -35,7 +35,7 @@ impl RemoteState {
             checks_late_commits: true,
             ..MergeRequest::default()
         };
-        checker.history.merge_and_separate(&self.branch, &self.index, request).unwrap().1
+        checker.remote_history.merge_and_separate(&self.branch, &self.index, request).unwrap().1
     }
 }
 
@@ -49,12 +49,19 @@ pub struct Remote {
 
 /// Returns `value` as it is after a restart.
 fn reload<T: Record + VisitTrees>(checker: &Checker, value: &T) -> T {
-    value.visit_trees(&mut |tree| persist_trees(checker.history.get_nodes(), [tree]).unwrap());
+    value.visit_trees(&mut |tree| {
+        persist_trees(checker.remote_history.get_nodes(), [tree]).unwrap()
+    });
     T::from_record(&value.to_record()).unwrap()
 }
 
 /// Applies `entries` to `branch`, as a node that did not merge them does.
-pub fn replay_entries(checker: &Checker, branch: &Branch, entries: &[Entry]) -> Branch {
+pub fn replay_entries(
+    checker: &Checker,
+    history: &History,
+    branch: &Branch,
+    entries: &[Entry],
+) -> Branch {
     let mut branch = branch.clone();
     for group in
         entries.chunk_by(|left, right| left.upgrades.is_empty() && right.upgrades.is_empty())
@@ -62,9 +69,9 @@ pub fn replay_entries(checker: &Checker, branch: &Branch, entries: &[Entry]) -> 
         branch = match group[0].upgrades.first() {
             Some(file) => {
                 let run = &checker.upgrades[file.version.0 as usize - 1].run;
-                checker.history.apply_upgrade(&branch, &group[0], run).unwrap()
+                history.apply_upgrade(&branch, &group[0], run).unwrap()
             }
-            None => checker.history.apply_entries(&branch, group).unwrap(),
+            None => history.apply_entries(&branch, group).unwrap(),
         };
     }
     branch
@@ -122,7 +129,7 @@ impl Remote {
         let upgrades = [self.staged.take().unwrap_or(next.clone())];
         let request =
             MergeRequest { upgrades: &upgrades, time: ENTRY_TIME, ..MergeRequest::default() };
-        let outcome = checker.history.merge(&state.branch, &state.index, request).unwrap();
+        let outcome = checker.remote_history.merge(&state.branch, &state.index, request).unwrap();
         checker.check_outcome(&outcome, &state.commits, next.file.version);
         match outcome {
             MergeOutcome::Merged(merged) if was_staged => {
@@ -136,8 +143,10 @@ impl Remote {
     /// Retires some or all of the old versions.
     pub fn retire_versions(&mut self, checker: &Checker, random: &mut StdRng) {
         let version = SchemaVersion(random.random_range(1..self.get_version().0));
-        let (branch, entry) =
-            checker.history.retire_version(&self.get_state().branch, version, ENTRY_TIME).unwrap();
+        let (branch, entry) = checker
+            .remote_history
+            .retire_version(&self.get_state().branch, version, ENTRY_TIME)
+            .unwrap();
         self.append_entry(checker, &entry, branch);
     }
 
@@ -149,7 +158,7 @@ impl Remote {
         pushes: &mut [Push],
         published: usize,
     ) -> Vec<bool> {
-        let (history, first_index) = (checker.history.clone(), self.entries.len());
+        let (history, first_index) = (checker.remote_history.clone(), self.entries.len());
         for push in pushes.iter_mut().filter(|_| random.random_bool(0.3)).collect::<Vec<_>>() {
             let earlier = &self.states[random.random_range(published..=first_index)];
             push.prepared = history
@@ -172,9 +181,12 @@ impl Remote {
         for (index, entry) in outcome.entries.iter().enumerate() {
             let branch = match index + 1 == outcome.entries.len() {
                 true => outcome.branch.clone(),
-                false => {
-                    replay_entries(checker, &self.get_state().branch, std::slice::from_ref(entry))
-                }
+                false => replay_entries(
+                    checker,
+                    &checker.remote_history,
+                    &self.get_state().branch,
+                    std::slice::from_ref(entry),
+                ),
             };
             let commits = entry.commits.iter().map(|accepted| &accepted.commit);
             checker.add_merged_commits(&mut self.get_state().commits.clone(), commits);
@@ -285,7 +297,7 @@ impl Remote {
 
     /// Does one of the things that must not change any later result.
     pub fn run_maintenance(&mut self, checker: &Checker, random: &mut StdRng) {
-        let (history, last_index) = (&checker.history, self.entries.len());
+        let (history, last_index) = (&checker.remote_history, self.entries.len());
         let earlier_index = random.random_range(1..=last_index);
         let (earlier, current) = (self.states[earlier_index].clone(), self.get_state().clone());
         match random.random_range(0..4) {
@@ -312,7 +324,12 @@ impl Remote {
                 );
                 let mut index = index.unwrap();
                 self.entries[earlier_index..].iter().for_each(|entry| index.add_entry(entry));
-                let branch = replay_entries(checker, &branch, &self.entries[earlier_index..]);
+                let branch = replay_entries(
+                    checker,
+                    &checker.remote_history,
+                    &branch,
+                    &self.entries[earlier_index..],
+                );
                 checker.check_branch(&branch, &current.commits);
                 self.states[last_index] = RemoteState { branch, index, ..current };
                 checker.count_event("rewind");
@@ -323,7 +340,7 @@ impl Remote {
 
     pub fn update_follower(&mut self, checker: &Checker) {
         let entries = &self.entries[self.follower.get_tip().index as usize..];
-        self.follower = replay_entries(checker, &self.follower, entries);
+        self.follower = replay_entries(checker, &checker.remote_history, &self.follower, entries);
         checker.check_branch(&self.follower, &self.get_state().commits);
     }
 }

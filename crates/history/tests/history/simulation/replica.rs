@@ -258,7 +258,12 @@ impl Replica {
         loop {
             let mut mirror = remote.states[self.published].branch.clone();
             mirror.release_versions_below(oldest_version.min(mirror.get_version()));
-            mirror = replay_entries(checker, &mirror, &remote.entries[self.published..index]);
+            mirror = replay_entries(
+                checker,
+                &checker.history,
+                &mirror,
+                &remote.entries[self.published..index],
+            );
             mirror.release_versions_below(oldest_version);
             mirror.release_log();
             let held_entries = &remote.entries[first_index - 1..index];

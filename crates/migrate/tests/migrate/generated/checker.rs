@@ -53,7 +53,8 @@ impl Subject {
     pub fn new(seed: u64, spelling: Spelling) -> Self {
         let mut generator = Generator::new(seed, spelling);
         let ddl = generator.generate_schema();
-        let (rows, database) = apply_valid(&Database::new(&ddl, ""), generator.generate_rows());
+        let (rows, database) =
+            apply_valid(&Database::new(&ddl, "").with_deferred_edits(), generator.generate_rows());
         let late_changes = LATE_CHANGE_LENGTHS.map(|length| {
             apply_valid(&database, (0..length).map(|_| generator.generate_late_change()).collect())
         });

@@ -98,7 +98,7 @@ impl Shell<'_> {
     fn format_prompt(&self) -> Result<String> {
         let name = match &self.arguments.as_of {
             Some(revision) => revision.clone(),
-            None => self.repository.get_status()?.branch,
+            None => self.repository.get_status_without_root()?.branch,
         };
         let marker = match self.connection.get_transaction_status() {
             TransactionStatus::Idle => "",
@@ -189,7 +189,8 @@ impl Shell<'_> {
         self.is_running_subcommand.store(false, Ordering::SeqCst);
         result?;
         if can_change_version && self.arguments.as_of.is_none() {
-            self.connection.set_schema_version(self.repository.get_status()?.schema_version)?;
+            self.connection
+                .set_schema_version(self.repository.get_status_without_root()?.schema_version)?;
         }
         Ok(())
     }

@@ -652,3 +652,26 @@ fn winning_delete_follows_a_retired_move_that_defeated_its_earlier_update() {
     assert_converged(&remote, &[&admin, &late]);
     assert_eq!(late.query("SELECT name FROM users"), "");
 }
+
+#[test]
+fn branch_that_has_a_commit_and_its_graft_separates_the_row_of_that_commit() {
+    let schema = "CREATE TABLE events (id TEXT PRIMARY KEY, body TEXT);
+        ALTER TABLE events REKEY id ON DUPLICATE KEEP";
+    let script = r#"
+        a push INSERT INTO events (body) VALUES ('equal')
+        b commit INSERT INTO events (body) VALUES ('equal')
+        b branch topic
+        a publish CREATE TABLE notes (id INTEGER PRIMARY KEY)
+        b switch topic
+        b migrate
+        b switch main
+        b migrate
+        b commit INSERT INTO notes VALUES (1)
+        a retire 1
+        b sync => 1 commit(s) cannot be delivered and are kept on the branch "retired-version-1": schema version 1 is retired
+        b sync
+        b switch topic
+        b merge origin/main
+        b SELECT count(*) FROM events => 3"#;
+    crate::scenario::run_scenario(schema, "INSERT INTO events (body) VALUES ('old')", script);
+}

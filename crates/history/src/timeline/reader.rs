@@ -231,7 +231,9 @@ impl<'a> TimelineReader<'a> {
         loop {
             let stamps = self.list_commit_and_grafts(id, first_position)?;
             let stamp = stamps.into_iter().max_by_key(|stamp| stamp.id == *id);
-            if stamp.is_some() || first_position == 0 {
+            // A log can have both a commit and its graft, which does not descend from it.
+            let is_final = |it: &Stamp| it.id == *id || first_position <= it.ancestors.get_prefix();
+            if stamp.as_ref().is_some_and(is_final) || first_position == 0 {
                 return Ok(stamp);
             }
             first_position = first_position.saturating_sub(position - first_position + 1);

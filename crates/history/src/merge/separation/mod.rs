@@ -20,8 +20,8 @@ use super::row::RowMerger;
 use crate::stamp::find_heads;
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
-    Entry, History, MergeOutcome, MergeRequest, Parent, Result, RowWrite, TableWrites, Timeline,
-    WriteKind,
+    Entry, History, HistoryError, MergeOutcome, MergeRequest, Parent, Result, RowWrite,
+    TableWrites, Timeline, WriteKind,
 };
 
 /// The number of rows that one separating commit moves at most.
@@ -99,6 +99,13 @@ impl History {
         while let MergeOutcome::Conflicted(conflicted) = &mut outcome
             && !conflicted.separating_commits.is_empty()
         {
+            let next = &conflicted.separating_commits[0];
+            let is_repeated =
+                |it: &Commit| it.amendments == next.amendments && it.changesets == next.changesets;
+            if added.iter().any(is_repeated) {
+                let message = format!("separating commit {:.12} has no effect", next.id());
+                return Err(HistoryError::Inconsistent(message));
+            }
             added.append(&mut conflicted.separating_commits);
             let commits = [request.commits, &added].concat();
             outcome =

@@ -23,8 +23,8 @@ sorted, and system calls from one run of 600 under `strace`.
 |---|---|---|---|
 | Before | 22.8, 23.6, 25.1 | 67.6 | 32.8 |
 | Only: a callback releases the results, in place of a task | 21.0, 21.5, 23.1 | 66.8 | 30.9 |
-| Only: a small proposal is applied without `block_in_place` | 20.0, 21.6, 22.8 | 62.2 | 27.7 |
-| **Both (kept)** | 18.9, 19.7, 21.1 | 58.9 | 25.1 |
+| **Only: a small proposal is applied on the Raft worker (kept)** | 20.0, 21.6, 22.8 | 62.2 | 27.7 |
+| Both | 18.9, 19.7, 21.1 | 58.9 | 25.1 |
 | Before, with `spawn_blocking` in place of `block_in_place` | 23.3, 24.3, 25.9 | | |
 
 `block_in_place` gives the worker's queue to another thread, and a task that it then wakes needs a further one. The leader's
@@ -32,7 +32,7 @@ apply is a pointer swap, so `StateMachine::try_apply` now makes it on the worker
 one with bulk trees and one that concerns background work still take the blocking path, because freeing the replaced state
 could delay a heartbeat.
 
-Nine hand-offs remain. Five must change the thread: to the pipeline, to the Raft runtime, to the log writer and back, and
+The callback was removed again (see the end), so all ten hand-offs remain. Five must change the thread: to the pipeline, to the Raft runtime, to the log writer and back, and
 to the connection. These were considered and not built:
 
 | Option | Why not |
@@ -83,3 +83,28 @@ change: under Callgrind on the loaded machine, the node missed the client's 400 
 | The merge pool | 200 clients, 24,000 rows, 6,000 pushes | 0.5, 0.7, 0.7 | 0.7, 0.7, 0.8 |
 
 Both are meant to save time and not work, so these counts cannot decide them.
+
+## Separate machines
+
+The same temporary build ran on separate 8-core machines with TLS, in three alternating rounds. The nodes restarted for each
+run, so the leader varied. Each cell lists the runs in order. Latency is for 400 pushes at 20 a second beside 100 long polls,
+and throughput for 102,000 pushes in a closed loop on 240,000 rows.
+
+| Disabled | Median, ms | p99, ms | Pushes a second |
+|---|---|---|---|
+| Nothing | 9.89, 8.76, 10.47 | 12.57, 10.93, 15.87 | 15,434; 18,253; 20,099 |
+| Polling | 9.45, 10.87, 12.51 | 13.46, 14.38, 18.73 | 12,806; 12,944; 15,884 |
+| Polling and `block_in_place` | 9.30, 10.48, 10.45 | 11.21, 14.43, 14.14 | 21,416; 13,727; 12,156 |
+| Polling and answering pushes before long polls | 9.75, 11.72, 10.95 | 11.94, 15.70, 15.33 | |
+| Polling and the apply on the Raft worker | 9.65, 10.48, 19.10 | 12.19, 13.09, 39.55 | |
+| Polling and the callback | 9.69, 10.30, 10.82 | 12.43, 14.27, 16.06 | 17,926; 17,060; 14,207 |
+| Polling and the merge pool | | | 12,264; 14,316; 7,184 |
+
+- **Polling stays**, although the context switches had suggested deleting it. It won all three pairs in throughput and two
+  in the median. The evidence is weak, because other variants without polling overlap it.
+- **`block_in_place`, answering pushes first and the callback are deleted.** None shows a gain, and the callback lost two of
+  three pairs in throughput, although it saved two context switches. Commit 145b95e has the callback.
+- **The merge pool and the apply on the Raft worker stay, undecided.** Each has one much worse run without it, which may have
+  been disturbed. The latter saves 5 system calls of 68.
+
+The resulting combination was not itself measured on separate machines.

@@ -59,3 +59,5 @@ With the change, the leader's mean was 8.0 ms for 2,614 pushes between separate,
 that had given 14 to 18 ms, and other changes lie between the two figures, so this only suggests a gain.
 
 Also not measured: polling and applying each by itself, and other limits for the polling.
+
+`leader-path.md` has the later comparison on separate machines, after which only polling was kept.

@@ -4,7 +4,6 @@
 //! epoch. Every node evaluates that rule on the same log, so all skip the same entries.
 
 use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -14,7 +13,6 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
-use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::watch;
 
 use crate::context::Context;
@@ -286,12 +284,7 @@ impl RaftStateMachine<RaftTypes> for Applier {
             state.log.publish_committed();
             Ok(())
         };
-        if Handle::current().runtime_flavor() != RuntimeFlavor::MultiThread {
-            return self.run_blocking(apply).await;
-        }
-        // Another thread takes over this worker's tasks, so no result waits for a thread to wake.
-        tokio::task::block_in_place(|| catch_unwind(AssertUnwindSafe(|| apply(&self.0))))
-            .map_err(|_| io::Error::other("the state machine panicked"))?
+        self.run_blocking(apply).await
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {

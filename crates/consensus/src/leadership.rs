@@ -6,7 +6,9 @@
 //! failure ends the epoch.
 
 use std::collections::VecDeque;
+use std::pin::Pin;
 use std::sync::atomic::Ordering;
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures_util::future::OptionFuture;
@@ -14,7 +16,7 @@ use openraft::impls::ProgressResponder;
 use openraft::raft::ClientWriteResult;
 use openraft::type_config::alias::OneshotReceiverOf;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::ConsensusError;
 use crate::retention::{Retention, RetentionGuard};
@@ -33,29 +35,27 @@ pub struct Leadership {
     epoch: u64,
 }
 
-/// The log index of a proposal that this node has applied. After an error the [`Leadership`] has
-/// ended.
-pub type ProposalResult = Result<u64, ConsensusError>;
+type ProposalResult = Result<u64, ConsensusError>;
 
-/// Runs the callback of a proposal exactly once: with an error if it is dropped without a result.
-pub(crate) struct Completion(Option<Box<dyn FnOnce(ProposalResult) + Send>>);
+/// Resolves to the log index of a proposal once this node has applied it. After an error the
+/// [`Leadership`] has ended. Dropping the future does not withdraw the proposal.
+pub struct Proposal(oneshot::Receiver<ProposalResult>);
 
-impl Completion {
-    pub fn new(callback: impl FnOnce(ProposalResult) + Send + 'static) -> Self {
-        Self(Some(Box::new(callback)))
-    }
+impl Future for Proposal {
+    type Output = ProposalResult;
 
-    pub fn send_result(mut self, result: ProposalResult) {
-        self.0.take().expect("only a drop takes the callback otherwise")(result);
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<ProposalResult> {
+        let message = "leadership ended before the proposal was applied; it may still be";
+        let result = Pin::new(&mut self.0).poll(context);
+        result.map(|result| result.unwrap_or_else(|_| Err(ConsensusError::unavailable(message))))
     }
 }
 
-impl Drop for Completion {
-    fn drop(&mut self) {
-        if let Some(callback) = self.0.take() {
-            let message = "leadership ended before the proposal was applied; it may still be";
-            callback(Err(ConsensusError::unavailable(message)));
-        }
+impl Proposal {
+    pub(crate) fn from_error(error: ConsensusError) -> Self {
+        let (sender, receiver) = oneshot::channel();
+        let _ = sender.send(Err(error));
+        Self(receiver)
     }
 }
 
@@ -63,7 +63,7 @@ struct QueuedProposal {
     payload: Bytes,
     /// Present if the proposal has dependencies.
     guard: Option<RetentionGuard>,
-    completion: Completion,
+    result: oneshot::Sender<ProposalResult>,
 }
 
 /// The current leadership of a node, and the queue of its proposals.
@@ -80,22 +80,19 @@ impl LeadershipSlot {
         self.published.subscribe()
     }
 
-    /// Returns `completion` if `leadership` has ended.
+    /// Returns `None` if `leadership` has ended.
     pub fn queue_proposal(
         &self,
         leadership: Leadership,
         payload: Bytes,
         retention: Option<&Retention>,
-        completion: Completion,
-    ) -> Result<(), Completion> {
+    ) -> Option<Proposal> {
         let guard = retention.map(|retention| retention.retain_payloads(vec![payload.clone()]));
-        match &*self.queue.lock() {
-            Some((current, sender)) if *current == leadership => {
-                let result = sender.send(QueuedProposal { payload, guard, completion });
-                result.map_err(|error| error.0.completion)
-            }
-            _ => Err(completion),
-        }
+        let (result, receiver) = oneshot::channel();
+        let queue = self.queue.lock();
+        let (_, sender) = queue.as_ref().filter(|(current, _)| *current == leadership)?;
+        sender.send(QueuedProposal { payload, guard, result }).ok()?;
+        Some(Proposal(receiver))
     }
 
     /// Refuses new proposals. Those already queued continue.
@@ -147,7 +144,7 @@ impl Epoch<'_> {
                     let response = response.ok()?.ok().filter(|response| response.data)?;
                     let (_, proposal) = self.pending.pop_front()?;
                     session.context.counters.lock().proposal_count += 1;
-                    proposal.completion.send_result(Ok(response.log_id.index));
+                    let _ = proposal.result.send(Ok(response.log_id.index));
                 }
                 Some(proposal) = self.proposals.recv() => self.submit_proposal(session, proposal).await?,
                 else => return None,
@@ -160,7 +157,7 @@ impl Epoch<'_> {
         if length > MAX_PAYLOAD_LENGTH {
             let message = format!("a payload of {length} bytes exceeds {MAX_PAYLOAD_LENGTH} bytes");
             self.slot.close_queue();
-            proposal.completion.send_result(Err(ConsensusError::InvalidArgument(message)));
+            let _ = proposal.result.send(Err(ConsensusError::InvalidArgument(message)));
             return None;
         }
         let command = Command::Proposal {

@@ -36,7 +36,7 @@ pub use application::{ApplicationError, CheckpointWriter, StateMachine};
 pub use busy_poll::{BusyPollGuard, BusyPoller};
 pub use config::{Config, Timeouts, WitnessLocation};
 pub use error::{ConsensusError, LogError};
-pub use leadership::{Leadership, MAX_PAYLOAD_LENGTH, ProposalResult};
+pub use leadership::{Leadership, MAX_PAYLOAD_LENGTH, Proposal};
 pub use network::Peer;
 pub use node::Node;
 pub use recovery::{RecoveryReport, request_forced_recovery};

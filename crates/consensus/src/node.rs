@@ -11,13 +11,12 @@ use tokio::sync::watch;
 
 use crate::context::Context;
 use crate::error::WithPath;
-use crate::leadership::Completion;
 use crate::membership::{self, MembershipChange};
 use crate::network::NodeService;
 use crate::storage::{self, LogDirectory};
 use crate::supervisor::Supervisor;
 use crate::{
-    BusyPollGuard, Config, ConsensusError, Leadership, MemberRole, Peer, ProposalResult, Retained,
+    BusyPollGuard, Config, ConsensusError, Leadership, MemberRole, Peer, Proposal, Retained,
     StateMachine, Status, recovery,
 };
 
@@ -116,21 +115,20 @@ impl Node {
     ///
     /// With `has_dependencies`, each follower calls [`StateMachine::fetch_dependencies`] before it
     /// acknowledges. The dependencies must already be durable on this node.
-    ///
-    /// `callback` runs exactly once, on a thread of the node or within this call. It must not block.
     pub fn propose(
         &self,
         leadership: Leadership,
         payload: Bytes,
         has_dependencies: bool,
-        callback: impl FnOnce(ProposalResult) + Send + 'static,
-    ) {
+    ) -> Proposal {
         let retention = has_dependencies.then_some(&self.context.retention);
-        let (slot, completion) = (&self.context.leadership, Completion::new(callback));
-        if let Err(completion) = slot.queue_proposal(leadership, payload, retention, completion) {
-            let leader_address = self.get_leader_address();
-            completion.send_result(Err(ConsensusError::NotLeader { leader_address }));
-        }
+        self.context.leadership.queue_proposal(leadership, payload, retention).unwrap_or_else(
+            || {
+                Proposal::from_error(ConsensusError::NotLeader {
+                    leader_address: self.get_leader_address(),
+                })
+            },
+        )
     }
 
     /// Keeps a thread of this node awake for a proposal that is about to be made.

@@ -117,12 +117,6 @@ impl StateStore {
         self.applied.subscribe()
     }
 
-    /// Wakes the receivers of [`Self::watch_applied`]. For its own proposals the leader calls this
-    /// after it has released their results, so that no push queues behind the waiting pulls.
-    pub fn notify_watchers(&self) {
-        self.applied.send_modify(|_| ());
-    }
-
     pub fn watch_tokens(&self) -> watch::Receiver<Arc<Tokens>> {
         self.tokens.subscribe()
     }
@@ -225,14 +219,9 @@ impl ApplyGuard<'_> {
         self.proposed.clear();
     }
 
-    /// Replaces the applied state, and returns whether its upgrades have changed. The caller must
-    /// have [`StateStore::notify_watchers`] called if the state has new entries.
+    /// Replaces the applied state, and returns whether its upgrades have changed.
     pub fn publish_state(&mut self, state: Arc<State>) -> bool {
-        let mut previous = Arc::clone(&state);
-        self.store.applied.send_if_modified(|applied| {
-            std::mem::swap(applied, &mut previous);
-            false
-        });
+        let previous = self.store.applied.send_replace(Arc::clone(&state));
         if !Arc::ptr_eq(&previous.tokens, &state.tokens) {
             self.store.tokens.send_replace(Arc::clone(&state.tokens));
         }

@@ -143,10 +143,7 @@ impl Cluster {
         };
         self.next_values.borrow_mut().insert(process.id, (leadership, value + 1));
         let has_dependencies = draw_random(0..10) == 0;
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        let callback = |result| drop(sender.send(result));
-        process.node.propose(leadership, encode(&value).into(), has_dependencies, callback);
-        receiver.await.expect("safety: a callback did not run").ok()?;
+        process.node.propose(leadership, encode(&value).into(), has_dependencies).await.ok()?;
         let values = process.application.committed_values.lock();
         let index = values.iter().rposition(|applied| applied.1 == value);
         let index = index.expect("safety: an acknowledged value was not applied");

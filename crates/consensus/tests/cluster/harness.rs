@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_consensus::{
-    Config, ConsensusError, Leadership, LogError, Node, ProposalResult, Role, Status,
-    WitnessLocation, prepare_bootstrap,
+    Config, ConsensusError, Leadership, LogError, Node, Proposal, Role, Status, WitnessLocation,
+    prepare_bootstrap,
 };
 use anabranch_transport::Server;
 use parking_lot::Mutex;
@@ -33,19 +33,12 @@ impl Process {
         *self.node.watch_leadership().borrow()
     }
 
-    pub fn propose_value(
-        &self,
-        leadership: Leadership,
-        value: u64,
-    ) -> impl Future<Output = ProposalResult> + Unpin + use<> {
+    pub fn propose_value(&self, leadership: Leadership, value: u64) -> Proposal {
         let has_blob = value & BLOB_FLAG != 0;
         if has_blob {
             self.application.blobs.lock().insert(value);
         }
-        let (sender, receiver) = tokio::sync::oneshot::channel();
-        let callback = |result| drop(sender.send(result));
-        self.node.propose(leadership, encode_value(value), has_blob, callback);
-        Box::pin(async { receiver.await.expect("the callback did not run") })
+        self.node.propose(leadership, encode_value(value), has_blob)
     }
 
     pub async fn read_values(&self, timeout: Duration) -> Result<Vec<u64>, ConsensusError> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anabranch_base::Record;
-use anabranch_consensus::{Config, ConsensusError, Leadership, Node, ProposalResult, StateMachine};
+use anabranch_consensus::{Config, ConsensusError, Leadership, Node, StateMachine};
 use anabranch_transport::Server;
 use bytes::Bytes;
 
@@ -38,13 +38,11 @@ impl FaultyNode {
         leadership: Leadership,
         payload: Bytes,
         has_dependencies: bool,
-        callback: impl FnOnce(ProposalResult) + Send + 'static,
-    ) {
-        if is_fault_selected("acknowledge-before-quorum") && has_later_push(&payload) {
-            self.0.propose(leadership, payload, has_dependencies, drop);
-            return callback(Ok(0));
-        }
-        self.0.propose(leadership, payload, has_dependencies, callback);
+    ) -> impl Future<Output = Result<u64, ConsensusError>> + use<> {
+        let skips_quorum =
+            is_fault_selected("acknowledge-before-quorum") && has_later_push(&payload);
+        let commit = self.0.propose(leadership, payload, has_dependencies);
+        async move { if skips_quorum { Ok(0) } else { commit.await } }
     }
 }
 

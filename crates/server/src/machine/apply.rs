@@ -56,7 +56,6 @@ impl ProposalApplier {
         let mut replay = || self.replay_proposals(&mut state, proposals);
         let proposal_count = if is_pooled { self.merge_threads.install(replay) } else { replay() }?;
         self.publish_state(&mut guard, Arc::new(state));
-        self.states.notify_watchers();
         self.metrics.apply_duration.record(start_time.elapsed());
         Ok(proposal_count)
     }
@@ -67,7 +66,6 @@ impl ProposalApplier {
         guard.discard_proposed();
         state.generation = self.states.get_applied().generation + 1;
         self.publish_state(&mut guard, Arc::new(state));
-        self.states.notify_watchers();
     }
 
     fn publish_state(&self, guard: &mut ApplyGuard, state: Arc<State>) {

@@ -94,12 +94,12 @@ impl RoundRunner {
             !is_large && !has_dependencies && proposal.commands.iter().all(Command::is_batchable);
         let (proposal_id, state) = (proposal.id, Arc::new(state));
         head.add_proposal(ProposedState { proposal_id, state, is_small_change }, staged);
-        let states = Arc::clone(&self.states);
-        node.propose(leadership, payload.into(), has_dependencies, move |result| {
+        let commit = node.propose(leadership, payload.into(), has_dependencies);
+        self.runtime.spawn(async move {
+            let result = commit.await;
             complete_jobs(
                 result.map(drop).map_err(|error| Failure::OutcomeUnknown(error.to_string())),
             );
-            states.notify_watchers();
         });
         if is_large {
             self.merge_threads.spawn(|| drop(proposal));

@@ -14,7 +14,7 @@ may be paused in. These options were compared on paper; only the chosen ones wer
 | Unpushed work | Row changes in a journal, applied in memory at each open; trees in a private store | Trees. The journal saves one fsync for each commit, but every later command pays for every pending commit, and imports need trees anyway |
 | Whether unpushed trees go in the shared store | One store is simpler | A private store. Otherwise a copied clone loses its unpushed commits to garbage collection, and so does a clone whose shared store is deleted |
 | Pins | A file that each sync rewrites; a hard link to the state file | The link. It costs no second fsync, follows a move, and dies with the directory. It proved wrong; see [leases.md](leases.md) |
-| Marking commits as in doubt | Treat every unpushed commit as in doubt; mark before sending | Mark. The other saves an fsync for each sync, but no `reset` would work offline |
+| Marking commits as in doubt | Treat every unpushed commit as in doubt; mark before sending | Mark. The other saves an fsync for each sync, but no `reset` would work offline. The mark is no longer synced; see [clone-writes.md](clone-writes.md) |
 | Old commits | Checkpoints of trees; undoing entries | Undoing. Entries hold previous values anyway, for `show` and `revert`. Reading a commit costs time in proportion to its distance from the head |
 
 ## Uncommitted changes across a migration

@@ -251,6 +251,9 @@ impl<'a> RunCache<'a> {
                 let options = CopyOptions { complete_roots, ..CopyOptions::default() };
                 let source = history.get_nodes().get_chunk_store();
                 copy_missing_chunks(source, &*self.store.chunks, &[hash], &options)?;
+            } else {
+                // `history` writes to the same store, but may delay its puts until a sync.
+                history.get_nodes().get_chunk_store().sync()?;
             }
             Ok(self.store.chunks.sync().map(|()| hash)?)
         };

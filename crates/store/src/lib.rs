@@ -12,6 +12,7 @@ mod disk;
 mod envelope;
 mod error;
 mod file_system;
+mod inline;
 mod layered;
 mod lock;
 mod memory;
@@ -30,10 +31,11 @@ pub use file_system::{
     BulkPriority, File, FileIdentity, FileMetadata, FileSystem, LockMode, Mapping, OpenMode,
     OsFileSystem, PAGE_SIZE, Permissions, SimulatedFileSystem, get_aligned_pages,
 };
+pub use inline::{InlineBuffers, InlineStore, RetainedBuffers};
 pub use layered::LayeredStore;
 pub use lock::{Lock, poll_until_some};
 pub use memory::MemoryStore;
 pub use packed::PackedChunks;
-pub use state_file::{MAX_STATE_LENGTH, State, StateFile};
+pub use state_file::{MAX_ANNOTATION_LENGTH, MAX_STATE_LENGTH, State, StateContents, StateFile};
 
 type Result<T, E = StoreError> = std::result::Result<T, E>;

@@ -43,6 +43,11 @@ impl PackedChunks {
         Ok(chunks)
     }
 
+    /// Returns the length of the encoding in bytes.
+    pub fn get_length(&self) -> usize {
+        self.0.len()
+    }
+
     /// Returns the memory that the result of [`Self::unpack`] would take, in bytes.
     pub fn get_unpacked_size(&self) -> usize {
         let mut offset = 0;

@@ -35,7 +35,7 @@ pub(crate) fn repair_clone(
         result => result?,
     };
     // This rewrites chunks that a running collection is about to remove.
-    has_shared_chunks(&lock.stores, &storage.read_state()?)?;
+    has_shared_chunks(&lock.stores, &lock.load_state()?)?;
     register_complete_clone(storage, &lock).map(|()| report)
 }
 
@@ -60,7 +60,7 @@ pub(super) fn rebuild_branches(
     connections: &ConnectionCache,
     lock: &Arc<CloneLock>,
 ) -> Result<()> {
-    let (stores, saved_state) = (lock.stores.get_current_view(), storage.read_state()?);
+    let (stores, saved_state) = (lock.stores.get_current_view(), lock.load_state()?);
     let mut state = CloneState { stopped_merge: None, ..saved_state.clone() };
     let mirror = restore_published(connections, &stores, &saved_state, &mut state.branch)?;
     let workspace = Workspace::load(stores, state)?;

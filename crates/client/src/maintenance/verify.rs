@@ -1,12 +1,12 @@
 //! Checks the chunks, rows, indexes and constraints of a clone.
 
-use anabranch_base::{ErrorCode, Record};
+use anabranch_base::ErrorCode;
 use anabranch_store::StateFile;
 use anabranch_table::RootHash;
 
 use crate::sql::find_first_violation;
 use crate::storage::{
-    CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, try_register_clone,
+    CloneStorage, MissingChunkPolicy, Stores, Workspace, load_state, try_register_clone,
 };
 use crate::{Error, Result};
 
@@ -34,16 +34,16 @@ pub(crate) fn verify_clone(storage: &CloneStorage) -> Result<VerifyReport> {
 pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<VerifyReport> {
     let stores = stores.get_current_view();
     let _guards = stores.begin_write()?;
-    let state = CloneState::from_record(&state_file.read()?.payload)?;
+    let state = load_state(&stores, &state_file.read()?)?;
     let (mut chunk_count, mut byte_count) = (0, 0);
     let mut reports = Vec::new();
     match &stores.private {
         Some(private) => {
-            reports.push(private.verify(&state.list_roots(), Some(&*stores.shared))?);
+            reports.push(private.verify(&state.list_roots(), Some(&*stores.chunks))?);
             let shared = stores.shared.verify(&state.list_shared_roots(), None)?;
             reports.push(anabranch_store::VerifyReport { chunk_count: 0, byte_count: 0, ..shared });
         }
-        None => reports.push(stores.shared.verify(&state.list_roots(), None)?),
+        None => reports.push(stores.shared.verify(&state.list_roots(), Some(&*stores.chunks))?),
     }
     for report in reports {
         let (corrupt, missing) = (&report.corrupt_chunks, &report.missing_chunks);

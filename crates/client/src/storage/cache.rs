@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use anabranch_base::Record;
 use anabranch_store::{State, StateFile, StoreFingerprint};
 use parking_lot::Mutex;
 
+use super::push_mark::decode_state;
 use super::{CloneState, Fingerprint, Stores, Workspace};
 use crate::{Options, Result};
 
@@ -38,12 +38,21 @@ struct Contents {
     fingerprints: Option<Fingerprints>,
     /// Whether a workspace has been loaded through `stores`.
     is_used: bool,
-    workspace: Option<Arc<(State, Arc<Workspace>)>>,
+    /// The state that was last read or written.
+    stored: Arc<State>,
+    /// The last workspace that was loaded, with its state.
+    workspace: Option<(Arc<State>, Arc<Workspace>)>,
 }
 
 impl StateCache {
-    pub fn new(stores: Stores, state_file: StateFile) -> Self {
-        let contents = Contents { stores, fingerprints: None, is_used: false, workspace: None };
+    pub fn new(stores: Stores, state_file: StateFile, stored: State) -> Self {
+        let contents = Contents {
+            stores,
+            fingerprints: None,
+            is_used: false,
+            stored: stored.into(),
+            workspace: None,
+        };
         Self { state_file, has_written: false.into(), contents: Mutex::new(contents) }
     }
 
@@ -79,29 +88,58 @@ impl StateCache {
         Ok(self.state_file.is_current(&cached.0)?.then(|| Arc::clone(&cached.1)))
     }
 
-    /// Returns the workspace of `stored`, a state that was read from the file, or of a later one.
-    pub fn load_workspace(&self, mut stored: State) -> Result<Arc<Workspace>> {
-        loop {
-            let mut contents = self.contents.lock();
-            match contents.workspace.as_deref() {
-                Some((known, workspace)) if *known == stored => return Ok(Arc::clone(workspace)),
-                _ if contents.is_used => contents.stores = contents.stores.get_current_view(),
-                _ => contents.is_used = true,
-            }
-            // The state keeps its chunks alive. If it is still current after the view has opened
-            // every file, then the view holds all of them.
-            contents.stores.list_stores().try_for_each(|store| store.refresh())?;
-            if !self.state_file.is_current(&stored)?
-                && let latest = self.state_file.read()?
-                && latest != stored
-            {
-                stored = latest;
-                continue;
-            }
-            let state = CloneState::from_record(&stored.payload)?;
-            let workspace = Arc::new(Workspace::load(contents.stores.clone(), state)?);
-            contents.workspace = Some(Arc::new((stored, Arc::clone(&workspace))));
-            return Ok(workspace);
+    /// Returns the newest state, which it reads only if the file has changed.
+    pub fn read_state(&self) -> Result<Arc<State>> {
+        let known = Arc::clone(&self.contents.lock().stored);
+        match self.state_file.is_current(&known)? {
+            true => Ok(known),
+            false => Ok(self.set_state(self.state_file.read()?)),
         }
     }
+
+    /// Records and returns a state that was just read or written.
+    pub fn set_state(&self, stored: State) -> Arc<State> {
+        let stored = Arc::new(stored);
+        self.contents.lock().stored = Arc::clone(&stored);
+        stored
+    }
+
+    /// Returns the workspace of `stored`, a state that was read from the file, or of a later one.
+    pub fn load_workspace(&self, mut stored: Arc<State>) -> Result<Arc<Workspace>> {
+        let mut contents = self.contents.lock();
+        let workspace = loop {
+            match &contents.workspace {
+                Some((known, workspace)) if known.has_same_record(&stored) => {
+                    let mut workspace = Arc::clone(workspace);
+                    if known.annotation != stored.annotation {
+                        Arc::make_mut(&mut workspace).state = decode_state(&stored)?;
+                    }
+                    break workspace;
+                }
+                // A new view lists the segments.
+                _ if contents.is_used => contents.stores = contents.stores.get_current_view(),
+                _ => contents.stores.list_stores().try_for_each(|store| store.refresh())?,
+            }
+            contents.is_used = true;
+            // The state keeps its chunks alive. If it is still current after the view has opened
+            // every file, then the view holds all of them.
+            if !self.state_file.is_current(&stored)?
+                && let latest = self.state_file.read()?
+                && !latest.has_same_record(&stored)
+            {
+                stored = latest.into();
+                continue;
+            }
+            let state = load_state(&contents.stores, &stored)?;
+            break Arc::new(Workspace::load(contents.stores.clone(), state)?);
+        };
+        contents.workspace = Some((stored, Arc::clone(&workspace)));
+        Ok(workspace)
+    }
+}
+
+/// Decodes `stored`, and makes its inline chunks readable through `stores`.
+pub(crate) fn load_state(stores: &Stores, stored: &State) -> Result<CloneState> {
+    stores.chunks.load_state(stored)?;
+    decode_state(stored)
 }

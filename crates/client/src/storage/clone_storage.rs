@@ -9,9 +9,10 @@ use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
 use anabranch_mirror::Mirror;
 use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH};
-use anabranch_store::{DiskStore, FileSystem, IoResultExt, OsFileSystem, StateFile};
+use anabranch_store::{DiskStore, FileSystem, IoResultExt, OsFileSystem, State, StateFile};
 
 use super::collection::CollectionScheduler;
+use super::push_mark::decode_state;
 use super::stores::STORE_DIRECTORY;
 use super::{
     BranchState, CloneLock, CloneState, Location, MissingChunkPolicy, OpenStore, StateCache,
@@ -72,7 +73,8 @@ impl CloneStorage {
         let file_system = &options.file_system;
         let directory = &find_clone_directory(&**file_system, directory)?;
         let state_file = StateFile::open(Arc::clone(file_system), &get_state_path(directory))?;
-        let state = CloneState::from_record(&state_file.read()?.payload)?;
+        let stored = state_file.read()?;
+        let state = decode_state(&stored)?;
         let metadata_directory = directory.join(METADATA_DIRECTORY);
         let stores = Stores::open(
             &options,
@@ -86,7 +88,7 @@ impl CloneStorage {
             }
             _ => error,
         })?;
-        Ok(Self::assemble(directory, stores, state_file, options, maintenance))
+        Ok(Self::assemble(directory, stores, state_file, stored, options, maintenance))
     }
 
     /// Implements [`crate::Repository::find_store_directory`].
@@ -153,7 +155,8 @@ impl CloneStorage {
         let path = get_state_path(&directory);
         let state_file =
             StateFile::create(file_system, &path, &state.list_roots(), &state.to_record())?;
-        let storage = Self::assemble(&directory, stores, state_file, options, maintenance);
+        let stored = state_file.read()?;
+        let storage = Self::assemble(&directory, stores, state_file, stored, options, maintenance);
         let lock = CloneLock::acquire(&storage);
         lock.and_then(|lock| register_complete_clone(&storage, &lock)).inspect_err(|_| {
             // The first error is the one to report.
@@ -178,12 +181,13 @@ impl CloneStorage {
         directory: &Path,
         stores: Stores,
         state_file: StateFile,
+        stored: State,
         options: Arc<Options>,
         maintenance: Box<dyn Maintenance>,
     ) -> Self {
         Self(Arc::new(Inner {
             directory: directory.to_owned(),
-            cache: StateCache::new(stores, state_file),
+            cache: StateCache::new(stores, state_file, stored),
             scheduler: CollectionScheduler::new(options.garbage_collector.clone()),
             options,
             maintenance,
@@ -215,7 +219,7 @@ impl CloneStorage {
     }
 
     pub fn read_state(&self) -> Result<CloneState> {
-        Ok(CloneState::from_record(&self.get_state_file().read()?.payload)?)
+        decode_state(&*self.0.cache.read_state()?)
     }
 
     /// Returns the clone's current state. It stays readable however the clone changes later.

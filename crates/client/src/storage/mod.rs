@@ -1,13 +1,15 @@
 //! What a clone keeps on disk, and how it changes atomically.
 //!
 //! One small state file names everything else by hash. Readers take no lock: they read the state
-//! file and then immutable chunks. A writer takes the file's lock, makes new chunks durable, and
-//! then replaces the state with one `fdatasync`.
+//! file and then immutable chunks. A writer takes the file's lock and replaces the state with one
+//! `fdatasync`. The state includes the new chunks if they are few. Otherwise they are synced first.
 
 mod cache;
 mod clone_storage;
 mod collection;
 mod identity;
+mod lock;
+mod push_mark;
 mod push_progress;
 mod registration;
 mod state;
@@ -16,10 +18,11 @@ mod update;
 mod version_1;
 mod workspace;
 
-pub(crate) use cache::StateCache;
+pub(crate) use cache::{StateCache, load_state};
 pub(crate) use clone_storage::{CloneStorage, Maintenance};
 pub(crate) use collection::find_oldest_version;
 pub(crate) use identity::{Fingerprint, Location};
+pub(crate) use lock::CloneLock;
 pub(crate) use push_progress::PushProgress;
 pub(crate) use registration::{
     MissingChunkPolicy, has_shared_chunks, is_data_loss, register_clone, register_complete_clone,
@@ -29,5 +32,5 @@ pub(crate) use state::{
     BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches, Upstream,
 };
 pub(crate) use stores::{OpenStore, Stores};
-pub(crate) use update::{CloneLock, Update, edit_configuration};
+pub(crate) use update::{Update, edit_configuration};
 pub(crate) use workspace::{LocalTables, WorkingSet, Workspace};

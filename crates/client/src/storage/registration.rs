@@ -16,7 +16,8 @@ use anabranch_table::SchemaVersion;
 
 use super::cache::Fingerprints;
 use super::identity::relocate_clone;
-use super::{CloneLock, CloneState, CloneStorage, Fingerprint, Stores};
+use super::push_mark::restore_lost_mark;
+use super::{CloneLock, CloneState, CloneStorage, Fingerprint, Location, Stores};
 use crate::Result;
 
 /// The ID of a clone's pin in a store of its own, which other clones can name as their shared store.
@@ -38,9 +39,10 @@ pub(crate) fn register_clone(
     storage: &CloneStorage,
     lock: &Arc<CloneLock>,
     policy: MissingChunkPolicy,
-) -> Result<State> {
+) -> Result<Arc<State>> {
     let (stores, state_file) = (&lock.stores, storage.get_state_file());
-    let (stored, state, status) = check_registration(stores, state_file, &lock.fingerprints)?;
+    let stored = lock.get_stored_state();
+    let status = check_registration(stores, state_file, &stored, &lock.fingerprints)?;
     match status {
         LeaseStatus::Valid => return Ok(stored),
         LeaseStatus::RenewalDue => {
@@ -49,6 +51,7 @@ pub(crate) fn register_clone(
         // Restoring a clone in place also overwrites a store that is inside it.
         LeaseStatus::Inherited if stores.shared.find_unverified_fingerprint()?.is_none() => {}
         LeaseStatus::Inherited | LeaseStatus::Absent | LeaseStatus::StoreOverwritten => {
+            let state = lock.load_state()?;
             // If the clone is where it was, then it is the store that has changed.
             if status == LeaseStatus::Absent && state.location.matches(&lock.fingerprints.clone)
                 || stores.shared.find_unverified_fingerprint()?.is_some()
@@ -68,15 +71,15 @@ pub(crate) fn register_clone(
         }
     }
     register_complete_clone(storage, lock)?;
-    Ok(state_file.read()?)
+    Ok(lock.get_stored_state())
 }
 
 /// Registers a clone whose chunks are known to be in its stores.
 pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) -> Result<()> {
     let (stores, state_file) = (&lock.stores, storage.get_state_file());
-    state_file.make_durable()?;
+    state_file.make_durable(&lock.get_stored_state())?;
     let (old_state, fingerprint) =
-        (storage.read_state()?, Fingerprint::create(&*stores.file_system, state_file)?);
+        (lock.load_state()?, Fingerprint::create(&*stores.file_system, state_file)?);
     match stores.private {
         Some(_) => Lease::new(&stores.shared, state_file)
             .acquire(&old_state.list_shared_roots(), &encode(&get_leased_version(&old_state)))?,
@@ -88,8 +91,12 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
     stores.shared.remove_version_1_pins(state_file)?;
     storage.get_cache().forget_fingerprints();
     let mut state = old_state.clone();
+    if matches!(state.location, Location::Recorded { .. }) && !state.location.matches(&fingerprint)
+    {
+        restore_lost_mark(stores.get_nodes(), &mut state)?;
+    }
     relocate_clone(&mut state, fingerprint, &*stores.file_system);
-    Ok(write_state(stores, state_file, &old_state, &mut state)?)
+    Ok(lock.write_state(stores, &old_state, &mut state)?)
 }
 
 /// Like [`register_clone`], for a reader. It waits for the lock only if chunks may be missing, and
@@ -97,12 +104,17 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
 pub(crate) fn try_register_clone(
     storage: &CloneStorage,
     policy: MissingChunkPolicy,
-) -> Result<State> {
+) -> Result<Arc<State>> {
     let (options, start_time) = (storage.get_options(), Instant::now());
     loop {
         let fingerprints = storage.get_cache().revalidate(options)?;
-        let (stored, _, status) =
-            check_registration(&storage.get_stores(), storage.get_state_file(), &fingerprints)?;
+        let stored = storage.get_cache().read_state()?;
+        let status = check_registration(
+            &storage.get_stores(),
+            storage.get_state_file(),
+            &stored,
+            &fingerprints,
+        )?;
         if status == LeaseStatus::Valid {
             return Ok(stored);
         }
@@ -118,18 +130,18 @@ pub(crate) fn try_register_clone(
             Err(error) if !matches!(error.get_code(), ErrorCode::Io | ErrorCode::DiskFull) => {
                 return Err(error);
             }
-            _ => return Ok(storage.get_state_file().read()?),
+            _ => return storage.get_cache().read_state(),
         }
     }
 }
 
-/// Returns the clone's state, and what its registration lacks.
+/// Returns what the registration of the clone with the state `stored` lacks.
 fn check_registration(
     stores: &Stores,
     state_file: &StateFile,
+    stored: &State,
     fingerprints: &Fingerprints,
-) -> Result<(State, CloneState, LeaseStatus)> {
-    let stored = state_file.read()?;
+) -> Result<LeaseStatus> {
     let state = CloneState::from_record(&stored.payload)?;
     let mut status = match stores.private {
         Some(_) => Lease::new(&stores.shared, state_file)
@@ -142,28 +154,7 @@ fn check_registration(
     {
         status = status.max(LeaseStatus::Inherited);
     }
-    Ok((stored, state, status))
-}
-
-/// Durably replaces `old_state` by `state`, whose chunks are durable. The caller holds the lock.
-pub(crate) fn write_state(
-    stores: &Stores,
-    state_file: &StateFile,
-    old_state: &CloneState,
-    state: &mut CloneState,
-) -> Result<(), anabranch_store::StoreError> {
-    if state == old_state {
-        // A process that was killed before its sync may have made the same change.
-        return state_file.make_durable();
-    }
-    state.ancestry.generation = old_state.ancestry.generation + 1;
-    let write = || state_file.write(&state.list_roots(), &state.to_record()).map(drop);
-    let [old_lease, lease] =
-        [old_state, state].map(|state| (state.list_shared_roots(), get_leased_version(state)));
-    match stores.private.is_none() || lease == old_lease {
-        true => write(),
-        false => Lease::new(&stores.shared, state_file).update(&lease.0, &encode(&lease.1), write),
-    }
+    Ok(status)
 }
 
 /// Returns the version of a remote that the clone continues, which is the payload of its lease.

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use anabranch_history::History;
 use anabranch_mirror::{MirrorStore, get_scratch_directory};
 use anabranch_store::{
-    Chunk, ChunkHash, ChunkStore, DiskStore, FileSystem, LayeredStore, StoreError, WriteGuard,
+    Chunk, ChunkHash, ChunkStore, DiskStore, FileSystem, InlineBuffers, InlineStore, LayeredStore,
+    StoreError, WriteGuard,
 };
 use anabranch_tree::{BulkContext, DeltaScope, NodeStore};
 
@@ -29,7 +30,9 @@ pub(crate) struct Stores {
     pub shared: Arc<DiskStore>,
     /// `None` if `shared` is inside the clone.
     pub private: Option<Arc<DiskStore>>,
-    /// Reads both stores and writes the private one.
+    /// Reads both stores, and writes to the state file or the private store.
+    pub chunks: Arc<InlineStore>,
+    /// Reads and writes `chunks`.
     pub history: History,
     /// The shared store, as the holder of mirrors and migration results.
     pub mirror_store: MirrorStore,
@@ -78,28 +81,30 @@ impl Stores {
         if let Some(callback) = options.progress.clone() {
             context = context.with_progress(move |progress| callback(&progress.into()));
         }
-        Self::assemble(MirrorStore {
-            chunks: shared,
-            history: History::new(context),
-            local_source: private,
-            progress: options.progress.clone(),
-            warnings: options.warnings.clone(),
-        })
+        Self::assemble(
+            MirrorStore {
+                chunks: shared,
+                history: History::new(context),
+                local_source: private,
+                progress: options.progress.clone(),
+                warnings: options.warnings.clone(),
+            },
+            &InlineBuffers::default(),
+        )
     }
 
     /// Returns a view without the files that garbage collection has deleted. It shares the caches.
     pub fn get_current_view(&self) -> Self {
         let shared = Arc::new(self.shared.get_current_view());
         let private = self.private.as_ref().map(|private| Arc::new(private.get_current_view()));
-        Self::assemble(MirrorStore {
-            chunks: shared,
-            local_source: private,
-            ..self.mirror_store.clone()
-        })
+        Self::assemble(
+            MirrorStore { chunks: shared, local_source: private, ..self.mirror_store.clone() },
+            self.chunks.get_siblings(),
+        )
     }
 
     /// Returns the stores of `mirror_store`, whose history supplies only the caches and settings.
-    fn assemble(mut mirror_store: MirrorStore) -> Self {
+    fn assemble(mut mirror_store: MirrorStore, buffers: &InlineBuffers) -> Self {
         let (shared, private) =
             (Arc::clone(&mirror_store.chunks), mirror_store.local_source.clone());
         let (file_system, template) = (Arc::clone(shared.get_file_system()), &mirror_store.history);
@@ -108,17 +113,17 @@ impl Stores {
             template.with_context(template.get_context().clone().with_nodes(&nodes))
         };
         let shared_history = create_history(Arc::clone(&shared) as _);
-        let history = match &private {
+        let chunks = Arc::new(buffers.create_store(match &private {
             Some(private) => {
-                let layers = LayeredStore::new(Arc::clone(private) as _, Arc::clone(&shared) as _);
-                create_history(Arc::new(layers))
+                Arc::new(LayeredStore::new(Arc::clone(private) as _, Arc::clone(&shared) as _))
             }
-            None => shared_history.clone(),
-        };
+            None => Arc::clone(&shared) as _,
+        }));
+        let history = create_history(Arc::clone(&chunks) as _);
         let history =
             history.with_nodes(&history.get_nodes().with_deferred_edits(DeltaScope::Private));
         mirror_store.history = shared_history;
-        Self { file_system, shared, private, history, mirror_store }
+        Self { file_system, shared, private, chunks, history, mirror_store }
     }
 
     pub fn get_nodes(&self) -> &NodeStore {

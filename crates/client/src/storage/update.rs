@@ -3,49 +3,17 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_store::{ChunkStore, Lock, StoreError, WriteGuard};
+use anabranch_store::{StoreError, WriteGuard};
 use anabranch_table::SchemaVersion;
 
-use super::cache::Fingerprints;
 use super::collection::release_version;
-use super::registration::write_state;
-use super::{CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, register_clone};
+use super::push_mark::encode_mark;
+use super::{
+    CloneLock, CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, register_clone,
+};
 use crate::{Error, Result};
-
-/// Excludes the other writers of a clone, and holds the write guards of its stores.
-pub(crate) struct CloneLock {
-    pub stores: Stores,
-    pub(super) fingerprints: Fingerprints,
-    _lock: Lock,
-    _guards: Vec<WriteGuard>,
-}
-
-impl CloneLock {
-    /// Waits for the lock, for at most the configured timeout.
-    pub fn acquire(storage: &CloneStorage) -> Result<Arc<Self>> {
-        let timeout = storage.get_options().lock_timeout;
-        Self::try_acquire(storage, timeout)?.ok_or_else(|| {
-            let message = format!("another process has been writing to this clone for {timeout:?}");
-            Error::refuse(ErrorCode::Unavailable, message)
-        })
-    }
-
-    /// Returns `None` if the lock is still held after `timeout`.
-    pub fn try_acquire(storage: &CloneStorage, timeout: Duration) -> Result<Option<Arc<Self>>> {
-        let Some(lock) = storage.get_state_file().lock(timeout)? else { return Ok(None) };
-        let fingerprints = storage.get_cache().revalidate(storage.get_options())?;
-        let stores = storage.get_stores();
-        Ok(Some(Arc::new(Self {
-            _guards: stores.begin_write()?,
-            stores,
-            fingerprints,
-            _lock: lock,
-        })))
-    }
-}
 
 /// Applies `edit`, which must change no root, to the clone's state. It needs none of its chunks.
 pub(crate) fn edit_configuration(
@@ -53,20 +21,21 @@ pub(crate) fn edit_configuration(
     edit: impl FnOnce(&mut CloneState) -> Result<()>,
 ) -> Result<()> {
     let lock = CloneLock::acquire(storage)?;
-    let old_state = storage.read_state()?;
+    let old_state = lock.load_state()?;
     let mut state = old_state.clone();
     edit(&mut state)?;
-    save_state(storage, &lock.stores, &old_state, &mut state)
+    save_state(storage, &lock, &lock.stores, &old_state, &mut state)
 }
 
-/// Like [`write_state`], for a change that a user has asked for.
+/// Like [`CloneLock::write_state`], for a change that a user has asked for.
 fn save_state(
     storage: &CloneStorage,
+    lock: &CloneLock,
     stores: &Stores,
     old_state: &CloneState,
     state: &mut CloneState,
 ) -> Result<()> {
-    match write_state(stores, storage.get_state_file(), old_state, state) {
+    match lock.write_state(stores, old_state, state) {
         Err(StoreError::InDoubt(cause)) => return Err(Error::from(*cause).into_in_doubt()),
         result => result?,
     }
@@ -125,6 +94,24 @@ impl Update {
         Ok(())
     }
 
+    /// Like [`Update::save`] before a push. If the only change is which commits are in doubt, this
+    /// syncs nothing.
+    pub fn save_push_mark(&mut self) -> Result<()> {
+        let has_changes = self.has_unsaved_changes()?;
+        let state = &self.workspace.state;
+        // Without a boot ID, the loss of the mark cannot be detected.
+        let is_detectable = self.stores.file_system.get_boot_id().is_some();
+        if is_detectable
+            && has_changes
+            && let Some(mark) = encode_mark(&self.saved_state, state)?
+            && self.lock.as_ref().is_some_and(|lock| lock.write_annotation(&mark).is_ok())
+        {
+            self.storage.get_cache().has_written.store(true, Ordering::Relaxed);
+            self.saved_state = state.clone();
+        }
+        self.save()
+    }
+
     /// Runs `call` without the lock and the write guards, and continues from the state that the
     /// clone has afterwards. Unsaved changes are lost.
     pub fn run_unlocked<T>(&mut self, call: impl FnOnce() -> T) -> Result<T> {
@@ -152,17 +139,14 @@ impl Update {
     }
 
     fn write_workspace(&mut self) -> Result<()> {
-        if self.lock.is_none() {
+        let Some(lock) = &self.lock else {
             return Err(Error::refuse(ErrorCode::Internal, "cannot save a clone without its lock"));
-        }
+        };
         self.workspace.store_objects()?;
         let Workspace { stores, state, .. } = &mut self.workspace;
         // The workspace may have been replaced by a copy from before the last save.
         state.ancestry.generation = self.saved_state.ancestry.generation;
-        if *state != self.saved_state {
-            stores.get_own_store().sync()?;
-        }
-        save_state(&self.storage, stores, &self.saved_state, state)?;
+        save_state(&self.storage, lock, stores, &self.saved_state, state)?;
         self.saved_state = state.clone();
         Ok(())
     }
@@ -175,11 +159,15 @@ impl Update {
         }
         self.save()?;
         let Self { storage, workspace, oldest_version, lock, earlier_guards, .. } = self;
+        let has_grown_stores = lock.as_ref().is_some_and(|lock| lock.has_grown_stores());
         drop((lock, earlier_guards));
-        if get_oldest_version(&workspace) > oldest_version {
+        let has_released_version = get_oldest_version(&workspace) > oldest_version;
+        if has_released_version {
             release_version(&workspace.stores, oldest_version, storage.get_options().lease_timeout);
         }
-        storage.collect_garbage_if_due(&workspace.stores);
+        if has_grown_stores || has_released_version {
+            storage.collect_garbage_if_due(&workspace.stores);
+        }
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Delivering commits.
 //!
-//! A commit is durably marked as in doubt before it is sent, and stays so until a push status excludes
+//! A commit is marked as in doubt before it is sent, and stays so until a push status excludes
 //! every earlier attempt. Pushing it again is always safe, because the remote skips known commits.
 
 use anabranch_history::{Conflict, ConflictKind, EntryReference};

@@ -86,7 +86,7 @@ impl DiskStore {
     /// Returns the payload of each pinned state file that can be read.
     pub fn read_pinned_payloads(&self) -> Result<Vec<Vec<u8>>> {
         let read_payload =
-            |pin: &PinFile| Some(self.open_pinned_file(pin).ok()??.read().ok()?.payload);
+            |pin: &PinFile| Some(self.open_pinned_file(pin).ok()??.read().ok()?.contents.payload);
         Ok(self.list_pin_files()?.iter().filter_map(read_payload).collect())
     }
 

@@ -35,7 +35,7 @@ fn segment_and_state_file_have_pinned_bytes() {
     let bytes = paths.map(|path| process.read_file(path).unwrap()).concat();
     assert_eq!(
         format_hash(&compute_hash(&bytes)),
-        "ac545252e0cac1ddd968df225a56a3708795cf06f74e872888278eb07a61c3a1"
+        "bf0a895c31ccdbcb840860cd8d15f6dc824e248cb5f6e64317781057c8f97d9c"
     );
 }
 

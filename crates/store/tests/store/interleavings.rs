@@ -43,7 +43,7 @@ impl Writer {
         };
         match random.random_range(0..16) {
             0..3 => self.held = self.store.read_reference("head").unwrap().into_iter().collect(),
-            3..6 => self.held = self.pin.read().unwrap().references,
+            3..6 => self.held = self.pin.read().unwrap().contents.references,
             6..8 => self.store.write_reference("head", &publish(&self.held, random)).unwrap(),
             8..10 => {
                 let root = publish(if self.has_released { &[] } else { &self.held }, random);
@@ -119,7 +119,7 @@ fn run_collection(seed: u64, is_guarded: bool, has_lease: bool) -> bool {
 
     let writers = &state.lock().0;
     let mut roots: Vec<_> =
-        writers.iter().flat_map(|writer| writer.pin.read().unwrap().references).collect();
+        writers.iter().flat_map(|writer| writer.pin.read().unwrap().contents.references).collect();
     roots.extend(writers.iter().flat_map(|writer| &writer.held));
     open_store(&disk).verify(&roots, None).unwrap().is_intact()
 }

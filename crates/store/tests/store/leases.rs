@@ -54,7 +54,7 @@ impl Holder {
     }
 
     fn check_lease(&self) -> LeaseStatus {
-        let roots = self.state_file.read().unwrap().references;
+        let roots = self.state_file.read().unwrap().contents.references;
         self.get_lease().check(&roots, self.store.read_fingerprint().unwrap()).unwrap()
     }
 
@@ -198,7 +198,7 @@ fn hold_keeps_only_the_segments_from_before_the_power_loss_until_the_holder_retu
 
     let holder = Holder::open_moved(&process);
     assert_eq!(holder.check_lease(), LeaseStatus::Absent);
-    holder.state_file.make_durable().unwrap();
+    holder.state_file.make_durable(&holder.state_file.read().unwrap()).unwrap();
     holder.get_lease().acquire(&holder.state_file.read_roots().unwrap(), b"").unwrap();
     assert!(collect(&process).bytes_after < held_bytes);
     assert!(holder.is_tree_readable());

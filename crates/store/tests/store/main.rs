@@ -5,6 +5,7 @@ mod copy;
 mod crashes;
 mod damage;
 mod garbage_collection;
+mod inline;
 mod interleavings;
 mod inventory;
 mod leases;

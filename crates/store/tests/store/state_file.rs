@@ -8,6 +8,8 @@ use anabranch_base::ErrorCode;
 use anabranch_store::*;
 
 const PATH: &str = "/state";
+/// The offset at which the two copies of an odd generation meet.
+const ODD_SLOT_MIDDLE: u64 = 4096 + 3 * (36 << 10);
 
 fn create_payload(generation: u64) -> Vec<u8> {
     vec![generation as u8; [10, 3000, 9000][generation as usize % 3]]
@@ -45,7 +47,7 @@ fn write_costs_one_sync_and_checks_the_limit() {
         ErrorCode::Limit
     );
     let state = open(&disk.lose_all_unsynced()).read().unwrap();
-    assert_eq!((state.generation, state.references, state.payload), (2, references, payload));
+    assert_eq!((state.generation, state.contents), (2, StateContents::new(&references, &payload)));
 }
 
 #[test]
@@ -75,14 +77,13 @@ fn damage_is_healed_or_reported_but_never_rolls_back() {
     (0..2).for_each(|_| drop(write_next(&file)));
     let flip = |offset| process.flip_byte(Path::new(PATH), offset).unwrap();
     let bytes = process.read_file(Path::new(PATH)).unwrap();
-    for offset in (0..bytes.len() as u64).filter(|offset| offset % 4096 < 64) {
+    for offset in (0..bytes.len() as u64).filter(|offset| (offset + 64) % 4096 < 128) {
         flip(offset);
         assert_eq!(read_generation(&file), 3);
         flip(offset);
     }
-    for region in [2, 3] {
-        flip(4096 + region * (36 << 10) + 25);
-    }
+    flip(ODD_SLOT_MIDDLE - 5);
+    flip(ODD_SLOT_MIDDLE + 25);
     assert_eq!(file.read().unwrap_err().get_code(), ErrorCode::Corrupt);
 }
 
@@ -139,4 +140,52 @@ fn handle_of_a_removed_or_replaced_file_cannot_lock_it() {
     let current = create_file();
     assert!(matches!(stale.lock(timeout), Err(StoreError::StaleHandle(_))));
     assert!(current.lock(timeout).unwrap().is_some());
+}
+
+#[test]
+fn annotation_costs_no_sync_and_lasts_until_the_next_generation() {
+    let disk = SimulatedFileSystem::new(0);
+    let reader = create(&disk);
+    let (unannotated, process) = (reader.read().unwrap(), disk.spawn_process());
+    let (writer, annotation) = (open(&process), [7; MAX_ANNOTATION_LENGTH]);
+    let annotated = writer.annotate(&unannotated, &annotation).unwrap();
+    assert_eq!((process.get_mutation_count(), process.get_sync_count()), (1, 0));
+    assert!(!reader.is_current(&unannotated).unwrap() && reader.is_current(&annotated).unwrap());
+    assert_eq!(reader.read().unwrap().annotation, annotation);
+
+    write_next(&writer).unwrap();
+    assert!(reader.read().unwrap().annotation.is_empty());
+
+    writer.annotate(&writer.read().unwrap(), &annotation).unwrap();
+    let rebooted = open(&disk.lose_all_unsynced());
+    assert_eq!((read_generation(&rebooted), rebooted.read().unwrap().annotation), (2, vec![]));
+}
+
+#[test]
+fn file_of_format_version_1_is_read_from_either_copy_and_converted_atomically() {
+    // The marker and one copy of generation 2, as release 0.1.0 wrote them.
+    let (marker, record) = include_bytes!("state_version_1.bin").split_at(28);
+    let offsets = [4096, 4096 + (36 << 10)];
+    for seed in 0..900 {
+        let disk = SimulatedFileSystem::new(seed);
+        let mut bytes = vec![0; ODD_SLOT_MIDDLE as usize + record.len()];
+        if seed / 3 % 2 == 0 {
+            bytes[..marker.len()].copy_from_slice(marker);
+        }
+        for &offset in [&offsets[..], &offsets[..1], &offsets[1..]][seed as usize % 3] {
+            bytes[offset..][..record.len()].copy_from_slice(record);
+        }
+        disk.write_file_atomically(Path::new(PATH), &bytes).unwrap();
+        let process = disk.spawn_process();
+        let file = open(&process);
+        let old = file.read().unwrap();
+        assert_eq!((old.generation, old.references.len()), (2, 1));
+        assert!(record.ends_with(&old.payload) && old.payload.len() > 100);
+
+        process.kill_after(seed / 6 % 10);
+        let acknowledged = write_next(&file).unwrap_or(2);
+        let state = open(&disk.lose_power()).read().unwrap();
+        let is_old = acknowledged == 2 && state.contents == old.contents;
+        assert!(is_old || state.payload == create_payload(3), "seed {seed}");
+    }
 }

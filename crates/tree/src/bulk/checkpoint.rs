@@ -94,8 +94,9 @@ impl Checkpoint {
         };
         store.register_pin(&get_pin_id(directory), &state_file)?;
         // Spill files are about to be released on the strength of this state.
-        state_file.make_durable()?;
-        let newest_record = state_file.read()?.references.first().copied();
+        let state = state_file.read()?;
+        state_file.make_durable(&state)?;
+        let newest_record = state.references.first().copied();
         let (mut results, mut next_hash) = (HashMap::new(), newest_record);
         while let Some(hash) = next_hash {
             let record = StepRecord::from_record(chunks.get_chunk(&hash)?.payload())?;

@@ -1,10 +1,12 @@
 //! Every operation on a clone is atomic and durable under kills, power losses and full disks.
 
 pub mod checker;
+mod costs;
 mod host;
 mod identity;
 mod interleavings;
 mod pauses;
+mod push_marks;
 mod random_histories;
 
 use anabranch_client::{
@@ -83,6 +85,19 @@ fn check_remote_operation(
 #[test]
 fn commit_is_atomic_and_durable_at_every_step() {
     check_local_operation(10, |host| drop(create_busy_victim(host)), commit_title);
+}
+
+#[test]
+fn commit_that_spills_inline_chunks_is_atomic_and_durable_at_every_step() {
+    // The first exceeds the state file, and the second also the buffer of delayed puts.
+    for title_length in [50_000, 300_000] {
+        let commit_long_title = |host: &Host| {
+            let sql = format!("UPDATE issues SET title = id || '{}'", "x".repeat(title_length));
+            let options = ScriptOptions { commit_message: Some("title"), ..Default::default() };
+            host.open_clone(VICTIM)?.run_script(&sql, options).map(drop)
+        };
+        check_local_operation(10, |host| drop(create_busy_victim(host)), commit_long_title);
+    }
 }
 
 #[test]
@@ -241,12 +256,17 @@ fn claim_is_reported_as_lost_only_once_its_discard_is_durable() {
 #[test]
 fn failed_write_has_no_effect_unless_its_error_is_in_doubt() {
     run_with_both_stores(|remote| {
-        for (commit_message, is_claim) in
-            [(None, false), (Some("edit"), false), (Some("edit"), true)]
-        {
+        // Only a write that spills from the state file is certain to need disk space.
+        let long_sql = &*format!("{INCREMENT}, title = id || '{}'", "x".repeat(50_000));
+        for (sql, commit_message, is_claim) in [
+            (INCREMENT, None, false),
+            (INCREMENT, Some("edit"), false),
+            (INCREMENT, Some("edit"), true),
+            (long_sql, None, false),
+            (long_sql, Some("edit"), false),
+        ] {
             let options = ScriptOptions { commit_message, is_claim, ..ScriptOptions::default() };
-            let write =
-                |host: &Host| host.open_clone(VICTIM)?.run_script(INCREMENT, options).map(drop);
+            let write = |host: &Host| host.open_clone(VICTIM)?.run_script(sql, options).map(drop);
             let create_host = || {
                 let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
                 host.create_clone(VICTIM).map(|_| host).unwrap()
@@ -269,7 +289,7 @@ fn failed_write_has_no_effect_unless_its_error_is_in_doubt() {
                 }
             }
             assert!(codes.contains(&ErrorCode::InDoubt), "{codes:?}");
-            assert!(is_claim || codes.contains(&ErrorCode::DiskFull), "{codes:?}");
+            assert!(sql == INCREMENT || codes.contains(&ErrorCode::DiskFull), "{codes:?}");
         }
     });
 }
@@ -291,6 +311,6 @@ fn lease_adds_no_sync_to_a_read_a_commit_or_a_pull() {
         };
         assert_eq!(count_syncs(|clone| _ = clone.query("SELECT * FROM issues")), 0);
         assert_eq!(count_syncs(|clone| _ = clone.try_pull().unwrap()), 2);
-        assert_eq!(count_syncs(|clone| _ = clone.commit_sql(INCREMENT)), 2);
+        assert_eq!(count_syncs(|clone| _ = clone.commit_sql(INCREMENT)), 1);
     });
 }

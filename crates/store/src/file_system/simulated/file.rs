@@ -53,6 +53,7 @@ impl File for SimulatedFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         let _disk = self.process.begin_operation()?;
         let inode = self.inode.lock();
+        self.process.count_read(&inode);
         Ok(copy_prefix(buffer, inode.contents.current.get(offset as usize..).unwrap_or_default()))
     }
 

@@ -7,6 +7,7 @@ mod disk;
 mod file;
 mod inode;
 
+use std::collections::HashMap;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -38,6 +39,8 @@ struct Process {
     id: u64,
     mutation_count: AtomicU64,
     sync_count: AtomicU64,
+    /// The number of reads or listings of each inode.
+    read_counts: Mutex<HashMap<u64, u64>>,
     /// The mutation that kills the process, counted from 1, or 0 for none.
     fatal_mutation: AtomicU64,
     is_next_sync_failing: AtomicBool,
@@ -153,6 +156,12 @@ impl SimulatedFileSystem {
         self.process.sync_count.load(Ordering::Relaxed)
     }
 
+    /// Returns how often this process has read from the file at `path`, or listed the directory.
+    pub fn get_read_count(&self, path: &Path) -> io::Result<u64> {
+        let number = self.disk.lock().resolve(path)?.lock().number;
+        Ok(self.process.read_counts.lock().get(&number).copied().unwrap_or(0))
+    }
+
     /// Returns the path and length of every file, ordered by path.
     pub fn list_files(&self) -> Vec<(PathBuf, u64)> {
         let mut files = Vec::new();
@@ -192,6 +201,10 @@ impl SimulatedFileSystem {
     fn begin_mutation(&self) -> io::Result<MutexGuard<'_, Disk>> {
         let mut disk = self.begin_operation()?;
         self.count_mutation(&mut disk).map(|()| disk)
+    }
+
+    fn count_read(&self, inode: &Inode) {
+        *self.process.read_counts.lock().entry(inode.number).or_default() += 1;
     }
 
     fn count_mutation(&self, disk: &mut Disk) -> io::Result<()> {
@@ -249,7 +262,10 @@ impl FileSystem for SimulatedFileSystem {
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
         let disk = self.begin_operation()?;
-        Ok(disk.resolve_typed(path, true)?.lock().entries.current.keys().cloned().collect())
+        let directory = disk.resolve_typed(path, true)?;
+        let directory = directory.lock();
+        self.count_read(&directory);
+        Ok(directory.entries.current.keys().cloned().collect())
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {

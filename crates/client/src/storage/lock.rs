@@ -1,0 +1,112 @@
+//! The lock of a clone's writers, and the writes of the state file that it permits.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anabranch_base::{ErrorCode, Record, encode};
+use anabranch_store::{Lease, Lock, RetainedBuffers, State, StoreError, WriteGuard};
+use parking_lot::Mutex;
+
+use super::cache::{Fingerprints, load_state};
+use super::registration::get_leased_version;
+use super::{CloneState, CloneStorage, Stores};
+use crate::{Error, Result};
+
+/// Excludes the other writers of a clone, and holds the write guards of its stores.
+pub(crate) struct CloneLock {
+    pub stores: Stores,
+    pub(super) fingerprints: Fingerprints,
+    storage: CloneStorage,
+    /// The newest state. Only this lock's holder can change it.
+    stored: Mutex<Arc<State>>,
+    /// Whether a written state has new chunks in a store.
+    has_grown_stores: AtomicBool,
+    /// A transaction that started on an older state may refer to the chunks in these.
+    _buffers: RetainedBuffers,
+    _lock: Lock,
+    _guards: Vec<WriteGuard>,
+}
+
+impl CloneLock {
+    /// Waits for the lock, for at most the configured timeout.
+    pub fn acquire(storage: &CloneStorage) -> Result<Arc<Self>> {
+        let timeout = storage.get_options().lock_timeout;
+        Self::try_acquire(storage, timeout)?.ok_or_else(|| {
+            let message = format!("another process has been writing to this clone for {timeout:?}");
+            Error::refuse(ErrorCode::Unavailable, message)
+        })
+    }
+
+    /// Returns `None` if the lock is still held after `timeout`.
+    pub fn try_acquire(storage: &CloneStorage, timeout: Duration) -> Result<Option<Arc<Self>>> {
+        let Some(lock) = storage.get_state_file().lock(timeout)? else { return Ok(None) };
+        let fingerprints = storage.get_cache().revalidate(storage.get_options())?;
+        let stores = storage.get_stores();
+        Ok(Some(Arc::new(Self {
+            _guards: stores.begin_write()?,
+            _buffers: stores.chunks.get_siblings().retain_buffers(),
+            stored: storage.get_cache().read_state()?.into(),
+            storage: storage.clone(),
+            has_grown_stores: false.into(),
+            stores,
+            fingerprints,
+            _lock: lock,
+        })))
+    }
+
+    pub(super) fn get_stored_state(&self) -> Arc<State> {
+        Arc::clone(&self.stored.lock())
+    }
+
+    /// Returns the clone's state, whose chunks are then readable through `self.stores`.
+    pub fn load_state(&self) -> Result<CloneState> {
+        load_state(&self.stores, &self.get_stored_state())
+    }
+
+    pub(super) fn has_grown_stores(&self) -> bool {
+        self.has_grown_stores.load(Ordering::Relaxed)
+    }
+
+    /// Durably replaces `old_state`, whose inline chunks have been loaded, by `state` and its chunks.
+    pub(super) fn write_state(
+        &self,
+        stores: &Stores,
+        old_state: &CloneState,
+        state: &mut CloneState,
+    ) -> Result<(), StoreError> {
+        let (state_file, mut stored) = (self.storage.get_state_file(), self.stored.lock());
+        if state == old_state {
+            // A process that was killed before its sync may have made the same change.
+            return state_file.make_durable(&stored);
+        }
+        state.ancestry.generation = old_state.ancestry.generation + 1;
+        let [old_lease, lease] =
+            [old_state, state].map(|state| (state.list_shared_roots(), get_leased_version(state)));
+        let written =
+            stores.chunks.write_state(&state.list_roots(), &state.to_record(), |contents| {
+                let write = || state_file.replace(&stored, contents);
+                match stores.private.is_none() || lease == old_lease {
+                    true => write(),
+                    false => Lease::new(&stores.shared, state_file).update(
+                        &lease.0,
+                        &encode(&lease.1),
+                        write,
+                    ),
+                }
+            })?;
+        // A state without inline chunks may have spilled them.
+        let has_grown = lease != old_lease || written.inline_chunks.get_length() == 0;
+        self.has_grown_stores.fetch_or(has_grown, Ordering::Relaxed);
+        *stored = self.storage.get_cache().set_state(written);
+        Ok(())
+    }
+
+    /// Sets the annotation of the state, without a sync.
+    pub(super) fn write_annotation(&self, annotation: &[u8]) -> Result<()> {
+        let mut stored = self.stored.lock();
+        let annotated = self.storage.get_state_file().annotate(&stored, annotation)?;
+        *stored = self.storage.get_cache().set_state(annotated);
+        Ok(())
+    }
+}

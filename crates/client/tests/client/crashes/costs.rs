@@ -1,0 +1,56 @@
+//! The file operations of short commands, each in a new process.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use super::checker::allocate_seed;
+use super::host::{Host, VICTIM};
+use crate::support::{INCREMENT, TRACKER_ROWS, TestClone, run_with_both_stores};
+
+#[derive(Debug)]
+struct Cost {
+    sync_count: u64,
+    /// Writes, allocations and directory changes.
+    write_count: u64,
+    state_read_count: u64,
+    segment_listing_count: u64,
+    operation_count: u64,
+}
+
+fn measure_cost(host: &Host, operation: impl FnOnce(TestClone)) -> Cost {
+    let (host, operation_count) = (host.spawn_process(), Arc::new(AtomicU64::new(0)));
+    let counter = Arc::clone(&operation_count);
+    host.process.set_operation_hook(move || _ = counter.fetch_add(1, Ordering::Relaxed));
+    operation(host.open_clone(VICTIM).unwrap());
+    let count_reads = |path| host.process.get_read_count(Path::new(path)).unwrap();
+    let shared_count = if host.remote.shares_store { count_reads("/store/segments") } else { 0 };
+    Cost {
+        sync_count: host.process.get_sync_count(),
+        write_count: host.process.get_mutation_count() - host.process.get_sync_count(),
+        state_read_count: count_reads("/victim/.anabranch/state"),
+        segment_listing_count: count_reads("/victim/.anabranch/store/segments") + shared_count,
+        operation_count: operation_count.load(Ordering::Relaxed),
+    }
+}
+
+#[test]
+fn small_commit_and_its_sync_make_few_file_operations() {
+    run_with_both_stores(|remote| {
+        let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let victim = host.create_clone(VICTIM).unwrap();
+        victim.commit_sql(INCREMENT);
+        victim.sync();
+
+        let commit = measure_cost(&host, |clone| _ = clone.commit_sql(INCREMENT));
+        let sync = measure_cost(&host, |clone| _ = clone.sync());
+        // The state, and after the sync its marker.
+        assert_eq!((commit.write_count, commit.sync_count), (2, 1), "{commit:?}");
+        assert!(commit.state_read_count <= 12 && commit.segment_listing_count <= 2, "{commit:?}");
+        assert!(commit.operation_count <= 70, "{commit:?}");
+        // The pulled entry, and the state.
+        assert_eq!(sync.sync_count, 2, "{sync:?}");
+        assert!(sync.state_read_count <= 12 && sync.segment_listing_count <= 8, "{sync:?}");
+        assert!(sync.operation_count <= 150, "{sync:?}");
+    });
+}

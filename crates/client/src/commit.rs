@@ -36,7 +36,7 @@ impl Workspace {
         if !self.get_working_set().is_dirty() {
             return Ok(None);
         }
-        // Without changes of its own, the commit only delivers the carried ones.
+        // Without changes of its own, the commit only delivers the stashed ones.
         let commit = self.create_commit(content)?;
         let id = commit.id();
         self.append_commit(commit)?;

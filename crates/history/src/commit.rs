@@ -47,7 +47,7 @@ pub enum CommitKind {
     /// Uncommitted changes that edited rows cannot express, such as writes of an older version.
     /// They are delivered as a part of the user's next commit, which descends from them.
     /// The parts of a resolution that spans several pushes have this kind too.
-    Carried,
+    Stashed,
     /// The header of a log entry. A merge between branches copies the source's entries in this
     /// form, because the source's commits name them as parents.
     Entry {
@@ -171,7 +171,7 @@ impl Commit {
 
     /// Returns whether this is a part of a later resolving commit, whose nonce it has.
     pub fn is_resolution_part(&self) -> bool {
-        self.kind == CommitKind::Carried && self.message == Self::RESOLUTION_PART_MESSAGE
+        self.kind == CommitKind::Stashed && self.message == Self::RESOLUTION_PART_MESSAGE
     }
 
     /// Returns the version that a branch must have to accept the commit.

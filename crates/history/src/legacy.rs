@@ -24,7 +24,7 @@ type CommitFields =
 enum EncodedCommit {
     Regular(CommitFields),
     Claim(CommitFields),
-    Carried(CommitFields),
+    Stashed(CommitFields),
     Entry(u64, [u8; HASH_LENGTH], CommitFields),
     Version2(CommitContent),
     WithOmittedWrites(CommitContent, Vec<OmittedWrite>),
@@ -63,7 +63,7 @@ impl Serialize for CanonicalCommit<'_> {
         let has_version_1_kind = match kind {
             CommitKind::Regular
             | CommitKind::Claim
-            | CommitKind::Carried
+            | CommitKind::Stashed
             | CommitKind::Entry { .. } => true,
             CommitKind::Graft { .. } => false,
         };
@@ -133,7 +133,7 @@ impl EncodedCommit {
         let (kind, fields) = match self {
             Self::Regular(fields) => (CommitKind::Regular, fields),
             Self::Claim(fields) => (CommitKind::Claim, fields),
-            Self::Carried(fields) => (CommitKind::Carried, fields),
+            Self::Stashed(fields) => (CommitKind::Stashed, fields),
             Self::Entry(index, body_hash, fields) => {
                 (CommitKind::Entry { index, body_hash }, fields)
             }

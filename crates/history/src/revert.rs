@@ -14,7 +14,7 @@ use crate::{
 
 impl History {
     /// Returns the amendments with which a commit that descends from all of `branch` undoes
-    /// `commits`: one user's commit, after the changes that it carried.
+    /// `commits`: one user's commit, after its stashed changes.
     pub fn list_reverting_amendments(
         &self,
         branch: &Branch,
@@ -43,8 +43,8 @@ impl History {
 fn invert_commits(commits: &[Commit]) -> Vec<Amendment> {
     let ids: HashSet<_> = commits.iter().map(Commit::id).collect();
     let mut undoing = Vec::new();
-    // A carried separating commit can move other commits' rows, so it stays.
-    for commit in commits.iter().filter(|it| it.kind != CommitKind::Carried || !it.moves_rows()) {
+    // A stashed separating commit can move other commits' rows, so it stays.
+    for commit in commits.iter().filter(|it| it.kind != CommitKind::Stashed || !it.moves_rows()) {
         let retract = |writes| Amendment::new(commit.id(), AmendmentKind::Retract, writes);
         undoing.extend(commit.changesets.iter().map(retract));
         for amendment in commit.amendments.iter().filter(|it| !ids.contains(&it.target)) {

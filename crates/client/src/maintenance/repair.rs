@@ -122,7 +122,7 @@ fn rebuild_on(connections: &ConnectionCache, update: &mut Update, mirror: &Mirro
     head.release_versions_below(head.get_version());
     let state = &update.state.branch;
     let mut own_commits = list_commits_after(update, &head, state.published.index)?;
-    own_commits.extend_from_slice(update.get_working_set().get_carried_commits());
+    own_commits.extend_from_slice(update.get_working_set().get_stashed_commits());
     update.set_head(head);
     for (index, commit) in own_commits.iter().enumerate() {
         if !commit.list_trees().is_empty() {

@@ -49,20 +49,20 @@ pub(crate) fn keep_undeliverable_commits(
     unacknowledged: &[Commit],
 ) -> Result<()> {
     let (head, state) = (update.get_head(), &update.state.branch);
-    let mut commits = unacknowledged.iter().chain(update.get_working_set().get_carried_commits());
+    let mut commits = unacknowledged.iter().chain(update.get_working_set().get_stashed_commits());
     if commits.all(|commit| update.get_history().require_deliverable(mirror, commit).is_ok()) {
         return Ok(());
     }
     let pending =
         list_pending_commits(update.stores.get_nodes(), head, state, state.progress.common_index)?;
-    let carried = update.get_working_set().get_carried_commits().iter().cloned();
-    let commits: Vec<_> = pending.into_iter().map(|it| it.commit).chain(carried).collect();
+    let stashed = update.get_working_set().get_stashed_commits().iter().cloned();
+    let commits: Vec<_> = pending.into_iter().map(|it| it.commit).chain(stashed).collect();
     let kept_ids = list_kept_commit_ids(update)?;
     let mut undeliverable = list_undeliverable_commits(update, mirror, &commits)?;
     undeliverable.retain(|(commit, _)| !kept_ids.contains(&commit.id()));
     let mut result = require_none_undeliverable(undeliverable, &commits);
     if let Err(Error::SchemaVersion(VersionError::Undeliverable { branch, .. })) = &mut result {
-        // The edited rows stay uncommitted, so a commit of them would apply twice. Carried commits
+        // The edited rows stay uncommitted, so a commit of them would apply twice. Stashed commits
         // have the same IDs on both branches.
         let mut kept = Workspace::clone(update);
         kept.edit_working_set().tables.clear();
@@ -139,12 +139,12 @@ fn require_none_undeliverable(
         _ => return Ok(()),
     };
     let ids: HashSet<_> = undeliverable.iter().map(|(commit, _)| commit.id()).collect();
-    // Carried changes are shown as a part of the commit that descends from them.
-    let carried = undeliverable.iter().filter(|(commit, _)| !commit.is_visible());
-    let carried: Vec<_> = carried.map(|(commit, _)| commit.to_parent()).collect();
+    // Stashed changes are shown as a part of the commit that descends from them.
+    let stashed = undeliverable.iter().filter(|(commit, _)| !commit.is_visible());
+    let stashed: Vec<_> = stashed.map(|(commit, _)| commit.to_parent()).collect();
     let is_listed = |commit: &&Commit| {
         commit.is_visible()
-            && (ids.contains(&commit.id()) || carried.iter().any(|it| commit.parents.contains(it)))
+            && (ids.contains(&commit.id()) || stashed.iter().any(|it| commit.parents.contains(it)))
     };
     let commits = commits.iter().filter(is_listed).map(Commit::id).collect();
     Err(VersionError::Undeliverable { commits, cause, branch }.into())

@@ -26,8 +26,8 @@ pub(crate) fn count_batch_commits(commits: &[impl AsRef<Commit>]) -> usize {
     let mut size = 0;
     let is_last = |commit: &Commit| {
         size += estimate_decoded_size(commit);
-        // Carried changes leave only together with the commit that the user made of them.
-        (size >= BATCH_SIZE && commit.kind != CommitKind::Carried) || commit.is_resolution_part()
+        // Stashed changes leave only together with the commit that the user made of them.
+        (size >= BATCH_SIZE && commit.kind != CommitKind::Stashed) || commit.is_resolution_part()
     };
     let Some(last_index) = iter_from(0).position(is_last) else { return commits.len() };
 

@@ -15,7 +15,7 @@ use crate::{Error, Result};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// The deletes of rows that the claim inserts again. They are accepted only with `commit`.
-    pub carried: Vec<Commit>,
+    pub stashed: Vec<Commit>,
     pub commit: Commit,
     pub guard: ClaimGuard,
     /// The local tables before and after the claim's statements.
@@ -25,7 +25,7 @@ pub(crate) struct Claim {
 impl Claim {
     /// Returns the commits to send, oldest first.
     pub fn list_commits(&self) -> impl Iterator<Item = &Commit> {
-        self.carried.iter().chain([&self.commit])
+        self.stashed.iter().chain([&self.commit])
     }
 }
 
@@ -37,7 +37,7 @@ impl Record for Claim {
         let (commit, local_tables) = decode(Self::NAME, body)?;
         Ok(Self {
             guard: ClaimGuard::from_guarded_columns(&commit),
-            carried: Vec::new(),
+            stashed: Vec::new(),
             commit,
             local_tables,
         })

@@ -434,7 +434,7 @@ fn select_ancestors(
     Ok(selection)
 }
 
-/// Selects what the log has before a commit of `entry`, without the changes that it carried.
+/// Selects what the log has before a commit of `entry`, without its stashed changes.
 fn select_earlier_commits(
     branch: &Branch,
     entry: Entry,
@@ -446,18 +446,18 @@ fn select_earlier_commits(
     let commit = entry.commits[offset].commit.clone();
     let mut end_position = entry.first_position + offset as u64;
     let mut entries = [Ok(entry)].into_iter().chain(older_entries);
-    // Carried changes lie directly before their commit, perhaps with upgrade entries in between.
+    // Stashed changes lie directly before their commit, perhaps with upgrade entries in between.
     let has_commit_parent = commit.parents.len() > 1;
     let mut skipped_entries = Vec::new();
     while let Some(entry) = entries.next().transpose()? {
         let earlier = (entry.first_position..end_position).zip(&entry.commits).collect::<Vec<_>>();
-        let is_carried = |(_, accepted): &&(u64, &AcceptedCommit)| {
-            accepted.commit.kind == CommitKind::Carried
+        let is_stashed = |(_, accepted): &&(u64, &AcceptedCommit)| {
+            accepted.commit.kind == CommitKind::Stashed
                 && commit.parents.contains(&accepted.commit.to_parent())
         };
-        let carried_count = earlier.iter().rev().take_while(is_carried).count();
-        let is_exhausted = carried_count == earlier.len();
-        end_position -= carried_count as u64;
+        let stashed_count = earlier.iter().rev().take_while(is_stashed).count();
+        let is_exhausted = stashed_count == earlier.len();
+        end_position -= stashed_count as u64;
         let is_cut = entry.get_end_position() > end_position;
         skipped_entries.push(entry);
         if is_cut {

@@ -155,7 +155,7 @@ pub(crate) fn show_commit(view: &ReadView, revision: &str, visit: Visitor) -> Re
     Ok(info)
 }
 
-/// Returns the changes that the commit carried, oldest first, and then the commit. The chunks
+/// Returns the stashed changes of the commit, oldest first, and then the commit. The chunks
 /// of their bulk writes are present afterwards.
 pub(super) fn list_commit_parts(
     connections: &ConnectionCache,
@@ -179,7 +179,7 @@ pub(super) fn list_commit_parts(
             entry.commits.iter().rev().filter(|a| commit.parents.contains(&a.commit.to_parent()))
         {
             unseen_count = unseen_count.saturating_sub(1);
-            if parent.commit.kind == CommitKind::Carried {
+            if parent.commit.kind == CommitKind::Stashed {
                 parts.push(parent.commit.clone());
             }
         }

@@ -21,7 +21,7 @@ use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
 use crate::pending::{PendingCommit, find_tips, list_pending_commits};
 use crate::storage::{BranchState, CloneStorage, Update, Workspace};
-use crate::uncommitted::carry_earlier_deletes;
+use crate::uncommitted::stash_earlier_deletes;
 use crate::{Error, Result, VersionError};
 
 /// What a reset does with the rows.
@@ -217,11 +217,11 @@ fn keep_changes(
     old: &Workspace,
     removed: &[Commit],
 ) -> Result<()> {
-    let originals = [removed, old.get_working_set().get_carried_commits()].concat();
+    let originals = [removed, old.get_working_set().get_stashed_commits()].concat();
     let shared_ids = list_shared_commits(old, &originals, &[])?;
     let (mut rewriter, mut commits) = (CommitRewriter::default(), Vec::new());
     let has_user_writes =
-        |commit: &Commit| commit.is_visible() || commit.kind == CommitKind::Carried;
+        |commit: &Commit| commit.is_visible() || commit.kind == CommitKind::Stashed;
     // A shared commit keeps its ID, so it also keeps the invisible commits that it descends from.
     let last_shared_index =
         originals.iter().rposition(|it| has_user_writes(it) && shared_ids.contains(&it.id()));
@@ -236,7 +236,7 @@ fn keep_changes(
             rewriter.remove_commit(&commit, content.parents);
         } else {
             let content =
-                CommitContent { kind: CommitKind::Carried, message: String::new(), ..content };
+                CommitContent { kind: CommitKind::Stashed, message: String::new(), ..content };
             commits.push(rewriter.replace_commit(commit.id(), content));
         }
     }
@@ -245,7 +245,7 @@ fn keep_changes(
     loop {
         // A revert among `commits` must also retract a copy that the head has of the reverted row.
         let result =
-            merge_separated(update, commits.clone(), CommitKind::Carried).and_then(|merged| {
+            merge_separated(update, commits.clone(), CommitKind::Stashed).and_then(|merged| {
                 match merged {
                     Ok((commits, _)) => set_uncommitted_changes(&factory, update, &commits),
                     Err(conflict) => Ok(Err(conflict)),
@@ -266,6 +266,6 @@ fn keep_changes(
     }
     update.add_pins(old.state.branch.pins.iter().copied())?;
     let rows = old.get_snapshot()?;
-    carry_earlier_deletes(&factory, update, &rows)?;
+    stash_earlier_deletes(&factory, update, &rows)?;
     update.set_snapshot(&rows, &old.get_working_set().reads)
 }

@@ -18,7 +18,7 @@ use crate::Result;
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
 use crate::storage::{Update, Workspace};
-use crate::uncommitted::count_carried_commits;
+use crate::uncommitted::count_stashed_commits;
 
 /// Tracks what has become of each commit. Commits are given to it ancestors first.
 #[derive(Default)]
@@ -116,7 +116,7 @@ pub(super) fn merge_separated(
 /// Makes `commits` the uncommitted changes of the clean `workspace`, unless they conflict.
 ///
 /// The last ones become edited rows if they are plain writes of the newest version. The others are
-/// carried, because as edits of the merged rows they would merge differently. So is a commit that
+/// stashed, because as edits of the merged rows they would merge differently. So is a commit that
 /// another branch has, which must keep its ID.
 pub(crate) fn set_uncommitted_changes(
     factory: &CommitFactory,
@@ -131,7 +131,7 @@ pub(crate) fn set_uncommitted_changes(
     };
     let shared_ids = list_shared_commits(workspace, commits, &[])?;
     let last_shared_index = commits.iter().rposition(|commit| shared_ids.contains(&commit.id()));
-    let count = count_carried_commits(&history, &head, commits)?;
+    let count = count_stashed_commits(&history, &head, commits)?;
     // Any shorter prefix could separate a plain commit from the target of its amendment.
     let count = if last_shared_index >= Some(count) { commits.len() } else { count };
     let (count, branch) = match merge_commits(&commits[..count])? {
@@ -139,8 +139,8 @@ pub(crate) fn set_uncommitted_changes(
         // A plain commit resolves the conflicts of the others.
         Err(_) => (commits.len(), merged.clone()),
     };
-    let (carried, plain) = commits.split_at(count);
-    workspace.set_carried_commits(carried.to_vec(), branch);
+    let (stashed, plain) = commits.split_at(count);
+    workspace.set_stashed_commits(stashed.to_vec(), branch);
     plain.iter().for_each(|commit| record_reads(commit, &mut workspace.edit_working_set().reads));
     workspace.set_synced_rows(&history.get_head(&merged)?).map(Ok)
 }

@@ -73,7 +73,7 @@ struct RowTracer {
     pushed_position: u64,
     /// The row's identities at each version.
     rows: BTreeSet<(SchemaVersion, RowId)>,
-    /// The user's commit that names each parent not yet reached. Carried changes belong to it.
+    /// The user's commit that names each parent not yet reached. Stashed changes belong to it.
     children: HashMap<CommitId, CommitInfo>,
 }
 
@@ -97,7 +97,7 @@ impl RowTracer {
             let child = self.children.remove(&accepted.commit.id());
             let is_pushed = entry.first_position + (offset as u64) < self.pushed_position;
             let commit = child
-                .filter(|_| accepted.commit.kind == CommitKind::Carried)
+                .filter(|_| accepted.commit.kind == CommitKind::Stashed)
                 .unwrap_or_else(|| CommitInfo::new(accepted, is_pushed));
             for parent in &accepted.commit.parents {
                 if let Parent::Commit(id) = parent {

@@ -122,8 +122,8 @@ pub(crate) fn record_sent_commits(
     }
     let saved_ids = PushEvidence::from_saved_branches(workspace)?.headerless_ids;
     let pending = workspace.list_unacknowledged_commits()?;
-    let carried = workspace.get_working_set().get_carried_commits();
-    let mut unpushed = pending.iter().map(AsRef::as_ref).chain(carried);
+    let stashed = workspace.get_working_set().get_stashed_commits();
+    let mut unpushed = pending.iter().map(AsRef::as_ref).chain(stashed);
     if unpushed.any(|commit| saved_ids.contains(&commit.id())) {
         let mut pushed = PushedCommits::read(workspace)?;
         let ids = commits.iter().map(Commit::id);

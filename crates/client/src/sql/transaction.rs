@@ -13,7 +13,7 @@ use itertools::Itertools;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneStorage, Update, Workspace};
-use crate::uncommitted::{CounterResets, cancel_undone_writes, carry_earlier_deletes};
+use crate::uncommitted::{CounterResets, cancel_undone_writes, stash_earlier_deletes};
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
 /// The number of changed rows that are checked or applied together.
@@ -165,10 +165,10 @@ impl OpenTransaction {
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
             let factory = CommitFactory::new(self.storage.get_options());
-            carry_earlier_deletes(&factory, &mut workspace, &self.rows.snapshot)?;
+            stash_earlier_deletes(&factory, &mut workspace, &self.rows.snapshot)?;
             workspace.set_snapshot(&self.rows.snapshot, &self.rows.reads)?;
             cancel_undone_writes(&factory, &mut workspace, &self.start.get_snapshot()?)?;
-            self.counter_resets.carry_deletes(&factory, &mut workspace)?;
+            self.counter_resets.stash_deletes(&factory, &mut workspace)?;
         }
         Ok(workspace)
     }

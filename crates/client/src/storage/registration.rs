@@ -100,7 +100,7 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
 }
 
 /// Like [`register_clone`], for a reader. It waits for the lock only if chunks may be missing, and
-/// carries on if it cannot write, as on a full or read-only disk.
+/// continues if it cannot write, as on a full or read-only disk.
 pub(crate) fn try_register_clone(
     storage: &CloneStorage,
     policy: MissingChunkPolicy,

@@ -19,8 +19,8 @@ const MAX_PIN_COUNT: usize = 16;
 
 /// Uncommitted changes that are kept as commits. The module `uncommitted` decides which they are.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Carried {
-    /// Oldest first. Their kind is `CommitKind::Carried`, unless another branch has them too.
+pub(crate) struct StashedChanges {
+    /// Oldest first. Their kind is `CommitKind::Stashed`, unless another branch has them too.
     pub commits: Vec<Commit>,
     /// The head with `commits` merged.
     pub branch: Branch,
@@ -29,8 +29,8 @@ pub(crate) struct Carried {
 /// Everything that is not committed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct WorkingSet {
-    pub carried: Option<Carried>,
-    /// The synced tables that differ from the head, or from the head of `carried`.
+    pub stashed: Option<StashedChanges>,
+    /// The synced tables that differ from the head, or from the head of `stashed`.
     pub tables: BTreeMap<TableId, TableTrees>,
     /// What the statements that changed `tables` read.
     pub reads: ReadLog,
@@ -46,7 +46,7 @@ pub(crate) type LocalTables = BTreeMap<TableId, TableTrees>;
 
 impl WorkingSet {
     pub fn is_dirty(&self) -> bool {
-        self.carried.is_some() || !self.tables.is_empty()
+        self.stashed.is_some() || !self.tables.is_empty()
     }
 
     /// Discards the changes to synced tables.
@@ -55,8 +55,8 @@ impl WorkingSet {
         *self = Self { local_tables, local_bases, ..Self::default() };
     }
 
-    pub fn get_carried_commits(&self) -> &[Commit] {
-        self.carried.as_ref().map_or(&[], |carried| &carried.commits)
+    pub fn get_stashed_commits(&self) -> &[Commit] {
+        self.stashed.as_ref().map_or(&[], |stashed| &stashed.commits)
     }
 }
 
@@ -67,7 +67,7 @@ impl Record for WorkingSet {
 
 impl VisitTrees for WorkingSet {
     fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
-        self.carried.iter().for_each(|carried| carried.branch.visit_trees(visit));
+        self.stashed.iter().for_each(|stashed| stashed.branch.visit_trees(visit));
         let local_tables =
             self.local_tables.values().chain(self.local_bases.values()).flat_map(BTreeMap::values);
         self.tables.values().chain(local_tables).for_each(|trees| trees.visit_trees(visit));
@@ -136,7 +136,7 @@ impl Workspace {
 
     /// Returns the branch that the working set's tables differ from.
     pub fn get_clean_branch(&self) -> &Branch {
-        self.working_set.carried.as_ref().map_or(&self.head, |carried| &carried.branch)
+        self.working_set.stashed.as_ref().map_or(&self.head, |stashed| &stashed.branch)
     }
 
     /// Returns the rows that SQL sees: the commits, the uncommitted changes and the local tables.
@@ -228,23 +228,23 @@ impl Workspace {
         };
     }
 
-    /// Adds `commit` to the carried changes. `branch` is the clean branch with `commit` merged.
-    pub fn carry(&mut self, commit: Commit, branch: Branch) {
-        let commits = [self.working_set.get_carried_commits(), &[commit]].concat();
-        self.set_carried_commits(commits, branch);
+    /// Adds `commit` to the stashed changes. `branch` is the clean branch with `commit` merged.
+    pub fn stash_commit(&mut self, commit: Commit, branch: Branch) {
+        let commits = [self.working_set.get_stashed_commits(), &[commit]].concat();
+        self.set_stashed_commits(commits, branch);
     }
 
-    /// Replaces the carried changes. `branch` is the head with `commits` merged.
-    pub fn set_carried_commits(&mut self, commits: Vec<Commit>, branch: Branch) {
-        self.edit_working_set().carried =
-            (!commits.is_empty()).then_some(Carried { commits, branch });
+    /// Replaces the stashed changes. `branch` is the head with `commits` merged.
+    pub fn set_stashed_commits(&mut self, commits: Vec<Commit>, branch: Branch) {
+        self.edit_working_set().stashed =
+            (!commits.is_empty()).then_some(StashedChanges { commits, branch });
     }
 
     /// Returns the parents of a commit of the working set.
     pub fn list_parents(&self) -> Vec<Parent> {
-        let carried = self.working_set.get_carried_commits().iter();
+        let stashed = self.working_set.get_stashed_commits().iter();
         let mut parents = self.state.branch.list_parents();
-        parents.extend(carried.map(Commit::to_parent));
+        parents.extend(stashed.map(Commit::to_parent));
         parents
     }
 

@@ -38,8 +38,8 @@ impl Update {
             message,
         );
         let commit = edited.create_commit(content)?;
-        let carried = edited.get_working_set().get_carried_commits().to_vec();
-        let commits = [&carried, std::slice::from_ref(&commit)].concat();
+        let stashed = edited.get_working_set().get_stashed_commits().to_vec();
+        let commits = [&stashed, std::slice::from_ref(&commit)].concat();
         if commits.iter().any(|commit| !commit.list_trees().is_empty()) {
             let message = format!(
                 "a claim changes at most {} rows of a table",
@@ -50,7 +50,7 @@ impl Update {
         let guard =
             ClaimGuard::new(self.get_history(), self.get_head(), &commits, matches, read_set)?;
         let claim = Claim {
-            carried,
+            stashed,
             commit,
             guard,
             local_tables: [self.get_local_tables(), edited.get_local_tables()],

@@ -22,7 +22,7 @@ impl Workspace {
         &'a self,
         pending: impl IntoIterator<Item = &'a Commit>,
     ) -> VersionRange {
-        let commits = pending.into_iter().chain(self.get_working_set().get_carried_commits());
+        let commits = pending.into_iter().chain(self.get_working_set().get_stashed_commits());
         let newest = self.get_version();
         let oldest = commits.filter_map(Commit::get_oldest_written_version).fold(newest, Ord::min);
         VersionRange { oldest, newest }

@@ -89,8 +89,8 @@ fn push_older_commits(exchange: &mut Exchange, version: SchemaVersion) -> StepRe
     let mut pending = exchange.update.list_unacknowledged_commits()?;
     let older = pending.iter().take_while(|it| it.commit.get_required_version() <= version);
     pending.truncate(older.count());
-    // Carried changes leave only together with the commit that the user made of them.
-    while pending.pop_if(|last| last.commit.kind == CommitKind::Carried).is_some() {}
+    // Stashed changes leave only together with the commit that the user made of them.
+    while pending.pop_if(|last| last.commit.kind == CommitKind::Stashed).is_some() {}
     if pending.is_empty() {
         return Ok(());
     }

@@ -1,4 +1,4 @@
-//! Retracts the carried writes that a later edit undoes, so that neither meets other clones' writes.
+//! Retracts the stashed writes that a later edit undoes, so that neither meets other clones' writes.
 //!
 //! The rows that the user sees never change here.
 
@@ -18,7 +18,7 @@ use crate::commit_factory::CommitFactory;
 use crate::pending::find_tips;
 use crate::storage::Workspace;
 
-/// The carried change of one row that an edit has undone.
+/// The stashed change of one row that an edit has undone.
 enum UndoneChange {
     Insert,
     Delete,
@@ -28,13 +28,13 @@ enum UndoneChange {
 /// The writes to retract, by their version and commit.
 type Retractions = BTreeMap<(SchemaVersion, CommitId), BTreeMap<RowId, RowWrite>>;
 
-/// Retracts the carried writes of `workspace` that its edits since the rows `previous` have undone.
+/// Retracts the stashed writes of `workspace` that its edits since the rows `previous` have undone.
 pub(crate) fn cancel_undone_writes(
     factory: &CommitFactory,
     workspace: &mut Workspace,
     previous: &Snapshot,
 ) -> Result<()> {
-    let Some(carried) = &workspace.get_working_set().carried else { return Ok(()) };
+    let Some(stashed) = &workspace.get_working_set().stashed else { return Ok(()) };
     let (history, edited) = (workspace.get_history(), workspace.get_snapshot()?);
     let mut retractions = Retractions::new();
     for (row, change) in list_undone_changes(workspace, previous, &edited)? {
@@ -47,29 +47,29 @@ pub(crate) fn cancel_undone_writes(
         Amendment::new(target, AmendmentKind::Retract, &Changeset::from_rows(version, &writes))
     });
     let mut content = CommitContent {
-        parents: [workspace.state.branch.list_parents(), find_tips(&carried.commits)].concat(),
+        parents: [workspace.state.branch.list_parents(), find_tips(&stashed.commits)].concat(),
         amendments: amendments.collect(),
-        ..factory.describe_commit(workspace.get_head(), CommitKind::Carried, "")
+        ..factory.describe_commit(workspace.get_head(), CommitKind::Stashed, "")
     };
-    history.compact_amendments(&carried.branch, &mut content.amendments)?;
+    history.compact_amendments(&stashed.branch, &mut content.amendments)?;
     let commits = [Commit::new(content)];
     // Without the retraction the edit stays a second write. A transaction fetches no history for it.
-    let branch = match merge_commits(factory, history, &carried.branch, &commits, &[]) {
+    let branch = match merge_commits(factory, history, &stashed.branch, &commits, &[]) {
         Ok(Ok(branch)) => branch,
         Ok(Err(_)) => return Ok(()),
         Err(error) => return error.record_missing_history(&mut MissingHistory::default()),
     };
-    let (before, after) = (history.get_head(&carried.branch)?, history.get_head(&branch)?);
+    let (before, after) = (history.get_head(&stashed.branch)?, history.get_head(&branch)?);
     if contains_changes(history, &edited, &before, &after)? {
         let [commit] = commits;
-        workspace.carry(commit, branch);
+        workspace.stash_commit(commit, branch);
         drop_retracted_commits(workspace)?;
         workspace.set_synced_rows(&edited)?;
     }
     Ok(())
 }
 
-/// Returns the carried changes that the edit from `previous` to `edited` restores to the committed
+/// Returns the stashed changes that the edit from `previous` to `edited` restores to the committed
 /// values, or nothing if there are more than [`BULK_ROW_COUNT`].
 fn list_undone_changes(
     workspace: &Workspace,
@@ -89,10 +89,10 @@ fn list_undone_changes(
                 (Some(original), None, Some(after)) if before.is_none() && original == after => {
                     UndoneChange::Delete
                 }
-                (Some(original), Some(carried), Some(after)) => {
-                    let columns = izip!(&table.columns, original, carried, after)
-                        .filter(|(_, original, carried, after)| {
-                            original != carried && original == after
+                (Some(original), Some(stashed), Some(after)) => {
+                    let columns = izip!(&table.columns, original, stashed, after)
+                        .filter(|(_, original, stashed, after)| {
+                            original != stashed && original == after
                         })
                         .map(|(column, ..)| column.id)
                         .collect_vec();
@@ -112,7 +112,7 @@ fn list_undone_changes(
     Ok(undone)
 }
 
-/// Adds the carried writes that made `change` to `row` of `version` or to the rows it is a copy of.
+/// Adds the stashed writes that made `change` to `row` of `version` or to the rows it is a copy of.
 fn add_retractions(
     workspace: &Workspace,
     version: SchemaVersion,
@@ -128,8 +128,8 @@ fn add_retractions(
     };
     let schema = history.get_schema(branch, version)?;
     let Some(table) = schema.get_table(row.table) else { return Ok(()) };
-    let commits = workspace.get_working_set().get_carried_commits().iter().rev();
-    for commit in commits.filter(|commit| commit.kind == CommitKind::Carried) {
+    let commits = workspace.get_working_set().get_stashed_commits().iter().rev();
+    for commit in commits.filter(|commit| commit.kind == CommitKind::Stashed) {
         let changesets = commit.changesets.iter().filter(|it| it.version == version);
         for (_, writes) in changesets.flat_map(|it| &it.tables).filter(|(id, _)| *id == row.table) {
             let Some(mut delta) = writes.find_delta(history.get_nodes(), table, &row.key)? else {
@@ -195,13 +195,13 @@ fn contains_changes(
     Ok(true)
 }
 
-/// Drops the carried commits of `workspace` if they have retracted all of their own writes and
+/// Drops the stashed commits of `workspace` if they have retracted all of their own writes and
 /// undo no others.
 pub(crate) fn drop_retracted_commits(workspace: &mut Workspace) -> Result<()> {
-    if let Some(carried) = &workspace.get_working_set().carried
-        && !has_effect(workspace.get_history(), &carried.branch, &carried.commits)?
+    if let Some(stashed) = &workspace.get_working_set().stashed
+        && !has_effect(workspace.get_history(), &stashed.branch, &stashed.commits)?
     {
-        workspace.edit_working_set().carried = None;
+        workspace.edit_working_set().stashed = None;
     }
     Ok(())
 }
@@ -212,7 +212,7 @@ fn has_effect(history: &History, branch: &Branch, commits: &[Commit]) -> Result<
     for commit in commits.iter().rev() {
         let undoes_other_commit =
             |it: &Amendment| it.kind != AmendmentKind::Confirm && !ids.contains(&it.target);
-        if !matches!(commit.kind, CommitKind::Carried | CommitKind::Graft { .. })
+        if !matches!(commit.kind, CommitKind::Stashed | CommitKind::Graft { .. })
             || commit.amendments.iter().any(undoes_other_commit)
         {
             return Ok(true);

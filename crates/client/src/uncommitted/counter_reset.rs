@@ -12,7 +12,7 @@ use anabranch_table::{
 };
 use itertools::{Itertools, izip};
 
-use super::carry_edits;
+use super::stash_edits;
 use crate::Result;
 use crate::commit_factory::CommitFactory;
 use crate::sql::find_first_violation;
@@ -63,8 +63,8 @@ impl CounterResets {
         Ok(())
     }
 
-    /// Carries the edits of `workspace`, which include the transaction's, with the rows still deleted.
-    pub fn carry_deletes(&self, factory: &CommitFactory, workspace: &mut Workspace) -> Result<()> {
+    /// Stashes the edits of `workspace`, which include the transaction's, with the rows still deleted.
+    pub fn stash_deletes(&self, factory: &CommitFactory, workspace: &mut Workspace) -> Result<()> {
         if self.get_range().is_empty() {
             return Ok(());
         }
@@ -83,18 +83,18 @@ impl CounterResets {
         }
         let reads = workspace.get_working_set().reads.clone();
         workspace.set_synced_rows(&deleted)?;
-        carry_edits(factory, workspace)?;
+        stash_edits(factory, workspace)?;
         workspace.set_snapshot(&edited, &reads)?;
-        // A pull merges the carried commits without the edits, so they must leave no child without its parent.
+        // A pull merges the stashed commits without the edits, so they must leave no child without its parent.
         if find_first_violation(&nodes, &edited, &deleted)?.is_some() {
-            carry_edits(factory, workspace)?;
+            stash_edits(factory, workspace)?;
         }
         Ok(())
     }
 }
 
-/// Makes the edits of `workspace` a carried commit if `edited` resets a counter that they deleted.
-pub(crate) fn carry_earlier_deletes(
+/// Makes the edits of `workspace` a stashed commit if `edited` resets a counter that they deleted.
+pub(crate) fn stash_earlier_deletes(
     factory: &CommitFactory,
     workspace: &mut Workspace,
     edited: &Snapshot,
@@ -102,7 +102,7 @@ pub(crate) fn carry_earlier_deletes(
     let before = workspace.get_snapshot()?;
     for &id in workspace.get_working_set().tables.keys() {
         if !list_reset_rows(workspace, id, &before, edited)?.is_empty() {
-            return carry_edits(factory, workspace);
+            return stash_edits(factory, workspace);
         }
     }
     Ok(())

@@ -17,11 +17,11 @@ pub(crate) fn are_plain_edits(
     head: &Branch,
     commits: &[Commit],
 ) -> Result<bool> {
-    Ok(count_carried_commits(history, head, commits)? == 0)
+    Ok(count_stashed_commits(history, head, commits)? == 0)
 }
 
 /// Returns the length of the shortest prefix of `commits` after which all are plain edits.
-pub(crate) fn count_carried_commits(
+pub(crate) fn count_stashed_commits(
     history: &History,
     head: &Branch,
     commits: &[Commit],
@@ -29,7 +29,7 @@ pub(crate) fn count_carried_commits(
     let rows = history.get_head(head)?;
     let (mut count, mut plain_ids, mut written) = (0, HashSet::new(), WrittenParts::new());
     for (index, commit) in commits.iter().enumerate() {
-        let is_plain = commit.kind == CommitKind::Carried
+        let is_plain = commit.kind == CommitKind::Stashed
             && commit.amendments.iter().all(|amendment| plain_ids.contains(&amendment.target))
             && commit.accepted_consequences.is_empty()
             && !has_migrated_write(history, head, commit)?

@@ -104,12 +104,12 @@ fn undo_version(
     let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
     let index = find_last_older_index(old)?;
     let (start, commits) = (history.rewind(head, index)?, list_commits_after(old, index)?);
-    let header = factory.describe_commit(head, CommitKind::Carried, "");
-    let mut uncommitted = old.get_working_set().get_carried_commits().to_vec();
+    let header = factory.describe_commit(head, CommitKind::Stashed, "");
+    let mut uncommitted = old.get_working_set().get_stashed_commits().to_vec();
     uncommitted.extend(old.record_commit(header.clone())?);
     let originals = [&commits[..], &uncommitted].concat();
     let shared_ids = list_shared_commits(old, &originals, keeping_branches)?;
-    let groups = commits.split_inclusive(|commit| commit.kind != CommitKind::Carried);
+    let groups = commits.split_inclusive(|commit| commit.kind != CommitKind::Stashed);
     let mut groups: Vec<_> = groups.map(|it| CommitGroup::new(it, &shared_ids, version)).collect();
 
     let (mut new, mut kept, mut replay) = loop {
@@ -164,7 +164,7 @@ fn undo_version(
     Ok((new, report))
 }
 
-/// Returns the index of the last entry that has nothing of the newest version. Carried changes
+/// Returns the index of the last entry that has nothing of the newest version. Stashed changes
 /// precede the upgrade, but belong to the commit that follows it.
 fn find_last_older_index(workspace: &Workspace) -> Result<u64> {
     let head = workspace.get_head();
@@ -172,7 +172,7 @@ fn find_last_older_index(workspace: &Workspace) -> Result<u64> {
     let mut last_older_index = index;
     while index > workspace.state.branch.published.index {
         match head.get_entry(workspace.stores.get_nodes(), index)?.commits.last() {
-            Some(last) if last.commit.kind != CommitKind::Carried => break,
+            Some(last) if last.commit.kind != CommitKind::Stashed => break,
             Some(_) => last_older_index = index - 1,
             None => {}
         }
@@ -382,8 +382,8 @@ fn keep_uncommitted_changes(
     kept: &mut Workspace,
     old: &Workspace,
 ) -> Result<()> {
-    // Carried changes that depend on a replayed commit conflict, and become plain edits instead.
+    // Stashed changes that depend on a replayed commit conflict, and become plain edits instead.
     let _conflict =
-        set_uncommitted_changes(factory, kept, old.get_working_set().get_carried_commits())?;
+        set_uncommitted_changes(factory, kept, old.get_working_set().get_stashed_commits())?;
     kept.set_snapshot(&old.get_snapshot()?, &old.get_working_set().reads)
 }

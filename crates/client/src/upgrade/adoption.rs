@@ -11,7 +11,7 @@ use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::remote::require_common_chain;
 use crate::storage::{CloneStorage, Update, Workspace};
-use crate::uncommitted::carry_edits;
+use crate::uncommitted::stash_edits;
 use crate::{Error, Result};
 
 /// Returns the remote's migrations, if it answers and has published or staged the local `file`.
@@ -78,9 +78,9 @@ pub(super) fn adopt_version(
     let factory = CommitFactory::new(storage.get_options());
     let (history, time) = (update.get_history().clone(), factory.get_time());
     adopt_local_tables(&mut update, &published.branch)?;
-    carry_edits(&factory, &mut update)?;
-    if let Some(carried) = &mut update.edit_working_set().carried {
-        carried.branch = history.adopt_version(&carried.branch, &published.branch, time)?;
+    stash_edits(&factory, &mut update)?;
+    if let Some(stashed) = &mut update.edit_working_set().stashed {
+        stashed.branch = history.adopt_version(&stashed.branch, &published.branch, time)?;
     }
     let head = history.adopt_version(update.get_head(), &published.branch, time)?;
     update.set_head(head);

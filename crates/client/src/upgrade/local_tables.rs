@@ -1,4 +1,4 @@
-//! Carries the rows of local tables between schema versions.
+//! Moves the rows of local tables between schema versions.
 //!
 //! The branches of one schema share their local tables. A branch that reaches a schema which
 //! another branch already has therefore adds its changes to those tables instead of replacing them.

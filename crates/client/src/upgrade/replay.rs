@@ -11,7 +11,7 @@ use anabranch_table::{RowId, SchemaVersion};
 use crate::Result;
 use crate::revisions::CommitRewriter;
 
-/// A user's commit or uncommitted changes, after the changes that they carried. It is copied whole
+/// A user's commit or uncommitted changes, after their stashed changes. It is copied whole
 /// or not at all. An entry header is a group by itself.
 pub(super) struct CommitGroup {
     pub commits: Vec<Commit>,
@@ -216,7 +216,7 @@ impl<'a> Replay<'a> {
         commit: &Commit,
         converted: &CommitContent,
     ) -> Result<()> {
-        let is_header = !commit.is_visible() && commit.kind != CommitKind::Carried;
+        let is_header = !commit.is_visible() && commit.kind != CommitKind::Stashed;
         if is_header || commit.schema_version < branch.get_version() {
             let parents = self.rewriter.relink_commit(commit).parents;
             if parents == commit.parents && commit.schema_version < branch.get_version() {

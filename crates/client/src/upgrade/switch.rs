@@ -10,7 +10,7 @@ use super::local_tables::migrate_local_tables;
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
 use crate::storage::Workspace;
-use crate::uncommitted::carry_edits;
+use crate::uncommitted::stash_edits;
 use crate::{Error, Result};
 
 /// Migrates the commits, the uncommitted changes and the local tables of `workspace`. `run` is
@@ -35,12 +35,12 @@ pub(super) fn switch_version(
     };
     let (head, mut run) = upgrade(workspace.get_head(), run)?;
     if !workspace.get_working_set().tables.keys().all(|&table| plan.preserves_rows(table)) {
-        carry_edits(factory, workspace)?;
+        stash_edits(factory, workspace)?;
     }
     let mut edited = history.get_head(workspace.get_clean_branch())?;
     let working_set = workspace.edit_working_set();
-    if let Some(carried) = &mut working_set.carried {
-        (carried.branch, run) = upgrade(&carried.branch, &run)?;
+    if let Some(stashed) = &mut working_set.stashed {
+        (stashed.branch, run) = upgrade(&stashed.branch, &run)?;
     }
     if !working_set.tables.is_empty() {
         // The edited rows must meet the new constraints and enter the new indexes.

@@ -130,13 +130,13 @@ fn diff_and_show_name_rows_and_cells() {
     assert_eq!(differences[0].key, [("id".into(), "a".into())]);
     assert_eq!(differences[0].after, Some(vec![("title".into(), "new".into())]));
     clone.migrate_to(3);
-    clone.commit("carried").unwrap();
+    clone.commit("stashed").unwrap();
     let mut shown = Vec::new();
     let mut visit = |difference| {
         shown.push(difference);
         Ok(())
     };
-    assert_eq!(clone.show("HEAD", &mut visit).unwrap().message, "carried");
+    assert_eq!(clone.show("HEAD", &mut visit).unwrap().message, "stashed");
     assert_eq!(shown, differences);
     assert_eq!(list_differences(&clone, Some("HEAD^"), Some("HEAD")).len(), 1);
 }

@@ -351,7 +351,7 @@ fn abort_skips_writes_to_a_column_that_the_migration_computed() {
     );
     let clone = remote.create_clone("clone");
     clone.commit_sql("UPDATE t SET price = 3 WHERE id = 1");
-    clone.run_sql("INSERT INTO t VALUES (5, 'carried', 5)");
+    clone.run_sql("INSERT INTO t VALUES (5, 'stashed', 5)");
     clone.migrate_to(2);
     clone.commit_sql("UPDATE t SET title = 'new' WHERE id = 1");
     let expected = ["INSERT INTO t VALUES (4, 'd', 400)", "UPDATE t SET price = 600 WHERE id = 1"]
@@ -359,7 +359,7 @@ fn abort_skips_writes_to_a_column_that_the_migration_computed() {
 
     let report = clone.abort_migration().unwrap();
     clone.migrate_to(2);
-    assert_eq!(clone.query("SELECT * FROM t"), "1|new|300, 2|b|200, 5|carried|500");
+    assert_eq!(clone.query("SELECT * FROM t"), "1|new|300, 2|b|200, 5|stashed|500");
     assert_eq!(report.skipped_commits, expected);
 }
 

@@ -651,7 +651,7 @@ fn merge_reports_both_rows_of_a_conflict_at_an_older_version() {
 }
 
 #[test]
-fn uncommitted_and_carried_changes_are_resolved_one_row_at_a_time() {
+fn uncommitted_and_stashed_changes_are_resolved_one_row_at_a_time() {
     for version in [1, 2] {
         let remote = Remote::start_tracker();
         let clone = remote.create_clone("clone");

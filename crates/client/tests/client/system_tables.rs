@@ -141,28 +141,28 @@ fn serializable_transactions_have_no_write_skew() {
 #[test]
 fn row_history_crosses_a_rekey() {
     run_with_both_stores(|remote| {
-        let (old, carrying) = (remote.create_clone("old"), remote.create_clone("carrying"));
+        let (old, stashing) = (remote.create_clone("old"), remote.create_clone("stashing"));
         old.commit_sql(
             "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000)
              INSERT INTO events SELECT 'bulk-' || i, 'issue-' || i, 'created' FROM n",
         );
         old.sync();
-        carrying.sync();
-        carrying.run_sql("UPDATE events SET kind = 'edited' WHERE id = 'bulk-7'");
+        stashing.sync();
+        stashing.run_sql("UPDATE events SET kind = 'edited' WHERE id = 'bulk-7'");
         remote.upgrade_to(2);
-        carrying.migrate_from_remote();
-        carrying.commit("Carried edit").unwrap();
-        carrying.commit_sql("UPDATE events SET kind = 'closed' WHERE issue_id = 'issue-7'");
-        carrying.sync();
+        stashing.migrate_from_remote();
+        stashing.commit("Stashed edit").unwrap();
+        stashing.commit_sql("UPDATE events SET kind = 'closed' WHERE issue_id = 'issue-7'");
+        stashing.sync();
 
         let sql = "SELECT substr(message, 1, 12), schema_version, length(key ->> 'id'), h.kind,
                      after ->> 'kind'
                    FROM events, anabranch_history('events', events.id) h WHERE issue_id = 'issue-7'";
-        let expected = "UPDATE event|2|36|update|closed, Carried edit|1|6|update|edited, \
+        let expected = "UPDATE event|2|36|update|closed, Stashed edit|1|6|update|edited, \
                         WITH RECURSI|1|6|insert|created";
-        assert_eq!(carrying.query(sql), expected);
+        assert_eq!(stashing.query(sql), expected);
         assert_eq!(remote.create_clone("new").query(sql), expected);
-        let client = carrying.get_remote_client(None).unwrap();
+        let client = stashing.get_remote_client(None).unwrap();
         client.retire_version(DEFAULT_BRANCH, SchemaVersion(1), true).unwrap();
         assert_eq!(remote.create_clone("after-retirement").query(sql), expected);
         assert_eq!(old.query("SELECT count(*) FROM anabranch_history('events', 'absent')"), "0");

@@ -62,7 +62,7 @@ fn edit_after_a_migration_cancels_an_uncommitted_write() {
 }
 
 #[test]
-fn clone_is_clean_once_every_carried_write_is_undone() {
+fn clone_is_clean_once_every_stashed_write_is_undone() {
     let script = format!(
         "a edit DELETE FROM t
          c publish {REKEY}
@@ -80,7 +80,7 @@ fn clone_is_clean_once_every_carried_write_is_undone() {
 }
 
 #[test]
-fn undoing_a_carried_write_keeps_what_a_migration_derived_from_it() {
+fn undoing_a_stashed_write_keeps_what_a_migration_derived_from_it() {
     let script = "
         a edit INSERT INTO children VALUES ('c', '1')
         c publish UPDATE t SET n = (SELECT count(*) FROM children WHERE parent = t.id)

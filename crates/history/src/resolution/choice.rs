@@ -43,7 +43,7 @@ pub(super) fn choose_side(
         version,
         winner,
         is_private: merge.incoming_side == Side::Ours
-            && commits.all(|commit| commit.is_visible() || commit.kind == CommitKind::Carried),
+            && commits.all(|commit| commit.is_visible() || commit.kind == CommitKind::Stashed),
     };
     choice.resolve(resolution, conflicts)
 }

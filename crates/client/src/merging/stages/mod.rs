@@ -1,4 +1,4 @@
-//! The three stages of a merge: the commits, the changes carried through migrations, and the other
+//! The three stages of a merge: the commits, the stashed changes, and the other
 //! uncommitted changes. Each stage has its own resolution, so resolving a conflict of uncommitted
 //! changes commits nothing.
 

@@ -42,7 +42,7 @@ pub(super) fn insert_partial_resolutions(
         let is_due = |amendment: &mut Amendment| !later_ids.contains(&amendment.target);
         let amendments = resolution.amendments.extract_if(.., is_due);
         let mut part = CommitContent {
-            kind: CommitKind::Carried,
+            kind: CommitKind::Stashed,
             amendments: amendments.collect(),
             changesets: select_writes(&resolution.changesets, batch),
             accepted_consequences: resolution.accepted_consequences.clone(),

@@ -56,7 +56,7 @@ pub(super) fn merge_into_mirror(
     branch.progress =
         state.progress.rebase(&target, remaining.map(|p| (&p.commit, p.is_acknowledged(state))));
     // Runs and bulk writes can still refer to chunks of earlier mirrors.
-    let mut own_commits = result.commits.iter().chain(old.get_working_set().get_carried_commits());
+    let mut own_commits = result.commits.iter().chain(old.get_working_set().get_stashed_commits());
     let keeps_pins =
         !upgrades.is_empty() || own_commits.any(|commit| !commit.list_trees().is_empty());
     let old_pins = if keeps_pins { new.state.branch.pins.clone() } else { Vec::new() };

@@ -19,7 +19,7 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
         incoming: (Side::Ours, ours),
         keeps_incoming_keys: false,
         refusals: &[],
-        kind: CommitKind::Carried,
+        kind: CommitKind::Stashed,
         message: String::new(),
         needs_commit: false,
     };
@@ -29,22 +29,22 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
     // In a repair, this restores chunks that the uncommitted changes share with the head.
     new.store_objects()?;
     let head = new.get_head().clone();
-    if let Some(carried) = &old.get_working_set().carried {
+    if let Some(stashed) = &old.get_working_set().stashed {
         let stage = create_stage(
             1,
             &head,
             new.state.branch.list_parents(),
-            &carried.commits,
-            &carried.branch,
+            &stashed.commits,
+            &stashed.branch,
         );
         let StageResult { branch, commits, .. } = match merger.merge_stage(&stage)? {
             Ok(result) => result,
             Err(stop) => return Ok(Err(stop)),
         };
-        new.set_carried_commits(commits, branch);
+        new.set_stashed_commits(commits, branch);
     }
     let clean = new.get_clean_branch().clone();
-    let content = merger.signature.describe_commit(old.get_head(), CommitKind::Carried, "");
+    let content = merger.signature.describe_commit(old.get_head(), CommitKind::Stashed, "");
     let Some(commit) = old.record_commit(content)? else { return Ok(Ok(())) };
     let commits = [commit.clone()];
     let stage = create_stage(2, &clean, new.list_parents(), &commits, old.get_clean_branch());
@@ -58,9 +58,9 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
                 if commits.iter().any(|commit| !commit.list_trees().is_empty()) {
                     new.add_pins(old.state.branch.pins.iter().copied())?;
                 }
-                let carried = [new.get_working_set().get_carried_commits(), &commits].concat();
+                let stashed = [new.get_working_set().get_stashed_commits(), &commits].concat();
                 new.edit_working_set().clear();
-                new.set_carried_commits(carried, branch);
+                new.set_stashed_commits(stashed, branch);
             }
             Ok(Ok(()))
         }

@@ -22,7 +22,7 @@ use super::host::{Fault, Host, NEIGHBOR};
 use crate::support::{Remote, SWITCH, TRACKER_ROWS, TestClone, format_event_insert, format_rows};
 
 const CLONES: [&str; 3] = [NEIGHBOR, "/second", "/third"];
-/// Resets onto a pulled and an own bulk commit, and an abort after a commit that carried changes.
+/// Resets onto a pulled and an own bulk commit, and an abort after a commit with stashed changes.
 const REGRESSION_SEEDS: [u64; 3] = [1155, 1805, 1390];
 const OPERATION_COUNT: u32 = 60;
 /// A write with this many more rows is stored as a pair of trees.

@@ -34,6 +34,9 @@ The changes were built together. Each removes other calls, so the traces attribu
 The cost is in bytes: inline chunks are written twice, and again with each later state until a sync or a spill removes
 them. That is at most 64 KiB in one sequential write.
 
+Two later changes added calls: a command reads the state to look for a fetch daemon, and a sync takes the lock twice.
+With both, the same commit makes 229 calls with 16 reads of the state file, and the sync makes 352 with 14.
+
 ## Inline chunks
 
 | Option | Result |

@@ -36,6 +36,7 @@ them. That is at most 64 KiB in one sequential write.
 
 Two later changes added calls: a command reads the state to look for a fetch daemon, and a sync takes the lock twice.
 With both, the same commit makes 229 calls with 16 reads of the state file, and the sync makes 352 with 14.
+Since the clone writes deltas instead of tree nodes, that commit writes 2,046 bytes instead of 17,169.
 
 ## Inline chunks
 

@@ -60,8 +60,8 @@ class Run:
     def describe_fleet(self) -> str:
         return f"{self.workload['clone_count']:,} clones, {self.workload['row_count']:,} rows"
 
-    def describe_followers(self) -> str:
-        return f"{'with' if self.workload['has_followers'] else 'without'} fetch --follow"
+    def describe_daemons(self) -> str:
+        return f"{'with' if self.workload['has_fetch_daemons'] else 'without'} fetch --follow"
 
 
 def read_remote_upgrades(directory: Path) -> list[tuple[int, float, float]]:
@@ -158,7 +158,7 @@ def plot_timeline(figure: Figure, options: argparse.Namespace) -> None:
     p50, p99 = (compute_percentile(timed, percent) for percent in (50, 99))
     figure.suptitle(
         f"{run.describe_fleet()}, {run.workload['syncs_per_hour']:,} syncs an hour,"
-        f" {run.describe_followers()}: p50 {p50:,.1f} ms, p99 {p99:,.1f} ms"
+        f" {run.describe_daemons()}: p50 {p50:,.1f} ms, p99 {p99:,.1f} ms"
     )
 
 
@@ -169,7 +169,7 @@ def plot_load(figure: Figure, options: argparse.Namespace) -> None:
     series: dict[str, list[Run]] = {}
     for run in runs:
         prefix = f"{run.describe_fleet()}, " if len(fleets) > 1 else ""
-        series.setdefault(prefix + run.describe_followers(), []).append(run)
+        series.setdefault(prefix + run.describe_daemons(), []).append(run)
 
     def get_latency(run: Run, percent: int) -> float:
         return run.report["sync"][f"p{percent}_ms"] or math.inf

@@ -1,4 +1,4 @@
-//! One host's share of a run: its stores, clones, followers and agents.
+//! One host's share of a run: its stores, clones, fetch daemons and agents.
 //!
 //! Hosts share only the database and a start time. Host 0 also runs the rollout.
 
@@ -159,21 +159,21 @@ impl Host {
         if self.config.is_resumable {
             self.save_state(start_time)?;
         }
-        let mut followers = self.start_followers()?;
+        let mut daemons = self.start_daemons()?;
         let (result, costs) = std::thread::scope(|scope| {
             let monitor = scope.spawn(|| self.measure_costs(start_time));
             (self.run_tasks(start_time), join_thread(monitor))
         });
         let [steady_cost, rollout_cost] = costs?;
         let result = result.and_then(|()| {
-            let exit_count = followers.iter_mut().map(Process::is_running).filter(|is| !is).count();
+            let exit_count = daemons.iter_mut().map(Process::is_running).filter(|is| !is).count();
             ensure!(exit_count == 0, "{exit_count} `fetch --follow` processes exited early");
             Ok(())
         });
         let result = result.and_then(|()| self.converge_clones(start_time));
-        let result = result.and_then(|()| self.check_follower_logs());
+        let result = result.and_then(|()| self.check_daemon_logs());
         check_interrupt()?;
-        drop(followers);
+        drop(daemons);
         let summary = HostSummary {
             workload: self.config.workload.clone(),
             host_index: self.config.host_index,
@@ -208,28 +208,28 @@ impl Host {
         self.store_agents.iter().copied().filter(|&agent| self.config.workload.is_measured(agent))
     }
 
-    fn get_follower_log_path(&self, agent: u32) -> PathBuf {
-        self.config.output_directory.join(format!("follower-{agent}.log"))
+    fn get_daemon_log_path(&self, agent: u32) -> PathBuf {
+        self.config.output_directory.join(format!("daemon-{agent}.log"))
     }
 
-    fn check_follower_logs(&self) -> Result<()> {
+    fn check_daemon_logs(&self) -> Result<()> {
         let agents = self.list_measured_store_agents();
-        for agent in agents.filter(|_| self.config.workload.has_followers) {
-            let warning = find_copy_warning(&fs::read(self.get_follower_log_path(agent))?);
-            ensure!(warning.is_none(), "the follower of agent {agent} printed {warning:?}");
+        for agent in agents.filter(|_| self.config.workload.has_fetch_daemons) {
+            let warning = find_copy_warning(&fs::read(self.get_daemon_log_path(agent))?);
+            ensure!(warning.is_none(), "the fetch daemon of agent {agent} printed {warning:?}");
         }
         Ok(())
     }
 
-    fn start_followers(&self) -> Result<Vec<Process>> {
-        let start_follower = |agent| {
-            let log = File::create(self.get_follower_log_path(agent))?;
+    fn start_daemons(&self) -> Result<Vec<Process>> {
+        let start_daemon = |agent| {
+            let log = File::create(self.get_daemon_log_path(agent))?;
             let mut command =
                 self.open_clone(agent, 1).product.create_command(&["fetch", "--follow"]);
             Process::spawn(command.stdout(Stdio::null()).stderr(log))
         };
         let agents = self.list_measured_store_agents();
-        agents.filter(|_| self.config.workload.has_followers).map(start_follower).collect()
+        agents.filter(|_| self.config.workload.has_fetch_daemons).map(start_daemon).collect()
     }
 
     fn run_tasks(&self, start_time: u64) -> Result<()> {

@@ -67,7 +67,7 @@ impl Simulation {
         let (store_count, chunks) = (workload.get_simulated_store_count(), MemoryStore::new());
         let origin = endpoint.fetch_branch()?;
         let clients = &Clients::new(endpoint, &chunks, &origin, store_count, false);
-        let daemon_count = if workload.has_followers { store_count } else { 0 };
+        let daemon_count = if workload.has_fetch_daemons { store_count } else { 0 };
         let daemon_clients = (0..daemon_count).map(|_| endpoint.create_client(None));
         let fleet = &Fleet {
             workload,

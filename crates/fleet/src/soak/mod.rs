@@ -33,7 +33,7 @@ use crate::workload::Workload;
 use crate::workload::edit::{Edit, EditBuilder, format_commit_message};
 
 const CLONES_PER_STORE: u32 = 34;
-const HOST_NAMES: [&str; 2] = ["with-follower", "without-follower"];
+const HOST_NAMES: [&str; 2] = ["with-daemon", "without-daemon"];
 /// The agents below this one have command-line clones.
 const FIRST_PUSHER: u32 = CLONES_PER_STORE * HOST_NAMES.len() as u32;
 const SCHEMA_VERSION: u32 = 1;
@@ -94,9 +94,9 @@ pub fn run_soak(options: &SoakOptions, product: &Product) -> Result<SoakReport> 
     let hosts = HOST_NAMES.iter().map(|name| create_host(&cluster, &work_directory.join(name)));
     let hosts = hosts.collect::<Result<Vec<_>>>()?;
     let initial_bytes = measure_disk_use(hosts[0].store.directory())?;
-    let log = File::create(directories.output.join("follower.log"))?;
+    let log = File::create(directories.output.join("daemon.log"))?;
     let mut command = hosts[0].clones[0].create_command(&["fetch", "--follow"]);
-    let mut follower = Process::spawn(command.stdout(Stdio::null()).stderr(log))?;
+    let mut daemon = Process::spawn(command.stdout(Stdio::null()).stderr(log))?;
     let leader = &cluster.nodes[cluster.find_leader()?].description;
     let leader_store = open_store(&leader.data_directory)?;
     let (dataset, start_time) = (workload.create_dataset(), 0);
@@ -105,7 +105,7 @@ pub fn run_soak(options: &SoakOptions, product: &Product) -> Result<SoakReport> 
     let pushers = &Pushers::create(&soak.cluster)?;
     progress.print_message(format_args!("Running for {} s", soak.get_duration() / SECOND));
     soak.start_time = get_time() + SECOND;
-    let monitor = Monitor { soak: &soak, follower: &follower, work_directory };
+    let monitor = Monitor { soak: &soak, daemon: &daemon, work_directory };
     let (syncs, resources) = std::thread::scope(|scope| {
         let soak = &soak;
         let agents: Vec<_> = (0..FIRST_PUSHER)
@@ -117,8 +117,8 @@ pub fn run_soak(options: &SoakOptions, product: &Product) -> Result<SoakReport> 
         let syncs = agents.into_iter().map(join_thread).collect::<Result<Vec<_>>>()?;
         anyhow::Ok((syncs, resources?))
     })?;
-    ensure!(follower.is_running(), "`fetch --follow` exited early");
-    drop(follower);
+    ensure!(daemon.is_running(), "`fetch --follow` exited early");
+    drop(daemon);
 
     progress.print_message("Checking the clones and the final rows");
     let sizes = soak.check_and_compact(work_directory, &syncs, initial_bytes)?;

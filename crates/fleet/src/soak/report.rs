@@ -76,10 +76,10 @@ struct DiskUse {
 struct Period {
     sync: [SyncLatency; HOST_NAMES.len()],
     node_memory_bytes: u64,
-    follower_memory_bytes: u64,
+    daemon_memory_bytes: u64,
     collector_memory_bytes: u64,
     node_cpu_seconds: f64,
-    follower_cpu_seconds: f64,
+    daemon_cpu_seconds: f64,
     node_disk: DiskUse,
     host_disk: [DiskUse; HOST_NAMES.len()],
     disk_bytes_per_clone: u64,
@@ -123,10 +123,10 @@ impl SoakReport {
             Period {
                 sync: SyncLatency::summarize_hosts(syncs, |sync| contains_offset(sync.offset)),
                 node_memory_bytes: find_peak(&|sample| sample.node_memory),
-                follower_memory_bytes: find_peak(&|sample| sample.follower_memory),
+                daemon_memory_bytes: find_peak(&|sample| sample.daemon_memory),
                 collector_memory_bytes: find_peak(&|sample| sample.collector_memory),
                 node_cpu_seconds: sum_increases(|sample| sample.node_cpu_seconds),
-                follower_cpu_seconds: sum_increases(|sample| sample.follower_cpu_seconds),
+                daemon_cpu_seconds: sum_increases(|sample| sample.daemon_cpu_seconds),
                 node_disk: summarize_disk(compact_sizes.node_bytes, &|sample| sample.node_disk),
                 host_disk: std::array::from_fn(|host| {
                     summarize_disk(compact_sizes.host_bytes, &|sample| sample.host_disk[host])
@@ -173,12 +173,12 @@ impl Display for SoakReport {
             let title = format!("Syncs on the host {name}, by tenth: {SYNC_COLUMNS}");
             write_table(&title, &|period| period.sync[host].to_string())?;
         }
-        write_table("Peak resident memory: node | follower | collector", &|it| {
-            let sizes = [it.node_memory_bytes, it.follower_memory_bytes, it.collector_memory_bytes];
+        write_table("Peak resident memory: node | fetch daemon | collector", &|it| {
+            let sizes = [it.node_memory_bytes, it.daemon_memory_bytes, it.collector_memory_bytes];
             sizes.map(|byte_count| format!("{} MiB", byte_count >> 20)).join(" | ")
         })?;
-        write_table("CPU time: all nodes | follower", &|period| {
-            format!("{:.1} s | {:.1} s", period.node_cpu_seconds, period.follower_cpu_seconds)
+        write_table("CPU time: all nodes | fetch daemon", &|period| {
+            format!("{:.1} s | {:.1} s", period.node_cpu_seconds, period.daemon_cpu_seconds)
         })?;
         let title = format!(
             "Peak disk use (ratio to a compact copy with history): node | {} | each clone",

@@ -18,11 +18,11 @@ const SAMPLE_INTERVAL: u64 = 200 * MILLISECOND;
 pub struct ResourceSample {
     pub offset: u64,
     pub node_memory: u64,
-    pub follower_memory: u64,
+    pub daemon_memory: u64,
     pub collector_memory: u64,
     /// The total of all nodes since their start.
     pub node_cpu_seconds: f64,
-    pub follower_cpu_seconds: f64,
+    pub daemon_cpu_seconds: f64,
     pub node_disk: u64,
     /// For each host, its shared store and its clones.
     pub host_disk: [u64; HOST_NAMES.len()],
@@ -32,7 +32,7 @@ pub struct ResourceSample {
 
 pub struct Monitor<'a> {
     pub soak: &'a Soak<'a>,
-    pub follower: &'a Process,
+    pub daemon: &'a Process,
     pub work_directory: &'a Path,
 }
 
@@ -51,18 +51,14 @@ impl Monitor<'_> {
         let mut sample = ResourceSample {
             offset: get_time().saturating_sub(self.soak.start_time),
             node_cpu_seconds: self.soak.cluster.list_cpu_seconds().iter().sum(),
-            follower_cpu_seconds: self
-                .follower
-                .get_directory()
-                .read_cpu_seconds()
-                .unwrap_or_default(),
+            daemon_cpu_seconds: self.daemon.get_directory().read_cpu_seconds().unwrap_or_default(),
             ..ResourceSample::default()
         };
         let mut deleted_files = DeletedFiles::new();
         for (process, arguments) in ProcessDirectory::list_for_run(self.work_directory) {
             let memory = match &arguments {
                 text if text.contains("\0server\0") => &mut sample.node_memory,
-                text if text.contains("\0--follow\0") => &mut sample.follower_memory,
+                text if text.contains("\0--follow\0") => &mut sample.daemon_memory,
                 text if text.contains("\0gc\0") => &mut sample.collector_memory,
                 _ => continue,
             };

@@ -57,7 +57,7 @@ pub struct Workload {
     pub steady_seconds: u64,
     /// Run `fetch --follow` for each store
     #[arg(long = "follow")]
-    pub has_followers: bool,
+    pub has_fetch_daemons: bool,
     /// Build each version on the remote and in the stores before switching to it
     #[arg(long = "stage")]
     pub is_staged: bool,
@@ -189,7 +189,7 @@ impl Workload {
             background_commits_per_hour: None,
             simulated_clone_count: 0,
             steady_seconds: 0,
-            has_followers: false,
+            has_fetch_daemons: false,
             is_staged: false,
         }
     }

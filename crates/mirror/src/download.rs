@@ -25,8 +25,9 @@ const RECENT_COMMIT_COUNT: usize = 10_000;
 
 /// Older entries are fetched in batches of about this many commits and row writes.
 const BATCH_WRITE_COUNT: u64 = 8192;
-/// The number of entries in the first of those batches, when their sizes are unknown.
-const FIRST_BATCH_ENTRY_COUNT: u64 = 64;
+/// The number of entries in the first of those batches, and by which each may exceed the previous one.
+/// The sizes of older entries are unknown.
+const BATCH_ENTRY_INCREMENT: u64 = 32;
 
 /// How often a download starts again from a newer state after its node has failed.
 const MAX_RESTART_COUNT: usize = 5;
@@ -160,7 +161,7 @@ impl Downloader<'_> {
         branch: &mut Branch,
         mut indexes: Range<u64>,
     ) -> Result<()> {
-        let (nodes, mut entry_count) = (history.get_nodes(), FIRST_BATCH_ENTRY_COUNT);
+        let (nodes, mut entry_count) = (history.get_nodes(), BATCH_ENTRY_INCREMENT);
         while !indexes.is_empty() {
             let first_index = indexes.end.saturating_sub(entry_count).max(indexes.start);
             let entries = self.remote.fetch_entries(first_index, indexes.end - 1)?;
@@ -170,7 +171,8 @@ impl Downloader<'_> {
             let commits = entries.iter().flat_map(|entry| &entry.commits);
             let write_count: usize = commits.map(|it| 1 + it.commit.count_writes()).sum();
             let fitting_count = entry_count * BATCH_WRITE_COUNT / write_count.max(1) as u64;
-            (indexes.end, entry_count) = (first_index, fitting_count.clamp(1, 4 * entry_count));
+            (indexes.end, entry_count) =
+                (first_index, fitting_count.clamp(1, entry_count + BATCH_ENTRY_INCREMENT));
         }
         Ok(())
     }

@@ -1,14 +1,18 @@
 //! A timeline that indexes the end of a branch's log in memory, as far back as lookups reach.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use anabranch_tree::NodeStore;
 use parking_lot::RwLock;
 
 use super::copies::Excerpt;
+use super::records::{find_written_row, list_written_rows};
 use super::{Layer, Lookup, RecordBlock, RecordVisitor, Timeline, list_entry_records, scan_layers};
 use crate::log_records::find_last_excerpt;
-use crate::{Branch, Result};
+use crate::{Branch, Commit, Entry, Result};
+
+/// Beyond this many records, a timeline for known commits omits the writes of other rows.
+const MAX_UNFILTERED_RECORD_COUNT: usize = 8192;
 
 /// The timeline of a clone. One value serves one state of one branch.
 #[derive(Default)]
@@ -16,8 +20,25 @@ pub struct LogTimeline {
     indexed: RwLock<IndexedSuffix>,
 }
 
+impl LogTimeline {
+    /// Returns a timeline for merging `commits`, whose memory does not grow with the log's writes to
+    /// other rows. The first lookup that needs an omitted write makes it index everything.
+    pub fn for_commits(commits: &[Commit]) -> Self {
+        let selected_rows = Some(commits.iter().flat_map(list_written_rows).collect());
+        Self { indexed: IndexedSuffix { selected_rows, ..IndexedSuffix::default() }.into() }
+    }
+
+    /// Returns the number of records in memory.
+    pub fn count_records(&self) -> usize {
+        self.indexed.read().layers.iter().map(Layer::get_record_count).sum()
+    }
+}
+
 #[derive(Default)]
 struct IndexedSuffix {
+    /// If set, the writes of other rows may be omitted.
+    selected_rows: Option<HashSet<Vec<u8>>>,
+    is_filtered: bool,
     /// Newest first.
     layers: Vec<Layer>,
     entry_count: u64,
@@ -32,6 +53,22 @@ impl IndexedSuffix {
         branch.end_position - self.position_count
     }
 
+    fn is_selected(&self, subject: &[u8]) -> bool {
+        let rows = self.selected_rows.as_ref().filter(|_| self.is_filtered);
+        rows.zip(find_written_row(subject)).is_none_or(|(rows, row)| rows.contains(row))
+    }
+
+    fn add_entry_records(&mut self, entry: &Entry, records: &mut RecordBlock) {
+        self.is_filtered |= self.selected_rows.is_some()
+            && records.get_record_count() > MAX_UNFILTERED_RECORD_COUNT;
+        if !self.is_filtered {
+            return list_entry_records(entry, records);
+        }
+        let mut entry_records = RecordBlock::with_commit_capacity();
+        list_entry_records(entry, &mut entry_records);
+        records.add_selected(&entry_records, |subject| self.is_selected(subject));
+    }
+
     fn extend(&mut self, nodes: &NodeStore, branch: &Branch, position: u64) -> Result<()> {
         let end_position = self.get_first_position(branch);
         let (mut first_position, mut index) = (end_position, branch.tip.index - self.entry_count);
@@ -43,7 +80,7 @@ impl IndexedSuffix {
                 && Some(index) > excerpt_index
                 && let Some(entry) = entries.next().transpose()?
             {
-                list_entry_records(&entry, &mut records);
+                self.add_entry_records(&entry, &mut records);
                 (first_position, index) = (entry.first_position, entry.previous.index);
             }
             if let Some(excerpt) = excerpt.filter(|_| first_position > position) {
@@ -104,11 +141,15 @@ impl Timeline for LogTimeline {
             let indexed = self.indexed.read();
             if indexed.get_first_position(branch) <= lookup.first_position
                 && !indexed.lacks_copies(lookup)
+                && indexed.is_selected(lookup.subject)
             {
                 return scan_layers(indexed.layers.iter().rev(), lookup, visit);
             }
             drop(indexed);
             let mut indexed = self.indexed.write();
+            if !indexed.is_selected(lookup.subject) {
+                *indexed = IndexedSuffix::default();
+            }
             indexed.extend(nodes, branch, lookup.first_position)?;
             if indexed.lacks_copies(lookup) {
                 indexed.add_copies(nodes, branch, lookup)?;

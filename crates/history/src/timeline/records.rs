@@ -66,6 +66,20 @@ pub(super) fn encode_delete_subject(version: SchemaVersion, table: TableId, key:
     encode_subject(b'E', version, table, &key.0)
 }
 
+/// Returns the version, the table and the key in the subject of a write or of a delete.
+pub(super) fn find_written_row(subject: &[u8]) -> Option<&[u8]> {
+    subject.split_first().filter(|(tag, _)| b"WXE".contains(tag)).map(|(_, row)| row)
+}
+
+/// Returns the rows that `commit` lists as written or amended, as [`find_written_row`] does.
+pub(super) fn list_written_rows(commit: &Commit) -> impl Iterator<Item = Vec<u8>> {
+    commit.list_affected_changesets().flat_map(|changeset| {
+        changeset.list_row_writes().map(|(row, _)| {
+            encode_write_subject(changeset.version, row.table, &row.key, false).split_off(1)
+        })
+    })
+}
+
 pub(super) fn encode_bulk_subject(version: SchemaVersion, table: TableId) -> Vec<u8> {
     encode_subject(b'B', version, table, &[])
 }

@@ -63,6 +63,33 @@ fn late_commit_reads_the_same_number_of_records_however_often_its_row_was_writte
     assert!((1..50).contains(&record_counts[0]), "{record_counts:?}");
 }
 
+#[test]
+fn merge_holds_no_record_for_most_missed_writes_to_other_rows() {
+    let old = Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)").execute(
+        "INSERT INTO t WITH RECURSIVE series (n) AS
+           (SELECT 0 UNION ALL SELECT n + 1 FROM series WHERE n < 500) SELECT n, 0 FROM series",
+    );
+    let insert = [old.commit("INSERT INTO t VALUES (-1, 0)")];
+    let update = [old.commit("UPDATE t SET n = 1 WHERE id = 0")];
+    let mut new = old.execute("UPDATE t SET n = 2 WHERE id = 0");
+    for _ in 0..80 {
+        new = new.execute("UPDATE t SET n = n + 1 WHERE id > 0");
+    }
+    let is_merged = |timeline: &LogTimeline, commits: &[Commit]| {
+        let request = MergeRequest { commits, ..MergeRequest::default() };
+        let outcome = new.history.merge(&new.branch, timeline, request).unwrap();
+        matches!(outcome, MergeOutcome::Merged(_))
+    };
+    let [insert_timeline, update_timeline] =
+        [&insert, &update].map(|it| LogTimeline::for_commits(it));
+    assert!(is_merged(&insert_timeline, &insert) && !is_merged(&update_timeline, &update));
+    let record_counts = [insert_timeline.count_records(), update_timeline.count_records()];
+    assert!(record_counts.iter().all(|&count| count < 10_000), "{record_counts:?}");
+    // A lookup of an omitted row still finds its oldest write.
+    assert!(!is_merged(&insert_timeline, &update));
+    assert!(insert_timeline.count_records() > 40_000);
+}
+
 /// Pushes a claim of `sql` on `row_count` issues that missed `missed_count` unrelated commits.
 /// Returns whether it was accepted, the length of its guard, and the chunks that the remote read.
 fn measure_claim(sql: &str, row_count: usize, missed_count: usize) -> (bool, usize, usize) {

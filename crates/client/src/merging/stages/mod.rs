@@ -138,7 +138,7 @@ impl StageMerger<'_> {
 
     fn merge_stage(&self, stage: &Stage) -> Result<OrStop<StageResult>> {
         let history = self.update.get_history();
-        let timeline = LogTimeline::default();
+        let timeline = LogTimeline::for_commits(stage.commits);
         let mut commits = list_deliverable_commits(
             self.update,
             stage.start,

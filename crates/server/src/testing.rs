@@ -104,7 +104,8 @@ impl TestCluster {
     /// Writes the files of a further node, which is neither started nor a member. Returns its index.
     pub fn create_node(&mut self) -> usize {
         let addresses = create_addresses(1);
-        let options = InitOptions { addresses, ..InitOptions::default() };
+        let config = Config::load(&self.report.nodes[0].config_file).expect("invalid config");
+        let options = InitOptions { addresses, limits: config.limits, ..InitOptions::default() };
         self.report =
             initialize_cluster(self.directory.path(), &options).expect("cannot add a node");
         self.nodes.push(None);

@@ -92,9 +92,13 @@ fn large_pushes_do_not_outrun_the_checkpoints() {
 #[test]
 fn follower_whose_checkpoint_is_stuck_accumulates_no_unwritten_data() {
     let limits = Limits { checkpoint_mib: 1, cache_mib: 64, ..Limits::default() };
-    let cluster = TestCluster::start_with(3, false, limits);
+    let mut cluster = TestCluster::start_with(3, false, limits);
     let clone = create_tracker(&cluster);
-    let follower = (cluster.wait_until_serving() + 1) % 3;
+    // A voter could be elected during the test, and a leader has a higher limit.
+    let follower = cluster.create_node();
+    cluster.start_node(follower);
+    clone.client.add_node(&cluster.get_report().nodes[follower].address, false).unwrap();
+    cluster.wait_until_serving();
     let _blocked = cluster.block_checkpoints(follower);
     for id in 0..24 {
         let request = clone.create_request(&[create_long_commit(&clone, id, 512 << 10)]);

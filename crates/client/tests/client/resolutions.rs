@@ -594,6 +594,22 @@ fn our_child_wins_against_a_late_move_of_its_parent() {
 }
 
 #[test]
+fn our_child_wins_against_a_move_that_has_defeated_other_writes() {
+    let script = "
+        c commit UPDATE issues SET title = 'moved'
+        a publish ALTER TABLE issues REKEY id FROM (title)
+        a push UPDATE issues SET total = total + 10
+        b migrate
+        b sync
+        b commit INSERT INTO comments SELECT 'child', id FROM issues
+        c migrate
+        c choose ours
+        b choose ours
+        remote SELECT title, total FROM issues JOIN comments ON issue_id = issues.id => old|11";
+    run_scenario(ISSUES, ISSUE, script);
+}
+
+#[test]
 fn restoring_an_insert_restores_a_dependent_write_unless_its_author_retracted_it() {
     for (retraction, expected_total) in [
         ("c sync\na revert HEAD\na choose ours", 11),

@@ -270,8 +270,9 @@ impl Choice<'_> {
                 (list_writes(self.winner)?, list_writes(self.winner.to_opposite())?);
             let winning_row = self.merge.find_side_row(self.winner, self.version, &parent.row)?;
             let winner_has_parent = winning_row.flatten().is_some();
-            let is_moved_by_loser = winner_has_parent
-                && losing_parent.first().is_some_and(|newest| newest.version < self.version);
+            let all_losing = self.sides.list_writes(self.winner.to_opposite(), version, parent)?;
+            let is_moved_by_loser =
+                winner_has_parent && all_losing.iter().any(|write| write.version < self.version);
             // The winner can have removed one insert of the parent and kept another.
             if winning.iter().any(SideWrite::is_removal) && !winner_has_parent {
                 // The parent stays absent, whatever the loser did to it.

@@ -198,7 +198,10 @@ async fn lone_write_before_a_flush_never_conflicts_and_blocks_nobody_for_long() 
 
 #[tokio::test]
 async fn write_whose_sync_fails_has_no_effect_or_an_unknown_resolution() {
-    for (sync_index, expected_sqlstate, expected_count) in [(0, "53100", "0"), (1, "08007", "1")] {
+    // A long row is synced in the store before the state file. A short one is in the state file.
+    for (body_length, sync_index, expected_sqlstate, expected_count) in
+        [(50_000, 0, "53100", "0"), (50_000, 1, "08007", "1"), (1, 0, "08007", "1")]
+    {
         let process = anabranch_store::SimulatedFileSystem::new(0);
         let options = Options { file_system: process.to_shared(), ..Options::default() };
         let repository = Repository::init("/clone".as_ref(), None, options).unwrap();
@@ -207,17 +210,15 @@ async fn write_whose_sync_fails_has_no_effect_or_an_unknown_resolution() {
         let server =
             TestServer::serve_clone(repository, tempfile::tempdir().unwrap().into(), options);
         let client = server.connect().await;
-        client.batch_execute("CREATE TABLE t (id INTEGER PRIMARY KEY)").await.unwrap();
+        client.batch_execute("CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB)").await.unwrap();
+        let insert = format!("INSERT INTO t VALUES (1, randomblob({body_length}))");
         let (hooked, failing_count) = (process.clone(), process.get_sync_count() + sync_index);
         process.set_operation_hook(move || {
             if hooked.get_sync_count() == failing_count {
                 hooked.fail_next_sync();
             }
         });
-        assert_eq!(
-            get_sqlstate(client.batch_execute("INSERT INTO t VALUES (1)").await),
-            expected_sqlstate
-        );
+        assert_eq!(get_sqlstate(client.batch_execute(&insert).await), expected_sqlstate);
         assert_eq!(query_text(&client, "SELECT count(*) FROM t").await, expected_count);
     }
 }

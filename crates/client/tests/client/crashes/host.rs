@@ -27,6 +27,9 @@ pub enum Fault {
     FullDisk,
     /// The next sync fails, and the writes that it covered never become durable.
     FailedSync,
+    /// Like `FailedSync`, but the step counts syncs. Unlike the number of mutations, which depends
+    /// on the hashes, that number is equal on all hosts.
+    FailedSyncByIndex,
 }
 
 impl Fault {
@@ -137,11 +140,14 @@ impl<'a> Host<'a> {
         operation: impl FnOnce(&Self) -> Result<()>,
     ) -> Result<()> {
         self.process = self.process.spawn_process();
-        if let Fault::FullDisk | Fault::FailedSync = fault {
+        if let Fault::FullDisk | Fault::FailedSync | Fault::FailedSyncByIndex = fault {
             let (process, is_injected) = (self.process.clone(), AtomicBool::new(false));
             self.process.set_operation_hook(move || {
-                if process.get_mutation_count() >= step && !is_injected.swap(true, Ordering::AcqRel)
-                {
+                let step_count = match fault {
+                    Fault::FailedSyncByIndex => process.get_sync_count(),
+                    _ => process.get_mutation_count(),
+                };
+                if step_count >= step && !is_injected.swap(true, Ordering::AcqRel) {
                     match fault {
                         Fault::FullDisk => process.set_capacity(Some(process.get_used_bytes())),
                         _ => process.fail_next_sync(),

@@ -258,7 +258,7 @@ fn claim_is_reported_as_lost_only_once_its_discard_is_durable() {
 fn failed_write_has_no_effect_unless_its_error_is_in_doubt() {
     run_with_both_stores(|remote| {
         // Only a write that spills from the state file is certain to need disk space.
-        let long_sql = &*format!("{INCREMENT}, title = id || '{}'", "x".repeat(50_000));
+        let long_sql = &*format!("{INCREMENT}, title = id || hex(randomblob(25000))");
         for (sql, commit_message, is_claim) in [
             (INCREMENT, None, false),
             (INCREMENT, Some("edit"), false),
@@ -274,7 +274,7 @@ fn failed_write_has_no_effect_unless_its_error_is_in_doubt() {
             };
             let mut codes = Vec::new();
             for step in 0..create_host().count_steps(write) {
-                for fault in [Fault::FullDisk, Fault::FailedSync] {
+                for fault in [Fault::FullDisk, Fault::FailedSync, Fault::FailedSyncByIndex] {
                     let mut host = create_host();
                     let code =
                         host.run_with_fault(fault, step, write).err().map(|error| error.get_code());

@@ -29,24 +29,34 @@ The default 48 seeds therefore find only frequent faults.
 - *A leased state is the same for equal entries and versions.* One leased before a retirement left a clone unable to
   migrate.
 
+## Large runs
+
+Seeds `0..13334` are 20,001 histories and take about one CPU second each. A change to the generator renumbers them.
+
+| Run | Seeds | Failed | Did not end |
+|---|---|---|---|
+| 1 | `0..9000` | 102 | Not counted |
+| 2 | `9000..13334` | About 37 | 1 |
+| 3 | All | 35 | 5 |
+| 4 | All | 5 | 5 |
+| 5 | All | 2 | 5 |
+
+Each run followed the fixes for the one before. [Undoing writes](undoing-writes.md), [rules across versions](rules-across-versions.md),
+[uncommitted changes](uncommitted-changes.md) and [retirement](retirement.md) have the causes.
+
+The five endless histories (6377, 7503, 8545, 8847 and 9661) went unnoticed for three runs, because only reported failures
+were counted. A run in batches must also check that each batch ended. A branch had both an undeliverable commit and its graft,
+the lookup of an amended commit stopped at the graft, and so a separating commit had no effect and was made again. They pass now.
+
+Several fixes to resolutions made another seed fail, because a side that had been impossible led to new states. Only a whole
+run shows that a fix is complete.
+
 ## Open failures
 
-The target of 20,000 clean histories is not met. Of seeds `0..9000` (13,500 histories), 102 failed. After further
-fixes, 54 of those still fail; the other seeds were not all run again. A change to the generator renumbers the seeds.
+The target of 20,000 clean histories is not met. In both remaining seeds an unrelated migration changes the final rows, after a
+`moved` conflict has been resolved in opposite ways.
 
-| Failure | Count | Seeds | Known causes |
-|---|---|---|---|
-| An unrelated migration has an effect | 35 | 148, 482, 682, 1012, 7442, ... | A migration makes uncommitted changes a commit, so a later delete no longer cancels them (682). A reinsert conflicts with a concurrent delete only within one version (7442). A delete conflicts with the revert of an update only across versions (482) |
-| A pushed commit applies twice | 1 | 6581 | After `merge origin/main`, `reset --hard` into the middle of a remote entry drops the evidence that its commits were pushed, and a further `reset` copies one. The branch could record such IDs |
-| `migrate abort` skips a commit | 2 | 3144, 5539 | It replays a delete before an older resolution's update of that row. The resolution could be a delete |
-| A delete is lost | 2 | 4229, 5541 | A forced retirement drops the commit that rekeyed the row. Dependent deletes could move to the retired branch too |
-| A child row is lost | 1 | 8904 | The automatic resolution of an obsolete conflict outlives the retracted delete of the parent. It could be recomputed after each retraction |
-| A write is lost, or a row is duplicated | 2 | 1584, 7951 | Probably a resolution that writes a move as a delete and an insert, which later deletes cannot trace |
-| An error of the model | 1 | 3038 | It does not expect a revert to lose a resolution |
-
-Ten of the 54 seeds pass since then, and are not in the table. Only 6581 was reproduced by a fixed history; the causes
-below it are inferred from shortened histories and the code.
-
-The model cannot reach two further faults. If a pull hides *all* uncommitted changes, as with an equal delete, the clone
-becomes clean and forgets them. A delete and a reinsert within one transaction are an update, so their decrement of a
-`MERGE SUM` column can outlive a retracted increment.
+| Seed | Effect |
+|---|---|
+| 6870 | `ours`, `theirs` and `ours` in one merge undo a move and restore it. An increment that lost the first round returns only if the third round's write is at the same version |
+| 9102 | One clone retracts two updates in favor of a move, and another then undoes the move. The update that this clone had not pulled returns only with the migration |

@@ -36,8 +36,8 @@ Seeds `0..13334` are 20,001 histories and take about one CPU second each. A chan
 | Run | Seeds | Failed | Did not end |
 |---|---|---|---|
 | 1 | `0..9000` | 102 | Not counted |
-| 2 | `9000..13334` | About 37 | 1 |
-| 3 | All | 35 | 5 |
+| 2 | `9000..13334` | 35 | 1 |
+| 3 | All | 36 | 5 |
 | 4 | All | 5 | 5 |
 | 5 | All | 2 | 5 |
 

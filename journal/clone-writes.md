@@ -81,3 +81,7 @@ A claim, a new upstream, a new push epoch and a host without a boot ID still syn
 If a segment's `fdatasync` fails and the process is killed before its next write marks the segment, nothing records the
 failure. A seeded test that combined the two faults lost a chunk at a later power loss. The likely path is that a repeated
 put finds the record in the page cache and does not write it again. The test now injects one of the two faults in each process.
+
+That hides an open fault, and the combined test must return with its fix. Writing a repeated record again in place did not
+change the failure, so the put is not the only path. A collection and `contains_chunk` also trust such a record. A synced length
+in the segment's header would cover all three.

@@ -26,10 +26,11 @@ pub use self::report::{ConflictReport, NamedRow};
 pub(crate) use self::report::{name_key, name_row};
 pub use self::resolve::ResolveReport;
 use self::stages::STAGE_COUNT;
-use self::stop::{Signature, Stop, StoppedMerge};
+use self::stop::{Stop, StoppedMerge};
 pub(crate) use self::undeliverable::{keep_undeliverable_commits, list_keeping_branches};
 pub(crate) use self::widening::widen_branch;
 use crate::announcement::finish_merge;
+use crate::commit_factory::{CommitFactory, Signature};
 use crate::connections::ConnectionCache;
 use crate::remote::list_work_versions;
 use crate::revisions::RevisionReader;
@@ -98,7 +99,7 @@ impl<'a> Merging<'a> {
         connections: &'a ConnectionCache,
         source: MergeSource,
     ) -> Self {
-        let signature = Signature::new(update);
+        let signature = CommitFactory::new(update.storage.get_options()).create_signature();
         Self {
             update,
             connections,

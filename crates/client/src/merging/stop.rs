@@ -2,8 +2,8 @@
 
 use anabranch_base::{DecodeError, Record, decode};
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, ConflictKind, ConflictedMerge,
-    History, LogTimeline, MergeRequest, Resolution, ResolvingWrites, Upgrade,
+    Branch, Commit, CommitId, Conflict, ConflictKind, ConflictedMerge, History, LogTimeline,
+    MergeRequest, Resolution, ResolvingWrites, Upgrade,
 };
 use anabranch_store::ChunkHash;
 use anabranch_table::{RowId, SchemaVersion};
@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::stages::STAGE_COUNT;
 use super::{ConflictReport, MergeSource, Side};
 use crate::Result;
-use crate::commit_factory::CommitFactory;
-use crate::storage::{BranchState, Update, Workspace};
+use crate::commit_factory::Signature;
+use crate::storage::{BranchState, Workspace};
 
 /// The conflicts of one stage, with the merge that found them. See [`ConflictedMerge`].
 pub(super) struct Stop {
@@ -52,47 +52,6 @@ impl Stop {
             merged: &self.conflicted,
             incoming_side: self.incoming_side,
             incoming_branch: Some(&self.incoming_branch),
-        }
-    }
-}
-
-/// The fields of a merge's own commits that would otherwise differ in each attempt. The resolution
-/// of uncommitted changes amends those commits, so their IDs must not change.
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Signature {
-    author: String,
-    time: i64,
-    nonce: u64,
-}
-
-impl Signature {
-    pub fn new(update: &Update) -> Self {
-        let CommitContent { author, time, nonce, .. } = CommitFactory::new(
-            update.storage.get_options(),
-        )
-        .describe_commit(update.get_head(), CommitKind::Regular, "");
-        Self { author, time, nonce }
-    }
-
-    /// Returns the fields of a commit at the newest version of `branch`, without parents or writes.
-    pub fn describe_commit(
-        &self,
-        branch: &Branch,
-        kind: CommitKind,
-        message: &str,
-    ) -> CommitContent {
-        let Self { author, time, nonce } = self.clone();
-        let (schema_version, chain_hash) = (branch.get_version(), branch.get_chain_hash());
-        let message = message.to_owned();
-        CommitContent {
-            kind,
-            schema_version,
-            chain_hash,
-            author,
-            time,
-            nonce,
-            message,
-            ..CommitContent::default()
         }
     }
 }

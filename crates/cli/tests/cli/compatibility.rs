@@ -41,7 +41,7 @@ impl Fixture {
         Self { sandbox, root_hashes: std::fs::read_to_string(root_hashes_path).unwrap() }
     }
 
-    fn get_root_hash(&self, name: &str) -> &str {
+    pub fn get_root_hash(&self, name: &str) -> &str {
         let prefix = format!("{name} ");
         self.root_hashes.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap()
     }

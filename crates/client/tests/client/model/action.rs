@@ -89,12 +89,17 @@ pub fn create_plans(seed: u64) -> Vec<Plan> {
     let mut plans = vec![Plan { shares_store: random.random(), migrations, actions }];
     if is_compared {
         let migration = *[Migration::AddTable, Migration::AddColumn].choose(&mut random).unwrap();
-        let mut plan = plans[0].clone();
-        let action = Action { command: Command::InsertMigration(migration), ..plan.actions[0] };
-        plan.actions.insert(random.random_range(0..=ACTION_COUNT), action);
-        plans.push(plan);
+        plans.push(insert_migration(&plans[0], random.random_range(0..=ACTION_COUNT), migration));
     }
     plans
+}
+
+/// Returns `plan` with an action at `index` that publishes `migration`.
+pub fn insert_migration(plan: &Plan, index: usize, migration: Migration) -> Plan {
+    let mut plan = plan.clone();
+    let action = Action { command: Command::InsertMigration(migration), ..plan.actions[0] };
+    plan.actions.insert(index, action);
+    plan
 }
 
 fn draw_action(random: &mut StdRng, is_compared: bool) -> Action {

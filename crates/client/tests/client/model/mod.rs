@@ -3,26 +3,40 @@
 
 mod action;
 mod commands;
+mod fixed_histories;
 mod fleet;
 mod ledger;
 mod schema;
 mod user;
 
 use std::collections::BTreeMap;
-use std::panic::catch_unwind;
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::Duration;
 
 use itertools::Itertools;
 use parking_lot::Mutex;
 
 use self::action::{Command, Plan, create_plans};
-use self::fleet::Fleet;
+use self::fleet::{Fleet, Outcome};
 
 type Counts = BTreeMap<String, usize>;
 
+/// A history takes a few seconds, so one that exceeds this does not end.
+const HISTORY_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Runs `plan` in a thread of its own, which is abandoned after [`HISTORY_TIMEOUT`].
+fn run_plan(plan: &Plan) -> Result<Outcome, String> {
+    let (plan, (sender, receiver)) = (plan.clone(), channel());
+    std::thread::spawn(move || drop(sender.send(Fleet::run_plan(&plan))));
+    match receiver.recv_timeout(HISTORY_TIMEOUT) {
+        Ok(result) => result,
+        Err(RecvTimeoutError::Timeout) => Err(format!("timeout: no end after {HISTORY_TIMEOUT:?}")),
+        Err(RecvTimeoutError::Disconnected) => Err("panic: see above".into()),
+    }
+}
+
 /// Runs `plans`, whose results must be equal. Returns how often each event occurred.
 fn run_plans(plans: &[Plan]) -> Result<Counts, String> {
-    let run_plan =
-        |plan| catch_unwind(|| Fleet::run_plan(plan)).unwrap_or(Err("panic: see above".into()));
     let mut outcomes: Vec<_> = plans.iter().map(run_plan).try_collect()?;
     if let [expected, actual] = &outcomes[..]
         && (&expected.contents, &expected.conflicted_rows)

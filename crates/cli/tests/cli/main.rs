@@ -10,6 +10,7 @@ mod manual;
 mod output;
 mod permissions;
 mod pin_conversion;
+mod regression_runner;
 mod released_history;
 mod remote_failures;
 mod rollback;

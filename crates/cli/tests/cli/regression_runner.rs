@@ -1,0 +1,73 @@
+//! Tests `tests/regressions/run` on scripts that only exit with a given status.
+
+use std::os::unix::fs::PermissionsExt;
+
+use crate::support::{Output, Sandbox};
+
+const RUNNER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions/run");
+
+/// Runs a suite of one passing script and of `area/case`, which runs `command`.
+fn run_suite(command: &str, expected_failures: &str, variables: &[(&str, &str)]) -> Output {
+    let sandbox = Sandbox::new();
+    sandbox.write_file("expected_failures.txt", expected_failures);
+    for (path, command) in [("area/case.sh", command), ("area/other.sh", "exit 0")] {
+        sandbox.write_file(path, format!("#!/bin/sh\n{command}\n"));
+        let permissions = PermissionsExt::from_mode(0o755);
+        std::fs::set_permissions(sandbox.get_directory().join(path), permissions).unwrap();
+    }
+    let mut command = sandbox.create_command(RUNNER, &[]);
+    Output::collect(command.env("SUITE_DIRECTORY", ".").envs(variables.iter().copied()))
+}
+
+#[track_caller]
+fn expect_failure(output: Output, expected_label: &str) {
+    assert_eq!(output.status.code(), Some(1), "{output:#?}");
+    assert!(output.stdout.starts_with(&format!("{expected_label} area/case\n")), "{output:#?}");
+    assert!(output.stdout.ends_with("1 passed, 1 failed, 0 skipped\n"), "{output:#?}");
+}
+
+#[test]
+fn expected_results_pass() {
+    run_suite("exit 0", "# A comment.\n\n", &[]).expect_success();
+    run_suite("exit 1", "area/case", &[]).expect_success();
+    for command in ["exit 0", "exit 1"] {
+        run_suite(command, "area/case timing: a race\n", &[]).expect_success();
+    }
+}
+
+#[test]
+fn an_unexpected_failure_fails() {
+    expect_failure(run_suite("exit 1", "", &[]), "UNEXPECTED FAILURE");
+    expect_failure(run_suite("exit 1", "area/case\n", &[("CONTROL", "1")]), "UNEXPECTED FAILURE");
+}
+
+#[test]
+fn an_unexpected_pass_fails() {
+    expect_failure(run_suite("exit 0", "area/case\n", &[]), "UNEXPECTED PASS");
+}
+
+#[test]
+fn a_setup_error_fails_whatever_the_list_says() {
+    for expected_failures in ["", "area/case\n", "area/case timing: a race\n"] {
+        expect_failure(run_suite("exit 2", expected_failures, &[]), "SETUP ERROR");
+    }
+}
+
+#[test]
+fn a_timeout_is_no_expected_failure() {
+    expect_failure(run_suite("exec sleep 60", "area/case\n", &[("TIMEOUT_S", "5")]), "TIMEOUT");
+}
+
+#[test]
+fn a_missing_prerequisite_is_skipped_except_in_ci() {
+    let output = run_suite("exit 77", "area/case\n", &[]).expect_success();
+    assert!(output.stdout.ends_with("1 passed, 0 failed, 1 skipped\n"), "{output:#?}");
+    expect_failure(run_suite("exit 77", "area/case\n", &[("CI", "true")]), "MISSING PREREQUISITE");
+}
+
+#[test]
+fn an_invalid_list_is_refused() {
+    for expected_failures in ["area/absent\n", "area/case timing:\n"] {
+        assert_eq!(run_suite("exit 1", expected_failures, &[]).status.code(), Some(2));
+    }
+}

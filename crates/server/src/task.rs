@@ -1,9 +1,19 @@
 //! Blocking work, and the signal that cancels it.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use crate::error::Result;
+use anabranch_base::ErrorCode;
+
+use crate::error::{Result, ServerError};
+
+/// Turns a panic into an error, so that one database cannot stop a thread that others depend on.
+pub(crate) fn catch_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| {
+        Err(ServerError::refuse(ErrorCode::Internal, "the node failed; its log has the cause"))
+    })
+}
 
 /// Runs `work`, which may read the disk, off the threads that serve connections. It runs to its
 /// end even if the returned future is dropped.

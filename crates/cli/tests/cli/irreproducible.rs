@@ -235,3 +235,22 @@ fn clone_copies_an_unmarked_version_for_which_it_computes_another_root() {
         assert_eq!(old.run_json(&["verify"])["root_hash"], author.get_root_hash());
     });
 }
+
+/// `scripts/fixtures/unstored-switch.sh` describes the archive.
+#[test]
+fn switch_that_cannot_be_replayed_suspends_only_its_database() {
+    let fixture = Fixture::unpack_scenario("unstored-switch/0.1.0.txt");
+    let (url, _node) = fixture.start_node();
+    let sandbox = &fixture.sandbox;
+    sandbox.run_json(&["clone", &url.replace("/tracker", "/unrelated"), "unrelated"]);
+    let unrelated = fixture.verify_clone("unrelated");
+    unrelated.run_json(&["sql", "DELETE FROM issues WHERE id = 1", "--commit", "Delete", "--sync"]);
+
+    let status = unrelated.run_json(&["remote", "status"]);
+    let id = status["nodes"][0]["damage"]["suspended_databases"]["tracker"].as_str().unwrap();
+    sandbox.run_json(&["remote", "delete-database", "--id", id, "--url", &url]);
+    sandbox.run_json(&["restore", "backup", &url]);
+    sandbox.run_json(&["clone", &url, "tracker"]);
+    let emails = query_csv(&fixture.verify_clone("tracker"), "SELECT email FROM issues");
+    assert_eq!(emails, "ada@x\nbob@x\n");
+}

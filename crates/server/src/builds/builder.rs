@@ -20,6 +20,7 @@ use crate::error::{Result, ServerError, is_damage};
 use crate::state::PendingUpgrade;
 use crate::state_store::StateStore;
 use crate::storage::{Storage, scrub_chunks};
+use crate::task::catch_panic;
 
 const STATE_FILE_NAME: &str = "state";
 /// The pause between two propagations. The switch propagates what arrived during one pause.
@@ -122,10 +123,11 @@ impl Builder {
             return Ok(FOLLOW_INTERVAL);
         }
         let _guard = self.storage.get_disk().begin_write()?;
-        let result = match run {
+        // Without a result or a failure, the replay of a switch would wait for this thread forever.
+        let result = catch_panic(|| match run {
             Some(run) => self.follow_head(&plan, &run),
             None => self.create_run(&plan),
-        };
+        });
         // In both cases the next call repeats a bulk run, which gets a fifth of the time.
         let is_costly = plan.needs_recomputation() || result.is_err();
         match result {

@@ -96,7 +96,7 @@ impl Builds {
     }
 
     /// Returns the run from which the committed switch `entry` of the upgrade `id` is applied to
-    /// `branch`.
+    /// `branch`. An error is transient only if this node can still obtain such a run.
     pub fn wait_for_switch_run(
         &self,
         id: UpgradeId,
@@ -119,13 +119,13 @@ impl Builds {
                 result => return result,
             }
         }
-        // This code stops the replay and changes nothing, so the earlier release can still run.
+        // This code is not transient, so the node suspends this database and serves the others.
         let message = format!(
-            "the result of the upgrade at log entry {} was not stored, and this release computes \
-             another; run the node with the earlier release for two minutes, then start it again",
+            "the result of the upgrade at log entry {} was not stored, and this release cannot \
+             compute it again; see \"Upgrades\" in docs/operations.md",
             entry.get_index()
         );
-        Err(ServerError::refuse(ErrorCode::UnsupportedFormat, message))
+        Err(ServerError::refuse(ErrorCode::SchemaVersion, message))
     }
 
     /// Starts and cancels builds so that there is one for each active upgrade of `state`.

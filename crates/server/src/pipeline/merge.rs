@@ -10,12 +10,13 @@ use anabranch_tree::Direction;
 use rayon::ThreadPool;
 
 use super::push::{PushJob, PushRequest, convert_result};
-use super::round::{Round, catch_panic};
+use super::round::Round;
 use crate::backlog::CheckpointBacklog;
 use crate::clock::get_wall_time;
 use crate::error::Result;
 use crate::metrics::Metrics;
 use crate::state::{Command, EncodedEntries, UpgradeId};
+use crate::task::catch_panic;
 
 /// A smaller batch is merged on the pipeline's thread, which saves two thread switches.
 const POOLED_PUSH_COUNT: usize = 8;

@@ -9,9 +9,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::push::{PreparationBasis, PushJob, PushRequest};
-use super::round::{Round, catch_panic};
+use super::round::Round;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
+use crate::task::catch_panic;
 
 const MAX_ROUND_JOB_COUNT: usize = 512;
 /// The decoded size of the pushes at which a round is full.

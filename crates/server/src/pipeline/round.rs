@@ -1,13 +1,10 @@
 //! The changes that are proposed together.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
-use anabranch_base::ErrorCode;
 use anabranch_history::History;
 use anabranch_protocol::Failure;
 use tokio::sync::oneshot;
 
-use crate::error::{Result, ServerError};
+use crate::error::Result;
 use crate::state::{Command, State};
 use crate::state_store::StagedUpgrades;
 
@@ -48,11 +45,4 @@ impl Round<'_> {
     ) {
         self.completions.push(Box::new(|outcome| drop(reply.send(outcome.clone().and(result)))));
     }
-}
-
-/// Turns a panic into an error, so that one request cannot stop the thread that all depend on.
-pub(super) fn catch_panic<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| {
-        Err(ServerError::refuse(ErrorCode::Internal, "the leader failed; its log has the cause"))
-    })
 }

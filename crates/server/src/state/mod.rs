@@ -150,7 +150,10 @@ impl State {
     /// Returns the database `name` if it exists, and fails if it is suspended.
     pub fn find_database(&self, name: &str) -> Result<Option<&Arc<Database>>> {
         if self.suspended.contains_key(name) {
-            let message = format!("database {name:?} is suspended, because its data is damaged");
+            let message = format!(
+                "database {name:?} is suspended, because its data is damaged or its last upgrade \
+                 cannot be computed again; the node's log has the cause"
+            );
             return Err(ServerError::create_unavailable(message));
         }
         Ok(self.databases.get(name))

@@ -1,4 +1,4 @@
-//! Confines unrepairable damage to one database.
+//! Confines unrepairable damage, and a migration that cannot be replayed, to one database.
 //!
 //! A committed command cannot be refused. If applying it fails for good, the node suspends that
 //! database and stores this command and all later ones in a backlog. Checkpoints include the
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::command::RunSource;
 use super::{Command, Database, State};
 use crate::error::{Result, ServerError};
+use crate::task::catch_panic;
 
 impl Record for Command {
     const NAME: &'static str = "deferred command";
@@ -74,7 +75,7 @@ impl DatabaseReference {
                 let plan = history.compile_applied_plan(branch, &entry.upgrades[0])?;
                 Ok(plan.run(history.get_context(), &history.get_head(branch)?)?)
             };
-            state.apply_command(history, &command, &run_migration)?;
+            catch_panic(|| state.apply_command(history, &command, &run_migration))?;
         }
         state.get_database(name).cloned()
     }
@@ -94,7 +95,7 @@ pub(crate) fn replay_command(
         Some(reference) => *reference,
         None => {
             let previous = state.databases.get(name).cloned();
-            let error = match state.apply_command(history, command, get_run) {
+            let error = match catch_panic(|| state.apply_command(history, command, get_run)) {
                 Err(error) if !error.is_transient() => error,
                 result => return result,
             };

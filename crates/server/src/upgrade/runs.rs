@@ -12,9 +12,10 @@ use anabranch_table::SchemaVersion;
 
 use crate::cluster_handle::ClusterHandle;
 use crate::error::Result;
+use crate::state::BranchLog;
 use crate::state_store::StateStore;
 use crate::storage::Storage;
-use crate::task::run_blocking;
+use crate::task::{catch_panic, run_blocking};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -37,26 +38,32 @@ impl RunRefresher {
     }
 
     fn refresh_runs(&self) -> Result<()> {
-        let (history, is_leader) = (&self.storage.history, self.cluster.get_leadership().is_ok());
         let _guard = self.storage.get_disk().begin_write()?;
         for (database, contents) in &self.states.get_applied().databases {
             for (branch, log) in &contents.branches {
-                if is_leader && !history.has_outdated_runs(&log.branch)? {
-                    continue;
-                }
-                let refreshed = history.refresh_runs(&log.branch)?;
-                for version in (1..=refreshed.get_version().0).map(SchemaVersion) {
-                    let run = refreshed.get_run(version);
-                    if run == log.branch.get_run(version) {
-                        continue;
-                    }
-                    if run.is_none() {
-                        tracing::warn!(database, branch, %version, "a migration is irreproducible");
-                    }
-                    self.states
-                        .amend_log(log.id, &|log| log.branch.replace_run(version, run.cloned()));
+                if let Err(error) = catch_panic(|| self.refresh_log(database, branch, log)) {
+                    tracing::warn!(%error, database, branch, "cannot propagate a migration's run");
                 }
             }
+        }
+        Ok(())
+    }
+
+    fn refresh_log(&self, database: &str, branch: &str, log: &BranchLog) -> Result<()> {
+        let history = &self.storage.history;
+        if self.cluster.get_leadership().is_ok() && !history.has_outdated_runs(&log.branch)? {
+            return Ok(());
+        }
+        let refreshed = history.refresh_runs(&log.branch)?;
+        for version in (1..=refreshed.get_version().0).map(SchemaVersion) {
+            let run = refreshed.get_run(version);
+            if run == log.branch.get_run(version) {
+                continue;
+            }
+            if run.is_none() {
+                tracing::warn!(database, branch, %version, "a migration is irreproducible");
+            }
+            self.states.amend_log(log.id, &|log| log.branch.replace_run(version, run.cloned()));
         }
         Ok(())
     }

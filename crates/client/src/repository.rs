@@ -292,8 +292,9 @@ impl Repository {
         merging::list_conflicts(&*self.storage.load_workspace()?)
     }
 
-    /// Resolves conflicts with the rows of `side`: all of them, those of `table`, or those of the
-    /// rows of `table` whose primary key values are `keys`.
+    /// Resolves listed conflicts with the rows of `side`: all of them, those of `table`, or those of
+    /// the rows of `table` whose primary key values are `keys`. That can reveal further conflicts,
+    /// which [`ResolveReport::remaining_count`] counts.
     pub fn resolve(
         &self,
         side: Side,

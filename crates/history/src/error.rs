@@ -117,6 +117,9 @@ pub enum HistoryError {
         /// How the results differ.
         cause: String,
     },
+    /// The side that was chosen for a conflict would give wrong rows.
+    #[error("that side cannot win the conflict: {0}")]
+    RefusedChoice(String),
     /// Stored history contradicts the schema or itself.
     #[error("the stored history is inconsistent: {0}")]
     Inconsistent(String),
@@ -133,6 +136,7 @@ impl HistoryError {
             Self::Decode(error) => error.get_code(),
             Self::MemoryLimit { .. } => ErrorCode::Limit,
             Self::BatchFull => ErrorCode::Unavailable,
+            Self::RefusedChoice(_) => ErrorCode::Conflict,
             Self::InvalidCommit { .. } => ErrorCode::InvalidInput,
             Self::ChainMismatch { .. }
             | Self::RetiredVersion(_)

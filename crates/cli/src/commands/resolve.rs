@@ -50,6 +50,13 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         return output.print_line(format_args!("Resolved {resolved}; the merge is complete"));
     }
     output.print_line(format_args!("Resolved {resolved}; {} left", report.remaining_count))?;
+    // The user has chosen for every listed conflict, so the others are new.
+    if arguments.sql.is_none()
+        && arguments.table.is_none()
+        && let Some(conflict) = repository.list_conflicts()?.first()
+    {
+        output.print_line(format_args!("The first new conflict: {}", conflict.message))?;
+    }
     output.print_hint(
         "run `anabranch conflicts` and resolve the rest; a pull or sync would restart the merge",
     )

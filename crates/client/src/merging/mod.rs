@@ -17,7 +17,7 @@ use std::collections::HashSet;
 pub(crate) use self::resolve::{resolve_conflicts, resolve_with_sql};
 use anabranch_base::ErrorCode;
 pub use anabranch_history::Side;
-use anabranch_history::{CommitId, Conflict, Resolution};
+use anabranch_history::{CommitId, Conflict, ConflictOrigin, Resolution};
 use anabranch_store::ChunkHash;
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +43,8 @@ pub enum ConflictPolicy {
     /// The merge fails, and the clone reads as before.
     #[default]
     Stop,
-    /// Every conflict takes the rows of one side.
+    /// Every conflict takes the rows of one side. The merge still stops where that would discard
+    /// values because of an earlier choice, and not because of the winning side's writes.
     Choose(Side),
 }
 
@@ -117,8 +118,12 @@ impl<'a> Merging<'a> {
         Self { fetches_history: false, ..self }
     }
 
-    /// Continues the stopped merge. Its resolutions are discarded if the clone has changed since.
-    fn resume(update: &'a mut Update, connections: &'a ConnectionCache) -> Result<Self> {
+    /// Continues the stopped merge, and returns the conflicts that it lists. Its resolutions are
+    /// discarded if the clone has changed since.
+    fn resume(
+        update: &'a mut Update,
+        connections: &'a ConnectionCache,
+    ) -> Result<(Self, Vec<ConflictReport>)> {
         let stopped = update.read_stopped_merge()?;
         let stopped = stopped
             .ok_or_else(|| Error::refuse(ErrorCode::Usage, "there is no conflict to resolve"))?;
@@ -129,7 +134,7 @@ impl<'a> Merging<'a> {
             merging.resolutions = stopped.resolutions;
             merging.signature = stopped.signature.unwrap_or(merging.signature);
         }
-        Ok(merging)
+        Ok((merging, stopped.reports))
     }
 
     /// Moves the workspace to the merged state, or records the conflicts in it and fails.
@@ -137,21 +142,23 @@ impl<'a> Merging<'a> {
         self.lists_all_conflicts = policy != ConflictPolicy::Stop;
         let mut resolved_conflict_count = 0;
         loop {
-            match self.fetch_and_retry(|merging| merging.apply_policy(policy))? {
-                Attempt::Merged(report) => {
+            let is_first = resolved_conflict_count == 0;
+            match self.fetch_and_retry(|merging| merging.apply_policy(policy, is_first))? {
+                (Attempt::Merged(report), _) => {
                     return Ok(MergeReport { resolved_conflict_count, ..report });
                 }
-                Attempt::Stopped(stop) => resolved_conflict_count += stop.conflicts.len(),
+                (Attempt::Stopped(_), count) => resolved_conflict_count += count,
             }
         }
     }
 
-    /// Attempts the merge. If it stops, this resolves the conflicts by `policy` or fails.
-    fn apply_policy(&mut self, policy: ConflictPolicy) -> Result<Attempt> {
+    /// Attempts the merge. If it stops, this resolves conflicts by `policy` and returns their number,
+    /// or fails.
+    fn apply_policy(&mut self, policy: ConflictPolicy, is_first: bool) -> Result<(Attempt, usize)> {
         let attempt = self.attempt_merge()?;
-        let Attempt::Stopped(stop) = &attempt else { return Ok(attempt) };
+        let Attempt::Stopped(stop) = &attempt else { return Ok((attempt, 0)) };
         let result = match policy {
-            ConflictPolicy::Choose(side) => self.choose_side(stop, &stop.conflicts, side),
+            ConflictPolicy::Choose(side) => self.choose_unattended(stop, side, is_first),
             ConflictPolicy::Stop => {
                 let first = stop.conflicts[0].message.clone();
                 Err(Error::Conflict { conflict_count: stop.conflicts.len(), first })
@@ -160,7 +167,36 @@ impl<'a> Merging<'a> {
         if result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Conflict) {
             self.record_stop(stop)?;
         }
-        result.map(|()| attempt)
+        result.map(|count| (attempt, count))
+    }
+
+    /// Makes `side` win those conflicts of `stop` that need no user, and returns their number.
+    fn choose_unattended(&mut self, stop: &Stop, side: Side, is_first: bool) -> Result<usize> {
+        let origins = self.list_origins(stop, side)?;
+        let needs_user = |conflict: &Conflict, origin| {
+            // `theirs` gives the rows of a history without our writes, whatever depends on them.
+            (origin, side) == (ConflictOrigin::SideEffect, Side::Ours)
+                || (!is_first && stop.accepts_consequences(conflict, side))
+        };
+        let conflicts = stop.conflicts.iter().zip(origins);
+        let conflicts = conflicts.filter(|&(conflict, origin)| !needs_user(conflict, origin));
+        let conflicts: Vec<_> = conflicts.map(|(conflict, _)| conflict.clone()).collect();
+        if conflicts.is_empty() {
+            let message = format!(
+                "the merge has {} further conflict(s), in which that side would discard more than \
+                 the earlier ones named; the first: {}",
+                stop.conflicts.len(),
+                stop.conflicts[0].message
+            );
+            let hint = "run `anabranch conflicts`, then `anabranch resolve` with --ours, --theirs or --sql";
+            return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
+        }
+        self.choose_side(stop, &conflicts, side).map(|()| conflicts.len())
+    }
+
+    fn list_origins(&self, stop: &Stop, side: Side) -> Result<Vec<ConflictOrigin>> {
+        let merge = stop.to_merge(self.update.get_history());
+        Ok(self.resolutions[stop.stage].list_origins(&merge, &stop.conflicts, side)?)
     }
 
     fn record_stop(&mut self, stop: &Stop) -> Result<()> {

@@ -1,7 +1,9 @@
 //! Conflicts as users see them: with names, keys and the rows of both sides.
 
+use std::collections::HashSet;
+
 use anabranch_history::{Conflict, ConflictKind, History, MAX_CONFLICT_COUNT};
-use anabranch_table::{Row, RowId, SchemaVersion, TableSchema, Value};
+use anabranch_table::{Key, Row, RowId, SchemaVersion, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
 use super::Side;
@@ -32,6 +34,52 @@ pub struct ConflictReport {
     pub related_rows: Vec<(String, NamedRow)>,
     /// A description of the conflict.
     pub message: String,
+}
+
+/// The conflicts that a stopped merge lists, and that a user can therefore have read.
+pub(super) struct ListedConflicts {
+    /// The kind, the table, the key and each column of a conflict, or `None` if it has no columns.
+    cells: HashSet<(ConflictKind, String, Key, Option<String>)>,
+    /// The kinds in a list that was cut off at [`MAX_CONFLICT_COUNT`]. They stand for the rest.
+    truncated_kinds: HashSet<(SchemaVersion, ConflictKind)>,
+    version: Option<SchemaVersion>,
+}
+
+impl ListedConflicts {
+    pub fn new(reports: &[ConflictReport]) -> Self {
+        let mut cells = HashSet::new();
+        for ConflictReport { kind, table, key, columns, .. } in reports {
+            let key = Key::from_values(key.iter().map(|(_, value)| value));
+            cells.extend(list_columns(columns).map(|it| (*kind, table.clone(), key.clone(), it)));
+        }
+        let truncated = reports.iter().filter(|_| reports.len() >= MAX_CONFLICT_COUNT);
+        let truncated_kinds = truncated.map(|it| (it.schema_version, it.kind)).collect();
+        Self { cells, truncated_kinds, version: reports.first().map(|it| it.schema_version) }
+    }
+
+    /// Returns whether `conflict` of `stop` is listed. Writes to the same cells can conflict at
+    /// several versions, which counts as one conflict.
+    pub fn contains(&self, history: &History, stop: &Stop, conflict: &Conflict) -> Result<bool> {
+        let Conflict { version, kind, rows, columns, .. } = conflict;
+        if self.truncated_kinds.contains(&(*version, *kind)) {
+            return Ok(true);
+        }
+        let schema = history.get_schema(&stop.conflicted, *version)?;
+        let (table, key) = match rows.first() {
+            Some(row) => {
+                let table = schema.require_table(row.table)?;
+                (table.name.clone(), Key::from_values(&table.decode_key(&row.key)?))
+            }
+            None => Default::default(),
+        };
+        let is_listed = |column| self.cells.contains(&(*kind, table.clone(), key.clone(), column));
+        Ok((kind.is_write_conflict() || self.version == Some(*version))
+            && list_columns(columns).all(is_listed))
+    }
+}
+
+fn list_columns(columns: &[String]) -> impl Iterator<Item = Option<String>> {
+    columns.iter().cloned().map(Some).chain(columns.is_empty().then_some(None))
 }
 
 /// Returns the visible cells of `row` with their column names.

@@ -1,17 +1,20 @@
 //! Continues a stopped merge with a user's choice.
 
+use std::collections::HashSet;
+
 use anabranch_base::ErrorCode;
-use anabranch_history::{CommitId, Conflict};
+use anabranch_history::{CommitId, Conflict, ConflictOrigin, History, HistoryError};
 use anabranch_table::RowId;
 
 use super::attempt::Attempt;
+use super::report::ListedConflicts;
 use super::stop::Stop;
 use super::{Merging, Side};
 use crate::announcement::finish_merge;
 use crate::connections::ConnectionCache;
 use crate::remote::list_work_versions;
 use crate::storage::{CloneStorage, Update};
-use crate::{ConflictPolicy, Error, Result};
+use crate::{Error, Result};
 
 /// What a resolution did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,22 +35,17 @@ pub(crate) fn resolve_conflicts(
     table: Option<&str>,
     keys: &[String],
 ) -> Result<ResolveReport> {
-    let Some(table) = table else {
-        let mut update = Update::begin(storage)?;
-        let work_versions = list_work_versions(&update)?;
-        let result = Merging::resume(&mut update, connections)?.run(ConflictPolicy::Choose(side));
-        finish_merge(update, &work_versions)?;
-        let report = result?;
-        return Ok(ResolveReport {
-            resolved_count: report.resolved_conflict_count,
-            remaining_count: 0,
-            commit: report.commit,
-        });
-    };
-    resolve_once(storage, connections, |merging, stop| {
-        let conflicts = select_conflicts(merging, stop, table, keys)?;
-        merging.choose_side(stop, &conflicts, side).map(|()| conflicts.len())
-    })
+    let mut update = Update::begin(storage)?;
+    let work_versions = list_work_versions(&update)?;
+    let (mut merging, reports) = Merging::resume(&mut update, connections)?;
+    merging.lists_all_conflicts = table.is_none();
+    let selection = Selection { side, listed: ListedConflicts::new(&reports), table, keys };
+    let result = merging.resolve_selection(&selection);
+    if result.as_ref().is_err_and(|error| error.get_code() != ErrorCode::Conflict) {
+        return result;
+    }
+    finish_merge(update, &work_versions)?;
+    result
 }
 
 /// Implements [`crate::Repository::resolve_with_sql`].
@@ -56,64 +54,142 @@ pub(crate) fn resolve_with_sql(
     connections: &ConnectionCache,
     sql: &str,
 ) -> Result<ResolveReport> {
-    resolve_once(storage, connections, |merging, stop| merging.apply_sql(stop, sql))
-}
-
-fn resolve_once(
-    storage: &CloneStorage,
-    connections: &ConnectionCache,
-    resolve: impl Fn(&mut Merging, &Stop) -> Result<usize>,
-) -> Result<ResolveReport> {
     let mut update = Update::begin(storage)?;
     let work_versions = list_work_versions(&update)?;
-    let mut merging = Merging::resume(&mut update, connections)?;
+    let (mut merging, _) = Merging::resume(&mut update, connections)?;
     let (mut attempt, resolved_count) = merging.fetch_and_retry(|merging| {
         let attempt = merging.attempt_merge()?;
         let Attempt::Stopped(stop) = &attempt else { return Ok((attempt, 0)) };
-        resolve(merging, stop).map(|resolved_count| (attempt, resolved_count))
+        merging.apply_sql(stop, sql).map(|resolved_count| (attempt, resolved_count))
     })?;
     if let Attempt::Stopped(_) = attempt {
         attempt = merging.fetch_and_retry(Merging::attempt_merge)?;
     }
-    let mut report = ResolveReport { resolved_count, ..ResolveReport::default() };
-    match attempt {
-        Attempt::Merged(merged) => report.commit = merged.commit,
-        Attempt::Stopped(stop) => {
-            merging.record_stop(&stop)?;
-            report.remaining_count = stop.conflicts.len();
-        }
-    }
+    let report = merging.finish_attempt(&attempt, resolved_count)?;
     finish_merge(update, &work_versions).map(|()| report)
 }
 
-fn select_conflicts(
-    merging: &Merging,
-    stop: &Stop,
-    table_name: &str,
-    keys: &[String],
-) -> Result<Vec<Conflict>> {
-    let schema =
-        merging.update.get_history().get_schema(&stop.conflicted, stop.conflicts[0].version)?;
-    let create_error = || {
-        let message =
-            format!("no conflict matches {}", [table_name, &keys.join(" ")].join(" ").trim_end());
-        Error::refuse_with_hint(
-            ErrorCode::NotFound,
-            message,
-            "run `anabranch conflicts` to list them",
-        )
-    };
-    let table = schema.find_table(table_name).ok_or_else(create_error)?;
-    let keys = keys.chunks(table.primary_key.len()).map(|values| table.parse_key(values));
-    let keys = keys.collect::<Result<Vec<_>, _>>()?;
-    let is_selected =
-        |row: &RowId| row.table == table.id && (keys.is_empty() || keys.contains(&row.key));
-    let selected = stop.conflicts.iter().filter(|conflict| conflict.rows.iter().any(is_selected));
-    let selected: Vec<_> = selected.cloned().collect();
-    if selected.is_empty() { Err(create_error()) } else { Ok(selected) }
+/// The conflicts that one call of `resolve` decides.
+struct Selection<'a> {
+    side: Side,
+    listed: ListedConflicts,
+    /// Without a table, the conflicts of the writes that depend on the losing ones are decided too.
+    table: Option<&'a str>,
+    keys: &'a [String],
+}
+
+impl Selection<'_> {
+    /// Returns the conflicts of `stop` that have one of the requested rows.
+    fn select_rows<'s>(&self, history: &History, stop: &'s Stop) -> Result<Vec<&'s Conflict>> {
+        let schema = history.get_schema(&stop.conflicted, stop.get_version())?;
+        let Some(table) = self.table.and_then(|name| schema.find_table(name)) else {
+            return Ok(Vec::new());
+        };
+        let keys = self.keys.chunks(table.primary_key.len()).map(|values| table.parse_key(values));
+        let keys = keys.collect::<Result<Vec<_>, _>>()?;
+        let is_selected =
+            |row: &RowId| row.table == table.id && (keys.is_empty() || keys.contains(&row.key));
+        Ok(stop.conflicts.iter().filter(|it| it.rows.iter().any(is_selected)).collect())
+    }
 }
 
 impl Merging<'_> {
+    /// Decides the conflicts of `selection` until none of them is left. An error with the code
+    /// `conflict` leaves a stopped merge to save.
+    fn resolve_selection(&mut self, selection: &Selection) -> Result<ResolveReport> {
+        let (mut resolved_count, mut first_round) = (0, None::<Vec<Conflict>>);
+        loop {
+            let (attempt, chosen) = self.fetch_and_retry(|merging| {
+                let attempt = merging.attempt_merge()?;
+                let Attempt::Stopped(stop) = &attempt else { return Ok((attempt, Vec::new())) };
+                let chosen = match (selection.table, &first_round) {
+                    (None, _) => merging.choose_listed(stop, selection),
+                    (Some(_), None) => merging.choose_rows(stop, selection),
+                    (Some(_), Some(first)) => merging.choose_again(stop, first, selection.side),
+                };
+                if chosen.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Conflict) {
+                    merging.record_stop(stop)?;
+                }
+                chosen.map(|chosen| (attempt, chosen))
+            })?;
+            if chosen.is_empty() {
+                return self.finish_attempt(&attempt, resolved_count);
+            }
+            if selection.table.is_none() || first_round.is_none() {
+                resolved_count += chosen.len();
+            }
+            first_round.get_or_insert(chosen);
+        }
+    }
+
+    /// Decides and returns the listed conflicts of `stop`, and those that depend on earlier choices.
+    fn choose_listed(&mut self, stop: &Stop, selection: &Selection) -> Result<Vec<Conflict>> {
+        let (history, side, mut chosen) = (self.update.get_history(), selection.side, Vec::new());
+        for (conflict, origin) in stop.conflicts.iter().zip(self.list_origins(stop, side)?) {
+            if (origin == ConflictOrigin::Dependency && !stop.accepts_consequences(conflict, side))
+                || selection.listed.contains(history, stop, conflict)?
+            {
+                chosen.push(conflict.clone());
+            }
+        }
+        self.choose_side(stop, &chosen, side).map(|()| chosen)
+    }
+
+    /// Decides and returns the listed conflicts of `stop` that have one of the requested rows.
+    fn choose_rows(&mut self, stop: &Stop, selection: &Selection) -> Result<Vec<Conflict>> {
+        let (history, mut chosen) = (self.update.get_history(), Vec::new());
+        let requested = selection.select_rows(history, stop)?;
+        if requested.is_empty() {
+            let names = [selection.table.unwrap_or_default(), &selection.keys.join(" ")].join(" ");
+            let message = format!("no conflict matches {}", names.trim_end());
+            let hint = "run `anabranch conflicts` to list them";
+            return Err(Error::refuse_with_hint(ErrorCode::NotFound, message, hint));
+        }
+        for conflict in requested {
+            if selection.listed.contains(history, stop, conflict)? {
+                chosen.push(conflict.clone());
+            }
+        }
+        self.choose_side(stop, &chosen, selection.side).map(|()| chosen)
+    }
+
+    /// Decides and returns those of the `earlier` conflicts that `stop` still has, if `side` can win them.
+    fn choose_again(
+        &mut self,
+        stop: &Stop,
+        earlier: &[Conflict],
+        side: Side,
+    ) -> Result<Vec<Conflict>> {
+        let earlier: HashSet<_> =
+            earlier.iter().map(|it| (it.version, &it.rows, &it.message)).collect();
+        let remaining = stop
+            .conflicts
+            .iter()
+            .filter(|it| earlier.contains(&(it.version, &it.rows, &it.message)));
+        let remaining: Vec<_> = remaining.cloned().collect();
+        match self.choose_side(stop, &remaining, side) {
+            Err(error) if error.get_code() == ErrorCode::Conflict => Ok(Vec::new()),
+            result => result.map(|()| remaining),
+        }
+    }
+
+    /// Records `attempt` if it has stopped, and returns the report of the resolution.
+    fn finish_attempt(
+        &mut self,
+        attempt: &Attempt,
+        resolved_count: usize,
+    ) -> Result<ResolveReport> {
+        let mut report = ResolveReport { resolved_count, ..ResolveReport::default() };
+        match attempt {
+            Attempt::Merged(merged) => report.commit = merged.commit,
+            Attempt::Stopped(stop) => {
+                self.record_stop(stop)?;
+                report.remaining_count = stop.conflicts.len();
+            }
+        }
+        Ok(report)
+    }
+
     /// Makes `side` win `conflicts`, which are some or all of those of `stop`.
     pub(super) fn choose_side(
         &mut self,
@@ -122,11 +198,13 @@ impl Merging<'_> {
         side: Side,
     ) -> Result<()> {
         let merge = stop.to_merge(self.update.get_history());
-        if self.resolutions[stop.stage].choose_side(&merge, conflicts, side)? {
-            return Ok(());
-        }
-        let message =
-            format!("the rows of that side do not resolve the conflict: {}", conflicts[0].message);
+        let message = match self.resolutions[stop.stage].choose_side(&merge, conflicts, side) {
+            Ok(false) if let Some(Conflict { message, .. }) = conflicts.first() => {
+                format!("the rows of that side do not resolve the conflict: {message}")
+            }
+            Err(error @ HistoryError::RefusedChoice(_)) => error.to_string(),
+            result => return Ok(result.map(drop)?),
+        };
         let hint = "choose the other side, or correct the rows with `anabranch resolve --sql`";
         Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint))
     }

@@ -1,25 +1,22 @@
 //! Resolves conflicts with the rows that SQL statements write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Conflict, ConflictKind, Side};
-use anabranch_sql::{Engine, ReadSet, ResultSet, StatementKind, Transaction, parse_statements};
+use anabranch_sql::{
+    Engine, ReadSet, ResultSet, SqlError, StatementKind, Transaction, parse_statements,
+};
 use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
+use itertools::Itertools;
 
 use super::Merging;
 use super::stop::Stop;
 use crate::{Error, Result};
 
-/// Returns whether the conflict is about whether rows exist, so that only a write of the whole row
-/// resolves it. Concurrent inserts of a counter are such a conflict too.
-fn needs_whole_row(conflict: &Conflict, table: &TableSchema) -> bool {
-    let is_counter = |index: usize| table.columns[index].merge_rule == Some(MergeRule::Sum);
-    match conflict.kind {
-        ConflictKind::Existence | ConflictKind::Moved | ConflictKind::UntracedMove => true,
-        ConflictKind::Cell => list_columns(conflict, table).into_iter().any(is_counter),
-        _ => false,
-    }
+fn is_counter(table: &TableSchema, index: usize) -> bool {
+    table.columns[index].merge_rule == Some(MergeRule::Sum)
 }
 
 fn list_columns(conflict: &Conflict, table: &TableSchema) -> Vec<usize> {
@@ -48,6 +45,18 @@ fn refuse_write_to_former_key(stop: &Stop, conflict: &Conflict) -> Error {
     let hint = format!(
         "run `anabranch resolve {option} TABLE KEY...` for that conflict, and then repeat its write"
     );
+    Error::refuse_with_hint(ErrorCode::Usage, message, hint)
+}
+
+/// Returns the error for statements that write a conflicting counter, and not the `unwritten` cells of
+/// its conflict. Only a write of the whole row resolves that of a counter.
+fn refuse_partial_write(conflict: &Conflict, table: &TableSchema, unwritten: &[usize]) -> Error {
+    let names = unwritten.iter().map(|&index| &table.columns[index].name).join(", ");
+    let message = format!(
+        "the statements write a MERGE SUM cell of a conflict, but not {names}: {}",
+        conflict.message
+    );
+    let hint = format!("also assign {names} in the statements");
     Error::refuse_with_hint(ErrorCode::Usage, message, hint)
 }
 
@@ -91,7 +100,41 @@ impl Merging<'_> {
                 continue;
             };
             let table = merged.schema.require_table(row.table)?;
-            let conflicting = list_columns(conflict, table);
+            let mut conflicting = list_columns(conflict, table);
+            if conflict.kind == ConflictKind::Cell {
+                let get_row = |rows: &Snapshot| rows.get_row(nodes, row.table, &row.key);
+                let (before, after) = (get_row(&merged)?, get_row(&edited)?);
+                let other_before = get_row(&other)?;
+                let other_after = edited_other.as_ref().map(get_row).transpose()?;
+                let is_written = |&index: &usize| {
+                    let get_cell = |row: &Option<Row>| row.as_ref().map(|row| row[index].clone());
+                    let result = get_cell(&after);
+                    // The sides can have equal values, as after two increments.
+                    result != get_cell(&before)
+                        || match result == get_cell(&other_before) {
+                            true => {
+                                has_unchanged_assignment(&read_set, row, &[table.columns[index].id])
+                            }
+                            false => other_after.as_ref().map(get_cell) == Some(result),
+                        }
+                };
+                let unwritten;
+                (conflicting, unwritten) =
+                    conflicting.into_iter().partition::<Vec<_>, _>(is_written);
+                if conflicting.is_empty() {
+                    continue;
+                }
+                let has_counter = conflicting.iter().any(|&index| is_counter(table, index));
+                if has_counter && !unwritten.is_empty() {
+                    return Err(refuse_partial_write(conflict, table, &unwritten));
+                }
+                resolved_count += usize::from(unwritten.is_empty());
+                match columns.entry(row.clone()).or_insert(Some(Vec::new())) {
+                    Some(written) if !has_counter => written.extend(conflicting),
+                    written => *written = None,
+                }
+                continue;
+            }
             let read_cells = |rows: &Snapshot| -> Result<Option<Row>> {
                 let found = rows.get_row(nodes, row.table, &row.key)?;
                 Ok(found
@@ -102,10 +145,6 @@ impl Merging<'_> {
             let column_ids = Vec::from_iter(conflicting.iter().map(|&it| table.columns[it].id));
             let is_assigned = |row| has_unchanged_assignment(&read_set, row, &column_ids);
             let is_written = match conflict.kind {
-                // The sides can have equal values, as after two increments.
-                ConflictKind::Cell => {
-                    result != merged_cells || (result == other_cells && is_assigned(row))
-                }
                 // The new key is unknown, and in `merged` another row can have the former one.
                 ConflictKind::UntracedMove => {
                     let get_row = |rows: &Snapshot| rows.get_row(nodes, row.table, &row.key);
@@ -150,9 +189,6 @@ impl Merging<'_> {
                 match written {
                     // Writing the whole row again would supersede concurrent writes to its cells.
                     Some(_) if keeps_row => drop(rejected_deletes.insert(row, conflict.clone())),
-                    Some(written) if !needs_whole_row(conflict, table) => {
-                        written.extend(&conflicting)
-                    }
                     _ => *written = None,
                 }
             }
@@ -165,11 +201,7 @@ impl Merging<'_> {
         }
         let resolution = &mut self.resolutions[stop.stage];
         let conflicts: Vec<_> = rejected_deletes.values().cloned().collect();
-        resolution.choose_side(
-            &stop.to_merge(history),
-            &conflicts,
-            stop.incoming_side.to_opposite(),
-        )?;
+        resolution.keep_written_rows(&stop.to_merge(history), &conflicts)?;
         for (row, columns) in columns.iter().filter(|(_, it)| it.as_deref() != Some(&[])) {
             let chosen = edited.get_row(nodes, row.table, &row.key)?;
             let branch =
@@ -225,7 +257,10 @@ impl Merging<'_> {
 
     fn run_statements(&self, rows: &Snapshot, sql: &str) -> Result<Transaction> {
         let mut engine = Engine::new(self.update.stores.get_nodes().clone());
-        let mut transaction = Transaction::new(rows.clone(), &self.update.state.id.0);
+        // The merged rows have no local tables, which would read as empty.
+        let mut synced = rows.clone();
+        Arc::make_mut(&mut synced.schema).tables.retain(|_, table| !table.is_local);
+        let mut transaction = Transaction::new(synced, &self.update.state.id.0);
         transaction.read_set.get_or_insert_default().assigned_cells = Some(BTreeMap::new());
         for statement in parse_statements(sql)? {
             if !matches!(statement.kind(), StatementKind::Dml(_)) {
@@ -235,7 +270,16 @@ impl Merging<'_> {
                 );
                 return Err(Error::refuse(ErrorCode::Usage, message));
             }
-            engine.execute(&mut transaction, &statement, &[], &mut ResultSet::default())?;
+            match engine.execute(&mut transaction, &statement, &[], &mut ResultSet::default()) {
+                Err(SqlError::UnknownTable(name)) if rows.schema.find_table(&name).is_some() => {
+                    let message =
+                        format!("a resolution cannot read or write the local table {name}");
+                    let hint = "read its rows with `anabranch sql` and put the values into the \
+                        statements; write to it once the merge is complete";
+                    return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
+                }
+                result => _ = result?,
+            }
         }
         Ok(transaction)
     }

@@ -40,6 +40,11 @@ impl Stop {
         self.conflicts[0].version
     }
 
+    /// Returns whether `side` wins `conflict` by accepting that a migration drops or rekeys rows.
+    pub fn accepts_consequences(&self, conflict: &Conflict, side: Side) -> bool {
+        !conflict.consequences.is_empty() && side == self.incoming_side
+    }
+
     pub fn to_merge<'a>(&'a self, history: &'a History) -> ConflictedMerge<'a> {
         let (commits, upgrades) = (&self.commits, &self.upgrades);
         ConflictedMerge {

@@ -20,6 +20,8 @@ mod migrations;
 mod model;
 mod permanent_moves;
 mod reinserts;
+mod resolution_children;
+mod resolution_scope;
 mod resolutions;
 mod retirement;
 mod scenario;

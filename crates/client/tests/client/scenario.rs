@@ -106,10 +106,15 @@ impl Scenario {
                 clone.try_sync()?;
             }
             "choose" => _ = clone.repository.sync(None, parse_policy(argument))?,
+            "resolve" if let ConflictPolicy::Choose(side) = parse_policy(argument) => {
+                clone.resolve(side, None, &[])?;
+            }
             "resolve" => match argument.split_once(' ').map(|it| (parse_policy(it.0), it.1)) {
                 // With a table, it resolves one round of conflicts.
                 Some((ConflictPolicy::Choose(side), table)) => {
-                    clone.resolve(side, Some(table), &[])?;
+                    let mut words = table.split(' ');
+                    let table = words.next();
+                    clone.resolve(side, table, &Vec::from_iter(words.map(str::to_owned)))?;
                 }
                 _ => assert_eq!(clone.resolve_with_sql(argument)?.remaining_count, 0),
             },

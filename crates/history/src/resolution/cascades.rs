@@ -13,23 +13,29 @@ use anabranch_table::{
 use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
-use super::ConflictedMerge;
+use super::compaction::create_placeholder_row;
 use super::key_updates::find_key_updates;
 use super::sides::{Cells, SideWrite};
+use super::{ConflictedMerge, Resolution};
 use crate::history::get_table;
 use crate::merge::visit_entries;
 use crate::{AmendmentKind, Changeset, Commit, CommitId, Result, RowDelta, TableWrites, WriteKind};
 
-/// Returns the further cells that were written by the statements of `undone`. No commit below
-/// `side_position` belongs to the losing side alone.
+/// Returns the further cells that were written by the statements of `undone`, and by those that
+/// `resolution` has retracted: their effects may have waited for a parent or for a later write to be
+/// undone. No commit below `side_position` belongs to the losing side alone.
 pub(super) fn list_cascaded_cells(
     merge: &ConflictedMerge,
+    resolution: &Resolution,
     undone: &[SideWrite],
     side_position: u64,
 ) -> Result<Vec<(CommitId, SchemaVersion, Cells)>> {
     let ConflictedMerge { history, branch, merged, request, .. } = *merge;
     let (mut amended, mut first_position) = (BTreeMap::<_, BTreeSet<_>>::new(), u64::MAX);
     let mut replaced = BTreeSet::new();
+    if undone.is_empty() {
+        return Ok(Vec::new());
+    }
     for write in undone {
         let columns: Option<Vec<_>> = write.delta.list_amendable_parts().into_iter().collect();
         let schema = history.get_schema(merged, write.version)?;
@@ -47,10 +53,14 @@ pub(super) fn list_cascaded_cells(
         first_position = first_position.min(write.stamp.position);
     }
     let mut retracted = list_retracted_rows(merge, undone);
-    if !retracted.is_empty() {
+    let mut earlier = list_earlier_causes(merge, resolution)?;
+    if !retracted.is_empty() || !earlier.is_empty() {
         first_position = first_position.min(side_position);
     }
-    let ids: BTreeSet<_> = amended.keys().chain(retracted.keys()).map(|(id, _)| *id).collect();
+    let changesets = amended.keys().chain(retracted.keys()).chain(earlier.keys());
+    let (ids, versions): (BTreeSet<_>, BTreeSet<_>) = changesets.copied().unzip();
+    let get_rows = |version| Ok((version, history.get_head_at(merged, version)?));
+    let snapshots = versions.into_iter().map(get_rows).collect::<Result<BTreeMap<_, _>>>()?;
     let is_amended = |commit: &&Commit| ids.contains(&commit.id());
     let mut commits = Vec::new();
     visit_entries(history.get_nodes(), branch, first_position, |entry| {
@@ -59,12 +69,13 @@ pub(super) fn list_cascaded_cells(
     })?;
     commits.sort_by_key(|(position, _)| *position);
     // For each row, whether it is absent without its retracted writes.
-    let (mut cascaded, mut is_absent) = (Vec::new(), BTreeMap::new());
+    let (mut indexes, mut is_absent) = (Vec::new(), BTreeMap::new());
     for commit in commits.iter().map(|it| &it.1).chain(request.commits.iter().filter(is_amended)) {
         for changeset in &commit.changesets {
             let (id, version) = (commit.id(), changeset.version);
             let mut causes = amended.remove(&(id, version)).unwrap_or_default();
-            let mut tables = Vec::from_iter(causes.iter().map(|cells| cells.row.table));
+            let earlier = earlier.remove(&(id, version)).unwrap_or_default();
+            let mut tables = Vec::from_iter(causes.iter().chain(&earlier).map(|it| it.row.table));
             for (row, is_insert) in retracted.remove(&(id, version)).unwrap_or_default() {
                 tables.push(row.table);
                 is_absent.entry(row).or_insert(is_insert);
@@ -72,8 +83,8 @@ pub(super) fn list_cascaded_cells(
             if tables.is_empty() {
                 continue;
             }
-            let rows = history.get_head_at(merged, version)?;
-            let index = ChangeIndex::new(history.get_nodes(), &rows, changeset, tables)?;
+            let index =
+                ChangeIndex::new(history.get_nodes(), &snapshots[&version], changeset, tables)?;
             // A row cannot return to a key whose insert is retracted too, so it keeps its new key.
             for (old_row, new_row) in index.changes.iter().filter_map(Change::get_moved_rows) {
                 if is_absent.get(&old_row) == Some(&true) {
@@ -82,12 +93,66 @@ pub(super) fn list_cascaded_cells(
                     is_absent.remove(&new_row);
                 }
             }
-            let effects =
-                index.follow_actions(&causes, |row| replaced.contains(&(id, version, row)))?;
-            cascaded.extend(effects.difference(&causes).map(|it| (id, version, it.clone())));
+            // A key update of which one half stands has not been undone.
+            let is_undone = |cells: &&Cells| {
+                let change = index.by_row.get(&cells.row).map(|&it| &index.changes[it]);
+                change.and_then(Change::get_moved_rows).is_none_or(|(old_row, new_row)| {
+                    [old_row, new_row]
+                        .into_iter()
+                        .all(|row| earlier.contains(&Cells { row, columns: None }))
+                })
+            };
+            causes.extend(earlier.iter().filter(is_undone).cloned());
+            indexes.push((id, version, index, causes));
         }
     }
-    Ok(cascaded)
+    // A deleted child returns unless one of its parents stays absent. Any commit can restore them.
+    let mut orphans = BTreeSet::new();
+    loop {
+        let (mut cascaded, mut restored) = (Vec::new(), BTreeSet::new());
+        for (id, version, index, causes) in &indexes {
+            let is_replaced = |row: &RowId| replaced.contains(&(*id, *version, row));
+            let is_orphan = |row: RowId| orphans.contains(&(*id, *version, row));
+            let effects = index.follow_actions(causes, is_replaced, is_orphan, &mut restored);
+            cascaded
+                .extend(effects.difference(causes).map(|it| (*id, *version, index, it.clone())));
+        }
+        let orphan_count = orphans.len();
+        for (id, version, index, cells) in &cascaded {
+            let change = &index.changes[index.by_row[&cells.row]];
+            if change.after.is_none() && !index.has_parents(change, &restored)? {
+                orphans.insert((*id, *version, cells.row.clone()));
+            }
+        }
+        if orphans.len() == orphan_count {
+            return Ok(cascaded
+                .into_iter()
+                .map(|(id, version, _, it)| (id, version, it))
+                .collect());
+        }
+    }
+}
+
+/// Returns the retracted writes of `resolution` that can have had foreign key actions.
+fn list_earlier_causes(
+    merge: &ConflictedMerge,
+    resolution: &Resolution,
+) -> Result<BTreeMap<(CommitId, SchemaVersion), BTreeSet<Cells>>> {
+    let mut causes = BTreeMap::<_, BTreeSet<_>>::new();
+    for ((version, id, row, column), (kind, _)) in &resolution.amendments {
+        let schema = merge.history.get_schema(merge.merged, *version)?;
+        let is_cause = |key: &ForeignKey| match column {
+            Some(column) => is_writing(key.on_update) && key.parent_columns.contains(column),
+            None => has_action(key),
+        };
+        if *kind == AmendmentKind::Retract
+            && schema.list_references_to(row.table).any(|(_, key)| is_cause(key))
+        {
+            let cells = Cells { row: row.clone(), columns: column.map(|column| vec![column]) };
+            causes.entry((*id, *version)).or_default().insert(cells);
+        }
+    }
+    Ok(causes)
 }
 
 /// Returns the inserts (`true`) and the deletes that `undone` or an incoming commit retracts, in the
@@ -258,8 +323,10 @@ impl<'a> ChangeIndex<'a> {
                 }
                 (key, delta) => {
                     // An update omits its unchanged cells, so the merged row supplies them.
-                    let Some(row) = self.merged.get_row(self.nodes, table.id, &key)? else {
-                        continue;
+                    // A row that was deleted since can still return, with this update undone.
+                    let row = match self.merged.get_row(self.nodes, table.id, &key)? {
+                        Some(row) => row,
+                        None => create_placeholder_row(table, &key)?,
                     };
                     let after = delta.apply(table, &key, Some(row))?;
                     if let Some(before) = delta.invert().apply(table, &key, after.clone())? {
@@ -296,13 +363,16 @@ impl<'a> ChangeIndex<'a> {
     }
 
     /// Returns the writes that follow from `causes`, and perhaps some of `causes`. `is_replaced`
-    /// selects the updates that ran `ON DELETE` actions.
+    /// selects the updates that ran `ON DELETE` actions, and `is_orphan` the deleted rows that cannot
+    /// return. Adds the referenced values that return to `restored`.
     fn follow_actions(
         &self,
         causes: &BTreeSet<Cells>,
         is_replaced: impl Fn(&RowId) -> bool,
-    ) -> Result<BTreeSet<Cells>> {
-        let (mut restored, mut visited) = (BTreeSet::new(), BTreeSet::new());
+        is_orphan: impl Fn(RowId) -> bool,
+        restored: &mut BTreeSet<Reference<'a>>,
+    ) -> BTreeSet<Cells> {
+        let mut visited = BTreeSet::new();
         let mut pending = Vec::from_iter(causes.iter().cloned());
         while let Some(cells) = pending.pop() {
             let Some(&index) = self.by_row.get(&cells.row) else { continue };
@@ -329,7 +399,7 @@ impl<'a> ChangeIndex<'a> {
                     let child = &self.changes[index];
                     let is_effect = (is_restored && child.is_action_of(key, after.as_deref()))
                         || (is_deleted && child.is_action_of(key, None));
-                    if is_effect && (child.after.is_some() || self.has_parents(child, &restored)?) {
+                    if is_effect && !child.list_rows().any(&is_orphan) {
                         let is_copied = key.on_update == ForeignKeyAction::Cascade;
                         let pairs = key.columns.iter().zip(columns);
                         let pairs = pairs.filter(|(_, source)| !is_copied || is_retracted(source));
@@ -338,7 +408,7 @@ impl<'a> ChangeIndex<'a> {
                 }
             }
         }
-        Ok(visited)
+        visited
     }
 
     /// Returns whether each parent of the deleted `child` is in the merged rows or in `restored`.

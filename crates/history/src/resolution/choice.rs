@@ -5,12 +5,11 @@
 //! undone in turn. A write that supersedes both sides is used where that is equivalent and cheaper,
 //! and where the losing write is at a retired version.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
 use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
 
-use super::cascades::list_cascaded_cells;
 use super::causes::CauseSearch;
 use super::dependents::DependencyIndex;
 use super::permanent_moves::PermanentMoves;
@@ -24,45 +23,21 @@ use crate::{
     AmendmentKind, CommitKind, Conflict, ConflictKind, Entry, Result, RowDelta, WriteKind,
 };
 
-/// Adds to `resolution` what makes `winner` win `conflicts`, as far as that is possible.
-pub(super) fn choose_side(
-    resolution: &mut Resolution,
-    merge: &ConflictedMerge,
-    conflicts: &[Conflict],
-    winner: Side,
-) -> Result<()> {
-    let Some(version) = conflicts.first().map(|conflict| conflict.version) else { return Ok(()) };
-    let (reader, entry) =
-        index_commits(merge.history, merge.branch, merge.timeline, merge.request)?;
-    let mut commits = entry.commits.iter().map(|accepted| &accepted.commit);
-    let choice = Choice {
-        merge,
-        incoming: &entry,
-        sides: Sides::new(merge, &reader, &entry),
-        merged_rows: merge.history.get_head_at(merge.merged, version)?,
-        version,
-        winner,
-        is_private: merge.incoming_side == Side::Ours
-            && commits.all(|commit| commit.is_visible() || commit.kind == CommitKind::Stashed),
-    };
-    choice.resolve(resolution, conflicts)
-}
-
-struct Choice<'a> {
-    merge: &'a ConflictedMerge<'a>,
+pub(super) struct Choice<'a> {
+    pub merge: &'a ConflictedMerge<'a>,
     incoming: &'a Entry,
-    sides: Sides<'a>,
+    pub sides: Sides<'a>,
     /// The version of the conflicts.
-    version: SchemaVersion,
-    merged_rows: Snapshot,
-    winner: Side,
+    pub version: SchemaVersion,
+    pub merged_rows: Snapshot,
+    pub winner: Side,
     /// Whether a clone's own commits meet its remote. Otherwise two branches meet, and the other one
     /// may resolve the same conflicts.
     is_private: bool,
 }
 
 /// How one conflict is resolved.
-enum Decision {
+pub(super) enum Decision {
     Undo(Vec<SideWrite>),
     /// Older updates have moved the row. Those that do not affect its key stand.
     UndoMove(Vec<SideWrite>),
@@ -85,7 +60,36 @@ enum SearchScope {
 }
 
 impl Choice<'_> {
-    fn resolve(&self, resolution: &mut Resolution, conflicts: &[Conflict]) -> Result<()> {
+    /// Calls `operation` with the choice of `winner` for the conflicts of `merge` at `version`.
+    pub fn run<T>(
+        merge: &ConflictedMerge,
+        version: SchemaVersion,
+        winner: Side,
+        operation: impl FnOnce(&Choice) -> Result<T>,
+    ) -> Result<T> {
+        let (reader, entry) =
+            index_commits(merge.history, merge.branch, merge.timeline, merge.request)?;
+        let mut commits = entry.commits.iter().map(|accepted| &accepted.commit);
+        operation(&Choice {
+            merge,
+            incoming: &entry,
+            sides: Sides::new(merge, &reader, &entry),
+            merged_rows: merge.history.get_head_at(merge.merged, version)?,
+            version,
+            winner,
+            is_private: merge.incoming_side == Side::Ours
+                && commits.all(|commit| commit.is_visible() || commit.kind == CommitKind::Stashed),
+        })
+    }
+
+    /// Adds to `resolution` what makes the winner win `conflicts`, as far as that is possible. With
+    /// `keeps_children`, the children of a losing row may refer to the winning one.
+    pub fn resolve(
+        &self,
+        resolution: &mut Resolution,
+        conflicts: &[Conflict],
+        keeps_children: bool,
+    ) -> Result<()> {
         let (mut undone, mut superseded, mut untraced) = (Vec::new(), Vec::new(), Vec::new());
         let (mut moves, mut won_moves, mut byte_budget) = (Vec::new(), Vec::new(), BULK_BYTE_COUNT);
         let loser = self.winner.to_opposite();
@@ -93,7 +97,9 @@ impl Choice<'_> {
             match self.decide_conflict(conflict, &mut byte_budget)? {
                 Decision::Undo(writes) => {
                     // An update that an earlier round made must not outlive the row beneath it.
-                    if !writes.iter().all(SideWrite::is_update) {
+                    if conflict.kind != ConflictKind::Cell
+                        && !writes.iter().all(SideWrite::is_update)
+                    {
                         for row in &conflict.rows {
                             resolution.writes.take_update(self.version, row);
                         }
@@ -133,20 +139,18 @@ impl Choice<'_> {
             }
         }
         let side_position = self.sides.get_first_position(loser);
-        let cascades = list_cascaded_cells(self.merge, &undone, side_position)?;
+        let (referenced_tables, mut replaced) = (self.list_referenced_tables()?, Vec::new());
+        for conflict in superseded.iter().filter(|it| referenced_tables.contains(&it.rows[0].table))
+        {
+            let losing = self.list_conflicting_writes(loser, conflict)?;
+            replaced.extend(losing.into_iter().filter(|write| !write.is_update()));
+        }
+        let cascading_ids = self.add_effects(resolution, &mut undone, replaced, keeps_children)?;
         // A write must not return without its foreign key actions.
-        let cascading_ids: BTreeSet<_> = cascades.iter().map(|(id, ..)| *id).collect();
         won_moves.retain(|(_, parts): &(_, Vec<AmendedPart>)| {
             parts.iter().all(|(_, id, ..)| !cascading_ids.contains(id))
         });
         self.record_won_moves(resolution, won_moves)?;
-        for (id, version, cells) in cascades {
-            let writes = self.sides.list_writes(loser, version, &cells)?;
-            undone.extend(writes.into_iter().filter(|it| match it.version == version {
-                true => it.stamp.id == id,
-                false => it.kind == WriteKind::Provisional,
-            }));
-        }
         undone.extend(self.list_dependent_writes(conflicts, &undone, side_position)?);
         for write in &undone {
             resolution.writes.remove_provisional(write.version, &write.row);
@@ -233,7 +237,11 @@ impl Choice<'_> {
     }
 
     /// Superseding writes cannot be stored as trees, so `byte_budget` limits the avoidable ones.
-    fn decide_conflict(&self, conflict: &Conflict, byte_budget: &mut usize) -> Result<Decision> {
+    pub fn decide_conflict(
+        &self,
+        conflict: &Conflict,
+        byte_budget: &mut usize,
+    ) -> Result<Decision> {
         if !conflict.consequences.is_empty() && self.winner == self.merge.incoming_side {
             return Ok(Decision::AcceptConsequences);
         }
@@ -288,7 +296,45 @@ impl Choice<'_> {
         if may_be_move && self.are_older_updates(&losing) {
             return Ok(Decision::UndoMove(losing));
         }
-        Ok(if losing.is_empty() { Decision::SearchCauses } else { Decision::Undo(losing) })
+        if losing.is_empty() {
+            return Ok(Decision::SearchCauses);
+        }
+        Ok(Decision::Undo(self.select_violating_writes(conflict, losing)?))
+    }
+
+    /// Removes from `losing` the writes whose values a later one replaced, if `conflict` is about a
+    /// constraint. They return in the next round if they violate it too.
+    fn select_violating_writes(
+        &self,
+        conflict: &Conflict,
+        losing: Vec<SideWrite>,
+    ) -> Result<Vec<SideWrite>> {
+        if conflict.kind.is_write_conflict() || conflict.columns.is_empty() {
+            return Ok(losing);
+        }
+        let mut updates = BTreeMap::<_, Vec<&SideWrite>>::new();
+        for write in losing.iter().filter(|it| it.is_update() && it.undo == AmendmentKind::Retract)
+        {
+            updates.entry(&write.row).or_default().push(write);
+        }
+        let mut are_replaced = Vec::with_capacity(losing.len());
+        for write in &losing {
+            let (_, _, _, column) = write.to_part();
+            let schema = self.merge.history.get_schema(self.merge.merged, write.version)?;
+            let table = get_table(&schema, write.row.table)?;
+            let rule = column.and_then(|id| table.get_column(id)).and_then(|it| it.merge_rule);
+            let mut later = updates.get(&write.row).into_iter().flatten().rev();
+            // An increment replaces no other one.
+            are_replaced.push(
+                rule != Some(MergeRule::Sum)
+                    && later.any(|it| {
+                        it.stamp.descends_from(&write.stamp)
+                            && column.is_none_or(|_| it.to_part().3 == column)
+                    }),
+            );
+        }
+        let writes = losing.into_iter().zip(are_replaced);
+        Ok(writes.filter_map(|(write, is_replaced)| (!is_replaced).then_some(write)).collect())
     }
 
     /// Returns those updates of `moves` that changed a key, or all of them if none is found to.
@@ -330,7 +376,7 @@ impl Choice<'_> {
     }
 
     /// Returns the parent that a foreign key conflict names last, if the merged rows lack it.
-    fn find_absent_parent(&self, conflict: &Conflict) -> Result<Option<Cells>> {
+    pub fn find_absent_parent(&self, conflict: &Conflict) -> Result<Option<Cells>> {
         let Some(row) = conflict.rows.last().filter(|_| conflict.kind == ConflictKind::ForeignKey)
         else {
             return Ok(None);
@@ -341,7 +387,7 @@ impl Choice<'_> {
     }
 
     /// Returns the cells whose values make up `conflict`.
-    fn list_cells(&self, conflict: &Conflict) -> Result<Vec<Cells>> {
+    pub fn list_cells(&self, conflict: &Conflict) -> Result<Vec<Cells>> {
         let (schema, absent_parent) =
             (&self.merged_rows.schema, self.find_absent_parent(conflict)?);
         let select_cells = |row: &RowId| {

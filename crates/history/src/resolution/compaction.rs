@@ -39,11 +39,7 @@ fn create_bulk_write(
 ) -> Result<Option<BulkWrite>> {
     let mut edits = [Vec::new(), Vec::new()];
     for RowWrite { key, delta, .. } in writes {
-        let mut row: Row = table.columns.iter().map(create_placeholder).collect();
-        for (&column, value) in table.primary_key.iter().zip(table.decode_key(key)?) {
-            row[get_column_index(table, column)?] = value;
-        }
-        let after = delta.apply(table, key, Some(row))?;
+        let after = delta.apply(table, key, Some(create_placeholder_row(table, key)?))?;
         let before = delta.clone().invert().apply(table, key, after.clone())?;
         let has_unchanged_cell = matches!(delta, RowDelta::Update(cells) if cells.iter().any(|it| it.before == it.after));
         if has_unchanged_cell
@@ -61,6 +57,15 @@ fn create_bulk_write(
     persist_trees(history.get_nodes(), [&before, &after])?;
     let (base, lineage, read_columns) = (Tree::default(), BTreeMap::new(), Vec::new());
     Ok(Some(BulkWrite { is_legacy: false, before, after, base, lineage, read_columns }))
+}
+
+/// Returns a row with `key` to which an update can be applied.
+pub(super) fn create_placeholder_row(table: &TableSchema, key: &[u8]) -> Result<Row> {
+    let mut row: Row = table.columns.iter().map(create_placeholder).collect();
+    for (&column, value) in table.primary_key.iter().zip(table.decode_key(key)?) {
+        row[get_column_index(table, column)?] = value;
+    }
+    Ok(row)
 }
 
 /// Returns a value for a cell that an amended update did not write.

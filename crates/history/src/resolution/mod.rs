@@ -7,12 +7,15 @@
 
 mod cascades;
 mod causes;
+mod children;
 mod choice;
 mod compaction;
 mod dependents;
+mod effects;
 mod flatten;
 mod key_updates;
 mod obsolete;
+mod origins;
 mod parents;
 mod permanent_moves;
 mod sides;
@@ -24,6 +27,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_table::{ColumnId, Row, RowId, SchemaVersion};
 use serde::{Deserialize, Serialize};
 
+use self::choice::Choice;
+pub use self::origins::ConflictOrigin;
 use self::sides::SideWrite;
 pub use self::writes::ResolvingWrites;
 use crate::{
@@ -199,17 +204,39 @@ impl Resolution {
     }
 
     /// Makes `winner` win `conflicts`, which are some or all of those of `merge`. Returns `false`,
-    /// and changes nothing, if that is possible for none of them.
+    /// and changes nothing, if that is possible for none of them. Fails with
+    /// [`crate::HistoryError::RefusedChoice`] if `ours` would give a row of the loser another parent.
     pub fn choose_side(
         &mut self,
         merge: &ConflictedMerge,
         conflicts: &[Conflict],
         winner: Side,
     ) -> Result<bool> {
+        self.add_choice(merge, conflicts, winner, false)
+    }
+
+    /// Makes the side that `merge` shows win `conflicts`, whose rows a user has written. The children
+    /// of both sides refer to those rows.
+    pub fn keep_written_rows(
+        &mut self,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+    ) -> Result<()> {
+        self.add_choice(merge, conflicts, merge.incoming_side.to_opposite(), true).map(drop)
+    }
+
+    fn add_choice(
+        &mut self,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+        winner: Side,
+        keeps_children: bool,
+    ) -> Result<bool> {
+        let Some(version) = conflicts.first().map(|it| it.version) else { return Ok(false) };
         let conflicts = conflicts.iter().map(|conflict| parents::add_parent_row(merge, conflict));
         let conflicts = &conflicts.collect::<Result<Vec<_>>>()?;
         let mut next = self.clone();
-        choice::choose_side(&mut next, merge, conflicts, winner)?;
+        Choice::run(merge, version, winner, |it| it.resolve(&mut next, conflicts, keeps_children))?;
         if next.writes == self.writes
             && next.amendments == self.amendments
             && next.accepted_consequences == self.accepted_consequences

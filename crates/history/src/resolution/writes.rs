@@ -28,6 +28,10 @@ impl ResolvingWrites {
         self.find_delta(version, row).is_some()
     }
 
+    pub(super) fn is_updated(&self, version: SchemaVersion, row: &RowId) -> bool {
+        matches!(self.find_delta(version, row), Some(RowDelta::Update(_)))
+    }
+
     pub(super) fn find_delta(&self, version: SchemaVersion, row: &RowId) -> Option<&RowDelta> {
         self.writes.get(&version)?.get(row).map(|write| &write.delta)
     }

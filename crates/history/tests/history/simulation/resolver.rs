@@ -49,7 +49,10 @@ impl Resolver {
             return Ok(!self.has_outdated_write(&previous));
         }
         if let Some(winner) = self.winner {
-            let is_resolved = self.resolution.choose_side(merge, conflicts, winner)?;
+            let is_resolved = match self.resolution.choose_side(merge, conflicts, winner) {
+                Err(HistoryError::RefusedChoice(_)) if winner == Side::Ours => false,
+                result => result?,
+            };
             if (winner, merge.incoming_side) == (Side::Theirs, Side::Ours) {
                 // Only the clone's own migration can fail on the remote's rows.
                 let is_own_upgrade = conflicts[0].version >= merge.branch.get_version()

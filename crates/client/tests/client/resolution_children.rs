@@ -1,0 +1,124 @@
+//! A parent returns with its children, and no child gets another parent.
+
+use crate::resolution_scope::format_choice;
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
+
+const SCHEMA: &str = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, slug TEXT UNIQUE,
+      epic INTEGER REFERENCES issues ON DELETE SET NULL);
+    CREATE TABLE links (source INTEGER REFERENCES issues ON DELETE CASCADE,
+      target INTEGER REFERENCES issues ON DELETE CASCADE, PRIMARY KEY (source, target));
+    CREATE TABLE comments (id INTEGER PRIMARY KEY, issue_id INTEGER REFERENCES issues ON DELETE CASCADE,
+      reply_to INTEGER REFERENCES comments);
+    CREATE TABLE aliases (name TEXT PRIMARY KEY, slug TEXT REFERENCES issues (slug))";
+const ROWS: &str = "INSERT INTO issues (id, epic) VALUES (1, NULL), (2, 1);
+    INSERT INTO links VALUES (1, 2);
+    INSERT INTO comments VALUES (1, 1, NULL), (2, 1, 1), (3, 1, 3); UPDATE comments SET reply_to = 2 WHERE id = 1";
+const DELETES: [&str; 2] = ["DELETE FROM issues WHERE id = 1", "DELETE FROM issues WHERE id = 2"];
+const RESTORED_ROWS: &str = "remote SELECT id, epic FROM issues ORDER BY id => 1|NULL, 2|1
+    remote SELECT * FROM links => 1|2
+    remote SELECT id, reply_to FROM comments ORDER BY id => 1|2, 2|1, 3|3";
+
+#[test]
+fn rejected_deletes_of_several_commits_are_undone_with_their_actions() {
+    for deletes in [DELETES, [DELETES[1], DELETES[0]]] {
+        for side in ["ours", "theirs"] {
+            let choice = format_choice(&deletes, "UPDATE issues SET title = 'kept'", side);
+            run_scenario_with_migrations(SCHEMA, ROWS, &format!("{choice}\n{RESTORED_ROWS}"));
+        }
+    }
+}
+
+#[test]
+fn child_returns_when_a_later_choice_restores_its_other_parent() {
+    for [first, second] in [[1, 2], [2, 1]] {
+        let script = format!(
+            "a push {}
+             a push {}
+             b commit UPDATE issues SET title = 'kept'
+             b sync => conflict
+             b resolve ours issues {first}
+             b resolve ours issues {second}
+             b sync
+             {RESTORED_ROWS}",
+            DELETES[0], DELETES[1]
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+/// An insert of each side, and a later write of one side that refers to its own row.
+const COLLISIONS: [(&str, &str, &str); 3] = [
+    ("(7, 'loser', NULL)", "(7, 'winner', NULL)", "INSERT INTO comments VALUES (7, 7, NULL)"),
+    ("(7, 'loser', NULL)", "(7, 'winner', NULL)", "UPDATE comments SET issue_id = 7"),
+    ("(8, 'loser', 'x')", "(7, 'winner', 'x')", "INSERT INTO aliases VALUES ('loser', 'x')"),
+];
+const INSERT: &str = "INSERT INTO issues (id, title, slug) VALUES";
+const COUNT_CHILDREN: &str = "remote SELECT (SELECT count(*) FROM comments WHERE issue_id = 7), \
+    (SELECT count(*) FROM aliases), (SELECT count(*) FROM comments WHERE id < 7)";
+
+#[test]
+fn theirs_retracts_the_references_to_our_retracted_row() {
+    for (losing, winning, reference) in COLLISIONS {
+        let loser = [&format!("{INSERT} {losing}"), reference];
+        let choice = format_choice(&loser, &format!("{INSERT} {winning}"), "theirs");
+        run_scenario_with_migrations(SCHEMA, ROWS, &format!("{choice}\n{COUNT_CHILDREN} => 0|0|3"));
+    }
+}
+
+#[test]
+fn ours_is_refused_if_their_children_would_refer_to_our_row() {
+    for (losing, winning, reference) in COLLISIONS {
+        let loser = [&format!("{INSERT} {losing}"), reference];
+        let choice = format_choice(&loser, &format!("{INSERT} {winning}"), "ours");
+        let script = format!(
+            "{choice} => conflict
+             b resolve theirs
+             b sync
+             remote SELECT title FROM issues WHERE id > 2 => loser"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn children_of_both_sides_stay_with_a_row_that_sql_has_written() {
+    let script = format!(
+        "a push {INSERT} (7, 'a', NULL); INSERT INTO comments VALUES (7, 7, NULL)
+         b commit {INSERT} (7, 'b', NULL); INSERT INTO comments VALUES (8, 7, NULL)
+         b sync => conflict
+         b resolve UPDATE issues SET title = 'both' WHERE id = 7
+         b sync
+         {COUNT_CHILDREN} => 2|0|3"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn equal_children_of_conflicting_inserts_stay() {
+    let format_insert =
+        |title| format!("{INSERT} (7, '{title}', NULL); INSERT INTO comments VALUES (7, 7, NULL)");
+    for side in ["ours", "theirs"] {
+        let choice = format_choice(&[&format_insert("loser")], &format_insert("winner"), side);
+        run_scenario(SCHEMA, ROWS, &format!("{choice}\n{COUNT_CHILDREN} => 1|0|3"));
+    }
+}
+
+#[test]
+fn restored_insert_returns_with_the_children_that_were_retracted_with_it() {
+    let script = format!(
+        "a branch topic
+         a push {INSERT} (7, 'winner', 'x'); INSERT INTO comments VALUES (7, 7, NULL)
+         a push INSERT INTO comments VALUES (8, 1, 7)
+         a branch winner
+         a switch topic
+         a commit {INSERT} (8, 'loser', 'x')
+         a switch winner
+         a merge topic ours
+         a switch main
+         a merge topic theirs
+         a merge winner theirs
+         a sync
+         remote SELECT id FROM comments WHERE id > 3 ORDER BY id => 7, 8"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}

@@ -1,0 +1,221 @@
+//! A resolution discards only what a reported conflict names, and what depends on that.
+
+use anabranch_client::{ErrorCode, Side};
+
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::support::{Remote, TestClone, assert_converged, assert_fails};
+
+const SCHEMA: &str = "CREATE TABLE agents (name TEXT PRIMARY KEY, host TEXT);
+    CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, notes TEXT, slug TEXT UNIQUE,
+      owner TEXT REFERENCES agents ON DELETE SET NULL, total INTEGER NOT NULL DEFAULT 0 MERGE SUM);
+    CREATE TABLE comments (id INTEGER PRIMARY KEY, issue_id INTEGER REFERENCES issues ON UPDATE CASCADE);
+    CREATE LOCAL TABLE drafts (title TEXT);
+    CREATE VIEW titles AS SELECT title FROM drafts";
+const ROWS: &str = "INSERT INTO agents (name) VALUES ('ada'), ('bob');
+    INSERT INTO issues (id, slug, owner) VALUES (1, 'first', 'ada'), (2, 'second', NULL)";
+
+/// Returns the script in which `loser` commits each of its statements, and loses to `winner`.
+pub fn format_choice(loser: &[&str], winner: &str, side: &str) -> String {
+    let (losing, winning) =
+        if side == "ours" { ("a push", "b commit") } else { ("b commit", "a push") };
+    let commits: String = loser.iter().map(|sql| format!("{losing} {sql}\n")).collect();
+    format!("{commits}{winning} {winner}\nb choose {side}")
+}
+
+#[test]
+fn update_that_violates_a_constraint_loses_without_the_insert_of_its_row() {
+    for (update, winner) in [
+        ("UPDATE issues SET owner = 'bob' WHERE id = 3", "DELETE FROM agents WHERE name = 'bob'"),
+        ("UPDATE issues SET slug = 'x' WHERE id = 3", "UPDATE issues SET slug = 'x' WHERE id = 1"),
+    ] {
+        for side in ["ours", "theirs"] {
+            let insert = "INSERT INTO issues (id, slug) VALUES (3, 'third')";
+            let script = format!(
+                "{}\nremote SELECT slug, owner FROM issues WHERE id = 3 => third|NULL",
+                format_choice(&[insert, update], winner, side)
+            );
+            run_scenario_with_migrations(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn earlier_value_of_a_unique_cell_stands() {
+    let loser = [
+        "UPDATE issues SET slug = 'renamed' WHERE id = 1",
+        "INSERT INTO issues (id, slug) VALUES (3, 'first')",
+        "UPDATE issues SET slug = 'x' WHERE id = 1",
+    ];
+    for side in ["ours", "theirs"] {
+        let script = format!(
+            "{}\nremote SELECT slug FROM issues ORDER BY id => renamed, x, first",
+            format_choice(&loser, "UPDATE issues SET slug = 'x' WHERE id = 2", side)
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn ours_stops_before_it_deletes_the_row_that_took_a_restored_value() {
+    for (theirs, ours) in [
+        ("UPDATE issues SET slug = 'x' WHERE id = 1", "UPDATE issues SET slug = 'x' WHERE id = 2"),
+        ("DELETE FROM issues WHERE id = 1", "UPDATE issues SET title = 'b' WHERE id = 1"),
+    ] {
+        let script = format!(
+            "a push {theirs}
+             a push INSERT INTO issues (id, slug) VALUES (3, 'first')
+             b commit {ours}
+             b choose ours => conflict
+             b conflicts => unique
+             b resolve UPDATE issues SET slug = 'third' WHERE id = 3
+             b sync
+             remote SELECT slug FROM issues WHERE id <> 2 ORDER BY id => first, third"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn ours_stops_before_it_discards_the_writes_that_followed_a_key_update() {
+    let script = "
+        a push UPDATE issues SET id = 3 WHERE id = 1
+        a push UPDATE issues SET notes = 'a' WHERE id = 3
+        b commit UPDATE issues SET title = 'b' WHERE id = 1
+        b choose ours => conflict
+        b conflicts => existence
+        b resolve ours
+        b sync
+        remote SELECT id, title, notes FROM issues ORDER BY id => 1|b|NULL, 2|NULL|NULL";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+#[test]
+fn assignment_after_set_null_outlives_the_rejected_delete() {
+    let loser = ["DELETE FROM agents WHERE name = 'ada'", "UPDATE issues SET owner = 'bob'"];
+    for side in ["ours", "theirs"] {
+        let script = format!(
+            "{}\nremote SELECT owner, (SELECT count(*) FROM agents) FROM issues => bob|2, bob|2",
+            format_choice(&loser, "UPDATE agents SET host = 'h' WHERE name = 'ada'", side)
+        );
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn resolve_decides_dependent_conflicts_and_no_revealed_one() {
+    let script = "
+        a push UPDATE issues SET title = 'a' WHERE id = 1; UPDATE issues SET slug = 'x' WHERE id = 2
+        b commit UPDATE issues SET title = 'b' WHERE id = 1; INSERT INTO issues (id, slug) VALUES (3, 'x')
+        b commit INSERT INTO comments VALUES (1, 3); UPDATE issues SET notes = 'b' WHERE id = 3
+        b sync => conflict
+        b conflicts => cell
+        b resolve theirs
+        b conflicts => unique
+        b resolve theirs
+        b sync
+        remote SELECT title, slug FROM issues ORDER BY id => a|first, NULL|x";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+#[test]
+fn resolve_decides_no_conflict_of_a_write_that_followed_the_stop() {
+    for table in ["", " issues"] {
+        let script = format!(
+            "a push UPDATE issues SET title = 'a'
+             b commit UPDATE issues SET title = 'b' WHERE id = 1
+             b sync => conflict
+             b commit UPDATE issues SET title = 'b' WHERE id = 2
+             b resolve theirs{table}
+             b conflicts => cell
+             b resolve ours
+             b SELECT title FROM issues ORDER BY id => a, b"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn ours_accepts_no_loss_of_rows_that_another_conflict_hid() {
+    for choice in ["b sync => conflict\nb resolve ours", "b pull ours => conflict"] {
+        let script = format!(
+            "a push UPDATE agents SET host = 'a'
+             a publish DELETE FROM issues WHERE title = 'obsolete'
+             b commit UPDATE agents SET host = 'b'; UPDATE issues SET title = 'obsolete' WHERE id = 1
+             b migrate
+             {choice}
+             b conflicts => migration
+             remote SELECT count(*) FROM issues => 2"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn resolve_of_a_table_also_decides_its_computed_cells() {
+    let script = "
+        b commit UPDATE issues SET title = 'b' WHERE id = 1; UPDATE issues SET notes = 'b' WHERE id = 2
+        a publish ALTER TABLE issues ADD heading TEXT; UPDATE issues SET heading = upper(title); ALTER TABLE issues DROP title
+        a push UPDATE issues SET heading = 'a', notes = 'a'
+        b migrate
+        b sync => conflict
+        b conflicts => cell, cell
+        b resolve theirs issues
+        b conflicts";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+/// Stops a sync at the conflict of `sql`, in which each side replaces `SIDE` by its name.
+fn stop_at_conflict(sql: &str) -> (Remote, TestClone) {
+    let remote = Remote::start(&[SCHEMA], ROWS);
+    let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+    other.commit_sql(&sql.replace("SIDE", "theirs"));
+    other.sync();
+    clone.commit_sql(&sql.replace("SIDE", "ours"));
+    assert_fails(clone.try_sync(), ErrorCode::Conflict);
+    (remote, clone)
+}
+
+#[test]
+fn sql_resolves_only_the_cells_that_it_assigns() {
+    for sql in [
+        "UPDATE issues SET title = 'SIDE', notes = 'SIDE' WHERE id = 1",
+        "INSERT INTO issues (id, title, notes) VALUES (3, 'SIDE', 'SIDE')",
+    ] {
+        for (side, notes) in [(Side::Ours, "ours"), (Side::Theirs, "theirs")] {
+            let (remote, clone) = stop_at_conflict(sql);
+            let report =
+                clone.resolve_with_sql("UPDATE issues SET title = 'both' WHERE title > ''");
+            assert_eq!(report.map(|it| (it.resolved_count, it.remaining_count)).unwrap(), (0, 1));
+            assert_eq!(clone.list_conflicts().unwrap()[0].columns, ["notes"]);
+            clone.resolve(side, None, &[]).unwrap();
+            assert_converged(&remote, &[&clone]);
+            assert_eq!(clone.query("SELECT notes FROM issues WHERE title = 'both'"), notes);
+        }
+    }
+}
+
+#[test]
+fn sql_that_resolves_a_counter_must_assign_the_other_conflicting_cells() {
+    let (remote, clone) = stop_at_conflict(
+        "UPDATE issues SET total = 9000000000000000000, notes = 'SIDE' WHERE id = 1",
+    );
+    let update = |cells| clone.resolve_with_sql(&format!("UPDATE issues SET {cells} WHERE id = 1"));
+    assert_fails(update("total = 7"), ErrorCode::Usage);
+    assert_eq!(update("total = 7, notes = 'both'").unwrap().remaining_count, 0);
+    assert_converged(&remote, &[&clone]);
+    assert_eq!(clone.query("SELECT total, notes FROM issues WHERE id = 1"), "7|both");
+}
+
+#[test]
+fn sql_resolution_refuses_local_tables() {
+    let (_remote, clone) = stop_at_conflict("UPDATE issues SET title = 'SIDE'");
+    for sql in [
+        "UPDATE issues SET title = (SELECT title FROM drafts)",
+        "UPDATE issues SET title = (SELECT title FROM titles)",
+        "INSERT INTO Drafts SELECT title FROM issues; UPDATE issues SET title = 'both'",
+    ] {
+        let error = clone.resolve_with_sql(sql).unwrap_err();
+        assert!(error.to_string().contains("local table"), "{sql}: {error}");
+    }
+    assert_eq!(clone.list_conflicts().unwrap().len(), 2);
+}

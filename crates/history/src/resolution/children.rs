@@ -1,0 +1,172 @@
+//! Finds the writes to child rows that must be undone together with a write to their parent, although
+//! no foreign key conflict would name them.
+
+use std::collections::BTreeSet;
+
+use anabranch_table::{
+    ColumnId, ForeignKey, Row, RowId, SchemaVersion, Snapshot, TableId, TableSchema, Value,
+};
+
+use super::choice::Choice;
+use super::sides::{Cells, SideWrite};
+use super::{ConflictedMerge, Side};
+use crate::history::get_table;
+use crate::merge::WriteStatus;
+use crate::stamp::find_heads;
+use crate::{AmendmentKind, HistoryError, Result, RowDelta};
+
+/// The rows of one table that refer to one parent.
+struct Children<'a> {
+    key: &'a ForeignKey,
+    /// The referenced values.
+    values: Vec<Value>,
+    rows: Vec<RowId>,
+}
+
+impl Choice<'_> {
+    /// Returns the tables that a foreign key refers to, at the version of the conflicts or later.
+    pub fn list_referenced_tables(&self) -> Result<BTreeSet<TableId>> {
+        let ConflictedMerge { history, merged, incoming_branch, .. } = *self.merge;
+        let mut tables = BTreeSet::new();
+        for branch in [merged].into_iter().chain(incoming_branch) {
+            for version in (self.version.0..=branch.get_version().0).map(SchemaVersion) {
+                let schema = history.get_schema(branch, version)?;
+                let keys = schema.tables.values().flat_map(|table| &table.foreign_keys);
+                tables.extend(keys.map(|key| key.parent_table));
+            }
+        }
+        Ok(tables)
+    }
+
+    /// Returns the loser's writes that refer to a value which the `replaced` write gave its row, if
+    /// the winner has another row with that value. They would refer to that row instead.
+    pub fn list_redirected_children(&self, replaced: &SideWrite) -> Result<Vec<SideWrite>> {
+        let (nodes, loser) = (self.merge.history.get_nodes(), self.winner.to_opposite());
+        if replaced.undo != AmendmentKind::Retract || matches!(replaced.delta, RowDelta::Delete(_))
+        {
+            return Ok(Vec::new());
+        }
+        let version = self.sides.find_last_version(replaced.version, &replaced.row)?;
+        let (Some(losing), Some(winning)) =
+            (self.find_side_rows(loser, version)?, self.find_side_rows(self.winner, version)?)
+        else {
+            return Ok(Vec::new());
+        };
+        let Some(parent_table) = winning.schema.get_table(replaced.row.table) else {
+            return Ok(Vec::new());
+        };
+        let (_, _, _, column) = replaced.to_part();
+        let is_redirected = |key: &ForeignKey, values: &[Value]| {
+            let columns = &key.parent_columns;
+            if column.is_some_and(|id| !columns.contains(&id))
+                || !parent_table.is_unique_key(columns)
+            {
+                return Ok(false);
+            }
+            let holder = winning.find_keys(nodes, parent_table, columns, values, 1)?.pop();
+            Ok(holder.is_some_and(|key| column.is_none() || key != replaced.row.key))
+        };
+        let mut redirected = Vec::new();
+        for children in self.list_children(&losing, &replaced.row, is_redirected)? {
+            for row in children.rows {
+                let winning_table = winning.schema.get_table(row.table);
+                if let Some(table) = winning_table
+                    && let Some(child) = winning.get_row(nodes, row.table, &row.key)?
+                    && select_values(table, &children.key.columns, &child) == children.values
+                {
+                    continue;
+                }
+                let cells = Cells { row, columns: Some(children.key.columns.clone()) };
+                let mut writes = self.sides.list_writes(loser, losing.schema.version, &cells)?;
+                writes.retain(|write| {
+                    write.undo == AmendmentKind::Retract && write.stamp.includes(&replaced.stamp)
+                });
+                writes.sort_by_key(|write| write.stamp.position);
+                let heads = find_heads(writes.iter(), |write| &write.stamp);
+                let positions = Vec::from_iter(heads.iter().map(|write| write.stamp.position));
+                writes.retain(|write| positions.contains(&write.stamp.position));
+                redirected.extend(writes);
+            }
+        }
+        Ok(redirected)
+    }
+
+    /// Returns the error for a choice that would attach the row of `child` to another parent.
+    pub fn refuse_redirection(&self, child: &SideWrite) -> Result<HistoryError> {
+        let schema = self.merge.history.get_schema(self.merge.merged, child.version)?;
+        let table = get_table(&schema, child.row.table)?;
+        Ok(HistoryError::RefusedChoice(format!(
+            "row {} of {} refers to a row of the losing side, and would refer to another row instead",
+            table.format_key(&child.row.key),
+            table.name
+        )))
+    }
+
+    /// Returns the writes to the winner's children of the row of `restored`, an insert, that the loser
+    /// retracted together with it.
+    pub fn list_restored_children(&self, restored: &SideWrite) -> Result<Vec<SideWrite>> {
+        let (RowDelta::Insert(_), AmendmentKind::Restore, Some(parent)) =
+            (&restored.delta, restored.undo, &restored.amended)
+        else {
+            return Ok(Vec::new());
+        };
+        let version = self.sides.find_last_version(restored.version, &restored.row)?;
+        let Some(winning) = self.find_side_rows(self.winner, version)? else {
+            return Ok(Vec::new());
+        };
+        let is_dependent = |write: &SideWrite| {
+            let retractions = write.amended.iter().flat_map(|it| it.list_retractions());
+            write.undo == AmendmentKind::Restore
+                && retractions.into_iter().any(|retraction| {
+                    parent.get_status_in_view(|it| retraction.includes(it))
+                        == WriteStatus::Retracted
+                })
+        };
+        let mut dependents = Vec::new();
+        for children in self.list_children(&winning, &restored.row, |_, _| Ok(true))? {
+            for row in children.rows {
+                let (loser, cells) = (self.winner.to_opposite(), Cells { row, columns: None });
+                let writes = self.sides.list_writes(loser, winning.schema.version, &cells)?;
+                dependents.extend(writes.into_iter().filter(is_dependent));
+            }
+        }
+        Ok(dependents)
+    }
+
+    /// Returns the rows of `side` at `version` or at its own older version, if they are held.
+    fn find_side_rows(&self, side: Side, version: SchemaVersion) -> Result<Option<Snapshot>> {
+        let branch = self.merge.get_side_branch(side);
+        let Some(branch) = branch.filter(|it| version >= it.get_oldest_held_version()) else {
+            return Ok(None);
+        };
+        self.merge.history.get_head_at(branch, version.min(branch.get_version())).map(Some)
+    }
+
+    /// Returns the children of `parent` in `rows`, through the references that `is_selected` accepts.
+    fn list_children<'a>(
+        &self,
+        rows: &'a Snapshot,
+        parent: &RowId,
+        is_selected: impl Fn(&ForeignKey, &[Value]) -> Result<bool>,
+    ) -> Result<Vec<Children<'a>>> {
+        let (nodes, mut found) = (self.merge.history.get_nodes(), Vec::new());
+        for (table, key) in rows.schema.list_references_to(parent.table) {
+            let Some(row) = rows.get_row(nodes, parent.table, &parent.key)? else { break };
+            let values =
+                select_values(get_table(&rows.schema, parent.table)?, &key.parent_columns, &row);
+            if values.iter().any(Value::is_null) || !is_selected(key, &values)? {
+                continue;
+            }
+            let keys = rows.find_keys(nodes, table, &key.columns, &values, usize::MAX)?;
+            let children = keys.into_iter().map(|key| RowId { table: table.id, key });
+            let rows = children.filter(|child| child != parent).collect();
+            found.push(Children { key, values, rows });
+        }
+        Ok(found)
+    }
+}
+
+/// Returns the cells of `row` in those of `columns` that `table` has.
+fn select_values(table: &TableSchema, columns: &[ColumnId], row: &Row) -> Vec<Value> {
+    columns.iter().filter_map(|&id| Some(row[table.get_column_index(id)?].clone())).collect()
+}

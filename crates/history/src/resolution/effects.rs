@@ -1,0 +1,98 @@
+//! Extends the writes that a choice undoes by their effects on other rows.
+
+use std::collections::BTreeSet;
+
+use anabranch_table::SchemaVersion;
+
+use super::cascades::list_cascaded_cells;
+use super::choice::Choice;
+use super::sides::{Cells, SideWrite};
+use super::{Resolution, Side};
+use crate::{AmendmentKind, CommitId, Result, WriteKind};
+
+impl Choice<'_> {
+    /// Adds to `undone` its foreign key actions and the writes to the children of its rows, and returns
+    /// the commits that have such actions. The `replaced` inserts lose without being undone.
+    pub fn add_effects(
+        &self,
+        resolution: &Resolution,
+        undone: &mut Vec<SideWrite>,
+        replaced: Vec<SideWrite>,
+        keeps_children: bool,
+    ) -> Result<BTreeSet<CommitId>> {
+        let side_position = self.sides.get_first_position(self.winner.to_opposite());
+        let (referenced_tables, mut visited) = (self.list_referenced_tables()?, BTreeSet::new());
+        loop {
+            let cascades = list_cascaded_cells(self.merge, resolution, undone, side_position)?;
+            let cascading_ids = cascades.iter().map(|(id, ..)| *id).collect();
+            let effects = self.list_effects(undone, cascades)?;
+            let mut parts =
+                BTreeSet::from_iter(undone.iter().chain(&effects).map(SideWrite::to_part));
+            let mut children = Vec::new();
+            for write in undone.iter().chain(&effects).chain(&replaced) {
+                if !referenced_tables.contains(&write.row.table) || !visited.insert(write.to_part())
+                {
+                    continue;
+                }
+                let restored = self.list_restored_children(write)?;
+                children.extend(restored.into_iter().filter(|it| parts.insert(it.to_part())));
+                // A user who writes the row has made it one row of both sides.
+                if keeps_children || resolution.writes.is_updated(write.version, &write.row) {
+                    continue;
+                }
+                for child in self.list_redirected_children(write)? {
+                    if parts.insert(child.to_part()) {
+                        // `ours` discards no row that the conflict does not name.
+                        if self.winner == Side::Ours {
+                            return Err(self.refuse_redirection(&child)?);
+                        }
+                        children.push(child);
+                    }
+                }
+            }
+            if children.is_empty() {
+                undone.extend(effects);
+                return Ok(cascading_ids);
+            }
+            undone.extend(children);
+        }
+    }
+
+    /// Returns the loser's writes to `cascades`, the cells of the foreign key actions of `undone`. An
+    /// update is left out if a later one replaced its value and stands.
+    fn list_effects(
+        &self,
+        undone: &[SideWrite],
+        cascades: Vec<(CommitId, SchemaVersion, Cells)>,
+    ) -> Result<Vec<SideWrite>> {
+        let (loser, mut effects) = (self.winner.to_opposite(), Vec::new());
+        for (id, version, cells) in cascades {
+            let writes = self.sides.list_writes(loser, version, &cells)?;
+            effects.extend(writes.into_iter().filter(|it| match it.version == version {
+                true => it.stamp.id == id,
+                false => it.kind == WriteKind::Provisional,
+            }));
+        }
+        let parts: BTreeSet<_> = undone.iter().chain(&effects).map(SideWrite::to_part).collect();
+        let mut selected = Vec::new();
+        for effect in effects {
+            if let (version, _, row, Some(column)) = effect.to_part()
+                && effect.undo == AmendmentKind::Retract
+            {
+                let version = self.sides.find_last_version(version, &row)?;
+                let cells = Cells { row, columns: Some(vec![column]) };
+                let is_replacing = |later: &SideWrite| {
+                    later.is_update()
+                        && later.undo == AmendmentKind::Retract
+                        && later.stamp.descends_from(&effect.stamp)
+                        && !parts.contains(&later.to_part())
+                };
+                if self.sides.list_writes(loser, version, &cells)?.iter().any(is_replacing) {
+                    continue;
+                }
+            }
+            selected.push(effect);
+        }
+        Ok(selected)
+    }
+}

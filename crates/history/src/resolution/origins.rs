@@ -1,0 +1,140 @@
+//! Tells the conflicts that a resolution has caused from those that the two sides had anyway.
+//!
+//! A choice may discard what its conflict names and what depends on that. Any other conflict that it
+//! causes needs a choice of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_table::{ColumnId, RowId};
+
+use super::choice::{Choice, Decision};
+use super::sides::{Cells, SideWrite};
+use super::{ConflictedMerge, Resolution, Side, parents};
+use crate::{AmendmentKind, Conflict, ConflictKind, Result, RowDelta, WriteKind};
+
+/// How a conflict relates to the resolution so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConflictOrigin {
+    /// The resolution has undone no write to the conflicting cells.
+    Sides,
+    /// The same winner completes its choice: the losing writes build on an undone write, or undoing
+    /// them discards no value.
+    Dependency,
+    /// The resolution has caused the conflict, and the same winner would discard further values.
+    SideEffect,
+}
+
+impl Resolution {
+    /// Returns the origin of each of `conflicts`, which `winner` is about to win.
+    pub fn list_origins(
+        &self,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+        winner: Side,
+    ) -> Result<Vec<ConflictOrigin>> {
+        let mut undone_columns = BTreeMap::<_, Vec<_>>::new();
+        for ((_, _, row, column), (kind, _)) in &self.amendments {
+            if *kind != AmendmentKind::Confirm {
+                undone_columns.entry(row).or_default().push(*column);
+            }
+        }
+        let Some(first) = conflicts.first().filter(|_| !undone_columns.is_empty()) else {
+            return Ok(vec![ConflictOrigin::Sides; conflicts.len()]);
+        };
+        Choice::run(merge, first.version, winner, |choice| {
+            let decided_rows = self.decided_rows.iter().map(|(_, row)| row).collect();
+            let search = OriginSearch { choice, resolution: self, undone_columns, decided_rows };
+            let find_origin = |it| search.find_origin(&parents::add_parent_row(merge, it)?);
+            conflicts.iter().map(find_origin).collect()
+        })
+    }
+}
+
+struct OriginSearch<'a> {
+    choice: &'a Choice<'a>,
+    resolution: &'a Resolution,
+    /// The undone parts of each row at any version: an updated column, or `None` for the row.
+    undone_columns: BTreeMap<&'a RowId, Vec<Option<ColumnId>>>,
+    /// The rows that a decided conflict has named, at any version.
+    decided_rows: BTreeSet<&'a RowId>,
+}
+
+/// What the resolution has undone in some cells of one row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Undo {
+    /// An insert or a delete.
+    Existence,
+    /// The insert of a key update. The row exists under its former key.
+    KeyUpdate,
+    /// An update, which may have moved the row if a migration follows it.
+    Update,
+    /// Only the retractions of updates.
+    Restoration,
+}
+
+impl OriginSearch<'_> {
+    fn find_origin(&self, conflict: &Conflict) -> Result<ConflictOrigin> {
+        let Choice { sides, version, winner, .. } = self.choice;
+        let absent_parent = self.choice.find_absent_parent(conflict)?;
+        let (mut is_caused, mut is_side_effect) = (false, false);
+        for cells in self.choice.list_cells(conflict)? {
+            let is_about_existence =
+                conflict.kind == ConflictKind::Existence || absent_parent.as_ref() == Some(&cells);
+            let Some(undo) = self.find_undo(&cells, is_about_existence)? else { continue };
+            is_caused = true;
+            is_side_effect |= match (conflict.kind, undo) {
+                (ConflictKind::Moved | ConflictKind::UntracedMove, _) => false,
+                (ConflictKind::Cell, Undo::Existence | Undo::Restoration) => false,
+                (ConflictKind::Existence, Undo::KeyUpdate) => {
+                    !self.decided_rows.contains(&cells.row)
+                }
+                _ if is_about_existence => undo != Undo::Existence,
+                // The cells have a value again that the winner did not choose.
+                _ => sides.list_writes(*winner, *version, &cells)?.is_empty(),
+            };
+        }
+        Ok(match is_caused {
+            false => ConflictOrigin::Sides,
+            true if is_side_effect && self.discards_values(conflict)? => ConflictOrigin::SideEffect,
+            true => ConflictOrigin::Dependency,
+        })
+    }
+
+    /// With `is_about_existence`, an update counts only if it was made under another key.
+    fn find_undo(&self, cells: &Cells, is_about_existence: bool) -> Result<Option<Undo>> {
+        let Choice { sides, version, winner, .. } = self.choice;
+        let mut traced = sides.list_all_writes(winner.to_opposite(), *version, cells)?;
+        traced.retain(|write| {
+            let amendment = self.resolution.amendments.get(&write.to_part());
+            amendment.is_some_and(|(kind, _)| *kind == AmendmentKind::Retract)
+        });
+        let inserts = traced.iter().filter(|write| matches!(write.delta, RowDelta::Insert(_)));
+        if inserts.clone().any(|write| write.kind == WriteKind::KeyUpdate) {
+            return Ok(Some(Undo::KeyUpdate));
+        }
+        let columns = self.undone_columns.get(&cells.row).map_or(&[][..], Vec::as_slice);
+        if columns.contains(&None) || !traced.iter().all(SideWrite::is_update) {
+            return Ok(Some(Undo::Existence));
+        }
+        let is_requested = |column| cells.columns.as_ref().is_none_or(|all| all.contains(column));
+        Ok(if traced.iter().any(|write| !is_about_existence || write.row != cells.row) {
+            Some(Undo::Update)
+        } else {
+            let is_amended = !is_about_existence && columns.iter().flatten().any(is_requested);
+            is_amended.then_some(Undo::Restoration)
+        })
+    }
+
+    /// Returns whether the winner of `conflict` removes a row or replaces a value.
+    fn discards_values(&self, conflict: &Conflict) -> Result<bool> {
+        let is_discarding = |write: &SideWrite| {
+            matches!(write.delta, RowDelta::Delete(_)) == (write.undo == AmendmentKind::Restore)
+        };
+        let mut byte_budget = usize::MAX;
+        Ok(match self.choice.decide_conflict(conflict, &mut byte_budget)? {
+            Decision::Undo(writes) | Decision::UndoMove(writes) => writes.iter().any(is_discarding),
+            Decision::Supersede | Decision::AcceptConsequences | Decision::SearchCauses => true,
+            Decision::Unresolved => false,
+        })
+    }
+}

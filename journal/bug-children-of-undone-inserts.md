@@ -1,0 +1,29 @@
+# Children did not follow the retraction or restoration of their parent's insert
+
+## Who found it
+The merge report and the admitted report (K4), by models.
+
+## How it showed
+Two clones created different issues under one key. After `theirs`, our labels belonged to their issue
+(`theirs_keeps_children_of_retracted_insert`). When opposite resolutions met, the winner's row returned without its comments
+(`restored_parent_lacks_children`).
+
+## Cause
+Children were found only through a later foreign key conflict. There is none if another row has the referenced value, or if the child is
+the row that is missing.
+
+## Fix
+`resolution/children.rs` looks the children up in the sides' own rows. If the winner has another row with a value that a losing write
+provided, `theirs` retracts the references that followed that write, as the manual promises. `ours` is refused, because it could only
+redirect or delete acknowledged rows; `--theirs` and `--sql` remain. Children that both sides have are exempt, and so is a row that
+`--sql` has written. A restored insert brings back the winner's children that were retracted with it.
+
+## Attempts that failed
+None.
+
+## Cost
+An unattended `ours` stops if both sides inserted one key with different cells and only the other side gave it children. Speed was not
+measured. No format changed.
+
+## Tests
+The last five tests of `crates/client/tests/client/resolution_children.rs`.

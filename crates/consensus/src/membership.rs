@@ -67,17 +67,42 @@ pub(crate) async fn request_change(
 async fn commit_change(session: &Session, change: &MembershipChange) -> Result<(), ConsensusError> {
     let _guard = session.membership_lock.lock().await;
     // Even a change without effect is committed, which proves to the caller that a quorum exists.
-    let (current, _) = session.log.get_memberships();
-    let edit = plan_change(current.membership(), change)?;
-    if let MembershipChange::Remove { address } = change {
-        let removed_ids = list_ids_at(current.membership(), address);
-        let remaining_ids = current.voter_ids().filter(|id| !removed_ids.contains(id)).collect();
-        if !has_quorum(session, &current, &remaining_ids) {
-            let message = format!("without {address}, too few voters would be up to date");
-            return Err(ConsensusError::Unavailable(message));
-        }
+    let (mut current, _) = session.log.get_memberships();
+    let mut edit = plan_change(current.membership(), change)?;
+    if let MembershipChange::Remove { address }
+    | MembershipChange::SetRole { address, role: MemberRole::Replica } = change
+        && list_ids_at(current.membership(), address).iter().any(|id| is_voter(&current, id))
+    {
+        current = confirm_quorum_without(session, &current, address).await?;
+        edit = plan_change(current.membership(), change)?;
     }
     commit_edit(session, &current, edit, false).await
+}
+
+fn is_voter(membership: &StoredMembership, node_id: &NodeId) -> bool {
+    membership.voter_ids().any(|id| id == *node_id)
+}
+
+/// Fails unless a majority of the voters at other addresses than `address` acknowledges a new entry.
+/// A voter that has failed keeps its matched index, so only a new entry shows which ones work.
+/// Returns the membership of that entry.
+async fn confirm_quorum_without(
+    session: &Session,
+    previous: &StoredMembership,
+    address: &str,
+) -> Result<StoredMembership, ConsensusError> {
+    commit_edit(session, previous, Edit::SetNodes(BTreeMap::new()), false).await?;
+    let (current, _) = session.log.get_memberships();
+    let removed_ids = list_ids_at(current.membership(), address);
+    let remaining_ids = current.voter_ids().filter(|id| !removed_ids.contains(id)).collect();
+    let confirmation = session.wait_until(|| has_quorum(session, &current, &remaining_ids));
+    let timeout = session.context.config.timeouts.get_silence_timeout();
+    match tokio::time::timeout(timeout, confirmation).await {
+        Ok(()) => Ok(current),
+        Err(_) => Err(ConsensusError::Unavailable(format!(
+            "without {address}, too few voters would be up to date"
+        ))),
+    }
 }
 
 async fn commit_edit(
@@ -146,12 +171,13 @@ fn plan_change(membership: &Membership, change: &MembershipChange) -> Result<Edi
     }
 }
 
-/// Returns whether `node_id` holds the `current` membership and nearly all committed entries.
+/// Returns whether `node_id` answers, and holds the `current` membership and nearly all committed
+/// entries.
 fn has_caught_up(session: &Session, current: &StoredMembership, node_id: NodeId) -> bool {
     let committed_index = session.get_committed_index().unwrap_or(0);
     let membership_index = current.log_id().map_or(0, |log_id| log_id.index);
     let required_index = committed_index.saturating_sub(MAX_PROMOTION_LAG).max(membership_index);
-    session.get_matched_index(node_id) >= Some(required_index)
+    session.get_matched_index(node_id) >= Some(required_index) && session.is_answering(node_id)
 }
 
 /// Returns whether `voter_ids` could commit by themselves. A membership takes effect before it is

@@ -183,6 +183,25 @@ impl Node {
         self.change_membership(MembershipChange::Remove { address: address.to_owned() }).await
     }
 
+    /// Like [`Self::set_member`], or [`Self::remove_member`] without `role`. The change is never passed
+    /// to another node, so it precedes everything that a later leadership commits, or has no effect.
+    pub async fn change_member_as_leader(
+        &self,
+        leadership: Leadership,
+        address: &str,
+        role: Option<MemberRole>,
+    ) -> Result<(), ConsensusError> {
+        let (session, address) = (self.context.get_session()?, address.to_owned());
+        if *self.watch_leadership().borrow() != Some(leadership) {
+            return Err(ConsensusError::NotLeader { leader_address: self.get_leader_address() });
+        }
+        let change = match role {
+            Some(role) => MembershipChange::SetRole { address, role },
+            None => MembershipChange::Remove { address },
+        };
+        membership::request_change(&session, change, false).await.map(drop)
+    }
+
     async fn change_membership(&self, change: MembershipChange) -> Result<(), ConsensusError> {
         membership::request_change(&*self.context.get_session()?, change, true).await.map(drop)
     }

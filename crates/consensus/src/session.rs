@@ -135,6 +135,15 @@ impl Session {
         })
     }
 
+    /// On the leader: returns whether `node_id` has acknowledged a recent message.
+    pub fn is_answering(&self, node_id: NodeId) -> bool {
+        let timeout = self.context.config.timeouts.get_silence_timeout();
+        self.read_metrics(|metrics| {
+            let time = metrics.heartbeat.as_ref().and_then(|times| *times.get(&node_id)?);
+            node_id == metrics.id || time.is_some_and(|time| time.elapsed() < timeout)
+        })
+    }
+
     pub fn get_applied_index(&self) -> Option<u64> {
         *self.applier.watch_applied_index().borrow()
     }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use anabranch_base::{DecodeError, ErrorCode, Record};
-use anabranch_protocol::{MAX_CHUNK_BATCH_LENGTH, Request};
+use anabranch_protocol::{Change, MAX_CHUNK_BATCH_LENGTH, Request};
 use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -76,7 +76,7 @@ impl Admission {
         let (request, decoded_size) = decoded.map_err(refuse_undecodable)?;
         let size = match get_upload_size(&request) {
             Some(upload_size) => decoded_size + upload_size * UPLOAD_MEMORY_FACTOR,
-            None if matches!(request, Request::StartUpgrade { .. }) => {
+            None if matches!(request, Request::Change(_, Change::StartUpgrade { .. })) => {
                 decoded_size * MIGRATION_MEMORY_FACTOR
             }
             None => decoded_size * PUSH_MEMORY_FACTOR,

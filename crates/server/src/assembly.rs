@@ -214,7 +214,6 @@ impl Components {
             uploads: Arc::new(UploadHandler {
                 cluster: self.cluster.clone(),
                 storage: self.storage.clone(),
-                pipeline: self.pipeline.clone(),
                 admission: admission.clone(),
                 data_directory: config.data_directory.clone(),
             }),
@@ -222,14 +221,12 @@ impl Components {
                 cluster: self.cluster.clone(),
                 storage: self.storage.clone(),
                 states: self.states.clone(),
-                pipeline: self.pipeline.clone(),
             }),
             upgrades: UpgradeHandler {
                 cluster: self.cluster.clone(),
                 storage: self.storage.clone(),
                 states: self.states.clone(),
                 builds: self.builds.clone(),
-                pipeline: self.pipeline.clone(),
                 last_seen: self.last_seen.clone(),
             },
             last_seen: self.last_seen.clone(),

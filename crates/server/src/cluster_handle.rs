@@ -28,6 +28,8 @@ const COPY_TIMEOUT: Duration = Duration::from_secs(3600);
 pub(crate) struct ClusterHandle {
     own_address: String,
     node: RwLock<Option<Node>>,
+    /// Held from the check of a membership change's fence until that change has ended.
+    pub membership_lock: tokio::sync::Mutex<()>,
 }
 
 /// Another member of the cluster.
@@ -46,7 +48,7 @@ pub(crate) struct RetainedRoots {
 
 impl ClusterHandle {
     pub fn new(own_address: String) -> Self {
-        Self { own_address, node: RwLock::default() }
+        Self { own_address, node: RwLock::default(), membership_lock: Default::default() }
     }
 
     pub fn get_own_address(&self) -> &str {

@@ -2,7 +2,7 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::CommitKind;
-use anabranch_protocol::{UpgradeProgress, UpgradeState};
+use anabranch_protocol::{ExpectedHistory, UpgradeProgress, UpgradeState};
 use anabranch_table::SchemaVersion;
 
 use super::batches::{PushPlan, push_batches};
@@ -42,9 +42,18 @@ pub(super) fn upgrade_remote(exchange: &mut Exchange, mode: UpgradeMode) -> Step
                         correct the file, then migrate and push again";
             return Err(Error::refuse_with_hint(error.get_code(), error.to_string(), hint).into());
         }
+        let entry = exchange.update.state.branch.get_last_upstream_entry();
         let (state, must_restart) = exchange.run_unlocked(|remote, _| {
             let (name, should_switch) = (remote.get_name(), mode == UpgradeMode::Switch);
-            remote.client.upgrade(name, file, info.chain_hash, should_switch, &mut report_progress)
+            let history = ExpectedHistory { database_id: remote.database_id, entry };
+            remote.client.upgrade(
+                name,
+                history,
+                file,
+                info.chain_hash,
+                should_switch,
+                &mut report_progress,
+            )
         })?;
         match state? {
             UpgradeState::Switched { .. } => exchange.report.upgraded_versions.push(next),

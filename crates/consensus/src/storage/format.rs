@@ -14,7 +14,8 @@
 //! mistaken for a header.
 //!
 //! The seal names the last committed entry, which is known only after that entry's batch is durable.
-//! Version 1 has no such entry in its seal, and lacks some kinds of record.
+//! Version 1 has no such entry in its seal, and lacks some kinds of record. Version 3 added a
+//! further kind.
 
 use std::path::Path;
 
@@ -22,7 +23,7 @@ use crate::LogError;
 use crate::types::{LeaderId, LogId};
 
 const MAGIC: &[u8; 8] = b"ANBRRAFT";
-pub(super) const FORMAT_VERSION: u32 = 2;
+pub(super) const FORMAT_VERSION: u32 = 3;
 pub(super) const SEGMENT_HEADER_LENGTH: usize = 40;
 pub(super) const BATCH_HEADER_LENGTH: usize = 16;
 pub(super) const SEAL_LENGTH: usize = BATCH_HEADER_LENGTH + 28;

@@ -99,3 +99,21 @@ async fn last_voter_cannot_leave() {
         assert_eq!(result.unwrap_err().to_string(), format!("{address} is the last voter"));
     }
 }
+
+#[tokio::test]
+async fn voter_that_the_quorum_needs_cannot_leave() {
+    let cluster = Cluster::start(3).await;
+    cluster.write_values([1]).await;
+    cluster.assert_values(0..3, [1]).await;
+    let [leader, follower, failed] = cluster.wait_for_roles().await;
+    cluster.kill_node(failed).await;
+    let node = cluster.get_process(leader).node;
+    for address in [follower, leader].map(|index| cluster.get_address(index)) {
+        node.remove_member(address).await.unwrap_err();
+        node.set_member(address, MemberRole::Replica).await.unwrap_err();
+    }
+    cluster.write_values([2]).await;
+    assign_role(&cluster, leader, failed, None).await;
+    wait_for_members(&cluster, leader, 2, 2).await;
+    cluster.assert_values([leader, follower], [1, 2]).await;
+}

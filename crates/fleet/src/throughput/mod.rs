@@ -159,7 +159,14 @@ impl Benchmark<'_> {
         for (version, file) in (0..).zip(read_migration_directory(&self.migration_directory)?) {
             chain_hash = compute_chain_hash(&chain_hash, &file)?;
             if versions.contains(&version) {
-                let state = client.upgrade(DEFAULT_BRANCH, file, chain_hash, true, &mut |_| {})?;
+                let state = client.upgrade(
+                    DEFAULT_BRANCH,
+                    Default::default(),
+                    file,
+                    chain_hash,
+                    true,
+                    &mut |_| {},
+                )?;
                 ensure!(matches!(state, UpgradeState::Switched { .. }), "upgrade: {state:?}");
             }
         }

@@ -8,32 +8,32 @@ use anabranch_table::SchemaVersion;
 
 use super::{RemoteClient, Result, Target};
 use crate::{
-    BackupLease, CloneRecord, ClusterStatus, DatabaseId, DatabaseStatus, NodeStatus, Request, Role,
-    TokenRecord, compute_token_hash, generate_token,
+    BackupLease, Change, CloneRecord, ClusterStatus, DatabaseId, DatabaseStatus, Fence, NodeStatus,
+    Request, Role, TokenRecord, compute_token_hash, generate_token,
 };
 
 impl RemoteClient {
     /// Creates the URL's database, with an empty default branch, unless it exists. Returns its ID.
     pub fn create_database(&self) -> Result<DatabaseId> {
         let id = DatabaseId(rand::random());
-        self.call_leader(&Request::CreateDatabase { database: self.get_database()?, id })
+        self.make_change(Change::CreateDatabase { database: self.get_database()?, id })
     }
 
     /// Deletes the URL's database with all of its history, if its ID is `id`.
     pub fn delete_database(&self, id: DatabaseId) -> Result<()> {
-        self.call_leader(&Request::DeleteDatabase { database: self.get_database()?, id })
+        self.make_change(Change::DeleteDatabase { database: self.get_database()?, id })
     }
 
     /// Creates `branch` with the log of `source` up to `entry`. Succeeds without effect if `branch`
     /// exists and has `entry`. The default `entry` gives an empty branch.
     pub fn create_branch(&self, branch: &str, source: &str, entry: EntryReference) -> Result<()> {
         let path = self.create_path(branch)?;
-        self.call_leader(&Request::CreateBranch { path, source: source.to_owned(), entry })
+        self.make_change(Change::CreateBranch { path, source: source.to_owned(), entry })
     }
 
     /// Deletes `branch` if it exists. The default branch cannot be deleted.
     pub fn delete_branch(&self, branch: &str) -> Result<()> {
-        self.call_leader(&Request::DeleteBranch { path: self.create_path(branch)? })
+        self.make_change(Change::DeleteBranch { path: self.create_path(branch)? })
     }
 
     /// Returns the state of the URL's database and its branches.
@@ -46,9 +46,9 @@ impl RemoteClient {
         self.call_leader(&Request::ListClones { database: self.get_database()? })
     }
 
-    /// Makes the URL's database refuse pushes as `unavailable`, or accept them again.
+    /// Makes the URL's database refuse pushes, upgrades and retirements as `unavailable`, or accept them again.
     pub fn set_frozen(&self, is_frozen: bool) -> Result<()> {
-        self.call_leader(&Request::SetFrozen { database: self.get_database()?, is_frozen })
+        self.make_change(Change::SetFrozen { database: self.get_database()?, is_frozen })
     }
 
     /// Retires `version` and all older ones. Unless `is_forced`, this fails while known clones of
@@ -60,7 +60,7 @@ impl RemoteClient {
         is_forced: bool,
     ) -> Result<()> {
         let path = self.create_path(branch)?;
-        self.call_leader(&Request::RetireVersion { path, version, is_forced })
+        self.make_change(Change::RetireVersion { path, version, is_forced })
     }
 
     /// Returns a consistent state of the URL's database. Its chunks are served as after
@@ -74,7 +74,8 @@ impl RemoteClient {
 
     /// Creates the URL's database from the backup object `root` in `source`.
     pub fn restore_database(&self, root: ChunkHash, source: &dyn ChunkStore) -> Result<()> {
-        let request = Request::RestoreDatabase { database: self.get_database()?, root };
+        let change = Change::RestoreDatabase { database: self.get_database()?, root };
+        let request = Request::Change(Fence::default(), change);
         self.call_with_chunks::<()>(&request, Target::Leader, source, vec![root]).map(drop)
     }
 
@@ -90,12 +91,12 @@ impl RemoteClient {
 
     /// Adds the node at `address` as a voter or a replica, or changes which of them it is.
     pub fn add_node(&self, address: &str, is_voter: bool) -> Result<()> {
-        self.call_leader(&Request::AddNode { address: address.to_owned(), is_voter })
+        self.make_change(Change::AddNode { address: address.to_owned(), is_voter })
     }
 
     /// Removes the node at `address` from the cluster.
     pub fn remove_node(&self, address: &str) -> Result<()> {
-        self.call_leader(&Request::RemoveNode { address: address.to_owned() })
+        self.make_change(Change::RemoveNode { address: address.to_owned() })
     }
 
     /// Creates a token and returns it with its record. Only its hash reaches the remote.
@@ -106,7 +107,7 @@ impl RemoteClient {
         lifetime: Option<Duration>,
     ) -> Result<(String, TokenRecord)> {
         let token = generate_token();
-        let record = self.call_leader(&Request::CreateToken {
+        let record = self.make_change(Change::CreateToken {
             hash: compute_token_hash(&token),
             role,
             name: name.to_owned(),
@@ -122,6 +123,6 @@ impl RemoteClient {
 
     /// Revokes the token with `id` and closes its connections.
     pub fn revoke_token(&self, id: u64) -> Result<()> {
-        self.call_leader(&Request::RevokeToken { id })
+        self.make_change(Change::RevokeToken { id })
     }
 }

@@ -17,7 +17,9 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use self::router::{Router, Target};
-use crate::{BranchPath, Credentials, Failure, LeaseId, RemoteError, RemoteUrl, Request};
+use crate::{
+    BranchPath, Change, Credentials, Failure, Fence, LeaseId, RemoteError, RemoteUrl, Request,
+};
 
 /// The limit of one attempt on a node that keeps sending keepalives.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
@@ -25,6 +27,8 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 const RETRY_DELAY: Duration = Duration::from_millis(15);
 /// A longer push may be the reason why its connection broke, so the call does not send it to another node.
 const MAX_REPEATED_PUSH_LENGTH: usize = 16 << 20;
+/// How often concurrent changes of the same subject may overtake a call before it fails.
+const MAX_FENCE_RENEWAL_COUNT: usize = 1000;
 
 type Result<T> = std::result::Result<T, RemoteError>;
 
@@ -126,10 +130,25 @@ impl RemoteClient {
         Ok(self.call(request, Target::AnyNode)?.reply)
     }
 
+    fn make_change<T: DeserializeOwned>(&self, change: Change) -> Result<T> {
+        self.call_leader(&Request::Change(Fence::default(), change))
+    }
+
+    /// A change is sent with a current fence in place of the one in `request`.
     fn call<T: DeserializeOwned>(&self, request: &Request, target: Target) -> Result<Response<T>> {
-        let is_sync = matches!(request, Request::Sync(..));
-        let request = request.to_record();
-        let is_long_push = is_sync && request.len() > MAX_REPEATED_PUSH_LENGTH;
+        let encode_with_fence = |fence| match request {
+            Request::Change(_, change) => Request::Change(fence, change.clone()).to_record(),
+            request => request.to_record(),
+        };
+        let mut encoded = encode_with_fence(match request {
+            Request::Change(_, change) => self.call_leader(&Request::GetFence {
+                deleted_branch: change.get_deleted_branch().cloned(),
+            })?,
+            _ => Fence::default(),
+        });
+        let is_long_push =
+            matches!(request, Request::Sync(..)) && encoded.len() > MAX_REPEATED_PUSH_LENGTH;
+        let mut renewal_count = 0;
         let mut may_have_killed_node = false;
         let mut has_unanswered_attempt = false;
         let mut deadline = None;
@@ -138,13 +157,18 @@ impl RemoteClient {
         let error = loop {
             attempt_count += 1;
             let address = self.router.lock().select_node(target);
-            let response = self.send_request(&address, &request, &mut has_unanswered_attempt);
+            let response = self.send_request(&address, &encoded, &mut has_unanswered_attempt);
             let is_redirect =
                 matches!(response, Ok(Err(Failure::NotLeader { leader_address: Some(_) })));
             let reason = match response {
                 Ok(Ok(reply)) => {
                     self.router.lock().record_success(&address, target);
                     return Ok(Response { reply, has_unanswered_attempt });
+                }
+                // Another change has made progress, so this does not count as a failure.
+                Ok(Err(Failure::Superseded(fence))) if renewal_count < MAX_FENCE_RENEWAL_COUNT => {
+                    (encoded, renewal_count) = (encode_with_fence(fence), renewal_count + 1);
+                    continue;
                 }
                 Ok(Err(failure)) => match self.handle_failure(&address, failure) {
                     Ok(reason) => reason,
@@ -187,7 +211,9 @@ impl RemoteClient {
             Failure::Unavailable(_) | Failure::OutcomeUnknown(_) => {
                 router.record_failure(address, false);
             }
-            Failure::Refused { .. } | Failure::Overloaded(_) => return Err(error),
+            Failure::Refused { .. } | Failure::Overloaded(_) | Failure::Superseded(_) => {
+                return Err(error);
+            }
             Failure::MissingChunks(hashes) => {
                 error.missing_chunks = hashes;
                 return Err(error);

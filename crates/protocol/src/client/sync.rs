@@ -10,8 +10,8 @@ use anabranch_table::{ChainHash, SchemaVersion};
 
 use super::{RemoteClient, Response, Result, Target};
 use crate::{
-    BranchLease, CloneId, EntryBlock, Migrations, RemoteError, Request, Settlement, SyncReply,
-    SyncRequest, UpgradeProgress, UpgradeState,
+    BranchLease, Change, CloneId, EntryBlock, ExpectedHistory, Migrations, RemoteError, Request,
+    Settlement, SyncReply, SyncRequest, UpgradeProgress, UpgradeState,
 };
 
 /// The most commits that one request settles. Other pushes wait while the leader looks them up.
@@ -135,6 +135,7 @@ impl RemoteClient {
     pub fn upgrade(
         &self,
         branch: &str,
+        history: ExpectedHistory,
         migration: MigrationFile,
         chain_hash: ChainHash,
         should_switch: bool,
@@ -142,11 +143,13 @@ impl RemoteClient {
     ) -> Result<UpgradeState> {
         let path = self.create_path(branch)?;
         let poll = Request::PollUpgrade { path: path.clone(), chain_hash };
-        let start = Request::StartUpgrade { path, migration, chain_hash, should_switch };
-        self.call_leader::<()>(&start)?;
+        let start = Change::StartUpgrade { path, history, migration, chain_hash, should_switch };
+        self.make_change::<()>(start.clone())?;
         loop {
             match self.call_leader(&poll)? {
                 UpgradeState::Building(progress) => report_progress(&progress),
+                // A freeze has withdrawn the switch. This fails unless the freeze has ended.
+                UpgradeState::Staged if should_switch => self.make_change(start.clone())?,
                 state => return Ok(state),
             }
         }
@@ -154,6 +157,6 @@ impl RemoteClient {
 
     /// Discards the staged or running upgrade of `branch`, if there is one.
     pub fn cancel_upgrade(&self, branch: &str) -> Result<()> {
-        self.call_leader(&Request::CancelUpgrade { path: self.create_path(branch)? })
+        self.make_change(Change::CancelUpgrade { path: self.create_path(branch)? })
     }
 }

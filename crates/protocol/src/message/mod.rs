@@ -5,20 +5,20 @@
 //! request is safe to repeat.
 
 mod administration;
+mod change;
 mod entries;
 mod sync;
 
 use anabranch_base::{ErrorCode, Record};
-use anabranch_history::{EntryReference, Parent};
-use anabranch_migrate::MigrationFile;
+use anabranch_history::Parent;
 use anabranch_store::{ChunkHash, PackedChunks};
 use anabranch_table::{ChainHash, SchemaVersion};
 use serde::{Deserialize, Serialize};
 
 pub use self::administration::*;
+pub use self::change::{Change, ExpectedHistory, Fence};
 pub use self::entries::EntryBlock;
 pub use self::sync::*;
-use crate::TokenHash;
 
 /// The largest request that a node reads, in bytes.
 pub const MAX_REQUEST_LENGTH: usize = 96 << 20;
@@ -52,58 +52,33 @@ pub enum Request {
     GetMigrations { path: BranchPath, after: SchemaVersion },
     /// Invalidates the pushes of `clone` up to `push_epoch`. Replies with a [`Settlement`].
     SettleCommits { path: BranchPath, clone: CloneId, push_epoch: u64, commits: Vec<Parent> },
-    /// Starts to build the version that `migration` creates, whose chain hash is `chain_hash`, and
-    /// to switch to it if `should_switch`. Replies with `()`.
-    StartUpgrade {
-        path: BranchPath,
-        migration: MigrationFile,
-        chain_hash: ChainHash,
-        should_switch: bool,
-    },
     /// Waits briefly for the upgrade to `chain_hash` to end. Replies with an [`UpgradeState`].
     PollUpgrade { path: BranchPath, chain_hash: ChainHash },
-    /// Discards the staged version, if there is one. Replies with `()`.
-    CancelUpgrade { path: BranchPath },
-    /// Retires `version` and all older ones. Replies with `()`.
-    RetireVersion { path: BranchPath, version: SchemaVersion, is_forced: bool },
-    /// Creates `database` with `id` unless it exists. Replies with its [`DatabaseId`].
-    CreateDatabase { database: String, id: DatabaseId },
-    /// Deletes `database` if its ID is `id`. Replies with `()`.
-    DeleteDatabase { database: String, id: DatabaseId },
-    /// Creates a branch whose log is that of `source` up to `entry`. Replies with `()`.
-    CreateBranch { path: BranchPath, source: String, entry: EntryReference },
-    /// Deletes a branch if it exists. Replies with `()`.
-    DeleteBranch { path: BranchPath },
     /// Replies with a [`DatabaseStatus`].
     GetDatabaseStatus { database: String },
     /// Replies with the [`CloneRecord`]s of the clones that have contacted `database`.
     ListClones { database: String },
-    /// Makes `database` refuse or accept pushes. Replies with `()`.
-    SetFrozen { database: String, is_frozen: bool },
     /// Persists all of `database` as one object. Replies with a [`BackupLease`].
     GetBackup { database: String },
-    /// Creates `database` from the uploaded backup object `root`. Replies with `()`.
-    RestoreDatabase { database: String, root: ChunkHash },
     /// Replies with a [`ClusterStatus`].
     GetClusterStatus,
     /// Replies with the [`NodeStatus`] of the contacted node, even if it has no quorum.
     GetNodeStatus,
-    /// Adds the node at `address`, or changes whether it votes. Replies with `()`.
-    AddNode { address: String, is_voter: bool },
-    /// Removes the node at `address`. Replies with `()`.
-    RemoveNode { address: String },
-    /// Registers the token with `hash`. Replies with its [`TokenRecord`].
-    CreateToken { hash: TokenHash, role: Role, name: String, lifetime_seconds: Option<u64> },
     /// Replies with all [`TokenRecord`]s.
     ListTokens,
-    /// Revokes the token with `id` and closes its connections. Replies with `()`.
-    RevokeToken { id: u64 },
+    /// Replies with a new [`Fence`] for a change, which may delete the branch `deleted_branch`.
+    GetFence { deleted_branch: Option<BranchPath> },
+    /// Executes the change unless the fence is superseded.
+    Change(Fence, Change),
 }
 
 impl Request {
-    /// Returns the name of the variant.
+    /// Returns the name of the variant, or of its [`Change`].
     pub fn get_name(&self) -> &'static str {
-        self.into()
+        match self {
+            Self::Change(_, change) => change.into(),
+            request => request.into(),
+        }
     }
 
     /// Returns the weakest role that may make this request.
@@ -119,25 +94,16 @@ impl Request {
             | Self::ListClones { .. }
             | Self::GetBackup { .. }
             | Self::GetClusterStatus
-            | Self::GetNodeStatus => Role::Read,
+            | Self::GetNodeStatus
+            | Self::GetFence { .. } => Role::Read,
             Self::Sync(..)
             | Self::FindMissingChunks { .. }
             | Self::PutChunks { .. }
             | Self::SettleCommits { .. }
-            | Self::CreateBranch { .. }
-            | Self::DeleteBranch { .. } => Role::Write,
-            Self::StartUpgrade { .. }
-            | Self::CancelUpgrade { .. }
-            | Self::RetireVersion { .. }
-            | Self::CreateDatabase { .. }
-            | Self::DeleteDatabase { .. }
-            | Self::SetFrozen { .. }
-            | Self::RestoreDatabase { .. }
-            | Self::AddNode { .. }
-            | Self::RemoveNode { .. }
-            | Self::CreateToken { .. }
-            | Self::ListTokens
-            | Self::RevokeToken { .. } => Role::Admin,
+            | Self::Change(_, Change::CreateBranch { .. } | Change::DeleteBranch { .. }) => {
+                Role::Write
+            }
+            Self::Change(..) | Self::ListTokens => Role::Admin,
         }
     }
 }
@@ -176,6 +142,10 @@ pub enum Failure {
     /// The request had no effect because the leader lacks these chunks of the trees that it names.
     #[error("the leader lacks {} uploaded chunks", .0.len())]
     MissingChunks(Vec<ChunkHash>),
+    /// No attempt with the request's fence has had an effect or will have one. A sender that still
+    /// intends the change repeats it with this fence.
+    #[error("a later change has superseded the request")]
+    Superseded(Fence),
 }
 
 impl Failure {

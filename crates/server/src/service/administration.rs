@@ -4,16 +4,17 @@ use anabranch_base::ErrorCode;
 use anabranch_consensus::MemberRole;
 use anabranch_protocol::{Role, TokenHash, TokenRecord, parse_host};
 
+use super::fence::FencedChange;
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError, check_limit};
-use crate::pipeline::{Pipeline, Round};
+use crate::pipeline::Round;
 use crate::state::Command;
 
 const MAX_TOKEN_NAME_LENGTH: usize = 255;
 
 pub(super) async fn create_token(
-    pipeline: &Pipeline,
+    attempt: &FencedChange,
     hash: TokenHash,
     role: Role,
     name: String,
@@ -35,10 +36,10 @@ pub(super) async fn create_token(
         };
         round.execute_command(Command::PutToken { hash, record: record.clone() }).map(|()| record)
     };
-    pipeline.submit_change(change).await
+    attempt.submit_change(change).await
 }
 
-pub(super) async fn revoke_token(pipeline: &Pipeline, id: u64) -> Result<()> {
+pub(super) async fn revoke_token(attempt: &FencedChange, id: u64) -> Result<()> {
     let change = move |round: &mut Round| {
         let Some((&hash, record)) = round.state.tokens.find_by_id(id) else {
             let message = format!("the remote has no token {id}");
@@ -53,18 +54,19 @@ pub(super) async fn revoke_token(pipeline: &Pipeline, id: u64) -> Result<()> {
         let record = TokenRecord { is_revoked: true, ..record.clone() };
         round.execute_command(Command::PutToken { hash, record })
     };
-    pipeline.submit_change(change).await
+    attempt.submit_change(change).await
 }
 
-pub(super) async fn add_node(cluster: &ClusterHandle, address: &str, is_voter: bool) -> Result<()> {
+/// Assigns `role` to the node at `address`, or removes that node.
+pub(super) async fn change_member(
+    cluster: &ClusterHandle,
+    attempt: &FencedChange,
+    address: &str,
+    role: Option<MemberRole>,
+) -> Result<()> {
     parse_host(address)?;
-    cluster.get_leadership()?;
-    let role = if is_voter { MemberRole::Voter } else { MemberRole::Replica };
-    Ok(cluster.get_node()?.set_member(address, role).await?)
-}
-
-pub(super) async fn remove_node(cluster: &ClusterHandle, address: &str) -> Result<()> {
-    parse_host(address)?;
-    cluster.get_leadership()?;
-    Ok(cluster.get_node()?.remove_member(address).await?)
+    let leadership = cluster.get_leadership()?;
+    let _lock = cluster.membership_lock.lock().await;
+    attempt.start_external_change().await?;
+    Ok(cluster.get_node()?.change_member_as_leader(leadership, address, role).await?)
 }

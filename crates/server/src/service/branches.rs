@@ -6,9 +6,10 @@ use anabranch_base::ErrorCode;
 use anabranch_history::EntryReference;
 use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, DatabaseId, validate_database_name};
 
+use super::fence::FencedChange;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError, check_limit};
-use crate::pipeline::{Pipeline, Round};
+use crate::pipeline::Round;
 use crate::state::{Command, State};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
@@ -22,12 +23,12 @@ pub(crate) struct BranchHandler {
     pub cluster: Arc<ClusterHandle>,
     pub storage: Arc<Storage>,
     pub states: Arc<StateStore>,
-    pub pipeline: Arc<Pipeline>,
 }
 
 impl BranchHandler {
     pub(super) async fn create_database(
         &self,
+        attempt: &FencedChange,
         database: String,
         id: DatabaseId,
     ) -> Result<DatabaseId> {
@@ -39,10 +40,15 @@ impl BranchHandler {
             check_limit("databases", round.state.databases.len() + 1, MAX_DATABASE_COUNT)?;
             round.execute_command(Command::CreateDatabase { database, id }).map(|()| id)
         };
-        self.pipeline.submit_change(change).await
+        attempt.submit_change(change).await
     }
 
-    pub(super) async fn delete_database(&self, database: String, id: DatabaseId) -> Result<()> {
+    pub(super) async fn delete_database(
+        &self,
+        attempt: &FencedChange,
+        database: String,
+        id: DatabaseId,
+    ) -> Result<()> {
         let change = move |round: &mut Round| {
             let exists = round.state.find_database_id(&database) == Some(id);
             if exists {
@@ -51,16 +57,22 @@ impl BranchHandler {
                 Ok(())
             }
         };
-        self.pipeline.submit_change(change).await
+        attempt.submit_change(change).await
     }
 
-    pub(super) async fn set_frozen(&self, database: String, is_frozen: bool) -> Result<()> {
+    pub(super) async fn set_frozen(
+        &self,
+        attempt: &FencedChange,
+        database: String,
+        is_frozen: bool,
+    ) -> Result<()> {
         let command = Command::SetFrozen { database, is_frozen };
-        self.pipeline.submit_change(move |round| round.execute_command(command)).await
+        attempt.submit_change(move |round| round.execute_command(command)).await
     }
 
     pub(super) async fn create_branch(
         self: Arc<Self>,
+        attempt: FencedChange,
         earlier: Arc<State>,
         path: BranchPath,
         source: String,
@@ -97,10 +109,14 @@ impl BranchHandler {
             round.add_applied(Command::CreateBranch { path, source, entry_index });
             Ok(())
         };
-        self.pipeline.submit_change(change).await
+        attempt.submit_change(change).await
     }
 
-    pub(super) async fn delete_branch(&self, path: BranchPath) -> Result<()> {
+    pub(super) async fn delete_branch(
+        &self,
+        attempt: &FencedChange,
+        path: BranchPath,
+    ) -> Result<()> {
         if path.branch == DEFAULT_BRANCH {
             let message = format!("branch {DEFAULT_BRANCH:?} cannot be deleted");
             return Err(ServerError::refuse(ErrorCode::Usage, message));
@@ -112,7 +128,7 @@ impl BranchHandler {
                 Err(_) => Ok(()),
             }
         };
-        self.pipeline.submit_change(change).await
+        attempt.submit_change(change).await
     }
 }
 

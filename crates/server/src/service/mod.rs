@@ -6,8 +6,10 @@
 
 mod administration;
 mod branches;
+mod changes;
 mod download;
 mod entry_cache;
+mod fence;
 mod pages;
 mod sync;
 mod upgrade;
@@ -22,9 +24,9 @@ use anabranch_transport::{Refusal, Service};
 use bytes::Bytes;
 use serde::Serialize;
 
-use self::administration::{add_node, create_token, remove_node, revoke_token};
 pub(crate) use self::branches::BranchHandler;
 pub(crate) use self::download::DownloadHandler;
+use self::fence::create_fence;
 pub(crate) use self::pages::PageReader;
 use self::pages::{ChunkRequest, EntryRequest};
 pub(crate) use self::sync::SyncHandler;
@@ -166,9 +168,8 @@ impl ClientService {
         reservation: Reservation,
     ) -> Result<Bytes> {
         use Request as R;
-        let Handlers { pages, downloads, uploads, branches, upgrades, last_seen, reporter, .. } =
+        let Handlers { pages, downloads, uploads, upgrades, last_seen, reporter, .. } =
             &self.handlers;
-        let (cluster, pipeline) = (&*self.cluster, &*self.pipeline);
         match request {
             R::Sync(..) | R::GetNodeStatus => unreachable!("dispatch_request handles these"),
             R::GetEntries { path, first, last } => {
@@ -194,43 +195,15 @@ impl ClientService {
                 })
                 .await
             }
-            R::RestoreDatabase { database, root } => {
-                // The restore reserves the whole budget, of which this may be a part.
-                drop(reservation);
-                encode_result(
-                    tokio::spawn(Arc::clone(uploads).restore_database(database, root)).await?,
-                )
-            }
-            R::SettleCommits { path, clone, push_epoch, commits } => {
-                encode_result(settle_commits(pipeline, path, clone, push_epoch, commits).await)
-            }
+            R::SettleCommits { path, clone, push_epoch, commits } => encode_result(
+                settle_commits(&self.pipeline, path, clone, push_epoch, commits).await,
+            ),
             R::GetMigrations { path, after } => {
                 pages.reply_with_migrations(state, path, after).await
             }
-            R::StartUpgrade { path, migration, chain_hash, should_switch } => encode_result(
-                upgrades.start_upgrade(state, path, migration, chain_hash, should_switch).await,
-            ),
             R::PollUpgrade { path, chain_hash } => {
                 encode_result(upgrades.poll_upgrade(&state, &path, chain_hash).await)
             }
-            R::CancelUpgrade { path } => encode_result(upgrades.cancel_upgrade(path).await),
-            R::RetireVersion { path, version, is_forced } => {
-                encode_result(upgrades.retire_version(state, path, version, is_forced).await)
-            }
-            R::CreateDatabase { database, id } => {
-                encode_result(branches.create_database(database, id).await)
-            }
-            R::DeleteDatabase { database, id } => {
-                encode_result(branches.delete_database(database, id).await)
-            }
-            R::SetFrozen { database, is_frozen } => {
-                encode_result(branches.set_frozen(database, is_frozen).await)
-            }
-            R::CreateBranch { path, source, entry } => encode_result(
-                tokio::spawn(Arc::clone(branches).create_branch(state, path, source, entry))
-                    .await?,
-            ),
-            R::DeleteBranch { path } => encode_result(branches.delete_branch(path).await),
             R::GetDatabaseStatus { database } => {
                 reply_blocking(reporter, move |it| it.get_database_status(&state, &database)).await
             }
@@ -238,15 +211,12 @@ impl ClientService {
                 encode_result(last_seen.list_clones(state, database).await)
             }
             R::GetClusterStatus => encode_result(reporter.get_cluster_status(state).await),
-            R::AddNode { address, is_voter } => {
-                encode_result(add_node(cluster, &address, is_voter).await)
-            }
-            R::RemoveNode { address } => encode_result(remove_node(cluster, &address).await),
-            R::CreateToken { hash, role, name, lifetime_seconds } => {
-                encode_result(create_token(pipeline, hash, role, name, lifetime_seconds).await)
-            }
             R::ListTokens => Ok(encode_reply(&state.tokens.list_records())),
-            R::RevokeToken { id } => encode_result(revoke_token(pipeline, id).await),
+            R::GetFence { deleted_branch } => {
+                self.cluster.get_leadership()?;
+                Ok(encode_reply(&create_fence(&state, deleted_branch.as_ref())))
+            }
+            R::Change(fence, change) => self.handle_change(state, fence, change, reservation).await,
         }
     }
 }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, Parent, Push};
 use anabranch_protocol::{
-    BranchPath, CloneId, DatabaseId, Failure, MAX_HASH_COUNT, PullRequest, PushStatus, Role,
-    Settlement, SyncReply, SyncRequest, TokenHash,
+    BranchPath, CloneId, DatabaseId, ExpectedHistory, Failure, MAX_HASH_COUNT, PullRequest,
+    PushStatus, Role, Settlement, SyncReply, SyncRequest, TokenHash,
 };
 use anabranch_table::SchemaVersion;
 use bytes::Bytes;
@@ -144,20 +144,14 @@ impl SyncHandler {
 
     /// Checks that the caller's database and last entry are the remote's. Returns the database ID.
     fn check_scope(&self, state: &State, scope: &SyncScope) -> Result<DatabaseId> {
-        let (path, database_id) = (&scope.path, state.get_database(&scope.path.database)?.id);
-        if scope.database_id.is_some_and(|expected| expected != database_id) {
-            let message = format!(
-                "database {:?} of the remote is not the one that was cloned, but has the same name",
-                path.database
-            );
-            return Err(ServerError::refuse(ErrorCode::HistoryMismatch, message));
-        }
-        let log = state.get_log(path)?;
+        let (nodes, path) = (self.storage.get_nodes(), &scope.path);
         let after = scope.pull.as_ref().map(|pull| pull.after);
-        for entry in after.iter().chain(&scope.required_entry.filter(|it| Some(*it) != after)) {
-            log.require_entry(self.storage.get_nodes(), path, entry)?;
+        let history = ExpectedHistory { database_id: scope.database_id, entry: after };
+        state.require_history(nodes, path, &history)?;
+        if let Some(entry) = scope.required_entry.filter(|it| Some(*it) != after) {
+            state.get_log(path)?.require_entry(nodes, path, &entry)?;
         }
-        Ok(database_id)
+        Ok(state.get_database(&path.database)?.id)
     }
 
     async fn create_sync_reply(

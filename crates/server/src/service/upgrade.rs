@@ -6,15 +6,18 @@ use std::time::Duration;
 use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
-use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, Request, UpgradeState};
+use anabranch_protocol::{
+    BranchPath, Change, DEFAULT_BRANCH, ExpectedHistory, Request, UpgradeState,
+};
 use anabranch_table::{ChainHash, SchemaVersion};
 
+use super::fence::FencedChange;
 use crate::builds::Builds;
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
 use crate::last_seen::LastSeenTracker;
-use crate::pipeline::{Pipeline, Round};
+use crate::pipeline::Round;
 use crate::state::{Command, Database, EncodedEntries, PendingUpgrade, State, UpgradeId};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
@@ -29,21 +32,23 @@ pub(crate) struct UpgradeHandler {
     pub storage: Arc<Storage>,
     pub states: Arc<StateStore>,
     pub builds: Arc<Builds>,
-    pub pipeline: Arc<Pipeline>,
     pub last_seen: Arc<LastSeenTracker>,
 }
 
 impl UpgradeHandler {
     pub(super) async fn start_upgrade(
         &self,
+        attempt: &FencedChange,
         state: Arc<State>,
-        path: BranchPath,
+        (path, history): (BranchPath, ExpectedHistory),
         migration: MigrationFile,
         chain_hash: ChainHash,
         should_switch: bool,
     ) -> Result<()> {
         migration.check_size()?;
         self.cluster.get_leadership()?;
+        // A replacement of the branch or its database would supersede the fence.
+        state.require_history(self.storage.get_nodes(), &path, &history)?;
         let branch = state.get_log(&path)?.branch.clone();
         let database = Arc::clone(state.get_database(&path.database)?);
         let compile = move |storage: &Storage| {
@@ -58,6 +63,7 @@ impl UpgradeHandler {
             if !is_next_version(&round.state.get_log(&path)?.branch, &migration, chain_hash)? {
                 return Ok(());
             }
+            round.state.check_unfrozen(&path.database)?;
             let upgrade = match round.state.find_active_upgrade(&path) {
                 Some(active) if active.chain_hash != chain_hash => {
                     let MigrationFile { version, name, .. } = &active.migration;
@@ -78,7 +84,7 @@ impl UpgradeHandler {
             };
             round.execute_command(Command::SetUpgrade { path, upgrade: Some(upgrade) })
         };
-        self.pipeline.submit_change(change).await
+        attempt.submit_change(change).await
     }
 
     pub(super) async fn poll_upgrade(
@@ -106,16 +112,21 @@ impl UpgradeHandler {
         get_state()
     }
 
-    pub(super) async fn cancel_upgrade(&self, path: BranchPath) -> Result<()> {
+    pub(super) async fn cancel_upgrade(
+        &self,
+        attempt: &FencedChange,
+        path: BranchPath,
+    ) -> Result<()> {
         let change = move |round: &mut Round| {
             round.state.get_log(&path)?;
             round.execute_command(Command::SetUpgrade { path, upgrade: None })
         };
-        self.pipeline.submit_change(change).await
+        attempt.submit_change(change).await
     }
 
     pub(super) async fn retire_version(
         &self,
+        attempt: &FencedChange,
         state: Arc<State>,
         path: BranchPath,
         version: SchemaVersion,
@@ -141,13 +152,14 @@ impl UpgradeHandler {
             if version < branch.get_first_live_version() {
                 return Ok(());
             }
+            round.state.check_unfrozen(&path.database)?;
             let time = get_wall_time().as_micros() as i64;
             let (_, entry) = round.history.retire_version(branch, version, time)?;
             let entries =
                 EncodedEntries { records: vec![entry.to_record().into()], decoded: vec![entry] };
             round.execute_command(Command::AppendEntries { path, entries })
         };
-        self.pipeline.submit_change(change).await
+        attempt.submit_change(change).await
     }
 }
 
@@ -180,7 +192,10 @@ fn is_next_version(
 /// Returns whether `request` upgrades a branch by a migration that the default branch has published.
 /// An admin has approved that migration, so any writer may do this.
 pub(super) fn is_following_upgrade(state: &State, request: &Request) -> bool {
-    let Request::StartUpgrade { path, migration, chain_hash, .. } = request else { return false };
+    let Request::Change(_, Change::StartUpgrade { path, migration, chain_hash, .. }) = request
+    else {
+        return false;
+    };
     let default_path = BranchPath { branch: DEFAULT_BRANCH.to_owned(), ..path.clone() };
     *path != default_path
         && state

@@ -7,11 +7,12 @@ use anabranch_base::ErrorCode;
 use anabranch_protocol::{MAX_CHUNK_BATCH_LENGTH, MAX_HASH_COUNT, validate_database_name};
 use anabranch_store::{ChunkHash, ChunkStore, IoResultExt, PackedChunks};
 
+use super::fence::FencedChange;
 use crate::admission::Admission;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError, check_limit};
 use crate::peer::CopyScope;
-use crate::pipeline::{Pipeline, Round};
+use crate::pipeline::Round;
 use crate::state::{Command, Database};
 use crate::storage::Storage;
 use crate::task::run_blocking;
@@ -22,7 +23,6 @@ const MIN_FREE_BYTES: u64 = 128 << 20;
 pub(crate) struct UploadHandler {
     pub cluster: Arc<ClusterHandle>,
     pub storage: Arc<Storage>,
-    pub pipeline: Arc<Pipeline>,
     pub admission: Arc<Admission>,
     pub data_directory: PathBuf,
 }
@@ -60,6 +60,7 @@ impl UploadHandler {
 
     pub(super) async fn restore_database(
         self: Arc<Self>,
+        attempt: FencedChange,
         database: String,
         root: ChunkHash,
     ) -> Result<()> {
@@ -90,6 +91,6 @@ impl UploadHandler {
                 Err(ServerError::refuse(ErrorCode::Usage, message))
             }
         };
-        self.pipeline.submit_change(change).await
+        attempt.submit_change(change).await
     }
 }

@@ -12,7 +12,8 @@ use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BranchLog, BranchLogId, CloneRegistry, Database, DatabaseReference, State, Tokens, Upgrades,
+    BranchLog, BranchLogId, ChangeLog, CloneRegistry, Database, DatabaseReference, State, Tokens,
+    Upgrades,
 };
 use crate::error::{Result, ServerError};
 
@@ -35,17 +36,23 @@ struct StoredState {
     tokens: Arc<Tokens>,
     upgrades: Arc<Upgrades>,
     databases: BTreeMap<String, DatabaseReference>,
+    changes: Arc<ChangeLog>,
 }
 
 impl Record for StoredState {
     const NAME: &'static str = "checkpoint";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
-    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
+    fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        let changes = Arc::default();
+        if version == 2 {
+            let (tokens, upgrades, databases) = decode(Self::NAME, body)?;
+            return Ok(Self { tokens, upgrades, databases, changes });
+        }
         let (tokens, upgrades, roots): (_, _, BTreeMap<_, _>) = decode(Self::NAME, body)?;
         // Only the object of a database has its ID in version 1.
         let convert = |(name, root)| (name, DatabaseReference::new(DatabaseId::default(), root));
-        Ok(Self { tokens, upgrades, databases: roots.into_iter().map(convert).collect() })
+        Ok(Self { tokens, upgrades, databases: roots.into_iter().map(convert).collect(), changes })
     }
 }
 
@@ -160,12 +167,14 @@ impl State {
         }
         let references: Vec<_> = databases.values().map(DatabaseReference::get_root).collect();
         let (tokens, upgrades) = (Arc::clone(&self.tokens), Arc::clone(&self.upgrades));
-        let root = nodes.put_object(&StoredState { tokens, upgrades, databases }, &references)?;
+        let stored =
+            StoredState { tokens, upgrades, databases, changes: Arc::clone(&self.changes) };
+        let root = nodes.put_object(&stored, &references)?;
         Ok(Manifest { root })
     }
 
     pub fn load(nodes: &NodeStore, manifest: &Manifest) -> Result<Self> {
-        let StoredState { tokens, upgrades, databases: references } =
+        let StoredState { tokens, upgrades, databases: references, changes } =
             nodes.get_object(&manifest.root)?;
         let (mut databases, mut suspended) = (BTreeMap::new(), BTreeMap::new());
         for (name, reference) in references {
@@ -174,6 +183,6 @@ impl State {
                 None => drop(suspended.insert(name, reference)),
             }
         }
-        Ok(Self { tokens, databases, suspended, upgrades, generation: 0 })
+        Ok(Self { tokens, databases, suspended, upgrades, changes, generation: 0 })
     }
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::clones::{LastSeenUpdate, LegacyCloneRecord};
-use super::{BranchLog, CloneRegistry, Database, PendingUpgrade, State, UpgradeId};
+use super::{BranchLog, ChangeRecord, CloneRegistry, Database, PendingUpgrade, State, UpgradeId};
 use crate::error::Result;
 
 /// One Raft entry. Without commands it only proves that its leader still leads.
@@ -91,6 +91,7 @@ pub(crate) enum Command {
         database: String,
         updates: Vec<LastSeenUpdate>,
     },
+    RecordChange(ChangeRecord),
 }
 
 /// Log entries that are serialized as their records, which the leader has encoded already.
@@ -140,7 +141,8 @@ impl Command {
             Self::SetUpgrade { .. }
             | Self::CreateDatabase { .. }
             | Self::DeleteDatabase { .. }
-            | Self::PutToken { .. } => None,
+            | Self::PutToken { .. }
+            | Self::RecordChange(_) => None,
         }
     }
 
@@ -251,6 +253,7 @@ impl State {
             Command::PutToken { hash, record } => {
                 Arc::make_mut(&mut self.tokens).put_record(*hash, record.clone());
             }
+            Command::RecordChange(record) => Arc::make_mut(&mut self.changes).add_record(*record),
         }
         Ok(())
     }

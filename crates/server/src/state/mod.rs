@@ -3,6 +3,7 @@
 //! Cloning shares everything that a command does not change, so readers, the checkpoint writer and
 //! the speculative head each hold a version without a lock.
 
+mod changes;
 mod checkpoint;
 mod clones;
 mod command;
@@ -16,11 +17,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference, History, StoredWriteIndex, WriteIndex};
 use anabranch_migrate::MigrationFile;
-use anabranch_protocol::{BranchPath, DatabaseId, TokenHash, UpgradeFailure};
+use anabranch_protocol::{BranchPath, DatabaseId, ExpectedHistory, TokenHash, UpgradeFailure};
 use anabranch_table::ChainHash;
 use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::changes::{ChangeLog, ChangeOutcome, ChangeRecord, Subject};
 pub(crate) use self::checkpoint::Manifest;
 pub(crate) use self::clones::{CloneRegistry, LastSeenUpdate};
 pub(crate) use self::command::{Command, EncodedEntries, Proposal};
@@ -35,6 +37,7 @@ pub(crate) struct State {
     /// The databases that damage keeps this node from serving. None of them is in `databases`.
     pub suspended: BTreeMap<String, DatabaseReference>,
     pub upgrades: Arc<Upgrades>,
+    pub changes: Arc<ChangeLog>,
     /// How often this process has replaced its state by a checkpoint, which may be an older one.
     pub generation: u64,
 }
@@ -137,6 +140,7 @@ impl State {
             databases: BTreeMap::new(),
             suspended: BTreeMap::new(),
             upgrades: Arc::default(),
+            changes: Arc::default(),
             generation: 0,
         }
     }
@@ -171,10 +175,30 @@ impl State {
 
     pub fn check_unfrozen(&self, database: &str) -> Result<()> {
         if self.get_database(database)?.is_frozen {
-            let message = format!("database {database:?} is frozen and accepts no pushes");
+            let message =
+                format!("database {database:?} is frozen and accepts no pushes");
             return Err(ServerError::refuse(ErrorCode::Unavailable, message));
         }
         Ok(())
+    }
+
+    /// Fails with `history_mismatch` unless the branch `path` continues `history`.
+    pub fn require_history(
+        &self,
+        nodes: &NodeStore,
+        path: &BranchPath,
+        history: &ExpectedHistory,
+    ) -> Result<()> {
+        let database_id = self.get_database(&path.database)?.id;
+        if history.database_id.is_some_and(|expected| expected != database_id) {
+            let message = format!(
+                "database {:?} of the remote is not the one that was cloned, but has the same name",
+                path.database
+            );
+            return Err(ServerError::refuse(ErrorCode::HistoryMismatch, message));
+        }
+        let log = self.get_log(path)?;
+        history.entry.iter().try_for_each(|entry| log.require_entry(nodes, path, entry))
     }
 
     pub fn get_log(&self, path: &BranchPath) -> Result<&Arc<BranchLog>> {

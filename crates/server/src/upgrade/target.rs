@@ -80,12 +80,14 @@ impl UpgradeTarget {
             }))
     }
 
-    /// Switches if that is requested, and otherwise records that the version is staged. `run`
-    /// replaces this node's most recent run.
+    /// Switches if that is requested and the database is not frozen, and otherwise records that the
+    /// version is staged. `run` replaces this node's most recent run.
     pub fn complete_upgrade(&self, round: &mut Round, run: Option<MigrationRun>) -> Result<()> {
         let pending = self.get_pending(round)?;
-        if !pending.should_switch {
-            return self.set_pending(round, PendingUpgrade { is_built: true, ..pending });
+        // The switch is withdrawn and not postponed, because its command fails while frozen.
+        if !pending.should_switch || round.state.get_database(&self.path.database)?.is_frozen {
+            let staged = PendingUpgrade { is_built: true, should_switch: false, ..pending };
+            return self.set_pending(round, staged);
         }
         let Upgrade { file, run: recent_run } = self.get_upgrade(round)?;
         let upgrades = [Upgrade { file, run: run.unwrap_or(recent_run) }];

@@ -7,13 +7,15 @@ use anabranch_base::{ErrorCode, Record, decode_prefix};
 use anabranch_history::EntryReference;
 use anabranch_migrate::MigrationFile;
 use anabranch_protocol::{
-    BranchPath, CloneId, Credentials, DEFAULT_BRANCH, DatabaseId, Failure, Request, Role, TokenHash,
+    BranchPath, Change, CloneId, Credentials, DEFAULT_BRANCH, DatabaseId, Failure, Fence, Request,
+    Role, TokenHash,
 };
 use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
 use anabranch_store::{ChunkHash, PackedChunks};
 use anabranch_table::{ChainHash, SchemaVersion};
 use anabranch_transport::{BlockingConnection, ConnectOptions, TransportError};
+use strum::EnumCount;
 
 use crate::clone::TestClone;
 use crate::{DATABASE, create_client, create_tracker, wait_until};
@@ -41,37 +43,59 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
         R::GetBackup { database: database() },
         R::GetClusterStatus,
         R::GetNodeStatus,
+        R::GetFence { deleted_branch: Some(path()) },
     ];
     let writes = [
         R::Sync(path(), Box::new(clone.create_request(&[commit]))),
         R::FindMissingChunks { hashes: vec![ChunkHash([1; 32])] },
         R::PutChunks { chunks: PackedChunks::pack(&[anabranch_store::Chunk::new(&[], b"abc")]) },
         R::SettleCommits { path: path(), clone: CloneId([1; 32]), push_epoch: 0, commits: vec![] },
-        R::CreateBranch {
-            path: path(),
-            source: DEFAULT_BRANCH.into(),
-            entry: EntryReference::default(),
-        },
-        R::DeleteBranch { path: path() },
+        R::Change(
+            Fence::default(),
+            Change::CreateBranch {
+                path: path(),
+                source: DEFAULT_BRANCH.into(),
+                entry: EntryReference::default(),
+            },
+        ),
+        R::Change(Fence::default(), Change::DeleteBranch { path: path() }),
     ];
     let administration = [
-        R::StartUpgrade { path: path(), migration, chain_hash, should_switch: true },
-        R::CancelUpgrade { path: path() },
-        R::RetireVersion { path: path(), version, is_forced: false },
-        R::CreateDatabase { database: database(), id },
-        R::DeleteDatabase { database: database(), id },
-        R::SetFrozen { database: database(), is_frozen: false },
-        R::RestoreDatabase { database: database(), root: ChunkHash([1; 32]) },
-        R::AddNode { address: address(), is_voter: false },
-        R::RemoveNode { address: address() },
-        R::CreateToken {
-            hash: TokenHash([1; 32]),
-            role: Role::Read,
-            name: "a".into(),
-            lifetime_seconds: None,
-        },
+        R::Change(
+            Fence::default(),
+            Change::StartUpgrade {
+                path: path(),
+                history: Default::default(),
+                migration,
+                chain_hash,
+                should_switch: true,
+            },
+        ),
+        R::Change(Fence::default(), Change::CancelUpgrade { path: path() }),
+        R::Change(
+            Fence::default(),
+            Change::RetireVersion { path: path(), version, is_forced: false },
+        ),
+        R::Change(Fence::default(), Change::CreateDatabase { database: database(), id }),
+        R::Change(Fence::default(), Change::DeleteDatabase { database: database(), id }),
+        R::Change(Fence::default(), Change::SetFrozen { database: database(), is_frozen: false }),
+        R::Change(
+            Fence::default(),
+            Change::RestoreDatabase { database: database(), root: ChunkHash([1; 32]) },
+        ),
+        R::Change(Fence::default(), Change::AddNode { address: address(), is_voter: false }),
+        R::Change(Fence::default(), Change::RemoveNode { address: address() }),
+        R::Change(
+            Fence::default(),
+            Change::CreateToken {
+                hash: TokenHash([1; 32]),
+                role: Role::Read,
+                name: "a".into(),
+                lifetime_seconds: None,
+            },
+        ),
         R::ListTokens,
-        R::RevokeToken { id: 99 },
+        R::Change(Fence::default(), Change::RevokeToken { id: 99 }),
     ];
     let reads = reads.map(|request| (Role::Read, request)).into_iter();
     let writes = writes.map(|request| (Role::Write, request));
@@ -96,6 +120,15 @@ pub fn send(
     Ok(result.err().map(|failure| failure.get_code()))
 }
 
+/// Gives `request` a current fence if it is a change.
+pub fn renew_fence(connection: &mut BlockingConnection, request: &mut Request) {
+    if let Request::Change(fence, change) = request {
+        let request = Request::GetFence { deleted_branch: change.get_deleted_branch().cloned() };
+        let response = connection.call(&request.to_record(), Instant::now() + TIMEOUT).unwrap();
+        *fence = decode_prefix::<Result<_, Failure>>("response", &response).unwrap().unwrap();
+    }
+}
+
 #[test]
 fn every_call_refuses_missing_wrong_revoked_expired_and_too_weak_tokens() {
     let cluster = TestCluster::start(3);
@@ -116,8 +149,8 @@ fn every_call_refuses_missing_wrong_revoked_expired_and_too_weak_tokens() {
         .extend([Role::Read, Role::Write, Role::Admin].map(|r| (create_token(r, None).0, Some(r))));
 
     let requests = list_requests(&clone);
-    let tags: BTreeSet<_> = requests.iter().map(|(_, request)| request.to_record()[1]).collect();
-    assert_eq!(tags.len(), <Request as strum::EnumCount>::COUNT);
+    let names: BTreeSet<_> = requests.iter().map(|(_, request)| request.get_name()).collect();
+    assert_eq!(names.len(), Request::COUNT - 1 + Change::COUNT);
     for (index, (token, role)) in (0..3).flat_map(|index| tokens.iter().map(move |t| (index, t))) {
         for (required_role, request) in &requests {
             // A node without contact to the leader cannot know that a token is invalid.

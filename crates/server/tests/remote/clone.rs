@@ -5,8 +5,8 @@ use std::sync::Arc;
 use anabranch_history::{Branch, Commit, CommitContent, Entry, History, Parent};
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
 use anabranch_protocol::{
-    CloneId, CloneIdentity, DEFAULT_BRANCH, DatabaseId, EntryBlock, PullRequest, PushStatus,
-    RemoteClient, RemoteError, SyncReply, SyncRequest, UpgradeState,
+    CloneId, CloneIdentity, DEFAULT_BRANCH, DatabaseId, EntryBlock, ExpectedHistory, PullRequest,
+    PushStatus, RemoteClient, RemoteError, SyncReply, SyncRequest, UpgradeState,
 };
 use anabranch_sql::{Engine, ResultSet, Transaction, parse_statements};
 use anabranch_store::{CopyOptions, MemoryStore, copy_missing_chunks};
@@ -152,7 +152,16 @@ impl TestClone {
         let version = SchemaVersion(self.branch.get_version().0 + 1);
         let file = MigrationFile { version, name: "test".into(), text: text.into() };
         let chain_hash = compute_chain_hash(&self.branch.get_chain_hash(), &file).unwrap();
-        self.client.upgrade(&self.branch_name, file, chain_hash, should_switch, &mut |_| {})
+        let entry = Some(self.branch.get_tip());
+        let history = ExpectedHistory { database_id: Some(self.database_id), entry };
+        self.client.upgrade(
+            &self.branch_name,
+            history,
+            file,
+            chain_hash,
+            should_switch,
+            &mut |_| {},
+        )
     }
 
     /// Upgrades the remote and then this clone.

@@ -8,7 +8,7 @@ use anabranch_server::testing::TestCluster;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::access::{connect, list_requests, send};
+use crate::access::{connect, list_requests, renew_fence, send};
 use crate::clone::TestClone;
 use crate::{clone_tracker, create_node_client, create_tracker};
 
@@ -37,11 +37,11 @@ fn mutated_requests_neither_stop_nor_damage_any_node() {
     let (token, _) = clone.client.create_token(Role::Write, "faulty", None).unwrap();
     let mut connection = connect(&cluster, cluster.wait_until_serving(), &token);
     let mut random = StdRng::seed_from_u64(1);
-    for (role, request) in list_requests(&clone) {
+    for (role, mut request) in list_requests(&clone) {
         let is_push = role == Role::Write && matches!(request, Request::Sync(..));
-        let original = request.to_record();
         for _ in 0..if is_push { 4000 } else { 100 } {
-            let request = mutate(&mut random, &original);
+            renew_fence(&mut connection, &mut request);
+            let request = mutate(&mut random, &request.to_record());
             let is_waiting = |request| match request {
                 Request::Sync(_, request) => request.pull.is_some_and(|pull| pull.should_wait),
                 _ => false,

@@ -4,6 +4,7 @@ mod access;
 mod backup;
 mod clone;
 mod damage;
+mod delayed_changes;
 mod faults;
 mod fuzzing;
 mod memory;

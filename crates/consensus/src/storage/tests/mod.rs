@@ -188,7 +188,7 @@ async fn other_format_version_is_not_mistaken_for_damage() {
     write_sample_log(&config, 1).await;
     let path = list_segment_paths(&config).remove(0);
     let mut bytes = fs::read(&path).unwrap();
-    bytes[8] = 3;
+    bytes[8] += 1;
     let checksum = crc32fast::hash(&bytes[..36]);
     bytes[36..40].copy_from_slice(&checksum.to_le_bytes());
     fs::write(path, bytes).unwrap();

@@ -29,6 +29,16 @@ pub(crate) enum Phase {
     Running(Arc<Session>),
 }
 
+impl Phase {
+    pub fn get_log(&self) -> Option<Log> {
+        match self {
+            Self::Closed | Self::Joining => None,
+            Self::Verifying(log) => Some(log.clone()),
+            Self::Running(session) => Some(session.log.clone()),
+        }
+    }
+}
+
 pub(crate) struct Context {
     pub config: Config,
     pub poller: BusyPoller,
@@ -91,11 +101,7 @@ impl Context {
     }
 
     pub fn get_log(&self) -> Option<Log> {
-        match self.get_phase() {
-            Phase::Closed | Phase::Joining => None,
-            Phase::Verifying(log) => Some(log),
-            Phase::Running(session) => Some(session.log.clone()),
-        }
+        self.get_phase().get_log()
     }
 
     pub fn get_session(&self) -> Result<Arc<Session>, ConsensusError> {

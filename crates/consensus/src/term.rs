@@ -18,6 +18,10 @@ pub(crate) fn get_generation(log_id: Option<LogId>) -> u64 {
     log_id.map_or(0, |log_id| log_id.leader_id.term >> GENERATION_SHIFT)
 }
 
+pub(crate) fn is_same_generation(left: u64, right: u64) -> bool {
+    left >> GENERATION_SHIFT == right >> GENERATION_SHIFT
+}
+
 /// Returns a random term after `term`, for a node that may have led in the following terms and
 /// forgotten it. Reusing one of them would give different entries the same log ID.
 pub(crate) fn draw_unused_term(term: u64) -> u64 {

@@ -21,7 +21,10 @@ pub(crate) fn get_witness_location(config: &Config) -> WitnessLocation {
     if let Some(path) = &config.witness_file {
         return WitnessLocation::Persistent(path.clone());
     }
-    let name = format_hash(&compute_hash(&encode(&(&config.cluster_id, &config.address))));
+    // A copy of the node that listens on another port of the same host must not share the file.
+    let listen_address = config.listen_address.as_ref().map(encode).unwrap_or_default();
+    let node = [encode(&(&config.cluster_id, &config.address)), listen_address].concat();
+    let name = format_hash(&compute_hash(&node));
     let path = format!("anabranch-{}/{name:.32}.witness", rustix::process::geteuid().as_raw());
     WitnessLocation::Volatile(Path::new(VOLATILE_DIRECTORY).join(path))
 }
@@ -56,6 +59,14 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+
+    #[test]
+    fn copy_on_another_port_has_its_own_witness() {
+        let cluster = crate::testing::TestCluster::start(1);
+        let config = Config::load(&cluster.get_report().nodes[0].config_file).unwrap();
+        let copy = Config { listen_address: Some("127.0.0.1:1".into()), ..config.clone() };
+        assert_ne!(get_witness_location(&config), get_witness_location(&copy));
+    }
 
     #[test]
     fn directory_that_others_can_change_is_refused() {

@@ -20,8 +20,14 @@ pub(crate) enum Request {
     ///
     /// `summary` describes the sender's log. Only an append that follows a successful one omits it.
     Raft { target: NodeId, summary: Option<LogSummary>, message: RaftMessage },
-    /// Raises the receiver's term to `minimum_term`, then returns `Option<NodeReport>`.
-    Probe { sender_id: NodeId, summary: LogSummary, minimum_term: u64 },
+    /// Raises the receiver's term to `minimum_term`, has it record the sender's `new_incarnation`, and
+    /// then returns `Option<NodeReport>`.
+    Probe {
+        sender_id: NodeId,
+        summary: LogSummary,
+        minimum_term: u64,
+        new_incarnation: Option<u64>,
+    },
     /// Returns a `u64` that is at least every index committed before the request.
     ReadIndex,
     /// Returns the leader's `LogSummary` when the change is committed.

@@ -128,9 +128,11 @@ impl NodeService {
             Request::Raft { target, summary, message } => {
                 self.dispatch_raft_message(target, sender.clone(), summary, message, ticket).await
             }
-            Request::Probe { sender_id, summary, minimum_term } => {
+            Request::Probe { sender_id, summary, minimum_term, new_incarnation } => {
                 recovery::observe_peer(context, sender.get_address(), &summary);
-                encode_response(recovery::answer_probe(context, sender_id, minimum_term).await)
+                let answer =
+                    recovery::answer_probe(context, sender_id, minimum_term, new_incarnation);
+                encode_response(answer.await)
             }
             Request::ReadIndex => {
                 encode_response(read_index::confirm_read_index(&*context.get_session()?).await)

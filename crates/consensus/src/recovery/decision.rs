@@ -8,7 +8,8 @@ use crate::storage::Position;
 use crate::term::get_generation;
 use crate::types::{LeaderId, LogId, MemberRole, NodeId, can_commit_alone, is_sole_voter};
 
-const OPERATOR_HINT: &str = "if no other node will return, `anabranch cluster recover` resumes";
+pub(super) const OPERATOR_HINT: &str =
+    "if no other node will return, `anabranch cluster recover` resumes";
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Decision {
@@ -25,9 +26,7 @@ pub(crate) enum Decision {
 
 pub(super) fn decide_recovery(round: &ProbeRound) -> Decision {
     let own = &round.own;
-    // The greatest log holds every committed entry that any of these nodes holds.
-    let rank = |report: &&NodeReport| (report.summary.last, report.is_leader);
-    let newest = [own].into_iter().chain(round.list_reports()).max_by_key(rank).unwrap_or(own);
+    let newest = round.find_newest_report();
     let own_member = newest.membership.get_node(&own.node_id);
     let own_index = own.summary.last.map(|log_id| log_id.index);
     if newest.is_leader && own_member.is_none() {

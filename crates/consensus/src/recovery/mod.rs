@@ -15,6 +15,7 @@
 mod decision;
 mod evidence;
 mod forced;
+mod incarnation;
 mod probe;
 
 use tokio::time::Instant;
@@ -23,12 +24,14 @@ pub(crate) use self::decision::Decision;
 pub(crate) use self::evidence::{check_receipt, create_receipt, observe_peer};
 pub(crate) use self::forced::{ForcedStart, force_recovery};
 pub use self::forced::{RecoveryReport, request_forced_recovery};
-use self::probe::{ProbeScope, run_probe_round};
+pub(crate) use self::incarnation::copy_incarnations;
+use self::incarnation::{begin_incarnation, confirm_incarnation};
+use self::probe::{ProbeRound, ProbeScope, run_probe_round};
 pub(crate) use self::probe::{answer_probe, send_probe};
 use crate::ConsensusError;
 use crate::context::Context;
 use crate::storage::Log;
-use crate::term::{ERA_SHIFT, draw_unused_term};
+use crate::term::{ERA_SHIFT, draw_unused_term, is_same_generation};
 use crate::types::{LeaderId, NodeId};
 
 /// The candidate in a vote that only raises the term. No node has this ID.
@@ -39,6 +42,12 @@ pub(crate) async fn verify_log(
     context: &Context,
     log: &Log,
 ) -> Result<Option<String>, ConsensusError> {
+    if let Some(reason) = confirm_incarnation(context, log).await {
+        return Ok(Some(reason));
+    }
+    if !log.is_verified() {
+        begin_incarnation(log).await?;
+    }
     let timeouts = &context.config.timeouts;
     // A fence costs an election, so nodes that start together first get time to answer.
     let fence_time = Instant::now() + timeouts.get_silence_timeout();
@@ -55,7 +64,10 @@ pub(crate) async fn verify_log(
             forced_start.execute(context, log).await?;
             continue;
         }
+        let incarnation = log.get_own_incarnation();
         match consult_peers(context, log, Instant::now() >= fence_time).await {
+            // The other nodes have not recorded the new number yet.
+            Decision::Resume { .. } if incarnation != log.get_own_incarnation() => continue,
             Decision::Resume { is_proven: false, .. } if Instant::now() < contact_deadline => {
                 let reason = "the node waits for members that its log may not name";
                 context.set_recovery_reason(reason.into());
@@ -84,18 +96,24 @@ pub(crate) async fn verify_log(
 }
 
 /// Probes the other members. With `may_fence`, which causes an election if a member does not
-/// answer, the decision is never [`Decision::Fence`].
+/// answer, the decision is [`Decision::Fence`] only for a running node that has found a leader.
 pub(crate) async fn consult_peers(context: &Context, log: &Log, may_fence: bool) -> Decision {
-    let mut decision = probe_and_decide(context, log, 0).await;
+    let round = run_probe_round(context, log, ProbeScope::Voters, 0).await;
+    let mut decision = decide_round(context, log, &round);
     let Decision::Fence { bound: first_bound, .. } = decision else { return decision };
-    if !may_fence {
+    // A running node fences only to lower a floor that may keep the others from electing a leader.
+    if !may_fence || (log.is_verified() && round.list_reports().any(|report| report.is_leader)) {
         return decision;
     }
     // An era is entered only after enough nodes are in the one before it. So no node is more than
     // one era ahead of the greatest that was reported, and the last step here overtakes all.
     let reported_era = first_bound.get_term() >> ERA_SHIFT;
+    if !is_same_generation(first_bound.get_term(), (reported_era + 2) << ERA_SHIFT) {
+        return Decision::Wait("no era is left for a fence, so every voter must answer".into());
+    }
     for era in reported_era..=reported_era + 2 {
-        decision = probe_and_decide(context, log, era << ERA_SHIFT).await;
+        let round = run_probe_round(context, log, ProbeScope::Voters, era << ERA_SHIFT).await;
+        decision = decide_round(context, log, &round);
         if matches!(decision, Decision::Rejoin(_) | Decision::Wait(_)) {
             return decision;
         }
@@ -106,18 +124,17 @@ pub(crate) async fn consult_peers(context: &Context, log: &Log, may_fence: bool)
     }
 }
 
-async fn probe_and_decide(context: &Context, log: &Log, minimum_term: u64) -> Decision {
-    let round = run_probe_round(context, log, ProbeScope::Voters, minimum_term).await;
+fn decide_round(context: &Context, log: &Log, round: &ProbeRound) -> Decision {
     if round.list_reports().any(|report| report.is_leader) {
         context.clear_alarm();
-        return decision::decide_recovery(&round);
+        return decision::decide_recovery(round);
     }
     // A history of an earlier generation is one whose loss the operator has accepted.
     let generation = round.own.summary.get_generation();
     let diverged = (round.diverged.iter())
         .filter(|(_, report)| report.summary.get_generation() >= generation)
         .max_by_key(|(_, report)| report.is_leader);
-    let Some((address, other)) = diverged else { return decision::decide_recovery(&round) };
+    let Some((address, other)) = diverged else { return decision::decide_recovery(round) };
     if other.is_leader {
         context.report_missing_entry(log, other.summary.committed);
         return match context.check_lost_proposals(log, address, &other.summary) {
@@ -125,7 +142,7 @@ async fn probe_and_decide(context: &Context, log: &Log, minimum_term: u64) -> De
             Err(alarm) => Decision::Wait(alarm),
         };
     }
-    let decision = decision::decide_recovery(&round);
+    let decision = decision::decide_recovery(round);
     // A node that is about to resume may yet find a quorum with its own history.
     if log.is_verified() || matches!(decision, Decision::Wait(_)) {
         let _ = context.check_lost_proposals(log, address, &other.summary);

@@ -1,16 +1,18 @@
 //! Asking other nodes for the state of their logs, and answering them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use futures_util::future::join_all;
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
 
+use super::incarnation::observe_incarnations;
 use super::{FENCE_NODE_ID, observe_peer};
 use crate::ConsensusError;
 use crate::context::{Context, Phase};
 use crate::network::{Request, TrafficClass};
-use crate::storage::Log;
+use crate::storage::{Incarnations, Log};
 use crate::summary::LogSummary;
 use crate::types::{LeaderId, LogId, NodeId, StoredMembership, Vote, is_sole_voter};
 
@@ -34,6 +36,7 @@ pub(crate) struct NodeReport {
     pub can_lead: bool,
     /// The last index that the node has applied, if it is running.
     pub applied_index: Option<u64>,
+    pub incarnations: Arc<Incarnations>,
 }
 
 impl NodeReport {
@@ -48,6 +51,7 @@ impl NodeReport {
             missing_entry: log.get_missing_entry(),
             membership,
             previous_membership,
+            incarnations: log.get_incarnations(),
             ..Self::default()
         }
     }
@@ -90,6 +94,12 @@ pub(super) struct ProbeRound {
 impl ProbeRound {
     pub fn list_reports(&self) -> impl Iterator<Item = &NodeReport> + Clone {
         self.answers.values().flatten()
+    }
+
+    /// Returns the report of the greatest log, which holds every committed entry of the others.
+    pub fn find_newest_report(&self) -> &NodeReport {
+        let rank = |report: &&NodeReport| (report.summary.last, report.is_leader);
+        [&self.own].into_iter().chain(self.list_reports()).max_by_key(rank).unwrap_or(&self.own)
     }
 
     /// Also drops the report of a log that is known to be old and has diverged from a third one.
@@ -163,22 +173,33 @@ pub(crate) async fn send_probe(
     minimum_term: u64,
 ) -> Result<Option<NodeReport>, ConsensusError> {
     let (sender_id, summary) = (log.get_node_id(), log.get_summary());
-    let request = Request::Probe { sender_id, summary, minimum_term };
+    let new_incarnation = (!log.is_verified()).then(|| log.get_own_incarnation());
+    let request = Request::Probe { sender_id, summary, minimum_term, new_incarnation };
     let timeout = 2 * context.config.timeouts.get_silence_timeout();
     let answer: Option<NodeReport> =
         context.links.send_request(address, TrafficClass::Control, &request, timeout).await?;
-    Ok(answer.inspect(|report| observe_peer(context, address, &report.summary)))
+    Ok(answer.inspect(|report| {
+        observe_peer(context, address, &report.summary);
+        observe_incarnations(context, log, report);
+    }))
 }
 
-/// Durably raises this node's term to `minimum_term`, then reports its state.
+/// Durably records the sender's `new_incarnation` and raises this node's term to `minimum_term`, then
+/// reports its state.
 pub(crate) async fn answer_probe(
     context: &Context,
     sender_id: NodeId,
     minimum_term: u64,
+    new_incarnation: Option<u64>,
 ) -> Result<Option<NodeReport>, ConsensusError> {
     let _guard = context.startup_lock.lock().await;
+    let phase = context.get_phase();
+    if let Some((number, log)) = new_incarnation.zip(phase.get_log()) {
+        let numbers = Incarnations::from([(sender_id, number)]);
+        log.raise_incarnations(&numbers).await.map_err(ConsensusError::unavailable)?;
+    }
     let fence = LeaderId { term: minimum_term, node_id: FENCE_NODE_ID };
-    let session = match context.get_phase() {
+    let session = match phase {
         Phase::Closed => return Err(context.create_recovering_error()),
         Phase::Joining => return Ok(None),
         Phase::Verifying(log) => {

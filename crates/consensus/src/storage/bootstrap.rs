@@ -53,7 +53,8 @@ pub fn prepare_bootstrap(config: &Config) -> Result<(), ConsensusError> {
     config.file_system.write_file_atomically(path, &marker.to_record()).with_path(path)?;
     if let Some(mut detector) = RollbackDetector::open(config, node_id)? {
         let promised_position = Some(Position::default());
-        detector.write_durably(WitnessedState { promised_position, committed: None }, false)?;
+        let state = WitnessedState { promised_position, committed: None, incarnation: 0 };
+        detector.write_durably(state, false)?;
     }
     Ok(())
 }

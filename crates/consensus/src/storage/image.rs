@@ -27,7 +27,12 @@ pub(super) enum LogRecord {
     Committed(Option<LogId>),
     MissingEntry(Option<LogId>),
     TermStarts(Arc<[LogId]>),
+    // Format version 3 added this.
+    Incarnations(Arc<Incarnations>),
 }
+
+/// Incarnation numbers by node ID; see `crate::recovery::incarnation`. An absent one is 0.
+pub(crate) type Incarnations = BTreeMap<NodeId, u64>;
 
 impl LogRecord {
     pub fn get_entry_index(&self) -> Option<u64> {
@@ -62,16 +67,24 @@ pub(super) struct Metadata {
     /// The first entry of each recent leader that the checkpoint covers.
     #[serde(skip)]
     pub term_starts: Arc<[LogId]>,
+    /// The latest known incarnation of each node, this one included.
+    #[serde(skip)]
+    pub incarnations: Arc<Incarnations>,
 }
 
 impl Metadata {
-    pub fn to_records(&self) -> [LogRecord; 4] {
+    pub fn to_records(&self) -> [LogRecord; 5] {
         [
             LogRecord::Metadata(self.clone()),
             LogRecord::Committed(self.committed),
             LogRecord::MissingEntry(self.missing_entry),
             LogRecord::TermStarts(self.term_starts.clone()),
+            LogRecord::Incarnations(self.incarnations.clone()),
         ]
+    }
+
+    pub fn get_own_incarnation(&self) -> u64 {
+        self.incarnations.get(&self.node_id).copied().unwrap_or(0)
     }
 }
 
@@ -143,6 +156,7 @@ impl LogImage {
             LogRecord::Committed(log_id) => self.metadata.committed = *log_id,
             LogRecord::MissingEntry(log_id) => self.metadata.missing_entry = *log_id,
             LogRecord::TermStarts(log_ids) => self.metadata.term_starts = log_ids.clone(),
+            LogRecord::Incarnations(numbers) => self.metadata.incarnations = numbers.clone(),
         }
     }
 

@@ -14,7 +14,7 @@ use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::image::{LogImage, LogRecord, Position};
+use super::image::{Incarnations, LogImage, LogRecord, Position};
 use super::rollback_detector::{LogAge, RollbackDetector};
 use super::segments::Segments;
 use super::writer::{LogState, Writer};
@@ -135,7 +135,6 @@ impl Log {
                 && membership.is_some_and(|membership| can_commit_alone(membership, self.node_id)))
     }
 
-    #[cfg(test)]
     pub fn is_sole_voter(&self) -> bool {
         self.lock_state().image.is_sole_voter()
     }
@@ -195,6 +194,25 @@ impl Log {
     /// Returns a committed entry that the log was found to lack, until the log has caught up.
     pub fn get_missing_entry(&self) -> Option<LogId> {
         self.lock_state().image.metadata.missing_entry
+    }
+
+    pub fn get_incarnations(&self) -> Arc<Incarnations> {
+        self.lock_state().image.metadata.incarnations.clone()
+    }
+
+    pub fn get_own_incarnation(&self) -> u64 {
+        self.lock_state().image.metadata.get_own_incarnation()
+    }
+
+    /// Raises each known incarnation to that in `numbers`. It returns when all of those are durable,
+    /// also if an earlier call has submitted them.
+    pub async fn raise_incarnations(&self, numbers: &Incarnations) -> io::Result<()> {
+        self.write_change(|state| raise_incarnations(state, numbers)).await
+    }
+
+    /// Like [`Self::raise_incarnations`], without waiting for the disk.
+    pub fn submit_incarnations(&self, numbers: &Incarnations) {
+        let _ = self.submit_change(IOFlushed::noop(), |state| raise_incarnations(state, numbers));
     }
 
     /// Withdraws the verification, and records that the log lacks `missing_entry`. Returns whether
@@ -325,6 +343,16 @@ impl Log {
 fn raise_vote(state: &mut LogState, leader_id: Option<LeaderId>) {
     if let Some(new) = leader_id.filter(|new| Some(*new) > state.image.get_position().leader_id) {
         state.add_record(LogRecord::Vote(Vote::new(new.term, new.node_id)));
+    }
+}
+
+fn raise_incarnations(state: &mut LogState, numbers: &Incarnations) {
+    let mut raised = Incarnations::clone(&state.image.metadata.incarnations);
+    for (&node_id, &number) in numbers {
+        raised.entry(node_id).and_modify(|known| *known = number.max(*known)).or_insert(number);
+    }
+    if raised != *state.image.metadata.incarnations {
+        state.add_record(LogRecord::Incarnations(Arc::new(raised)));
     }
 }
 

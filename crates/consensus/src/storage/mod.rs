@@ -15,7 +15,7 @@ mod writer;
 
 pub use bootstrap::prepare_bootstrap;
 pub(crate) use bootstrap::{create_empty_log, open_log};
-pub(crate) use image::Position;
+pub(crate) use image::{Incarnations, Position};
 pub(crate) use log::Log;
 #[cfg(test)]
 pub(crate) use rollback_detector::BOOT_ID_PATH;

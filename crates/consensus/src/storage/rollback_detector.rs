@@ -31,15 +31,20 @@ struct WitnessRecord {
     /// The hash of the cluster ID and the data directory's path.
     owner_hash: Option<[u8; 32]>,
     committed: Option<LogId>,
+    // Version 2 ends here.
+    incarnation: u64,
 }
 
 impl Record for WitnessRecord {
     const NAME: &'static str = "witness";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
-    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
-        let (node_id, position, boot_id, is_closed) = decode(Self::NAME, body)?;
-        Ok(Self { node_id, position, boot_id, is_closed, owner_hash: None, committed: None })
+    fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        let ((node_id, position, boot_id, is_closed), owner_hash, committed) = match version {
+            1 => (decode(Self::NAME, body)?, None, None),
+            _ => decode(Self::NAME, body)?,
+        };
+        Ok(Self { node_id, position, boot_id, is_closed, owner_hash, committed, incarnation: 0 })
     }
 }
 
@@ -48,12 +53,13 @@ pub(super) struct WitnessedState {
     /// `None` while the node does not know what it has promised.
     pub promised_position: Option<Position>,
     pub committed: Option<LogId>,
+    pub incarnation: u64,
 }
 
 /// What a witness proves about a log.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum LogAge {
-    /// The log holds every promise.
+    /// The log holds every promise of its incarnation.
     Current,
     /// The log was rolled back, and lacks this committed entry.
     RolledBack(LogId),
@@ -88,6 +94,7 @@ impl RollbackDetector {
             is_closed: false,
             owner_hash,
             committed: None,
+            incarnation: 0,
         };
         let is_persistent = matches!(location, WitnessLocation::Persistent(_));
         Ok(Some(Self { path: path.to_owned(), file, is_persistent, record }))
@@ -103,7 +110,11 @@ impl RollbackDetector {
         };
         let Some(stored) = self.read_record().filter(is_valid) else { return LogAge::Unknown };
         let has_same_id = stored.node_id == own.node_id;
-        if has_same_id && stored.position.is_some_and(|bound| position.merge(bound) == position) {
+        // A log of another incarnation was written on another host, and may be an old copy.
+        if has_same_id
+            && stored.incarnation == image.metadata.get_own_incarnation()
+            && stored.position.is_some_and(|bound| position.merge(bound) == position)
+        {
             return LogAge::Current;
         }
         // A node takes a new ID only after an entry has assigned it.
@@ -117,11 +128,12 @@ impl RollbackDetector {
     }
 
     pub fn write_state(&mut self, state: WitnessedState) -> Result<(), LogError> {
-        let WitnessedState { promised_position: position, committed } = state;
-        if (position, committed) == (self.record.position, self.record.committed) {
+        let WitnessedState { promised_position: position, committed, incarnation } = state;
+        let last = &self.record;
+        if (position, committed, incarnation) == (last.position, last.committed, last.incarnation) {
             return Ok(());
         }
-        self.write_record(WitnessRecord { position, committed, ..self.record })
+        self.write_record(WitnessRecord { position, committed, incarnation, ..self.record })
     }
 
     /// Writes and syncs the file at the start or the end of a run.
@@ -130,9 +142,15 @@ impl RollbackDetector {
         state: WitnessedState,
         is_closed: bool,
     ) -> Result<(), LogError> {
-        let WitnessedState { promised_position: position, committed } = state;
+        let WitnessedState { promised_position: position, committed, incarnation } = state;
         let is_closed = is_closed && self.is_persistent;
-        self.write_record(WitnessRecord { position, committed, is_closed, ..self.record })?;
+        self.write_record(WitnessRecord {
+            position,
+            committed,
+            is_closed,
+            incarnation,
+            ..self.record
+        })?;
         self.file.sync_data().with_path(&self.path)
     }
 

@@ -50,7 +50,11 @@ impl LogState {
         let position = self.image.get_position();
         let floor = Position { leader_id: None, last_log_id: self.floor };
         let promised_position = self.is_verified.then(|| position.merge(floor));
-        WitnessedState { promised_position, committed: self.image.get_committed_once_durable() }
+        WitnessedState {
+            promised_position,
+            committed: self.image.get_committed_once_durable(),
+            incarnation: self.image.metadata.get_own_incarnation(),
+        }
     }
 }
 

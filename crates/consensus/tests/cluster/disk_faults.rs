@@ -307,3 +307,56 @@ async fn fill_two_disks(configure: fn(&mut Config)) -> (u64, u64) {
     cluster.assert_values(0..3, 0..value_count.get()).await;
     indexes
 }
+
+/// B returns from a standby host to its first one, which has an old disk and a witness that matches.
+#[tokio::test]
+async fn witness_of_a_former_host_does_not_prove_its_disk_current() {
+    for is_lagging_voter_replaced in [false, true] {
+        let cluster = Cluster::start_with(3, 0, enable_witness).await;
+        cluster.write_values([1]).await;
+        cluster.assert_values(0..3, [1]).await;
+        let [a, b, c] = cluster.wait_for_roles().await;
+        cluster.kill_node(b).await;
+        let witness_path = cluster.hosts[b].config.witness.as_ref().unwrap().get_path();
+        let (old_disk, old_witness) = (cluster.copy_disk(b), std::fs::read(witness_path).unwrap());
+        std::fs::remove_file(witness_path).unwrap();
+        cluster.start_node(b).await;
+        cluster.wait_until_serving(0..3).await;
+        if is_lagging_voter_replaced {
+            cluster.kill_node(c).await;
+            cluster.replace_disk(c, &DiskImage::default());
+            cluster.start_node(c).await;
+            cluster.wait_until_serving(0..3).await;
+            cluster.wait_for_status(c, |status| status.members.len() == 3).await;
+        }
+        cluster.kill_node(c).await;
+        cluster.write_values([2]).await;
+        cluster.kill_node(a).await;
+        cluster.kill_node(b).await;
+
+        cluster.replace_disk(b, &old_disk);
+        std::fs::write(witness_path, old_witness).unwrap();
+        cluster.start_node(b).await;
+        cluster.start_node(c).await;
+        cluster.assert_unavailable(&[b, c]).await;
+        cluster.start_node(a).await;
+        cluster.assert_values(0..3, [1, 2]).await;
+    }
+}
+
+#[tokio::test]
+async fn restarted_voter_that_accepts_no_connections_fences_only_once() {
+    let cluster = Cluster::start(5).await;
+    cluster.kill_node(0).await;
+    cluster.kill_node(1).await;
+    cluster.write_values([1]).await;
+    cluster.start_node(1).await;
+    cluster.refuse_connections(1);
+    let status = cluster.wait_for_status(1, |status| status.role != Role::Recovering).await;
+    cluster.write_values([2]).await;
+    let attempt_count = cluster.get_status(1).counters.recovery_attempt_count + 8;
+    cluster.wait_for_status(1, |it| it.counters.recovery_attempt_count >= attempt_count).await;
+    // A probe that meets an election may fence again.
+    let era_count = (cluster.get_status(2).term >> 32) - (status.term >> 32);
+    assert!(era_count <= 2, "{era_count}");
+}

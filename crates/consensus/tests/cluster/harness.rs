@@ -184,6 +184,11 @@ impl Cluster {
         self.blocked_routes.send_modify(|blocked| _ = blocked.insert(route));
     }
 
+    /// Makes new connections to a node fail. Those that it opens itself still work.
+    pub fn refuse_connections(&self, index: usize) {
+        *self.hosts[index].backend.lock() = None;
+    }
+
     pub fn isolate_node(&self, index: usize) {
         for other in 0..self.hosts.len() {
             self.block_route(index, other);

@@ -175,8 +175,7 @@ impl State {
 
     pub fn check_unfrozen(&self, database: &str) -> Result<()> {
         if self.get_database(database)?.is_frozen {
-            let message =
-                format!("database {database:?} is frozen and accepts no pushes");
+            let message = format!("database {database:?} is frozen and accepts no pushes");
             return Err(ServerError::refuse(ErrorCode::Unavailable, message));
         }
         Ok(())

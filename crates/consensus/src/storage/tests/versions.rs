@@ -56,7 +56,7 @@ fn version_2_has_pinned_bytes() {
     let metadata =
         Metadata { committed: log_id, missing_entry: log_id, term_starts, ..Metadata::default() };
     let header = SegmentHeader { version: 2, number: 1, previous_length: 2, salt: 3 };
-    let bytes = [encode(&metadata.to_records()[1..]), header.encode_seal(40, log_id)].concat();
+    let bytes = [encode(&metadata.to_records()[1..4]), header.encode_seal(40, log_id)].concat();
     assert_eq!(
         format_hash(&compute_hash(&bytes)),
         "ab182fe7e0479ca339224296904eccf0196b9956d2d35a880f11f2c9fa560fe4"

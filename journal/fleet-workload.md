@@ -19,9 +19,9 @@ A policy hides false conflicts, so a sync may resolve no more conflicts than it 
 among clones that the schedule has at the remote's version. In short runs with 8 to 12 clones on a saturated machine, 5 to 8% of
 the samples had a conflict and not 10%: few clones often lack such a writer. With 300 clones a test requires 9.5 to 10.5% in the plan.
 
-The first check for missed conflicts was wrong, and one fault schedule of 14 showed it. A sync can resolve a conflict locally and
-then be refused because the remote has just switched. Its error does not report the resolution, and neither does a later sync. The
-check now allows that for a sync that started before the switch.
+The check for missed conflicts failed in one fault schedule of 14. A sync can resolve a conflict locally and
+then be refused because the remote has just switched. Its error did not report the resolution, and neither did a later sync. The
+check allowed that for a while, which hid a [bug of the product](bug-failed-sync-hides-resolution.md). The error now reports the resolution.
 
 ## The rest of the fleet
 

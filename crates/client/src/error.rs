@@ -67,6 +67,16 @@ pub enum Error {
     /// the cause is an unavailable remote, the error has that class.
     #[error("the write may have taken effect: {0}")]
     InDoubt(#[source] Box<Error>),
+    /// A sync or a pull failed after its policy had resolved conflicts. The clone keeps that
+    /// resolution, so no later command reports it. The error has the class and the hint of `cause`.
+    #[error("{cause}; before that, the policy resolved {resolved_conflict_count} conflict(s)")]
+    AfterResolution {
+        /// The number of conflicts.
+        resolved_conflict_count: usize,
+        /// Why the operation failed.
+        #[source]
+        cause: Box<Error>,
+    },
     /// A claim was discarded.
     #[error("the claim was discarded: {0}")]
     ClaimLost(String),
@@ -279,6 +289,7 @@ impl Error {
                 ErrorCode::Unavailable => ErrorCode::Unavailable,
                 _ => ErrorCode::InDoubt,
             },
+            Self::AfterResolution { cause, .. } => cause.get_code(),
             Self::Refused { code, .. } => *code,
         }
     }
@@ -287,6 +298,7 @@ impl Error {
     pub fn get_hint(&self) -> Option<String> {
         let hint = match (self, self.get_code()) {
             (Self::Refused { hint: Some(hint), .. }, _) => hint,
+            (Self::AfterResolution { cause, .. }, _) => return cause.get_hint(),
             (Self::SchemaVersion(error), _) => return Some(error.get_hint()),
             (Self::Conflict { .. }, _) => {
                 "run `anabranch conflicts`, then `anabranch resolve` with --ours, --theirs or --sql"

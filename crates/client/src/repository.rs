@@ -276,7 +276,7 @@ impl Repository {
     }
 
     /// Makes a commit that undoes the last commit of `revision`. The rows become those of a
-    /// history without that commit's writes. Returns `None` if that changes no row.
+    /// history without that commit's writes. Returns `None` if all of them are retracted already.
     pub fn revert(&self, revision: &str) -> Result<Option<CommitId>> {
         revisions::revert_commit(&self.storage, &self.connections, revision)
     }

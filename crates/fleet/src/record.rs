@@ -191,8 +191,19 @@ impl Record {
     }
 
     pub fn has_resolved_conflict(&self) -> bool {
-        matches!(&self.operation, Operation::Sync { output: Some(output), .. }
-            if output.resolved_conflict_count > 0)
+        self.get_resolved_conflict_count() > 0
+    }
+
+    /// Returns the number of conflicts that a sync reports as resolved, in its output or its error.
+    pub fn get_resolved_conflict_count(&self) -> u64 {
+        match (&self.operation, &self.outcome) {
+            (Operation::Sync { output: Some(output), .. }, _) => output.resolved_conflict_count,
+            (Operation::Sync { .. }, Outcome::Error { message, .. }) => {
+                let report = message.rsplit_once("the policy resolved ");
+                report.and_then(|(_, text)| text.split(' ').next()?.parse().ok()).unwrap_or(0)
+            }
+            _ => 0,
+        }
     }
 }
 

@@ -2,14 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use anabranch_table::RowId;
+use anabranch_table::{Key, RowChange, RowId};
+use anabranch_tree::persist_trees;
+use itertools::Itertools;
 
+use crate::changeset::{edit_rows, read_row};
 use crate::history::get_table;
 use crate::merge::{WriteStatus, compute_copy_identity, list_amended_writes, visit_entries};
 use crate::timeline::TimelineReader;
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitKind, Conflict, ConflictKind,
-    History, Result, RowDelta, TableWrites, Timeline, WriteKind,
+    History, Result, RowDelta, RowWrite, TableWrites, Timeline, WriteKind,
 };
 
 impl History {
@@ -23,7 +26,8 @@ impl History {
     ) -> Result<Result<Vec<Amendment>, Conflict>> {
         let reader = TimelineReader::new(self, branch, timeline);
         let mut amendments = invert_commits(commits);
-        let automatic = list_automatic_commits(&reader, commits)?;
+        let amending = list_amending_commits(&reader, commits)?;
+        let automatic = Vec::from_iter(amending.iter().filter(|it| is_automatic(it)).cloned());
         for resolving in automatic.iter().filter(|it| !commits.contains(it)) {
             amendments.extend(retract_provisional_writes(self, branch, resolving, commits)?);
         }
@@ -32,7 +36,7 @@ impl History {
             Err(conflict) => return Ok(Err(conflict)),
         }
         for amendment in &mut amendments {
-            remove_settled_writes(self, &reader, amendment)?;
+            remove_settled_writes(self, &reader, &amending, amendment)?;
         }
         amendments.retain(|amendment| !amendment.writes.tables.is_empty());
         Ok(Ok(amendments))
@@ -63,50 +67,85 @@ fn invert_commits(commits: &[Commit]) -> Vec<Amendment> {
     undoing
 }
 
-/// Removes the listed writes that already have the status that `amendment` gives them. Reverting the
-/// revert must not restore what a resolution had retracted.
+/// Removes the writes that already have the status that `amendment` gives them. Reverting the revert
+/// must not restore what a resolution had retracted. `later` has the amendments that can have done so.
 fn remove_settled_writes(
     history: &History,
     reader: &TimelineReader,
+    later: &[Commit],
     amendment: &mut Amendment,
 ) -> Result<()> {
     let Amendment { target, kind, writes: Changeset { version, tables } } = amendment;
     let Some(target) = reader.find_commit_near(target, u64::MAX)? else { return Ok(()) };
-    let schema = history.get_schema(reader.branch, *version)?;
+    let (nodes, schema) = (history.get_nodes(), history.get_schema(reader.branch, *version)?);
     let status =
         if *kind == AmendmentKind::Retract { WriteStatus::Retracted } else { WriteStatus::Live };
     for (table, writes) in tables.iter_mut() {
-        let (table, TableWrites::Rows(writes)) = (get_table(&schema, *table)?, writes) else {
-            continue;
-        };
-        for mut write in std::mem::take(writes) {
-            let mut settled =
-                list_amended_writes(reader, *version, table, &write.key, target.position)?;
+        let table = get_table(&schema, *table)?;
+        let remove_settled = |key: &Key, mut delta: RowDelta| -> Result<Option<RowDelta>> {
+            let mut settled = list_amended_writes(reader, *version, table, key, target.position)?;
             settled.retain(|it| it.target.id == target.id && it.get_status() == status);
-            if let RowDelta::Update(cells) = &mut write.delta {
+            if let RowDelta::Update(cells) = &mut delta {
                 cells.retain(|cell| !settled.iter().any(|it| it.is_writing(cell.column)));
                 settled.retain(|_| cells.is_empty());
             }
-            writes.extend(settled.is_empty().then_some(write));
+            Ok(settled.is_empty().then_some(delta))
+        };
+        match writes {
+            TableWrites::Rows(writes) => {
+                for write in std::mem::take(writes) {
+                    let delta = remove_settled(&write.key, write.delta.clone())?;
+                    writes.extend(delta.map(|delta| RowWrite { delta, ..write }));
+                }
+            }
+            TableWrites::Bulk(write) => {
+                let others = later.iter().flat_map(|commit| &commit.amendments).filter(|it| {
+                    (it.target, it.writes.version) == (target.id, *version)
+                        && (it.kind == AmendmentKind::Retract) == (status == WriteStatus::Retracted)
+                });
+                let others = others.flat_map(|it| &it.writes.tables).filter(|it| it.0 == table.id);
+                let keys = others.flat_map(|(_, writes)| writes.list_deltas(nodes, table));
+                let mut edits = Vec::new();
+                for key in keys.map_ok(|(key, _)| key).collect::<Result<BTreeSet<_>>>()? {
+                    let before = read_row(nodes, table, &write.before, &key)?;
+                    let after = read_row(nodes, table, &write.after, &key)?;
+                    let Some(delta) = RowDelta::compute(table, before.as_ref(), after.as_ref())
+                    else {
+                        continue;
+                    };
+                    let after = match remove_settled(&key, delta)? {
+                        Some(delta) => delta.apply(table, &key, before)?,
+                        None => before,
+                    };
+                    edits.push(RowChange { key, before: None, after });
+                }
+                write.after = edit_rows(nodes, table, &write.after, edits)?;
+                persist_trees(nodes, [&write.after])?;
+            }
         }
     }
-    tables.retain(|(_, writes)| !matches!(writes, TableWrites::Rows(writes) if writes.is_empty()));
+    tables.retain(|(_, writes)| match writes {
+        TableWrites::Rows(writes) => !writes.is_empty(),
+        TableWrites::Bulk(write) => write.before.root_hash() != write.after.root_hash(),
+    });
     Ok(())
 }
 
-/// Returns the commits since `commits` that have copies or provisional writes.
-fn list_automatic_commits(reader: &TimelineReader, commits: &[Commit]) -> Result<Vec<Commit>> {
+/// Returns the commits since `commits` that have amendments, copies or provisional writes.
+fn list_amending_commits(reader: &TimelineReader, commits: &[Commit]) -> Result<Vec<Commit>> {
     let first = commits.first().map(|first| reader.find_commit_near(&first.id(), u64::MAX));
     let first_position = first.transpose()?.flatten().map_or(u64::MAX, |stamp| stamp.position);
-    let is_automatic = |commit: &&Commit| {
-        let mut writes = commit.changesets.iter().flat_map(Changeset::list_row_writes);
-        writes.any(|(_, it)| matches!(it.kind, WriteKind::Copy(_) | WriteKind::Provisional))
-    };
-    let mut automatic = Vec::new();
+    let is_amending = |commit: &&Commit| !commit.amendments.is_empty() || is_automatic(commit);
+    let mut amending = Vec::new();
     visit_entries(reader.nodes, reader.branch, first_position, |entry| {
-        automatic.extend(entry.commits.iter().map(|it| &it.commit).filter(is_automatic).cloned());
+        amending.extend(entry.commits.iter().map(|it| &it.commit).filter(is_amending).cloned());
     })?;
-    Ok(automatic)
+    Ok(amending)
+}
+
+fn is_automatic(commit: &Commit) -> bool {
+    let mut writes = commit.changesets.iter().flat_map(Changeset::list_row_writes);
+    writes.any(|(_, it)| matches!(it.kind, WriteKind::Copy(_) | WriteKind::Provisional))
 }
 
 /// Returns the retractions of the provisional writes of `resolving` that rely on writes of `commits`.

@@ -73,6 +73,13 @@ pub(crate) struct StoppedMerge {
     pub reports: Vec<ConflictReport>,
 }
 
+impl StoppedMerge {
+    /// Returns whether the merge is with the remote, and not with another branch.
+    pub fn is_pull(&self) -> bool {
+        matches!(self.source, MergeSource::Remote { .. })
+    }
+}
+
 type Version1Conflict = (SchemaVersion, ConflictKind, Vec<RowId>, Vec<String>, String);
 
 #[derive(Deserialize)]

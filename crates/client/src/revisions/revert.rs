@@ -2,11 +2,9 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, History, HistoryError,
-    LogTimeline,
+    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, HistoryError, LogTimeline,
 };
 use anabranch_mirror::MissingHistory;
-use anabranch_table::SchemaVersion;
 
 use super::RevisionReader;
 use super::diff::list_commit_parts;
@@ -65,8 +63,8 @@ pub(crate) fn revert_commit(
         Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
     })?;
     let commit = &commits[0];
-    let oldest_version = commit.get_oldest_written_version().unwrap_or(head.get_version());
-    if has_equal_rows(update.get_history(), [update.get_head(), &head], oldest_version)? {
+    // A write that another one hides is retracted too, although no row changes.
+    if commit.amendments.is_empty() {
         return Ok(None);
     }
     update.set_head(head);
@@ -99,20 +97,4 @@ fn merge_revert(
     let content = CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
     let commit = history.create_reverting_commit(head, &timeline, content)?;
     merge_separated(update, vec![commit], CommitKind::Regular)
-}
-
-/// Returns whether two states of a branch have the same rows at `oldest_version` and later.
-fn has_equal_rows(
-    history: &History,
-    [left, right]: [&Branch; 2],
-    oldest_version: SchemaVersion,
-) -> Result<bool> {
-    for version in (oldest_version.0..=left.get_version().0).map(SchemaVersion) {
-        let (left, right) =
-            (history.get_head_at(left, version)?, history.get_head_at(right, version)?);
-        if !left.has_equal_tables(history.get_nodes(), &right)? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }

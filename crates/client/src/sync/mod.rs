@@ -100,10 +100,14 @@ fn run_command(
 ) -> Result<SyncReport> {
     let update = Update::begin(storage)?;
     Exchange::run_operation(update, connections, remote, LockPolicy::Release, |exchange| {
-        exchange.run_with_restarts(&steps).inspect_err(|error| {
+        let result = exchange.run_with_restarts(&steps).inspect_err(|error| {
             if let Error::SchemaVersion(VersionError::Undeliverable { .. }) = error {
                 exchange.run_with_restarts(&steps).ok();
             }
+        });
+        result.map_err(|cause| match exchange.report.resolved_conflict_count {
+            0 => cause,
+            count => Error::AfterResolution { resolved_conflict_count: count, cause: cause.into() },
         })
     })
 }

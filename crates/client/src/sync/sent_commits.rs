@@ -52,7 +52,7 @@ impl<'a> SentCommits<'a> {
         if !is_branch_changed {
             workspace.state.branch.progress.set_acknowledging_entry(entry);
             workspace.mark_acknowledged(self.batch);
-            return Ok(());
+            return self.discard_stopped_pull(workspace);
         }
         let ids: HashSet<_> = self.batch.iter().map(|pending| pending.commit.id()).collect();
         self.edit_progress(workspace, |progress, unacknowledged| {
@@ -62,7 +62,19 @@ impl<'a> SentCommits<'a> {
                     progress.set_acknowledging_entry(entry);
                 }
             }
-        })
+        })?;
+        self.discard_stopped_pull(workspace)
+    }
+
+    /// A pull that stopped before the remote accepted the commits has conflicts that no longer exist.
+    fn discard_stopped_pull(&self, workspace: &mut Workspace) -> Result<()> {
+        if !self.batch.is_empty()
+            && workspace.state.branch_name == self.branch_name
+            && workspace.read_stopped_merge()?.is_some_and(|stopped| stopped.is_pull())
+        {
+            workspace.state.stopped_merge = None;
+        }
+        Ok(())
     }
 
     /// Records that no attempt of the request can deliver the commits. They stay in doubt if

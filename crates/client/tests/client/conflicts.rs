@@ -284,3 +284,39 @@ fn write_that_won_its_cell_is_undone_if_it_loses_the_next_conflict() {
         assert_eq!(other.query("SELECT title FROM t JOIN children ON parent = t.id"), "theirs");
     }
 }
+
+/// Returns a remote and a clone whose unpushed title conflicts with the last commit of a second one.
+fn create_title_conflict() -> (Remote, [TestClone; 2]) {
+    let remote = Remote::start_tracker();
+    let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+    other.commit_sql("UPDATE issues SET title = 'theirs' WHERE id = 'a'");
+    other.sync();
+    clone.commit_sql("UPDATE issues SET title = 'ours' WHERE id = 'a'");
+    (remote, [clone, other])
+}
+
+#[test]
+fn accepted_push_ends_the_stopped_sync_of_its_commits() {
+    let (remote, [clone, other]) = create_title_conflict();
+    assert_fails(clone.try_sync(), ErrorCode::Conflict);
+    other.revert("HEAD").unwrap();
+    other.sync();
+    clone.push(Default::default()).unwrap();
+    assert_eq!(clone.list_conflicts().unwrap(), []);
+    assert_fails(clone.resolve(Side::Theirs, None, &[]), ErrorCode::Usage);
+    assert_converged(&remote, &[&clone, &other]);
+    assert_eq!(other.query("SELECT title FROM issues WHERE id = 'a'"), "ours");
+}
+
+#[test]
+fn error_reports_the_conflicts_that_the_policy_resolved_before_it() {
+    let (remote, [clone, _]) = create_title_conflict();
+    remote.upgrade_to(2);
+    let error = clone.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::SchemaVersion);
+    assert!(error.to_string().ends_with("the policy resolved 1 conflict(s)"), "{error}");
+    assert!(error.get_hint().unwrap().contains("anabranch migrate"));
+    clone.migrate_from_remote();
+    assert_eq!(clone.sync().resolved_conflict_count, 0);
+    assert_eq!(clone.query("SELECT title FROM issues WHERE id = 'a'"), "ours");
+}

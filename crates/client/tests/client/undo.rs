@@ -706,3 +706,44 @@ fn uncommitted_write_outlasts_the_revert_of_a_greater_value() {
     let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, priority INTEGER MERGE MAX)";
     run_scenario(schema, "INSERT INTO t VALUES (1, 0)", script);
 }
+
+#[test]
+fn revert_retracts_a_write_that_another_commit_hides() {
+    let script = "
+        a commit DELETE FROM t
+        a branch first
+        b push DELETE FROM t
+        a sync
+        a revert first
+        a sync
+        b revert HEAD
+        b sync
+        remote SELECT count(*) FROM t => 1
+        b commit UPDATE t SET state = 'wrong'
+        b branch older
+        b commit UPDATE t SET state = 'worse'
+        b branch newer
+        b revert older
+        b revert newer
+        b SELECT state FROM t => open";
+    run_scenario(SCHEMA, "INSERT INTO t VALUES (1, 'first', 4, 'open', 3)", script);
+}
+
+#[test]
+fn revert_of_a_bulk_commit_leaves_out_the_writes_that_have_lost() {
+    let rows = "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 10005)
+        INSERT INTO t SELECT i, 'old', 0, 'open', 0 FROM s";
+    let remote = Remote::start(&[SCHEMA], rows);
+    let (clone, other) = (remote.create_clone("clone"), remote.create_clone("other"));
+    other.commit_sql("UPDATE t SET title = 'theirs' WHERE id = 5");
+    other.sync();
+    let id = clone.commit_sql("UPDATE t SET title = 'ours', total = 1").to_string();
+    clone.repository.sync(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+    let revert = clone.revert(&id).unwrap().unwrap();
+    assert_eq!(clone.revert(&id).unwrap(), None);
+    clone.revert(&revert.to_string()).unwrap().unwrap();
+    clone.sync();
+    other.sync();
+    let rows = other.query("SELECT title, sum(total) FROM t GROUP BY title ORDER BY title");
+    assert_eq!(rows, "ours|10004, theirs|1");
+}

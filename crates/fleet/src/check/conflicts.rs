@@ -44,9 +44,14 @@ impl<'a> ContestedCells<'a> {
                 Operation::Commit(edit) if edit.is_contested => {
                     *pending_counts.entry(record.clone).or_default() += 1;
                 }
-                Operation::Sync { output: Some(output), .. } => {
-                    let limit = pending_counts.remove(&record.clone).unwrap_or(0);
-                    let count = output.resolved_conflict_count;
+                Operation::Sync { output, .. }
+                    if output.is_some() || record.has_resolved_conflict() =>
+                {
+                    let limit = match output {
+                        Some(_) => pending_counts.remove(&record.clone),
+                        None => pending_counts.get(&record.clone).copied(),
+                    };
+                    let (limit, count) = (limit.unwrap_or(0), record.get_resolved_conflict_count());
                     verdict.add_check(Promise::NoFalseErrors, count <= limit, || {
                         let sync = describe_record(record);
                         format!("{sync} resolved {count} conflicts for {limit} contested writes")
@@ -55,17 +60,12 @@ impl<'a> ContestedCells<'a> {
                 _ => {}
             }
         }
-        // Whether a sync of the commit resolved a conflict, or may have done so before a fault or a
-        // switch of the remote's version stopped it.
+        // Whether a sync of the commit resolved a conflict, or was interrupted and may have.
         let may_be_resolved = |commit: &Commit| {
             let end = commit.acknowledgement_time.unwrap_or(u64::MAX);
             let mut syncs = (records_by_clone[&commit.record.clone].iter())
                 .filter(|it| it.is_push() && (commit.record.start..end).contains(&it.start));
-            syncs.any(|sync| {
-                sync.has_resolved_conflict()
-                    || sync.outcome.is_indeterminate()
-                    || sync.outcome.is_version_refusal() && !history.is_outdated(sync)
-            })
+            syncs.any(|sync| sync.outcome.is_indeterminate() || sync.has_resolved_conflict())
         };
         // Whether the author of `commit` ran a command that could have pulled `other` before it.
         let may_descend = |commit: &Commit, other: &Commit| {

@@ -394,14 +394,16 @@ fn missed_conflicts_and_silently_resolved_false_conflicts_are_detected() {
 }
 
 #[test]
-fn a_refused_sync_may_have_resolved_a_conflict_only_if_it_started_before_the_switch() {
-    for (switch_lead_time, expected) in [(0, &[][..]), (100, &[Promise::Resolutions])] {
+fn a_sync_that_is_refused_at_a_switch_must_report_its_resolution() {
+    let report = "refused; before that, the policy resolved 1 conflict(s)";
+    for (message, expected) in [(report, &[][..]), ("refused", &[Promise::Resolutions])] {
         let mut simulation = Simulation::run(Profile::Standard);
         let index = simulation.find_last(Record::has_resolved_conflict);
         let sync = simulation.records.split_off(index).remove(0);
-        let time = sync.start - switch_lead_time;
+        let time = sync.start;
         let (clone, operation) = (AGENT_COUNT, Operation::Switch);
-        let outcome = Outcome::from_error(4, "schema_version");
+        let (code, message) = ("schema_version".to_owned(), message.to_owned());
+        let outcome = Outcome::Error { status: 4, code, message };
         simulation.records.extend([
             Record { clone, schema_version: 2, start: time, end: time, operation, ..sync.clone() },
             Record { outcome, operation: create_sync(None), ..sync },

@@ -1,5 +1,7 @@
 //! Access to a branch's log. A branch value holds a consecutive end of it, possibly empty.
 
+mod salvage;
+
 use std::ops::RangeInclusive;
 
 use anabranch_base::Record;

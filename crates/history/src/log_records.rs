@@ -28,7 +28,7 @@ pub(crate) fn encode_first_key(index: u64) -> [u8; 8] {
     index.to_be_bytes()
 }
 
-fn encode_part_key(index: u64, part_number: u32) -> Vec<u8> {
+pub(crate) fn encode_part_key(index: u64, part_number: u32) -> Vec<u8> {
     [&encode_first_key(index)[..], &part_number.to_be_bytes()].concat()
 }
 

@@ -1,8 +1,11 @@
 //! The references under which a store keeps the latest mirror of each branch and version range.
+//!
+//! A restored backup keeps the ID of its database, so a name includes the remote's URL. The mirrors
+//! of one branch and database ID under other URLs are its *siblings*. They may have another history.
 
-use anabranch_base::{Hasher, format_hash};
+use anabranch_base::{Hasher, compute_hash, format_hash};
 use anabranch_history::Branch;
-use anabranch_protocol::DatabaseId;
+use anabranch_protocol::{DatabaseId, RemoteUrl};
 use anabranch_store::{ChunkHash, ChunkStore};
 use anabranch_table::SchemaVersion;
 use itertools::Itertools;
@@ -39,6 +42,8 @@ impl Mirror {
 pub struct Catalog {
     pub(crate) store: MirrorStore,
     prefix: String,
+    /// The start of `prefix` that the siblings share.
+    sibling_prefix: String,
 }
 
 /// Removes the mirrors, of all branches, whose versions `is_removed` accepts.
@@ -52,6 +57,44 @@ pub fn remove_mirrors(
         }
     }
     Ok(())
+}
+
+/// Removes each mirror that a sibling with the same versions has passed. No process advances the
+/// mirrors of a URL that all clones have left.
+pub fn remove_superseded_mirrors(store: &MirrorStore) -> Result<()> {
+    let nodes = store.history.get_nodes();
+    let mut mirrors = Vec::new();
+    for (name, hash) in store.chunks.list_references(REFERENCE_PREFIX)? {
+        // A damaged mirror is left to the repair.
+        let Ok(branch) = nodes.get_object::<Branch>(&hash) else { continue };
+        let siblings = (name.split('-').nth(1).map(str::to_owned), parse_range(&name));
+        mirrors.push((name, siblings, branch));
+    }
+    for (name, siblings, branch) in &mirrors {
+        let tip = branch.get_tip();
+        let has_passed = |later: &Branch| {
+            later.get_tip().index > tip.index && later.contains_entry(nodes, &tip).unwrap_or(false)
+        };
+        if mirrors.iter().any(|(_, other, later)| other == siblings && has_passed(later)) {
+            store.chunks.delete_reference(name)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the hashes of the mirrors of one branch of one database, under every URL.
+pub fn list_branch_mirrors(
+    store: &MirrorStore,
+    database_id: DatabaseId,
+    branch_name: &str,
+) -> Result<Vec<ChunkHash>> {
+    list_reference_hashes(store, &format_sibling_prefix(database_id, branch_name))
+}
+
+fn format_sibling_prefix(database_id: DatabaseId, branch_name: &str) -> String {
+    let mut hasher = Hasher::with_domain("mirror");
+    hasher.update(&database_id.0).update(branch_name.as_bytes());
+    format!("{REFERENCE_PREFIX}{:.24}-", format_hash(&hasher.finalize()))
 }
 
 /// Returns the hashes of the mirrors of all branches.
@@ -70,12 +113,19 @@ fn parse_range(name: &str) -> Option<VersionRange> {
 }
 
 impl Catalog {
-    /// Returns the mirrors that `store` has of one branch of one database.
-    pub fn new(store: &MirrorStore, database_id: DatabaseId, branch_name: &str) -> Self {
-        let mut hasher = Hasher::with_domain("mirror");
-        hasher.update(&database_id.0).update(branch_name.as_bytes());
-        let prefix = format!("{REFERENCE_PREFIX}{:.24}-", format_hash(&hasher.finalize()));
-        Self { store: store.clone(), prefix }
+    /// Returns the mirrors that `store` has of one branch of the database at `url`.
+    pub(crate) fn new(
+        store: &MirrorStore,
+        url: &RemoteUrl,
+        database_id: DatabaseId,
+        branch_name: &str,
+    ) -> Self {
+        let addresses = url.get_addresses().iter().sorted().join(",");
+        let location = format!("{addresses}/{}", url.get_database().unwrap_or_default());
+        let location_hash = format_hash(&compute_hash(location.as_bytes()));
+        let sibling_prefix = format_sibling_prefix(database_id, branch_name);
+        let prefix = format!("{sibling_prefix}{location_hash:.16}-");
+        Self { store: store.clone(), prefix, sibling_prefix }
     }
 
     fn get_reference_name(&self, range: VersionRange) -> String {
@@ -94,11 +144,6 @@ impl Catalog {
         Ok(Some(Mirror { branch: self.store.history.get_nodes().get_object(&hash)?, hash }))
     }
 
-    /// Returns the hash of each mirror.
-    pub fn list_hashes(&self) -> Result<Vec<ChunkHash>> {
-        list_reference_hashes(&self.store, &self.prefix)
-    }
-
     fn list_ranges(&self) -> Result<Vec<VersionRange>> {
         let references = self.store.chunks.list_references(&self.prefix)?;
         Ok(references.iter().filter_map(|(name, _)| parse_range(name)).collect())
@@ -114,10 +159,22 @@ impl Catalog {
         if let Some(mirror) = self.read_mirror(range)? {
             return Ok(Some(mirror));
         }
+        self.find_latest_start(&self.prefix, range)
+    }
+
+    /// Like [`Catalog::find_start`], among the siblings. The remote must confirm its last entry.
+    pub(crate) fn find_sibling_start(&self, range: VersionRange) -> Result<Option<Mirror>> {
+        self.find_latest_start(&self.sibling_prefix, range)
+    }
+
+    fn find_latest_start(&self, prefix: &str, range: VersionRange) -> Result<Option<Mirror>> {
         let mut candidates = Vec::new();
-        for held in self.list_ranges()? {
-            if held.oldest <= range.oldest && held.newest <= range.newest {
-                candidates.extend(self.read_mirror(held)?);
+        for (name, hash) in self.store.chunks.list_references(prefix)? {
+            if parse_range(&name)
+                .is_some_and(|held| held.oldest <= range.oldest && held.newest <= range.newest)
+            {
+                let branch = self.store.history.get_nodes().get_object(&hash)?;
+                candidates.push(Mirror { branch, hash });
             }
         }
         Ok(candidates.into_iter().max_by_key(Mirror::get_last_index))

@@ -112,8 +112,9 @@ impl Downloader<'_> {
         let version = range.newest.min(SchemaVersion(version_count));
         let mut restart_count = 0;
         let mut branch = loop {
-            let branch =
-                client.get_branch_versions(name, Some(range.oldest), Some(version))?.branch;
+            let lease = client.get_branch_versions(name, Some(range.oldest), Some(version))?;
+            self.remote.require_database(lease.database_id)?;
+            let branch = lease.branch;
             match self.download_trees(&branch, complete_roots) {
                 Err(error)
                     if error.get_code() == ErrorCode::Unavailable

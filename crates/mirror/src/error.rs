@@ -35,6 +35,9 @@ pub enum MirrorError {
     /// The remote's log lacks an entry that it had before.
     #[error("the remote does not have log entry {} ({:.12}), which it had before", .0.index, .0.id)]
     LostEntry(EntryReference),
+    /// The database at this URL has another ID than at the first contact.
+    #[error("the database {0} is not the one that was cloned, but has the same name")]
+    OtherDatabase(String),
     /// The reply to a request for the entries after this index has no answer to it.
     #[error("the remote did not answer the pull of the entries after {0}")]
     UnansweredPull(u64),
@@ -53,7 +56,7 @@ impl MirrorError {
             Self::History(error) => error.get_code(),
             Self::Remote(error) => error.get_code(),
             Self::Decode(error) => error.get_code(),
-            Self::LostEntry(_) => ErrorCode::HistoryMismatch,
+            Self::LostEntry(_) | Self::OtherDatabase(_) => ErrorCode::HistoryMismatch,
             Self::UnansweredPull(_) => ErrorCode::Internal,
             Self::CancelledMigration(_) => ErrorCode::Cancelled,
         }

@@ -26,7 +26,9 @@ mod store;
 mod warning;
 mod writer;
 
-pub use catalog::{Catalog, Mirror, remove_mirrors};
+pub use catalog::{
+    Catalog, Mirror, list_branch_mirrors, remove_mirrors, remove_superseded_mirrors,
+};
 pub use daemon::FetchDaemon;
 pub use download::Downloader;
 pub use error::{MirrorError, Result};

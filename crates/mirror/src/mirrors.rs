@@ -2,11 +2,14 @@
 //!
 //! A pull has three steps, so that the caller can send the request together with a push and holds
 //! nothing meanwhile: [`Mirrors::prepare_pull`], the round trip, and [`Mirrors::complete_pull`].
+//!
+//! Other processes move a mirror meanwhile, perhaps along another history. A pull therefore returns
+//! only a mirror whose last entry its own remote has confirmed by ID.
 
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::EntryReference;
+use anabranch_history::{EntryReference, HistoryError};
 use anabranch_protocol::{PullRequest, SyncReply, SyncRequest};
 use anabranch_table::SchemaVersion;
 
@@ -52,7 +55,8 @@ impl Mirrors {
             Some(id) => id,
             None => *remote.database_id.insert(remote.client.get_database_status()?.id),
         };
-        let catalog = Catalog::new(store, database_id, &remote.branch_name);
+        let catalog =
+            Catalog::new(store, remote.client.get_url(), database_id, &remote.branch_name);
         Ok(Self { catalog, remote, is_daemon: false })
     }
 
@@ -107,6 +111,10 @@ impl Mirrors {
     /// Returns a mirror of `range` with everything that was acknowledged before the call.
     pub fn fetch_mirror(&self, range: VersionRange) -> Result<(Mirror, SyncReply)> {
         let mut stored = self.catalog.find_start(range)?;
+        let is_from_sibling = stored.is_none();
+        if is_from_sibling {
+            stored = self.catalog.find_sibling_start(range)?;
+        }
         loop {
             let is_downloaded = stored.is_none();
             let start = match stored.take() {
@@ -123,11 +131,16 @@ impl Mirrors {
             let reply = match self.request_entries(pull.request.clone()) {
                 // The mirror has entries that the remote lost. The caller checks its own entry.
                 Err(error) if error.get_code() == ErrorCode::HistoryMismatch && !is_downloaded => {
-                    self.catalog.remove_all()?;
+                    if !is_from_sibling {
+                        self.catalog.remove_all()?;
+                    }
                     continue;
                 }
                 reply => reply?,
             };
+            if is_from_sibling && !is_downloaded {
+                self.catalog.advance_reference(&pull.start)?;
+            }
             // The caller's guard has kept the start, even if its reference is gone.
             let read_mirror = || {
                 let is_later = |it: &Mirror| it.get_last_index() > pull.start.get_last_index();
@@ -173,6 +186,7 @@ impl Mirrors {
     }
 
     /// Continues the result of `read_mirror` as its writer, or waits until another process has.
+    /// Returns `None` if the mirror was removed, or had entries that the remote lacks.
     fn advance_mirror(
         &self,
         pull: &PreparedPull,
@@ -195,10 +209,40 @@ impl Mirrors {
         let Some((mut mirror, lock)) = acquired else { return Ok(None) };
         let irreproducible_versions = &reply.irreproducible_versions;
         if mirror.get_last_index() < pulled.last_index {
+            let tip = mirror.branch.get_tip();
             let writer = MirrorWriter { mirrors: self, range, irreproducible_versions, lock };
-            mirror = writer.apply_pull(mirror, pulled)?;
+            mirror = match writer.apply_pull(mirror, pulled) {
+                Err(error) if error.get_code() != ErrorCode::Unavailable => {
+                    // The entries of the reply cannot continue another history.
+                    return match self.is_entry_confirmed(tip, pull, reply) {
+                        Ok(false) => self.catalog.remove_all().map(|()| None),
+                        _ => Err(error),
+                    };
+                }
+                result => result?,
+            };
+        }
+        if !self.is_entry_confirmed(mirror.branch.get_tip(), pull, reply)? {
+            return self.catalog.remove_all().map(|()| None);
         }
         self.release_unused_versions(mirror, range, irreproducible_versions).map(Some)
+    }
+
+    /// Returns whether the remote's log has `entry`. It asks unless `reply` shows that.
+    fn is_entry_confirmed(
+        &self,
+        entry: EntryReference,
+        pull: &PreparedPull,
+        reply: &SyncReply,
+    ) -> Result<bool> {
+        if entry == reply.tip || entry == pull.request.after {
+            return Ok(true);
+        }
+        let request = SyncRequest { required_entry: Some(entry), ..SyncRequest::default() };
+        match self.remote.send_request(self.get_store(), request, &*self.get_store().chunks) {
+            Err(error) if error.get_code() == ErrorCode::HistoryMismatch => Ok(false),
+            result => Ok(result.map(|_| true)?),
+        }
     }
 
     /// Returns `mirror` without the versions below `range` and the runs of `irreproducible` ones.
@@ -230,10 +274,27 @@ impl Mirrors {
     ) -> Result<Mirror> {
         let oldest = missing.oldest_version.unwrap_or(version).min(version);
         let range = VersionRange { oldest, newest: version };
-        let mirror = match self.catalog.read_mirror(range)? {
-            Some(mirror) if mirror.get_last_index() >= entry.index => mirror,
-            _ => self.fetch_mirror(range)?.0,
-        };
+        if let Some(stored) = self.catalog.read_mirror(range)?
+            && stored.get_last_index() >= entry.index
+        {
+            match self.rewind_mirror(&stored, entry, missing) {
+                // The stored mirror can be from before a restore of the remote.
+                Err(
+                    MirrorError::LostEntry(_)
+                    | MirrorError::History(HistoryError::BrokenLog { .. }),
+                ) => {}
+                result => return result,
+            }
+        }
+        self.rewind_mirror(&self.fetch_mirror(range)?.0, entry, missing)
+    }
+
+    fn rewind_mirror(
+        &self,
+        mirror: &Mirror,
+        entry: EntryReference,
+        missing: MissingHistory,
+    ) -> Result<Mirror> {
         let (history, downloader) = (&self.get_store().history, self.get_downloader());
         let first_index = missing.first_index.unwrap_or(u64::MAX).min(entry.index + 1);
         let extended =

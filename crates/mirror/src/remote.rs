@@ -8,7 +8,7 @@ use anabranch_protocol::{DatabaseId, RemoteClient, RemoteError, Response, SyncRe
 use anabranch_store::ChunkStore;
 
 use crate::receipt::ReceiptFile;
-use crate::{MirrorStore, Result};
+use crate::{MirrorError, MirrorStore, Result};
 
 /// The log of one remote branch.
 #[derive(Clone)]
@@ -22,6 +22,14 @@ pub struct RemoteLog {
 }
 
 impl RemoteLog {
+    /// Fails if `actual_id`, which the remote has reported, is not the ID of this log's database.
+    pub fn require_database(&self, actual_id: DatabaseId) -> Result<()> {
+        match self.database_id.is_none_or(|expected_id| expected_id == actual_id) {
+            true => Ok(()),
+            false => Err(MirrorError::OtherDatabase(self.client.get_url().to_string())),
+        }
+    }
+
     /// Sends `request` with the database's ID and the receipt of `store`, and keeps the new receipt.
     /// `source` has the chunks of the request's commits.
     pub fn send_request(

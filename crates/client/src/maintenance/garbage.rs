@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use anabranch_mirror::{RunCache, remove_mirrors};
-use anabranch_store::{ChunkStore, GcOptions};
+use anabranch_base::ErrorCode;
+use anabranch_mirror::{RunCache, remove_mirrors, remove_superseded_mirrors};
+use anabranch_store::{ChunkStore, GcOptions, Pin};
 
-use crate::Result;
 use crate::storage::{
-    CloneStorage, MissingChunkPolicy, Stores, find_oldest_version, try_register_clone,
+    CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_oldest_version, try_register_clone,
 };
+use crate::{Error, Result};
 
 /// The rate at which an automatic collection copies, which leaves the disk to syncs.
 const AUTOMATIC_BYTES_PER_SECOND: u64 = 100 << 20;
@@ -55,6 +56,7 @@ fn collect_stores(
     try_register_clone(storage, MissingChunkPolicy::Postpone)?;
     // The handles are temporary, because a view would keep the removed segments open.
     let (stores, lease_timeout) = (storage.get_stores(), storage.get_options().lease_timeout);
+    require_visible_owner(&stores)?;
     if !options.dry_run {
         release_unused_caches(
             &Stores { shared: stores.shared.reopen()?.into(), ..stores.clone() },
@@ -78,8 +80,30 @@ fn collect_stores(
     Ok(report)
 }
 
+/// Fails if the shared store is the own store of a clone whose pin does not resolve. That clone
+/// reaches the store through a symbolic link or a mount, and has no other copy of its work.
+fn require_visible_owner(stores: &Stores) -> Result<()> {
+    let is_unresolved = |pin: &Pin| pin.id == PIN_ID && !pin.is_alive;
+    if stores.private.is_none() || !stores.shared.list_pins()?.iter().any(is_unresolved) {
+        return Ok(());
+    }
+    let directory = stores.shared.directory().display();
+    Err(Error::refuse_with_hint(
+        ErrorCode::Usage,
+        format!(
+            "{directory} was moved or copied out of a clone whose unpushed work it may hold, and \
+             that clone is not visible from here"
+        ),
+        format!(
+            "run `anabranch gc` in that clone; if no clone has this store as `.anabranch/store` any \
+             more, remove {directory}/pins/{PIN_ID}.path and repeat the command"
+        ),
+    ))
+}
+
 /// Drops the mirrors and the migration results of versions that every clone of the store has left.
 fn release_unused_caches(stores: &Stores, lease_timeout: Duration) -> Result<()> {
+    remove_superseded_mirrors(&stores.mirror_store)?;
     let Some(oldest) = find_oldest_version(stores, lease_timeout)? else { return Ok(()) };
     remove_mirrors(&stores.mirror_store, |range| range.oldest < oldest)?;
     Ok(RunCache::release_through(&stores.mirror_store, oldest)?)

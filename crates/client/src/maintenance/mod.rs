@@ -1,7 +1,9 @@
 //! Garbage collection, verification and repair.
 
 mod garbage;
+mod rebuild;
 mod repair;
+mod sources;
 mod verify;
 
 use std::sync::Arc;
@@ -27,7 +29,7 @@ impl Maintenance for RemoteMaintenance {
     }
 
     fn rebuild_branches(&self, storage: &CloneStorage, lock: &Arc<CloneLock>) -> Result<()> {
-        repair::rebuild_branches(storage, &self.connections, lock)
+        repair::rebuild_branches(storage, &self.connections, lock).map(drop)
     }
 
     fn collect_due_garbage(&self, storage: &CloneStorage) -> Result<()> {

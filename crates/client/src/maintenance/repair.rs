@@ -1,23 +1,25 @@
 //! Restores what the remote also has, and rebuilds the clone's own work on it.
+//!
+//! Each branch is restored by itself. One whose state no remote serves any more keeps its own commits
+//! and its schema, so that it can still be listed, pushed, merged or deleted. Every repair tries it again.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
-use anabranch_history::{Branch, Commit, Parent};
-use anabranch_mirror::{Mirror, MissingHistory, RunCache, remove_mirrors};
+use anabranch_base::ErrorCode;
+use anabranch_history::Branch;
+use anabranch_mirror::{RunCache, remove_mirrors};
+use anabranch_store::ChunkStore;
 use anabranch_table::SchemaVersion;
-use anabranch_tree::Direction;
 
+use super::rebuild::rebuild_on;
+use super::sources::{Base, SourceFinder, is_permanent};
 use super::verify::verify_stores;
-use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
-use crate::merging::{MergeSource, Merging};
-use crate::revisions::merge_selection;
 use crate::storage::{
-    BranchState, CloneLock, CloneState, CloneStorage, Stores, Update, WorkingSet, Workspace,
-    has_shared_chunks, is_data_loss, register_complete_clone,
+    BranchState, CloneLock, CloneState, CloneStorage, Stores, Update, Workspace, has_shared_chunks,
+    is_data_loss, register_complete_clone,
 };
-use crate::{ConflictPolicy, Result, VerifyReport};
+use crate::{Error, Result, VerifyReport};
 
 /// Implements [`crate::Repository::repair`].
 pub(crate) fn repair_clone(
@@ -26,17 +28,20 @@ pub(crate) fn repair_clone(
 ) -> Result<VerifyReport> {
     let lock = CloneLock::acquire(storage)?;
     let verify = || verify_stores(&lock.stores, storage.get_state_file());
-    let report = match verify() {
+    let result = match verify() {
         Err(error) if is_data_loss(error.get_code()) => {
             remove_caches(&lock.stores)?;
-            rebuild_branches(storage, connections, &lock)?;
-            VerifyReport { is_repaired: true, ..verify()? }
+            let failure = rebuild_branches(storage, connections, &lock)?;
+            match (verify(), failure) {
+                (Err(error), Some(failure)) if is_data_loss(error.get_code()) => Err(failure),
+                (report, _) => Ok(VerifyReport { is_repaired: true, ..report? }),
+            }
         }
-        result => result?,
+        result => Ok(result?),
     };
     // This rewrites chunks that a running collection is about to remove.
     has_shared_chunks(&lock.stores, &lock.load_state()?)?;
-    register_complete_clone(storage, &lock).map(|()| report)
+    register_complete_clone(storage, &lock).and(result)
 }
 
 /// Removes the shared store's mirrors and migration results.
@@ -55,148 +60,159 @@ pub(crate) fn remove_damaged_caches(stores: &Stores) -> Result<()> {
 }
 
 /// Downloads the remote's states that the clone's branches continue, and rebuilds its work on them.
+/// Returns the error that names a branch which could not be restored, if there is one.
 pub(super) fn rebuild_branches(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     lock: &Arc<CloneLock>,
-) -> Result<()> {
-    let (stores, saved_state) = (lock.stores.get_current_view(), lock.load_state()?);
-    let mut state = CloneState { stopped_merge: None, ..saved_state.clone() };
-    let mirror = restore_published(connections, &stores, &saved_state, &mut state.branch)?;
-    let workspace = Workspace::load(stores, state)?;
-    let mut update = Update::new(storage, Arc::clone(lock), saved_state, workspace);
-    rebuild_on(connections, &mut update, &mirror)?;
-    update.store_objects()?;
-    let mut current = Workspace::clone(&update);
-    let mut branches = current.read_saved_branches()?;
-    for branch in branches.0.values_mut() {
-        let mirror = restore_published(connections, &current.stores, &current.state, branch)?;
-        update.set_stored_branch(
-            branch.clone(),
-            current.stores.get_nodes().get_object(&branch.head)?,
-        );
-        *update.edit_working_set() = WorkingSet::default();
-        rebuild_on(connections, &mut update, &mirror)?;
-        update.store_objects()?;
-        *branch = update.state.branch.clone();
-    }
-    current.write_saved_branches(&branches)?;
-    *update = current;
-    update.save()
-}
-
-/// Restores the remote's state that `branch` continues. A branch with nothing of its own
-/// becomes that state.
-fn restore_published(
-    connections: &ConnectionCache,
-    stores: &Stores,
-    state: &CloneState,
-    branch: &mut BranchState,
-) -> Result<Mirror> {
-    let mirror = restore_entry(connections, stores, state, branch, MissingHistory::default())?;
-    if branch.pins.contains(&branch.head) {
-        branch.head = mirror.hash;
-    }
-    branch.pins = vec![mirror.hash];
-    Ok(mirror)
-}
-
-/// Returns the remote's state at the last published entry of `branch`.
-fn restore_entry(
-    connections: &ConnectionCache,
-    stores: &Stores,
-    state: &CloneState,
-    branch: &BranchState,
-    missing: MissingHistory,
-) -> Result<Mirror> {
-    if branch.published.index > 0 {
-        let mirrors = connections.open_origin_mirrors(stores, state, branch)?;
-        return Ok(mirrors.load_state(branch.published, branch.published_version, missing)?);
-    }
-    Ok(Mirror::write(&stores.mirror_store, &Branch::default())?)
-}
-
-/// Merges the clone's own work into `mirror` again, without its stored migration results.
-fn rebuild_on(connections: &ConnectionCache, update: &mut Update, mirror: &Mirror) -> Result<()> {
-    let mut head = update.get_head().clone();
-    head.release_versions_below(head.get_version());
-    let state = &update.state.branch;
-    let mut own_commits = list_commits_after(update, &head, state.published.index)?;
-    own_commits.extend_from_slice(update.get_working_set().get_stashed_commits());
-    update.set_head(head);
-    for (index, commit) in own_commits.iter().enumerate() {
-        if !commit.list_trees().is_empty() {
-            rebuild_parent_state(connections, update, commit, &own_commits[..index])?;
-        }
-    }
-    let source = MergeSource::from_mirror(mirror.hash);
-    Merging::new(update, connections, source).run(ConflictPolicy::Stop).map(drop)
-}
-
-/// The trees of a bulk `commit` share chunks with the rows that its author saw. Trees depend
-/// only on their rows, so computing that state again restores those chunks.
-fn rebuild_parent_state(
-    connections: &ConnectionCache,
-    update: &mut Update,
-    commit: &Commit,
-    earlier_commits: &[Commit],
-) -> Result<()> {
-    let entries = commit.parents.iter().filter_map(|parent| match parent {
-        Parent::Entry(entry) => Some(*entry),
-        Parent::Commit(_) => None,
-    });
-    let entry = entries.max_by_key(|entry| entry.index).unwrap_or_default();
-    let (stores, state, head) = (&update.stores, &update.state, update.get_head());
-    // Ancestors that have been pushed since are in the remote's entries after `entry`.
-    let missing =
-        MissingHistory { first_index: Some(entry.index + 1), ..MissingHistory::default() };
-    let published = restore_entry(connections, stores, state, &state.branch, missing)?;
-    let candidates = list_commits_after(update, &published.branch, entry.index)?;
-    let ancestors = select_ancestors(commit, [&candidates[..], earlier_commits].concat());
-
-    let published_version = head.get_version_at(entry.index);
-    let start = BranchState { published: entry, published_version, ..state.branch.clone() };
-    let mut missing = MissingHistory::default();
-    let pins = loop {
-        let mirror = restore_entry(connections, stores, state, &start, missing)?;
-        let version = commit.schema_version;
-        match merge_selection(
-            &CommitFactory::new(connections.get_options()),
-            update,
-            &mirror.branch,
-            head,
-            &ancestors,
-            version,
-        ) {
-            Ok((branch, pins)) => {
-                stores.get_nodes().put_object(&branch, &[])?;
-                break pins.into_iter().chain([mirror.hash, published.hash]);
+) -> Result<Option<Error>> {
+    let (stores, state) = (lock.stores.get_current_view(), lock.load_state()?);
+    let finder = SourceFinder { connections, stores: &stores, state: &state };
+    let restorer = BranchRestorer { storage, lock, finder };
+    let (mut update, cause) = restorer.restore_branch(state.clone())?;
+    let mut failure = cause.map(|cause| explain_current_branch(&update, &cause));
+    let mut branches = update.read_saved_branches()?;
+    for (name, branch) in &mut branches.0 {
+        let (branch_name, working_set) = (name.clone(), None);
+        let own_state =
+            CloneState { branch_name, branch: branch.clone(), working_set, ..state.clone() };
+        let cause = match restorer.restore_branch(own_state) {
+            Ok((update, cause)) => {
+                *branch = update.state.branch.clone();
+                cause
             }
-            Err(error) => error.record_missing_history(&mut missing)?,
+            Err(error) if is_permanent(&error) => Some(error),
+            Err(error) => return Err(error),
+        };
+        failure = failure.or(cause.map(|cause| explain_saved_branch(name, &cause)));
+    }
+    update.write_saved_branches(&branches)?;
+    update.save().map(|()| failure)
+}
+
+struct BranchRestorer<'a> {
+    storage: &'a CloneStorage,
+    lock: &'a Arc<CloneLock>,
+    finder: SourceFinder<'a>,
+}
+
+impl BranchRestorer<'_> {
+    /// Returns the unsaved change to `state` with its current branch restored, or else with what
+    /// remains of that branch and the cause.
+    fn restore_branch(&self, state: CloneState) -> Result<(Update, Option<Error>)> {
+        let state = CloneState { stopped_merge: None, ..state };
+        let head = self.read_head(&state.branch)?;
+        let result = self
+            .finder
+            .find_published(&state.branch)
+            .and_then(|base| self.rebuild_branch(&state, head.as_ref(), &base));
+        let result = result.or_else(|error| match &head {
+            Some(head) if is_permanent(&error) => {
+                match self.finder.find_upgraded(&state.branch, head)? {
+                    Some(base) => self.rebuild_branch(&state, Some(head), &base),
+                    None => Err(error),
+                }
+            }
+            _ => Err(error),
+        });
+        match result {
+            Err(cause) if is_permanent(&cause) => match self.keep_own_work(state, head) {
+                Ok(update) => Ok((update, Some(cause))),
+                Err(error) => Err(if is_permanent(&error) { cause } else { error }),
+            },
+            result => Ok((result?, None)),
         }
+    }
+
+    /// Returns the head of `branch`, or `None` if that was a state of the remote and is lost.
+    fn read_head(&self, branch: &BranchState) -> Result<Option<Branch>> {
+        match self.finder.stores.get_nodes().get_object::<Branch>(&branch.head) {
+            Err(error) if is_data_loss(error.get_code()) && branch.pins.contains(&branch.head) => {
+                Ok(None)
+            }
+            head => Ok(Some(head?).filter(|head| !head.is_placeholder())),
+        }
+    }
+
+    fn begin_update(&self, state: CloneState) -> Result<Update> {
+        let workspace = Workspace::load(self.finder.stores.clone(), state)?;
+        Ok(Update::new(self.storage, Arc::clone(self.lock), self.finder.state.clone(), workspace))
+    }
+
+    fn rebuild_branch(
+        &self,
+        state: &CloneState,
+        head: Option<&Branch>,
+        base: &Base,
+    ) -> Result<Update> {
+        let mut state = state.clone();
+        if head.is_none() {
+            state.branch.head = base.mirror.hash;
+        }
+        let mut update = self.begin_update(state)?;
+        rebuild_on(&self.finder, &mut update, base)?;
+        update.store_objects().map(|()| update)
+    }
+
+    /// Makes the commits and the schema of the current branch of `state` independent of lost chunks.
+    fn keep_own_work(&self, mut state: CloneState, head: Option<Branch>) -> Result<Update> {
+        let (stores, branch) = (self.finder.stores, &mut state.branch);
+        let (nodes, progress) = (stores.get_nodes(), &branch.progress);
+        let mut head = match head {
+            Some(head) => head,
+            None => Branch::create_placeholder(
+                nodes,
+                &self.finder.fetch_any_state(branch)?,
+                (branch.published, branch.published_version),
+                (progress.pushed_position, progress.pushed_commit_count),
+            )?,
+        };
+        if !head.has_intact_log(nodes) {
+            head.release_entries_through(nodes, branch.published.index)?;
+        }
+        if !head.has_intact_version_records(nodes) {
+            head.restore_version_records(nodes, &self.finder.fetch_any_state(branch)?)?;
+        }
+        branch.head = nodes.put_object(&head, &[])?;
+        // A lost pin keeps nothing, and would make every registration need the remote.
+        branch.pins.retain(|pin| {
+            !stores.shared.get_chunk(pin).is_err_and(|it| is_data_loss(it.get_code()))
+        });
+        self.begin_update(state)
+    }
+}
+
+fn explain_saved_branch(name: &str, cause: &Error) -> Error {
+    Error::refuse_with_hint(
+        ErrorCode::Missing,
+        format!(
+            "the rows of the branch {name:?} cannot be restored, but the other branches are usable: {cause}"
+        ),
+        format!(
+            "if it has commits that you need, run `anabranch merge {name}` or print them with \
+             `anabranch show COMMIT`; then run `anabranch branch -D {name}`"
+        ),
+    )
+}
+
+fn explain_current_branch(workspace: &Workspace, cause: &Error) -> Error {
+    let name = &workspace.state.branch_name;
+    let step = match cause.get_code() {
+        ErrorCode::HistoryMismatch => "run `anabranch push --recover` and `anabranch sync`",
+        ErrorCode::NotFound => "switch to another branch and merge this one",
+        _ => "run `anabranch migrate` and `anabranch sync`",
     };
-    update.add_pins(pins)
-}
-
-fn list_commits_after(workspace: &Workspace, branch: &Branch, index: u64) -> Result<Vec<Commit>> {
-    let mut commits = Vec::new();
-    let (nodes, indexes) = (workspace.stores.get_nodes(), index + 1..=u64::MAX);
-    for entry in branch.read_entries(nodes, indexes, Direction::Forward)? {
-        commits.extend(entry?.commits.into_iter().map(|accepted| accepted.commit));
-    }
-    Ok(commits)
-}
-
-/// Returns the `candidates`, given ancestors first, that `commit` descends from.
-fn select_ancestors(commit: &Commit, candidates: Vec<Commit>) -> Vec<Commit> {
-    let mut ids: HashSet<_> = commit.parents.iter().map(Parent::get_id).collect();
-    let mut ancestors = Vec::new();
-    for candidate in candidates.into_iter().rev() {
-        if ids.contains(&candidate.id()) {
-            ids.extend(candidate.parents.iter().map(Parent::get_id));
-            ancestors.push(candidate);
+    let discard = match workspace.get_working_set().is_dirty() {
+        true => {
+            "its uncommitted changes need those rows, so discard them with `anabranch reset --hard`; then "
         }
-    }
-    ancestors.reverse();
-    ancestors
+        false => "",
+    };
+    Error::refuse_with_hint(
+        ErrorCode::Missing,
+        format!(
+            "the rows of the branch {name:?} cannot be restored, but its commits are kept: {cause}"
+        ),
+        format!("{discard}{step}"),
+    )
 }

@@ -1,6 +1,7 @@
 //! Checks the chunks, rows, indexes and constraints of a clone.
 
 use anabranch_base::ErrorCode;
+use anabranch_history::Branch;
 use anabranch_store::StateFile;
 use anabranch_table::RootHash;
 
@@ -61,6 +62,12 @@ pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<V
     }
 
     let workspace = Workspace::load(stores, state)?;
+    for (name, state) in workspace.read_saved_branches()?.0 {
+        if workspace.stores.get_nodes().get_object::<Branch>(&state.head)?.is_placeholder() {
+            let message = format!("the rows of the branch {name:?} are missing");
+            return Err(Error::refuse(ErrorCode::Missing, message));
+        }
+    }
     let (snapshot, nodes) = (workspace.get_snapshot()?, workspace.stores.get_nodes());
     let mut violations = snapshot.verify(workspace.get_history().get_context(), 1)?;
     // Against `unchecked`, every row of a table with CHECK constraints is new.

@@ -57,6 +57,7 @@ impl RemoteBranch {
     /// Returns the branch's newest version, and learns the database's ID.
     pub fn find_newest_version(&mut self) -> Result<SchemaVersion> {
         let status = self.client.get_database_status()?;
+        self.to_log().require_database(status.id)?;
         self.database_id = Some(status.id);
         let branch = status.branches.iter().find(|branch| branch.name == self.upstream.branch);
         let branch = branch.ok_or_else(|| {

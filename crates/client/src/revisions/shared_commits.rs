@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use anabranch_base::Record;
 use anabranch_history::{Branch, Commit, CommitId, Parent};
-use anabranch_mirror::Catalog;
+use anabranch_mirror::list_branch_mirrors;
 use anabranch_store::ChunkHash;
 use anabranch_tree::{Direction, LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
@@ -187,8 +187,7 @@ fn list_upstream_mirrors(workspace: &Workspace) -> Result<Vec<ChunkHash>> {
     let Some(upstream) = &workspace.state.branch.upstream else { return Ok(Vec::new()) };
     match workspace.state.remotes.get(&upstream.remote).and_then(|remote| remote.database_id) {
         Some(database_id) => {
-            Ok(Catalog::new(&workspace.stores.mirror_store, database_id, &upstream.branch)
-                .list_hashes()?)
+            Ok(list_branch_mirrors(&workspace.stores.mirror_store, database_id, &upstream.branch)?)
         }
         None => Ok(Vec::new()),
     }

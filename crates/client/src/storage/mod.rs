@@ -25,12 +25,12 @@ pub(crate) use identity::{Fingerprint, Location};
 pub(crate) use lock::CloneLock;
 pub(crate) use push_progress::PushProgress;
 pub(crate) use registration::{
-    MissingChunkPolicy, has_shared_chunks, is_data_loss, register_clone, register_complete_clone,
-    try_register_clone,
+    MissingChunkPolicy, PIN_ID, has_shared_chunks, is_data_loss, register_clone,
+    register_complete_clone, try_register_clone,
 };
 pub(crate) use state::{
     BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches, Upstream,
 };
 pub(crate) use stores::{OpenStore, Stores};
 pub(crate) use update::{Update, edit_configuration};
-pub(crate) use workspace::{LocalTables, WorkingSet, Workspace};
+pub(crate) use workspace::{LocalTables, Workspace};

@@ -21,7 +21,7 @@ use super::{CloneLock, CloneState, CloneStorage, Fingerprint, Location, Stores};
 use crate::Result;
 
 /// The ID of a clone's pin in a store of its own, which other clones can name as their shared store.
-const PIN_ID: &str = "clone";
+pub(crate) const PIN_ID: &str = "clone";
 
 /// How often a reader that waits for the clone's lock tests whether the holder has registered.
 const POLL_INTERVAL: Duration = Duration::from_millis(20);

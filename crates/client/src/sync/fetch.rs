@@ -2,14 +2,16 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anabranch_mirror::{FetchDaemon, RemoteLog, VersionRange};
+use anabranch_mirror::{FetchDaemon, MirrorError, RemoteLog, VersionRange};
+use anabranch_protocol::RemoteUrl;
+use anabranch_store::StoreError;
 
 use super::report::{Meter, SyncReport};
 use super::round_trip::{PullTarget, fetch_mirror};
-use crate::Result;
 use crate::connections::ConnectionCache;
 use crate::remote::open_client;
 use crate::storage::CloneStorage;
+use crate::{Error, Result};
 
 /// Implements [`crate::Repository::fetch`].
 pub(crate) fn fetch_entries(
@@ -45,16 +47,30 @@ pub(crate) fn run_fetch_daemon(
     should_stop: &AtomicBool,
 ) -> Result<()> {
     let workspace = storage.load_workspace()?;
-    let remote = connections.get_remote_branch(&workspace, remote)?.to_log();
-    // A client of its own, without the leader's address, spreads daemons over the nodes.
-    let client = open_client(remote.client.get_url().clone(), storage.get_options(), None)?;
-    let remote = RemoteLog { client, ..remote };
-    let mut daemon = FetchDaemon::new(remote, workspace.get_version());
+    let (remote, version) =
+        (connections.get_remote_branch(&workspace, remote)?, workspace.get_version());
     drop(workspace);
+    let create_daemon = |url: &RemoteUrl| {
+        // A client of its own, without the leader's address, spreads daemons over the nodes.
+        let client = open_client(url.clone(), storage.get_options(), None)?;
+        Ok::<_, Error>(FetchDaemon::new(RemoteLog { client, ..remote.to_log() }, version))
+    };
+    let mut url = remote.client.get_url().clone();
+    let mut daemon = create_daemon(&url)?;
     while !should_stop.load(Ordering::Relaxed) {
         storage.get_cache().revalidate(storage.get_options())?;
+        if let Some(config) = storage.read_state()?.remotes.get(&remote.upstream.remote)
+            && config.url != url.to_string()
+        {
+            url = config.url.parse()?;
+            daemon = create_daemon(&url)?;
+        }
         let stores = storage.get_cache().renew_stores();
-        daemon.poll_remote(&stores.mirror_store)?;
+        match daemon.poll_remote(&stores.mirror_store) {
+            // The store was replaced during the wait. The next iteration opens the new one.
+            Err(MirrorError::Store(StoreError::StaleHandle(_))) => continue,
+            result => result?,
+        }
         storage.collect_garbage_if_due(&stores);
     }
     Ok(())

@@ -1,5 +1,8 @@
 //! A clone survives being moved, copied, damaged and left behind, and its store stays bounded.
 
+mod moved_stores;
+mod repairs;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;

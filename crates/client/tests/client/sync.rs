@@ -1,5 +1,7 @@
 //! Pushing and pulling at one schema version.
 
+mod remotes;
+
 use anabranch_client::{ErrorCode, PushOptions};
 use anabranch_server::{back_up_database, restore_database};
 

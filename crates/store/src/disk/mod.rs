@@ -22,6 +22,7 @@ mod references;
 mod scrub;
 mod segment;
 mod segment_writer;
+mod sync_flags;
 mod verify;
 mod view;
 
@@ -234,6 +235,9 @@ impl DiskStore {
     /// Returns whether the records of `segment` stay on disk for as long as the caller holds its
     /// write guard. A collector that starts later waits for that guard.
     fn is_segment_reliable(&self, segment: &Segment) -> Result<bool> {
+        if segment.may_have_unwritten_records()? {
+            return Ok(false);
+        }
         Ok(match segment.read_state()? {
             Some(SegmentState::Open) => true,
             Some(SegmentState::Sealed) => {

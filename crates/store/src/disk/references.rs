@@ -42,9 +42,10 @@ impl DiskStore {
         let _guard = self.begin_write()?;
         self.sync()?;
         self.retain_during_scan(&[*hash])?;
-        let file = file_system.open(&path, OpenMode::OpenOrCreate);
-        file.and_then(|file| file.write_all_at(&envelope::encode(MAGIC, &hash.0), 0))
-            .with_path("write", &path)
+        let file = file_system.open(&path, OpenMode::OpenOrCreate).with_path("write", &path)?;
+        // A copy that has replaced the store lacks the chunks that this handle has put.
+        self.shared.control.check_identity()?;
+        file.write_all_at(&envelope::encode(MAGIC, &hash.0), 0).with_path("write", &path)
     }
 
     /// Adds `roots` to those of a collector that is scanning. The caller holds a write guard.

@@ -10,8 +10,11 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use super::index::{BUCKET_LENGTH, Bucket, IndexKey, MAX_DATA_OFFSET, SLOTS_PER_BUCKET, Slot};
 use super::record::Record;
+use super::sync_flags::SyncFlags;
 use crate::envelope::{self, Magic};
 use crate::error::ignore_not_found;
 use crate::file_system::open_existing;
@@ -96,6 +99,9 @@ pub struct Segment {
     pub file: Arc<dyn File>,
     /// Set after a failed sync, in case the header cannot be updated either.
     has_failed: AtomicBool,
+    sync_flags: SyncFlags,
+    /// Orders the syncs of threads, because the kernel reports a failure to only one of them.
+    sync_mutex: Mutex<()>,
     probe_count: AtomicU32,
     /// The writes of buckets by this process since its last sync.
     unsynced_write_count: AtomicU32,
@@ -104,11 +110,18 @@ pub struct Segment {
 }
 
 impl Segment {
-    fn new(name: SegmentName, path: PathBuf, file: Arc<dyn File>) -> Arc<Self> {
+    fn new(
+        file_system: &dyn FileSystem,
+        name: SegmentName,
+        path: PathBuf,
+        file: Arc<dyn File>,
+    ) -> Arc<Self> {
         let (has_failed, probe_count, unsynced_write_count, mapping) = Default::default();
         Arc::new(Self {
             name,
             path,
+            sync_flags: SyncFlags::new(file_system, file.clone()),
+            sync_mutex: Mutex::default(),
             file,
             has_failed,
             probe_count,
@@ -126,7 +139,7 @@ impl Segment {
     ) -> Result<Option<Arc<Self>>> {
         let path = directory.join(name.to_string());
         let file = ignore_not_found(open_existing(file_system, &path)).with_path("open", &path)?;
-        Ok(file.map(|file| Self::new(name, path, file)))
+        Ok(file.map(|file| Self::new(file_system, name, path, file)))
     }
 
     /// Creates and locks a segment. Returns `None` if a collector took the empty file first.
@@ -138,7 +151,7 @@ impl Segment {
     ) -> Result<Option<(Arc<Self>, Lock)>> {
         let path = directory.join(name.to_string());
         let file = file_system.open(&path, OpenMode::CreateNew).with_path("create", &path)?;
-        let segment = Self::new(name, path, file);
+        let segment = Self::new(file_system, name, path, file);
         let Some(lock) = segment.try_lock()? else { return Ok(None) };
         let initialize = || {
             if segment.file.get_metadata()?.link_count == 0 {
@@ -180,15 +193,39 @@ impl Segment {
         self.file.write_all_at(&envelope::encode(MAGIC, &[state as u8]), 0)
     }
 
-    /// Makes the records and the index durable, or marks the segment as failed.
+    /// Returns whether a record that is readable now may stay unwritten after a successful
+    /// [`Segment::sync`]. That is so after a failed sync, and during one whose result is unknown.
+    pub fn may_have_unwritten_records(&self) -> Result<bool> {
+        Ok(self.sync_flags.is_any_set().with_path("read", &self.path)?
+            || self.has_failed.load(Ordering::Relaxed))
+    }
+
+    /// Makes the writes since the segment was opened durable, or marks the segment as failed.
     pub fn sync(&self) -> Result<()> {
+        let _sync_guard = self.sync_mutex.lock();
         self.unsynced_write_count.store(0, Ordering::Relaxed);
-        let result = self.file.sync_data();
+        // A file that is open only for reading takes no flag, and has no write of this process.
+        let flag = self.sync_flags.set_flag().ok();
+        if let Some(None) = flag {
+            let _ = self.write_state(SegmentState::Failed);
+        }
+        let mut result = self.file.sync_data();
         if result.is_err() {
             self.has_failed.store(true, Ordering::Relaxed);
             let _ = self.write_state(SegmentState::Failed);
+        } else if self.has_failed.load(Ordering::Relaxed) {
+            result = Err(io::Error::other("an earlier sync of the file has failed"));
+        }
+        if let (Some(Some(flag)), Ok(())) = (flag, &result) {
+            flag.clear();
         }
         result.with_path("sync", &self.path)
+    }
+
+    /// Writes `record`, which `slot` points to, again, so that the next sync covers it.
+    pub fn rewrite_record(&self, slot: Slot, record: &Record) -> Result<()> {
+        let offset = self.get_data_start() + slot.get_data_offset();
+        self.file.write_all_at(record.bytes(), offset).with_path("write", &self.path)
     }
 
     /// Returns whether this process has appended since its last sync.
@@ -228,11 +265,18 @@ impl Segment {
         Ok(bucket)
     }
 
-    /// Overwrites consecutive buckets. The caller holds the segment's lock.
-    pub fn write_buckets(&self, first_index: usize, buckets: &[u8]) -> Result<()> {
+    /// Overwrites consecutive buckets. The caller holds the segment's lock. Unless `is_rewrite`, the
+    /// slots that have not changed may be skipped.
+    pub fn write_buckets(
+        &self,
+        first_index: usize,
+        buckets: &[u8],
+        is_rewrite: bool,
+    ) -> Result<()> {
         let write_count = self.unsynced_write_count.fetch_add(1, Ordering::Relaxed);
         let reserve = || self.file.reserve_for_stores(self.get_data_start());
-        let should_map = write_count >= WRITES_BEFORE_MAPPING
+        let should_map = !is_rewrite
+            && write_count >= WRITES_BEFORE_MAPPING
             && *self.is_reserved_for_stores.get_or_init(reserve);
         let mapping = should_map.then(|| self.get_mapping()).flatten();
         let Some(words) = mapping.and_then(Mapping::as_writable_words) else {

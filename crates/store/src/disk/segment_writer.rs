@@ -24,6 +24,8 @@ pub struct SegmentWriter {
     published_length: u64,
     /// The buckets that have slots which are not in the file yet.
     changed_buckets: BTreeMap<usize, Box<Bucket>>,
+    /// Whether the records and slots that the segment had must be written again to rely on them.
+    rewrites_copies: bool,
     buffer: Vec<u8>,
     /// The direct write in progress, which returns its buffer.
     running_write: Option<JoinHandle<io::Result<Vec<u8>>>>,
@@ -39,6 +41,7 @@ impl SegmentWriter {
         let file_length = segment.get_length()?.max(segment.get_data_start());
         let (changed_buckets, buffer, running_write) = Default::default();
         Ok(Self {
+            rewrites_copies: segment.may_have_unwritten_records()?,
             segment,
             direct_file,
             file_length,
@@ -69,7 +72,7 @@ impl SegmentWriter {
     }
 
     /// Writes the longest prefix of `records` that fits, and returns the slot of each. A record of
-    /// which the segment has an intact copy is not written again. Readers find the records after
+    /// which the segment has an intact copy takes no further space. Readers find the records after
     /// [`SegmentWriter::write_index`]. `written_start` is the offset of a reserved range that
     /// already holds all of `records`.
     pub fn append(&mut self, records: &[Record], written_start: Option<u64>) -> Result<Vec<Slot>> {
@@ -93,14 +96,18 @@ impl SegmentWriter {
             let empty_index = key.probe(
                 |index| Slot::read(bucket, index),
                 |_, slot| {
-                    if is_repeat || matches!(segment.read_matching_record(slot, &hash), Ok(Some(_)))
-                    {
-                        copy = Some(slot);
+                    if is_repeat {
+                        copy = Some((slot, None));
+                    } else if let Ok(Some(stored)) = segment.read_matching_record(slot, &hash) {
+                        copy = Some((slot, Some(stored)));
                     }
                 },
             );
             match (copy, empty_index) {
-                (Some(slot), _) => {
+                (Some((slot, stored)), _) => {
+                    if let Some(stored) = stored.filter(|_| self.rewrites_copies) {
+                        segment.rewrite_record(slot, &stored)?;
+                    }
                     slots.push(slot);
                     data_offset += written_start.map_or(0, |_| record.get_padded_length() as u64);
                 }
@@ -175,7 +182,7 @@ impl SegmentWriter {
             {
                 self.buffer.extend_from_slice(&*bucket);
             }
-            self.segment.write_buckets(first_index, &self.buffer)?;
+            self.segment.write_buckets(first_index, &self.buffer, self.rewrites_copies)?;
         }
         Ok(())
     }

@@ -113,10 +113,9 @@ fn acknowledged_chunks_survive_spills_collections_and_power_losses() {
             let length = [100, 3000, 12_000, 12_000, 20_000, 300_000][random.random_range(0..6)];
             let (leaf, process) = (create_leaf(value, length), disk.spawn_process());
             let handle = Handle::open(&process);
-            // A process must outlive its failed sync to mark the segment, so the faults are exclusive.
-            match random.random_ratio(1, 8) {
-                true => process.fail_next_sync(),
-                false => process.kill_after(random.random_range(0..20)),
+            process.kill_after(random.random_range(0..20));
+            if random.random_ratio(1, 8) {
+                process.fail_next_sync();
             }
             let result = handle.append_leaf(&leaf, random.random_ratio(1, 6));
             process.kill();

@@ -4,6 +4,7 @@ mod chunks;
 mod copy;
 mod crashes;
 mod damage;
+mod failed_syncs;
 mod garbage_collection;
 mod inline;
 mod interleavings;

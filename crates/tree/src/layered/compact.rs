@@ -1,5 +1,7 @@
 //! Applies the deltas of a layered tree to its canonical tree, and checks them against it.
 
+use std::collections::BTreeMap;
+
 use anabranch_store::ChunkHash;
 
 use super::LayeredTree;
@@ -35,6 +37,36 @@ impl LayeredTree {
             start = end;
         }
         Ok(self.check_length(chunker.finish()?)?.root_hash())
+    }
+
+    /// Returns the same entries as edits of `new_base`, which has the entries of `old_base`. If this
+    /// tree has the canonical layer of `old_base`, the result does not depend on that layer.
+    pub fn replace_base(
+        &self,
+        nodes: &NodeStore,
+        old_base: &Self,
+        new_base: &Self,
+    ) -> Result<Self> {
+        if self.canonical != old_base.canonical {
+            return Ok(self.clone());
+        }
+        let edits = self.list_edits(nodes)?.into_iter();
+        let mut values: BTreeMap<_, _> = edits.map(|edit| (edit.key, edit.value)).collect();
+        let mut entries =
+            MergedDeltas::load(nodes, old_base.get_deltas())?.select_all_keys(nodes)?;
+        while let Some(entry) = entries.read_entry(nodes)? {
+            if !values.contains_key(entry.key()) {
+                let value = if entry.existed { self.get(nodes, entry.key())? } else { None };
+                values.insert(entry.share_key(), value);
+            }
+        }
+        let mut edits = Vec::new();
+        for (key, value) in values {
+            if new_base.get(nodes, &key)? != value {
+                edits.push(Edit { key, value });
+            }
+        }
+        new_base.apply(nodes, &edits)
     }
 
     fn list_edits(&self, nodes: &NodeStore) -> Result<Vec<Edit>> {

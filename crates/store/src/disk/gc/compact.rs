@@ -12,7 +12,7 @@ use super::mark::SegmentMarks;
 use super::{GcOptions, GcReport, READ_WINDOW_BYTES, load_window};
 use crate::Result;
 use crate::disk::bulk::{BATCH_BYTES, ExclusiveWriter};
-use crate::disk::segment::{Segment, SegmentName, SegmentState};
+use crate::disk::segment::{Segment, SegmentName};
 use crate::disk::{DiskStore, PINS_DIRECTORY};
 
 /// A segment with a smaller share of live bytes is rewritten.
@@ -29,14 +29,14 @@ pub fn select_victims<'a>(
     marks: &'a [SegmentMarks],
     condemned: &[SegmentName],
     is_exhaustive: bool,
-) -> Result<Vec<&'a SegmentMarks>> {
+) -> Vec<&'a SegmentMarks> {
     let live_bytes: u64 = marks.iter().map(|marks| marks.live_bytes).sum();
     let (mut victims, mut small) = (Vec::new(), Vec::new());
     for marks in marks.iter().filter(|marks| condemned.contains(&marks.segment.name)) {
         let data_bytes = marks.total_bytes.saturating_sub(marks.segment.get_data_start());
         if is_exhaustive
             || marks.live_bytes * 100 <= data_bytes * MIN_LIVE_PERCENT
-            || marks.segment.read_state()? == Some(SegmentState::Failed)
+            || marks.is_unreliable
         {
             victims.push(marks);
         } else if marks.live_bytes < (live_bytes / SMALL_SEGMENT_DIVISOR).clamp(1 << 20, 128 << 20)
@@ -48,7 +48,7 @@ pub fn select_victims<'a>(
         victims.append(&mut small);
     }
     victims.sort_by_key(|victim| victim.live_bytes);
-    Ok(victims)
+    victims
 }
 
 impl DiskStore {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::{GcOptions, READ_WINDOW_BYTES, load_window};
 use crate::disk::index::{IndexKey, SLOTS_PER_BUCKET, Slot};
-use crate::disk::segment::{Candidate, Segment, SegmentState};
+use crate::disk::segment::{Candidate, Segment, SegmentName, SegmentState};
 use crate::{ChunkHash, Result};
 
 /// The marked slots of one segment.
@@ -19,6 +19,8 @@ pub struct SegmentMarks {
     pub live_bytes: u64,
     /// The length of the file before marking.
     pub total_bytes: u64,
+    /// Whether a sync may have failed, so that a readable record may not be on disk.
+    pub is_unreliable: bool,
 }
 
 impl SegmentMarks {
@@ -54,6 +56,7 @@ impl SegmentMarks {
 /// Traces the chunks of `segments` depth-first from `roots`.
 pub fn mark_reachable(
     segments: &[Arc<Segment>],
+    condemned: &[SegmentName],
     roots: Vec<ChunkHash>,
     options: &GcOptions<'_>,
 ) -> Result<Vec<SegmentMarks>> {
@@ -67,14 +70,20 @@ pub fn mark_reachable(
             live_count: 0,
             live_bytes: 0,
             total_bytes,
+            is_unreliable: segment.may_have_unwritten_records()?
+                || segment.read_state()? == Some(SegmentState::Failed),
         })
     };
     let mut marks = segments.iter().map(create_marks).collect::<Result<Vec<_>>>()?;
     // Oldest first, since keeping the copy among old chunks lets young segments die whole. A copy
-    // in a failed segment may not be on disk, so it is the last choice.
+    // in an unreliable segment is the last choice, above all if it is not going to be rewritten.
     let mut order = Vec::with_capacity(segments.len());
-    for (index, segment) in segments.iter().enumerate() {
-        order.push((segment.read_state()? == Some(SegmentState::Failed), segment.name, index));
+    for (index, SegmentMarks { segment, is_unreliable, .. }) in marks.iter().enumerate() {
+        order.push((
+            is_unreliable.then(|| !condemned.contains(&segment.name)),
+            segment.name,
+            index,
+        ));
     }
     order.sort_unstable();
     let mut pending = roots;

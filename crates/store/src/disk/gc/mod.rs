@@ -211,10 +211,10 @@ impl DiskStore {
         report.removed_pin_count = leases.remove_ended_leases(options.dry_run)?;
         let roots = self.scan_roots(&leases, options)?;
         condemned.retain(|name| name.sequence >= roots.end_sequence);
-        let marks = mark::mark_reachable(&self.view.refresh()?, roots.hashes, options)?;
+        let marks = mark::mark_reachable(&self.view.refresh()?, &condemned, roots.hashes, options)?;
         report.live_bytes = marks.iter().map(|marks| marks.live_bytes).sum();
         report.live_chunk_count = marks.iter().map(|marks| marks.live_count).sum();
-        let victims = compact::select_victims(&marks, &condemned, options.is_exhaustive)?;
+        let victims = compact::select_victims(&marks, &condemned, options.is_exhaustive);
         if options.dry_run {
             report.copied_bytes = victims.iter().map(|victim| victim.live_bytes).sum();
             let removed_bytes: u64 = victims.iter().map(|victim| victim.total_bytes).sum();

@@ -1,0 +1,155 @@
+//! Finds the state of a remote on which a branch's own work can be rebuilt.
+
+use anabranch_base::ErrorCode;
+use anabranch_history::{Branch, EntryReference};
+use anabranch_mirror::{Mirror, MissingHistory};
+use anabranch_protocol::{DEFAULT_BRANCH, SyncRequest};
+use anabranch_table::SchemaVersion;
+
+use crate::connections::ConnectionCache;
+use crate::remote::{RemoteBranch, require_common_chain};
+use crate::storage::{BranchState, CloneState, Stores, Upstream};
+use crate::{Error, Result};
+
+/// Returns whether repeating the download that failed with `error` would fail again.
+pub(super) fn is_permanent(error: &Error) -> bool {
+    use ErrorCode::{Conflict, Constraint, Corrupt, HistoryMismatch, Missing, NotFound, Sql};
+    matches!(
+        error.get_code(),
+        Conflict
+            | Constraint
+            | Corrupt
+            | HistoryMismatch
+            | Missing
+            | NotFound
+            | Sql
+            | ErrorCode::SchemaVersion
+    )
+}
+
+/// A downloaded state.
+pub(super) struct Base {
+    pub mirror: Mirror,
+    /// The remote branch that has it, unless it is the empty database.
+    pub source: Option<Upstream>,
+}
+
+pub(super) struct SourceFinder<'a> {
+    pub connections: &'a ConnectionCache,
+    pub stores: &'a Stores,
+    pub state: &'a CloneState,
+}
+
+impl SourceFinder<'_> {
+    pub fn connect(&self, source: &Upstream) -> Result<RemoteBranch> {
+        self.connections.get_anonymous_branch(self.stores, self.state, source.clone())
+    }
+
+    /// Returns the state of `source` at `entry`, when its newest version was `version`.
+    pub fn load_state(
+        &self,
+        source: Option<&Upstream>,
+        entry: EntryReference,
+        version: SchemaVersion,
+        missing: MissingHistory,
+    ) -> Result<Mirror> {
+        let Some(source) = source.filter(|_| entry.index > 0) else {
+            return Ok(Mirror::write(&self.stores.mirror_store, &Branch::default())?);
+        };
+        let mut remote = self.connect_to_log_with(source, entry)?;
+        Ok(remote.open_mirrors(self.stores)?.load_state(entry, version, missing)?)
+    }
+
+    /// Fails before any download unless the log of `source` has `entry`.
+    fn connect_to_log_with(
+        &self,
+        source: &Upstream,
+        entry: EntryReference,
+    ) -> Result<RemoteBranch> {
+        let mut remote = self.connect(source)?;
+        let request = SyncRequest { required_entry: Some(entry), ..SyncRequest::default() };
+        remote.send_request(self.stores, request)?;
+        Ok(remote)
+    }
+
+    /// Returns the state at the last published entry of `branch`. If its upstream does not serve
+    /// that, a branch that forked after it or another remote may.
+    pub fn find_published(&self, branch: &BranchState) -> Result<Base> {
+        // The entries that the upstream lacks are still to be pushed.
+        let first_index = Some(branch.progress.common_index + 1);
+        let missing = MissingHistory { first_index, ..MissingHistory::default() };
+        let load = |source: Option<Upstream>| {
+            let mirror = self.load_state(
+                source.as_ref(),
+                branch.published,
+                branch.published_version,
+                missing,
+            )?;
+            Ok(Base { mirror, source })
+        };
+        let upstream = branch.upstream.clone();
+        if upstream.is_none() && branch.published.index > 0 {
+            return Err(Error::refuse(ErrorCode::Missing, "the branch has no remote"));
+        }
+        let error = match load(upstream) {
+            Err(error) if is_permanent(&error) => error,
+            result => return result,
+        };
+        for source in self.list_remote_branches() {
+            match load(Some(source)) {
+                Err(error) if is_permanent(&error) => {}
+                result => return result,
+            }
+        }
+        Err(error)
+    }
+
+    /// Returns the branches of the remotes that the clone has used and that answer.
+    fn list_remote_branches(&self) -> impl Iterator<Item = Upstream> {
+        let remotes = self.state.remotes.iter().filter(|(_, config)| config.database_id.is_some());
+        remotes.flat_map(|(remote, _)| {
+            let name_branch = move |branch: String| Upstream { remote: remote.clone(), branch };
+            let connection = self.connect(&name_branch(DEFAULT_BRANCH.to_owned()));
+            let status = connection.ok().and_then(|it| it.client.get_database_status().ok());
+            status.into_iter().flat_map(|it| it.branches).map(move |it| name_branch(it.name))
+        })
+    }
+
+    /// Returns the upstream's state at the upgrade to a version that `head` has migrated to by
+    /// itself, if the versions before that one are retired or cannot be migrated again.
+    pub fn find_upgraded(&self, branch: &BranchState, head: &Branch) -> Result<Option<Base>> {
+        let source =
+            branch.upstream.as_ref().filter(|_| head.get_version() > branch.published_version);
+        let Some(source) = source else { return Ok(None) };
+        let remote = self.connect_to_log_with(source, branch.published)?;
+        let migrations = remote.client.get_migrations(&source.branch, branch.published_version)?;
+        require_common_chain(head, &migrations.chain, "the remote")?;
+        let copied = migrations.irreproducible_versions.iter().copied();
+        let copied = copied.filter(|&version| version <= head.get_version());
+        let version = copied.fold(migrations.first_live_version, Ord::max);
+        if version <= branch.published_version || version > head.get_version() {
+            return Ok(None);
+        }
+        let info = migrations.chain.get(version.0 as usize - 1).copied().unwrap_or_default();
+        let entry = remote.to_log().fetch_entry_reference(info.entry_index)?;
+        let mirror = self.load_state(Some(source), entry, version, MissingHistory::default())?;
+        Ok(Some(Base { mirror, source: Some(source.clone()) }))
+    }
+
+    /// Returns a current state of the upstream of `branch`, or else of its remote's default branch.
+    pub fn fetch_any_state(&self, branch: &BranchState) -> Result<Branch> {
+        let upstream =
+            self.connections.get_origin_branch(self.stores, self.state, branch)?.upstream;
+        let fetch = |source: &Upstream| -> Result<Branch> {
+            let mut remote = self.connect(source)?;
+            let version = remote.find_newest_version()?;
+            Ok(remote.open_mirrors(self.stores)?.fetch_version(version)?.branch)
+        };
+        match fetch(&upstream) {
+            Err(error) if error.get_code() == ErrorCode::NotFound => {
+                fetch(&Upstream { branch: DEFAULT_BRANCH.to_owned(), ..upstream })
+            }
+            result => result,
+        }
+    }
+}

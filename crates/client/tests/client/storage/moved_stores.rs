@@ -1,0 +1,44 @@
+//! Stores that another program moves or replaces.
+
+use std::fs;
+
+use anabranch_client::{CloneRequest, ErrorCode, Repository};
+use anabranch_store::{Chunk, ChunkStore, DiskStore};
+
+use crate::support::{Remote, assert_fails, copy_directory, format_event_insert};
+
+#[test]
+fn collection_keeps_the_work_of_a_clone_whose_own_store_was_moved_and_shared() {
+    let remote = Remote::start_tracker();
+    remote.create_clone("owner").commit_sql(&format_event_insert(5000));
+    let (old_path, path) = (remote.get_path("owner/.anabranch/store"), remote.get_path("moved"));
+    fs::rename(&old_path, &path).unwrap();
+    std::os::unix::fs::symlink(&path, &old_path).unwrap();
+    let request = CloneRequest { store_directory: Some(&path), ..CloneRequest::default() };
+    let other = Repository::clone_from(
+        &remote.get_url(),
+        &remote.get_path("other"),
+        request,
+        remote.get_options(),
+    );
+    let other = other.unwrap();
+    assert_fails(other.collect_garbage(false), ErrorCode::Usage);
+
+    remote.open_clone("owner", remote.get_options()).collect_garbage(false).unwrap();
+    assert_eq!(remote.open_clone("owner", remote.get_options()).verify().unwrap().row_count, 5004);
+    assert_eq!(other.verify().unwrap().row_count, 4);
+}
+
+#[test]
+fn open_handle_writes_no_reference_to_a_store_that_has_replaced_its_own() {
+    let remote = Remote::start_tracker();
+    let (path, file_system) = (remote.get_path("store"), remote.get_options().file_system);
+    let (store, chunk) =
+        (DiskStore::create(file_system.clone(), &path).unwrap(), Chunk::new(&[], b"new"));
+    copy_directory(&path, &remote.get_path("backup"));
+    store.put_chunks(std::slice::from_ref(&chunk)).unwrap();
+    fs::rename(&path, remote.get_path("replaced")).unwrap();
+    fs::rename(remote.get_path("backup"), &path).unwrap();
+    store.write_reference("root", &chunk.hash()).unwrap_err();
+    assert_eq!(DiskStore::open(file_system, &path).unwrap().read_reference("root").unwrap(), None);
+}

@@ -38,6 +38,7 @@ impl SqliteDatabase {
         std::fs::metadata(path)?;
         let connection = Connection::open_with_flags(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
         connection.execute_batch("PRAGMA trusted_schema = OFF; BEGIN")?;
+        require_whole_pages(&connection, path)?;
         let translation = schema::translate_schema(&connection)?;
         Ok(Self { connection, translation })
     }
@@ -129,6 +130,22 @@ impl SqliteDatabase {
             Ok(vec![collector.finish()?])
         })
     }
+}
+
+/// Fails if the file at `path` ends inside one of its pages, whose rest SQLite would read as zeros.
+fn require_whole_pages(connection: &Connection, path: &Path) -> Result<()> {
+    const SIZE: &str = "SELECT page_size, page_count FROM pragma_page_size, pragma_page_count";
+    let (page_size, page_count): (u32, u32) =
+        connection.query_row(SIZE, [], |row| row.try_into())?;
+    let (actual, expected) =
+        (std::fs::metadata(path)?.len(), u64::from(page_size) * u64::from(page_count));
+    // Whole pages can be absent because they are in the write-ahead log. SQLite checks those.
+    if actual < expected && actual % u64::from(page_size) != 0 {
+        let message = format!("the file is truncated: it has {actual} bytes of {expected}");
+        let code = rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_CORRUPT);
+        return Err(rusqlite::Error::SqliteFailure(code, Some(message)).into());
+    }
+    Ok(())
 }
 
 fn format_name_list<'a>(names: impl IntoIterator<Item = &'a str>) -> String {

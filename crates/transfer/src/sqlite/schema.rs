@@ -3,7 +3,7 @@
 //! Each optional definition is tried on the migration compiler by itself. One that it refuses is
 //! left out, with the compiler's reason as the notice, so the result always compiles.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_migrate::{MigrateError, MigrationFile, Plan};
@@ -120,6 +120,15 @@ fn list_checks(source: &str) -> Result<Vec<String>> {
     Ok(checks)
 }
 
+/// Returns the collations other than BINARY in the `source` of a table, however they are quoted.
+fn list_collations(source: &str) -> Result<BTreeSet<String>> {
+    let tokens = tokenize(source)?;
+    let names = tokens.windows(2).filter(|pair| pair[0].is_keyword("COLLATE")).filter_map(|pair| {
+        Some(pair[1].get_string().or_else(|| pair[1].get_identifier())?.to_ascii_uppercase())
+    });
+    Ok(names.filter(|name| name != "BINARY").collect())
+}
+
 impl Translator<'_> {
     fn query<T>(
         &self,
@@ -195,6 +204,7 @@ impl Translator<'_> {
             }
         }
         self.record_unsupported_clauses(name, source)?;
+        self.record_lost_rowids(name, columns)?;
         let checks = self.remove_collated_checks(name, columns, list_checks(source)?);
         for constraint in self.list_unique_constraints(name)?.into_iter().chain(checks) {
             let subject = format!("{constraint} of table {name}");
@@ -294,20 +304,76 @@ impl Translator<'_> {
 
     /// Records the clauses that only the `source` of a table shows.
     fn record_unsupported_clauses(&mut self, table: &str, source: &str) -> Result<()> {
-        const UNSUPPORTED: [(&str, &str); 4] = [
-            ("COLLATE NOCASE", "text compares byte by byte"),
-            ("COLLATE RTRIM", "text compares byte by byte"),
+        const UNSUPPORTED: [(&str, &str); 2] = [
             ("ON CONFLICT", "a violation is an error unless the statement says otherwise"),
             ("INITIALLY DEFERRED", "foreign keys are checked at the end of each statement"),
         ];
         let tokens = tokenize(source)?;
         let list_readers = || (0..tokens.len()).map(|start| TokenReader::new(&tokens[start..]));
+        for name in list_collations(source)? {
+            let subject = format!("COLLATE {name} in table {table}");
+            self.record_omission(&subject, "text compares byte by byte");
+        }
         for (phrase, effect) in UNSUPPORTED {
             if list_readers().any(|mut reader| reader.accept(phrase)) {
                 self.record_omission(&format!("{phrase} in table {table}"), effect);
             }
         }
         Ok(())
+    }
+
+    /// Records that a table without a primary key loses its rowids, unless they only count its rows.
+    fn record_lost_rowids(&mut self, table: &str, columns: &[SourceColumn]) -> Result<()> {
+        let is_unused = |name: &&str| columns.iter().all(|it| !it.name.eq_ignore_ascii_case(name));
+        let has_key = columns.iter().any(|column| column.key_position > 0);
+        let rowid = ["rowid", "oid", "_rowid_"].into_iter().find(is_unused).filter(|_| !has_key);
+        let Some(rowid) = rowid else { return Ok(()) };
+        let query = format!(
+            "SELECT coalesce(min({rowid}) <> 1 OR max({rowid}) <> count(*), 0) FROM {}",
+            quote_identifier(table)
+        );
+        if self.connection.query_row(&query, [], |row| row.get(0))? {
+            let reason = "it is no column; if other data holds its values, copy it to one first";
+            self.record_omission(&format!("the rowid of table {table}"), reason);
+        }
+        Ok(())
+    }
+
+    /// Returns the number of rows of `table` that match a row of `parent` only under a collation.
+    /// `pairs` has each referring column, and the referenced one unless that is the primary key's.
+    fn count_collated_references(
+        &self,
+        table: &str,
+        parent: &str,
+        pairs: &[(String, Option<String>)],
+    ) -> Result<i64> {
+        const SOURCE: &str =
+            "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE";
+        const KEY: &str = "SELECT name FROM pragma_table_info(?) WHERE pk > 0 ORDER BY pk";
+        let sources: Vec<String> = self.query(SOURCE, [parent], |row| row.get(0))?;
+        if list_collations(&sources.concat())?.is_empty() {
+            return Ok(0);
+        }
+        let key: Vec<String> = self.query(KEY, [parent], |row| row.get(0))?;
+        let (mut references, mut matches) = (String::new(), Vec::new());
+        for (index, (column, parent_column)) in pairs.iter().enumerate() {
+            let Some(parent_column) = parent_column.as_ref().or(key.get(index)) else {
+                return Ok(0);
+            };
+            let (child, parent) = (quote_identifier(column), quote_identifier(parent_column));
+            references += &format!("c.{child} IS NOT NULL AND ");
+            // The first term uses the parent's index. As in a foreign key, the parent's affinity applies.
+            matches.push(format!(
+                "p.{parent} = +c.{child} AND p.{parent} = +c.{child} COLLATE BINARY"
+            ));
+        }
+        let query = format!(
+            "SELECT count(*) FROM {} AS c WHERE {references}NOT EXISTS (SELECT 1 FROM {} AS p WHERE {})",
+            quote_identifier(table),
+            quote_identifier(parent),
+            matches.join(" AND ")
+        );
+        Ok(self.connection.query_row(&query, [], |row| row.get(0))?)
     }
 
     fn translate_foreign_keys(&mut self, table: &str) -> Result<()> {
@@ -326,6 +392,14 @@ impl Translator<'_> {
                 Err(error) => self.record_omission(&subject, &error.to_string()),
                 Ok(count @ 1..) => {
                     self.record_omission(&subject, &format!("{count} rows have no parent"))
+                }
+                Ok(_)
+                    if let count @ 1.. =
+                        self.count_collated_references(table, &parent, &pairs)? =>
+                {
+                    let reason =
+                        format!("{count} rows have no parent when text compares byte by byte");
+                    self.record_omission(&subject, &reason)
                 }
                 Ok(_) => {
                     let (table, parent) = (quote_identifier(table), quote_identifier(&parent));

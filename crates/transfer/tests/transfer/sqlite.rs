@@ -188,3 +188,37 @@ fn columns_of_a_foreign_key_get_one_type() {
     let insert = "INSERT INTO sales VALUES ('2026-03-01', 1.5, 7, DEFAULT) RETURNING *";
     assert_eq!(database.query_literals(insert), "'2026-03-01',1.5,7,0.5");
 }
+
+#[test]
+fn quoted_collations_sparse_rowids_and_collated_references_have_notices() {
+    let (mut database, notices) = import_script(
+        "CREATE TABLE users (name TEXT COLLATE \"NOCASE\" PRIMARY KEY, a TEXT COLLATE 'rtrim', b TEXT COLLATE [binary]);
+         CREATE TABLE grants (name TEXT REFERENCES users);
+         CREATE TABLE notes (name TEXT REFERENCES users (name));
+         INSERT INTO users (name) VALUES ('Ada');
+         INSERT INTO grants VALUES ('ada'), (NULL);
+         INSERT INTO notes (rowid, name) VALUES (4711, 'Ada');",
+    );
+    let subjects: Vec<_> =
+        notices.iter().filter_map(|it| it.split(" is left out").next()).collect();
+    let expected = [
+        "COLLATE NOCASE in table users",
+        "COLLATE RTRIM in table users",
+        "the rowid of table notes",
+        "the foreign key from grants (\"name\") to users",
+    ];
+    assert_eq!(subjects, expected);
+    assert_eq!(database.query_literals("SELECT count(*) FROM grants"), "2");
+}
+
+#[test]
+fn file_that_ends_inside_a_page_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("source.db");
+    let script = "CREATE TABLE t (body TEXT); INSERT INTO t VALUES ('some text')";
+    rusqlite::Connection::open(&path).unwrap().execute_batch(script).unwrap();
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    file.set_len(file.metadata().unwrap().len() - 3).unwrap();
+    let message = SqliteDatabase::open(&path).err().unwrap().to_string();
+    assert!(message.contains("truncated"), "{message}");
+}

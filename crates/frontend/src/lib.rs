@@ -35,15 +35,15 @@ pub use operators::{
     CompoundOperator, ConflictPolicy, DmlVerb, Frame, FrameBound, FrameUnit, JoinKind, Operator,
     SortTerm, SubqueryKind,
 };
-pub use printer::{PrintedQuery, print_query, print_query_with};
+pub use printer::{PrintedQuery, print_metered_query, print_query, print_query_with};
 pub use reads::{Clauses, ColumnReads, find_clause_reads, find_reads};
 pub use resolver::{
     Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,
     resolve_constant, resolve_default, resolve_query, resolve_statement, resolve_stored_check,
 };
 pub use runtime::{
-    CAST_FUNCTION, DATE_CAST, KEY_COLUMN, NORMALIZE_FUNCTION, NUMERIC_CAST, PACK_FUNCTION,
-    SOURCE_TABLE, SPELLING_FUNCTION, TIME_BOUND_CAST, get_table_name, is_time_bound,
+    CAST_FUNCTION, CHARGE_FUNCTION, DATE_CAST, KEY_COLUMN, NORMALIZE_FUNCTION, NUMERIC_CAST,
+    PACK_FUNCTION, SOURCE_TABLE, SPELLING_FUNCTION, TIME_BOUND_CAST, get_table_name, is_time_bound,
     normalize_text,
 };
 pub use text::{

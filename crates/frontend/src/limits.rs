@@ -31,6 +31,14 @@ fn create_limit_error(quantity: &str, limit: usize) -> StatementError {
     StatementError::Limit(format!("the {quantity} exceeds the limit of {limit}"))
 }
 
+/// Runs `body` with enough stack for SQLite to prepare and run any statement within the limits, or to
+/// match its longest pattern, whatever the size of the thread's own stack.
+pub fn run_with_large_stack<T>(body: impl FnOnce() -> T) -> T {
+    const MIN_FREE_BYTES: usize = 16 << 20;
+    const SEGMENT_BYTES: usize = 24 << 20;
+    stacker::maybe_grow(MIN_FREE_BYTES, SEGMENT_BYTES, body)
+}
+
 /// Runs `recurse`, which is `depth` levels deep, on a new stack segment if little stack is left.
 ///
 /// An unoptimized build needs several MiB for a statement at the limits. Shallow statements skip the

@@ -25,6 +25,8 @@ pub const NORMALIZE_FUNCTION: &str = "anabranch_normalize";
 pub const SPELLING_FUNCTION: &str = "match";
 /// The function that encodes its arguments as one blob, because a subquery yields only one value.
 pub const PACK_FUNCTION: &str = "anabranch_pack";
+/// The function of any values that returns 0, and charges their length to the running query.
+pub const CHARGE_FUNCTION: &str = "anabranch_charge";
 
 /// Returns the name under which printed SQL reads `rows` of `table`.
 pub fn get_table_name(table: &TableSchema, rows: TableRows) -> String {

@@ -26,6 +26,10 @@ pub(crate) enum Command {
     /// `DEALLOCATE name`, or `DEALLOCATE ALL` without a name.
     Deallocate(Option<String>),
     DiscardAll,
+    /// `CLOSE ALL`, with which a driver's pool closes the portals of a connection that it takes back.
+    CloseAll,
+    /// `UNLISTEN *`, which a pool sends too. Nothing can listen.
+    UnlistenAll,
 }
 
 impl Command {
@@ -46,6 +50,8 @@ impl Command {
             Self::Deallocate(Some(_)) => return "DEALLOCATE".into(),
             Self::Deallocate(None) => return "DEALLOCATE ALL".into(),
             Self::DiscardAll => return "DISCARD ALL".into(),
+            Self::CloseAll => return "CLOSE CURSOR ALL".into(),
+            Self::UnlistenAll => return "UNLISTEN".into(),
         };
         match statement.kind() {
             StatementKind::Query => format!("SELECT {row_count}"),
@@ -83,6 +89,10 @@ fn parse_command(source: &str, tokens: &[Token<'_>]) -> Result<Command, SqlError
         Command::Reset(parse_name_or_all(&mut reader)?)
     } else if reader.accept("DISCARD ALL") {
         Command::DiscardAll
+    } else if reader.accept("CLOSE ALL") {
+        Command::CloseAll
+    } else if reader.accept("UNLISTEN *") {
+        Command::UnlistenAll
     } else if reader.accept("SET LOCAL") {
         return Err(SqlError::Unsupported("SET LOCAL".into()));
     } else if reader.accept("SET TRANSACTION") {

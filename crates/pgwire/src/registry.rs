@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anabranch_sql::InterruptHandle;
+use anabranch_sql::{InterruptHandle, SqlError};
 use parking_lot::Mutex;
 
 /// Connections that have not authenticated are counted apart, so that a full server still accepts
@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     pub secret_key: i32,
     socket: TcpStream,
     activity: Mutex<Activity>,
+    /// Whether a cancel request has arrived since the session's current request began.
+    is_cancelled: AtomicBool,
 }
 
 enum Activity {
@@ -65,6 +67,7 @@ impl Registry {
             secret_key: rand::random(),
             socket: socket.try_clone().ok()?,
             activity: Mutex::new(Activity::Handshake { deadline }),
+            is_cancelled: AtomicBool::new(false),
         });
         peers.insert(process_id, Arc::clone(&peer));
         Some(Registration { registry: self, peer })
@@ -83,6 +86,7 @@ impl Registry {
     pub fn cancel_statement(&self, process_id: i32, secret_key: i32) {
         let peer = self.peers.lock().get(&process_id).cloned();
         if let Some(peer) = peer.filter(|peer| peer.secret_key == secret_key) {
+            peer.is_cancelled.store(true, Ordering::SeqCst);
             peer.set_deadline(Instant::now());
             peer.enforce_deadline(Instant::now());
         }
@@ -118,10 +122,21 @@ impl Registry {
 }
 
 impl Peer {
-    /// Directs cancellation to `interrupt` until [`Peer::end_statement`].
-    pub fn begin_statement(&self, interrupt: InterruptHandle, timeout: Option<Duration>) {
+    /// Forgets the cancel requests that arrived while the session had nothing to do.
+    pub fn begin_request(&self) {
+        self.is_cancelled.store(false, Ordering::SeqCst);
+    }
+
+    /// Directs cancellation to `interrupt` until [`Peer::end_statement`]. Fails if the request was
+    /// cancelled too late to stop an earlier statement.
+    pub fn begin_statement(
+        &self,
+        interrupt: InterruptHandle,
+        timeout: Option<Duration>,
+    ) -> Result<(), SqlError> {
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         *self.activity.lock() = Activity::Statement { interrupt, deadline };
+        if self.is_cancelled.load(Ordering::SeqCst) { Err(SqlError::Cancelled) } else { Ok(()) }
     }
 
     pub fn end_statement(&self) {

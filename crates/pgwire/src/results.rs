@@ -5,12 +5,14 @@
 //! is an error, never a wrong value.
 
 use std::io::Write;
+use std::sync::Arc;
 
-use anabranch_sql::{ResultColumn, RowSink, SqlError};
+use anabranch_sql::{ResultColumn, RowSink, SqlError, TokenKind, tokenize};
 use anabranch_table::{AsValueRef, ColumnType, Row, Value};
 use itertools::{Itertools, izip};
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
 
+use crate::command::Command;
 use crate::error::{Result, WireError, sqlstate};
 use crate::transport::write_message;
 use crate::values::{Format, WireType, convert_value, encode_value};
@@ -28,13 +30,22 @@ pub(crate) struct ResultShape {
     pub formats: Vec<Format>,
     /// Whether a `RowDescription` must precede the rows.
     pub should_describe: bool,
+    /// The text of the statement.
+    pub text: Arc<str>,
 }
 
 impl ResultShape {
+    /// Returns the shape of a result of `command` that has `columns`, all in the text format.
+    pub fn new(command: Option<&Command>, columns: Vec<ResultColumn>) -> Self {
+        let statement = command.and_then(Command::get_statement);
+        let text = statement.map_or("", |statement| statement.text()).into();
+        Self { columns, text, ..Self::default() }
+    }
+
     pub fn create_description(&self) -> RowDescription {
         let describe = |(column, format): (&ResultColumn, Format)| {
             let wire_type = WireType::from_column_type(get_result_type(column));
-            let name = simplify_column_name(&column.name).to_owned();
+            let name = simplify_column_name(&column.name, &self.text).to_owned();
             FieldDescription::new(name, 0, 0, wire_type.oid, wire_type.length, -1, format as i16)
         };
         RowDescription::new(self.columns.iter().zip(self.list_formats()).map(describe).collect())
@@ -49,14 +60,21 @@ fn get_result_type(column: &ResultColumn) -> ColumnType {
     column.column_type.unwrap_or(ColumnType::Text)
 }
 
-/// Names a function call after its function, as PostgreSQL does: `count`, not `count(*)`.
-fn simplify_column_name(name: &str) -> &str {
+/// Names a function call after its function, as PostgreSQL does: `count`, not `count(*)`. A name
+/// is that of a call if `text` has the call, and no quoted name that looks like it.
+fn simplify_column_name<'a>(name: &'a str, text: &str) -> &'a str {
     let is_word = |text: &str| {
         !text.is_empty() && text.chars().all(|letter| letter.is_alphanumeric() || letter == '_')
     };
     let call =
         name.split_once('(').filter(|(function, rest)| is_word(function) && rest.ends_with(')'));
-    call.map_or(name, |(function, _)| function)
+    let is_written_as_call = || {
+        let tokens = tokenize(text).unwrap_or_default();
+        let mut words = tokens.iter().filter(|token| token.kind == TokenKind::Word);
+        words.any(|word| text[word.offset..].starts_with(name))
+            && tokens.iter().all(|token| token.get_identifier().is_none_or(|it| it != name))
+    };
+    call.filter(|_| is_written_as_call()).map_or(name, |(function, _)| function)
 }
 
 /// A sink that writes `RowDescription` and `DataRow` messages.

@@ -3,6 +3,7 @@
 //! Output is flushed before every read that could block, so a client never waits for a buffered
 //! reply, and a pipeline of requests is answered with few writes.
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::sync::Arc;
@@ -39,7 +40,7 @@ pub(crate) struct Transport {
     pub context: DecodeContext,
     read_buffer: Box<[u8]>,
     input: BytesMut,
-    peeked: Option<PgWireFrontendMessage>,
+    peeked: VecDeque<PgWireFrontendMessage>,
     output: Vec<u8>,
 }
 
@@ -51,7 +52,7 @@ impl Transport {
             context: DecodeContext::new(ProtocolVersion::PROTOCOL3_0),
             read_buffer: vec![0; BUFFER_BYTES].into(),
             input: BytesMut::new(),
-            peeked: None,
+            peeked: VecDeque::new(),
             output: Vec::new(),
         }
     }
@@ -80,14 +81,15 @@ impl Transport {
     }
 
     pub fn receive(&mut self) -> Result<PgWireFrontendMessage> {
+        self.peeked.pop_front().map_or_else(|| self.read_message(), Ok)
+    }
+
+    fn read_message(&mut self) -> Result<PgWireFrontendMessage> {
         self.receive_unless_timed_out()?
             .ok_or_else(|| io::Error::from(io::ErrorKind::TimedOut).into())
     }
 
     fn receive_unless_timed_out(&mut self) -> Result<Option<PgWireFrontendMessage>> {
-        if let Some(message) = self.peeked.take() {
-            return Ok(Some(message));
-        }
         loop {
             self.check_next_message()?;
             if let Some(message) = PgWireFrontendMessage::decode(&mut self.input, &self.context)? {
@@ -111,16 +113,38 @@ impl Transport {
 
     /// Waits for the next message and leaves it for [`Transport::receive`].
     pub fn peek(&mut self) -> Result<&PgWireFrontendMessage> {
-        let message = self.receive()?;
-        Ok(self.peeked.insert(message))
+        self.peek_at(0)
+    }
+
+    /// Like [`Transport::peek`], for the first message that is no `Close`, or the last of a few that are.
+    pub fn peek_past_closes(&mut self) -> Result<&PgWireFrontendMessage> {
+        const MAX_CLOSE_COUNT: usize = 8;
+        let mut index = 0;
+        while index < MAX_CLOSE_COUNT
+            && matches!(self.peek_at(index)?, PgWireFrontendMessage::Close(_))
+        {
+            index += 1;
+        }
+        self.peek_at(index)
+    }
+
+    fn peek_at(&mut self, index: usize) -> Result<&PgWireFrontendMessage> {
+        while self.peeked.len() <= index {
+            let message = self.read_message()?;
+            self.peeked.push_back(message);
+        }
+        Ok(&self.peeked[index])
     }
 
     /// Like [`Transport::peek`], but returns `None` if the client sends nothing for `timeout`.
     pub fn peek_within(&mut self, timeout: Duration) -> Result<Option<&PgWireFrontendMessage>> {
-        self.socket.set_read_timeout(Some(timeout))?;
-        self.peeked = self.receive_unless_timed_out()?;
-        self.socket.set_read_timeout(None)?;
-        Ok(self.peeked.as_ref())
+        if self.peeked.is_empty() {
+            self.socket.set_read_timeout(Some(timeout))?;
+            let message = self.receive_unless_timed_out()?;
+            self.peeked.extend(message);
+            self.socket.set_read_timeout(None)?;
+        }
+        Ok(self.peeked.front())
     }
 
     /// Enforces the size limit, and refuses SQL that is not UTF-8, which the decoder would alter.

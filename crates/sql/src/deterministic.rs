@@ -17,6 +17,8 @@ use crate::{ResultColumn, SqlError};
 
 /// The number of connections that an engine keeps. Each step of a migration has its own schema.
 const MAX_CONNECTION_COUNT: usize = 16;
+/// The length of one row of a limited recursion, which is that of a stored row.
+const MAX_RECURSION_ROW_BYTES: u64 = 64 << 20;
 
 /// The rows that a query sees as [`SOURCE_TABLE`](crate::SOURCE_TABLE). The table's own name still
 /// denotes all its rows.
@@ -43,11 +45,27 @@ pub struct QueryLimits {
     /// The approximate number of SQLite instructions after which the query fails with
     /// [`SqlError::Evaluation`].
     pub instruction_limit: Option<u64>,
+    /// The total length of the texts and blobs that the recursions of a metered query may pass from
+    /// row to row, before it fails with [`SqlError::Evaluation`]. An instruction takes longer with
+    /// longer values, so the number of instructions alone bounds neither time nor space.
+    pub recursion_byte_limit: Option<u64>,
     /// Polled while the query runs. It fails with [`SqlError::Cancelled`] once this returns true.
     pub is_cancelled: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl QueryLimits {
+    /// Charges one row of a recursion.
+    pub(crate) fn consume_recursion_bytes(&mut self, byte_count: u64) -> Result<(), SqlError> {
+        let Some(remaining) = &mut self.recursion_byte_limit else { return Ok(()) };
+        if byte_count > MAX_RECURSION_ROW_BYTES.min(*remaining) {
+            let message =
+                "the rows of a recursive query exceeded their size limit, as they do on a cycle";
+            return Err(SqlError::Evaluation(message.into()));
+        }
+        *remaining -= byte_count;
+        Ok(())
+    }
+
     pub(crate) fn consume_instructions(&mut self, instruction_count: u64) -> Result<(), SqlError> {
         if self.is_cancelled.as_ref().is_some_and(|is_cancelled| is_cancelled()) {
             return Err(SqlError::Cancelled);

@@ -51,8 +51,8 @@ impl Engine {
         let interrupt = InterruptHandle::default();
         let handle = interrupt.clone();
         let limits = QueryLimits {
-            instruction_limit: None,
             is_cancelled: Some(Arc::new(move || handle.is_interrupted())),
+            ..QueryLimits::default()
         };
         let context = BulkContext::new(&nodes).with_cancellation(interrupt.0.clone());
         Self { context, options: ConnectionOptions::default(), interrupt, limits, session: None }
@@ -92,6 +92,7 @@ impl Engine {
         sink: &mut dyn RowSink,
     ) -> Result<Outcome, SqlError> {
         self.interrupt.0.store(false, Ordering::Relaxed);
+        parameters.iter().try_for_each(validate_parameter)?;
         let scope = self.create_scope(&transaction.snapshot, transaction.get_start_time());
         let session = Session::open(&mut self.session, &self.options, &transaction.snapshot)?;
         let _scope = session.connection.enter_scope(scope);
@@ -107,22 +108,29 @@ impl Engine {
                 actual: parameters.len(),
             });
         }
-        if transaction.read_set.is_some() {
+        let mut fork_reads = None;
+        if let PlanAction::Dml(_) = plan.action {
+            transaction.collect_fork_reads();
+        }
+        if transaction.read_set.is_some() || transaction.is_recording_fork {
             let scope = &mut session.connection.get_context().lock().scope;
             scope.read_set = Some(ReadSet::default());
             scope.read_columns = match &plan.action {
                 PlanAction::Query(query) => query.info.reads.clone(),
                 PlanAction::Dml(plan) => plan.read_columns.clone(),
             };
+            if transaction.is_recording_fork {
+                let reads = Arc::new(ReadSet::from_whole_tables(&scope.read_columns));
+                transaction.lock_fork_reads().running.push(Arc::clone(fork_reads.insert(reads)));
+            }
         }
         let result = match &plan.action {
-            PlanAction::Query(query) => {
-                sink.begin(&query.info.columns)?;
+            PlanAction::Query(query) => sink.begin(&query.info.columns).and_then(|()| {
                 session
                     .connection
                     .run(query, parameters, |row| sink.push_row(row).map(ControlFlow::Continue))
                     .map(|()| Outcome::default())
-            }
+            }),
             PlanAction::Dml(plan) => execute_dml(
                 &session.connection,
                 &self.context,
@@ -134,7 +142,11 @@ impl Engine {
             ),
         };
         let statement_reads = session.connection.get_context().lock().scope.read_set.take();
-        if let Some((read_set, added)) = transaction.read_set.as_mut().zip(statement_reads) {
+        if let Some(running) = fork_reads {
+            let mut forks = transaction.lock_fork_reads();
+            forks.running.retain(|reads| !Arc::ptr_eq(reads, &running));
+            forks.finished.merge(statement_reads.unwrap_or_default());
+        } else if let Some((read_set, added)) = transaction.read_set.as_mut().zip(statement_reads) {
             read_set.merge(added);
         }
         result
@@ -158,6 +170,16 @@ impl Engine {
         let data = Some((self.context.nodes().clone(), snapshot.clone()));
         Scope { data, limits: self.limits.clone(), start_time, ..Scope::default() }
     }
+}
+
+/// Refuses a value that no column can hold, for which SQLite would get another one.
+fn validate_parameter(value: &Value) -> Result<(), SqlError> {
+    match value {
+        Value::Real(_) => ColumnType::Real.coerce(value.clone())?,
+        Value::Timestamp(_) => ColumnType::Timestamp.coerce(value.clone())?,
+        _ => return Ok(()),
+    };
+    Ok(())
 }
 
 /// Returns the columns of each of `views` under `schema`, or the reason why it cannot be queried.

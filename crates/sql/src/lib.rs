@@ -48,4 +48,4 @@ pub use read_set::{ReadSet, Scan, TableReads};
 pub use result::{Description, Outcome, ResultColumn, ResultSet, RowSink};
 pub use sqlite::DETERMINISTIC_FUNCTIONS;
 pub use statement::{Statement, StatementKind, parse_statements};
-pub use transaction::Transaction;
+pub use transaction::{Transaction, UnchangedRows};

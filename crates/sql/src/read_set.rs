@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_frontend::ColumnReads;
 use anabranch_table::{ColumnId, IndexId, Key, KeyRange, Row, RowId, TableId, TableSchema, Value};
 use serde::{Deserialize, Serialize};
 
@@ -165,6 +166,15 @@ pub struct ReadSet {
 }
 
 impl ReadSet {
+    /// Returns the set that covers `columns` in all rows.
+    pub(crate) fn from_whole_tables(columns: &ColumnReads) -> Self {
+        let cover_table = |(&table, columns): (&TableId, &BTreeSet<ColumnId>)| {
+            let scans = vec![Scan::from_prefix(&[], columns.iter().copied())];
+            (table, TableReads { scans, ..TableReads::default() })
+        };
+        Self { tables: columns.iter().map(cover_table).collect(), assigned_cells: None }
+    }
+
     /// Adds the reads of `other`.
     pub(crate) fn merge(&mut self, other: Self) {
         if let Some((cells, added)) = self.assigned_cells.as_mut().zip(other.assigned_cells) {

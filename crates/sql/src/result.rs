@@ -60,9 +60,13 @@ pub struct Outcome {
 pub struct Description {
     /// One element per parameter: its type, if the statement implies one.
     pub parameter_types: Vec<Option<ColumnType>>,
-    /// The indexes of the parameters that have no type and are compared with something. For them, a
-    /// number and its text give different results.
+    /// The indexes of the parameters that are compared with something and have no type, or are
+    /// text only by inference and compared with a number. For them, a number and its text give
+    /// different results.
     pub ambiguous_parameters: Vec<usize>,
+    /// The indexes of the parameters that take another type than text from one use, and are text in
+    /// another. That use sees the canonical spelling of the value, not the one that was given.
+    pub respelled_parameters: Vec<usize>,
     /// The result columns. The type of a computed one is a prediction: a BOOLEAN may arrive as 0
     /// or 1, and a REAL as an INTEGER. DML without `RETURNING` has none.
     pub columns: Vec<ResultColumn>,

@@ -79,6 +79,7 @@ impl Session {
             })
         };
         let mut plan = get_plan(declared_types)?;
+        let first_plan = plan.clone();
         let mut parameter_types = declared_types.to_vec();
         parameter_types.resize(plan.parameters.len(), None);
         for _ in 0..MAX_INFERENCE_ROUND_COUNT {
@@ -97,10 +98,24 @@ impl Session {
             let column_type = column.value_type.predict_column_type();
             ResultColumn { name: column.name.clone(), column_type }
         });
-        let ambiguous_parameters = (0..parameter_types.len())
-            .filter(|&index| parameter_types[index].is_none() && plan.parameters[index].is_compared)
-            .collect();
-        Ok(Description { parameter_types, ambiguous_parameters, columns: columns.collect() })
+        let is_undeclared = |index: &usize| declared_types.get(*index).is_none_or(Option::is_none);
+        let undeclared = || (0..parameter_types.len()).filter(is_undeclared);
+        let is_ambiguous = |&index: &usize| match parameter_types[index] {
+            None => plan.parameters[index].is_compared,
+            Some(known) => {
+                known == ColumnType::Text && plan.parameters[index].has_number_comparison
+            }
+        };
+        let is_respelled = |&index: &usize| {
+            let is_text = |known| matches!(known, ColumnType::Text | ColumnType::Json);
+            first_plan.parameters[index].has_text_use && !parameter_types[index].is_none_or(is_text)
+        };
+        Ok(Description {
+            ambiguous_parameters: undeclared().filter(is_ambiguous).collect(),
+            respelled_parameters: undeclared().filter(is_respelled).collect(),
+            columns: columns.collect(),
+            parameter_types,
+        })
     }
 
     /// Returns the plan of `statement` for the types that `get_type` gives `parameters`.

@@ -1,11 +1,38 @@
 //! The state that the statements of one transaction share.
 
 use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use anabranch_table::{HiddenKeyGenerator, Snapshot};
+use anabranch_table::{HiddenKeyGenerator, RowId, Snapshot};
 
-use crate::{ReadLog, ReadSet};
+use crate::{ReadColumns, ReadLog, ReadSet};
+
+/// The rows that a transaction has written with the values that they had at its start. No difference
+/// of snapshots shows those writes.
+#[derive(Clone)]
+pub struct UnchangedRows {
+    /// The rows at the start of the transaction.
+    pub start: Snapshot,
+    /// In the order of their writes. The list is incomplete if it is longer than [`Self::MAX_COUNT`].
+    pub rows: Vec<RowId>,
+}
+
+impl UnchangedRows {
+    /// The number of rows above which no more are listed.
+    pub const MAX_COUNT: usize = 1_000_000;
+}
+
+/// What the forks of a transaction have read.
+#[derive(Default)]
+pub(crate) struct ForkReads {
+    /// The reads of the statements that have ended, until the transaction takes them.
+    pub(crate) finished: ReadSet,
+    /// For each running statement, all that it can read. It may have returned some rows already.
+    pub(crate) running: Vec<Arc<ReadSet>>,
+}
+
+type ReadFinder = dyn Fn(&RowId) -> ReadColumns + Send + Sync;
 
 /// A snapshot and the writes made to it. A statement changes it entirely or not at all, and a clone
 /// of it is a savepoint.
@@ -23,6 +50,14 @@ pub struct Transaction {
     pub hidden_keys: HiddenKeyGenerator,
     /// Whether a large statement, even one that failed, has written chunks to the store.
     pub has_stored_chunks: bool,
+    /// Returns the logged reads of a row from the earlier transactions that one commit will share with
+    /// this one.
+    pub find_uncommitted_reads: Option<Arc<ReadFinder>>,
+    /// Recorded only if the caller sets `Some`, and there is a `read_set`.
+    pub unchanged_rows: Option<UnchangedRows>,
+    fork_reads: Arc<Mutex<ForkReads>>,
+    /// Whether the reads of its statements go to `fork_reads`.
+    pub(crate) is_recording_fork: bool,
 }
 
 impl Transaction {
@@ -45,7 +80,41 @@ impl Transaction {
             start_time,
             hidden_keys,
             has_stored_chunks: false,
+            find_uncommitted_reads: None,
+            unchanged_rows: None,
+            fork_reads: Arc::default(),
+            is_recording_fork: false,
         }
+    }
+
+    /// Returns a transaction for queries on the current rows, which may run on another thread. What it
+    /// reads counts as read by this one.
+    pub fn fork(&self) -> Self {
+        Self {
+            fork_reads: Arc::clone(&self.fork_reads),
+            is_recording_fork: self.is_recording_fork || self.read_set.is_some(),
+            read_set: None,
+            ..Self::with_start_time(self.snapshot.clone(), self.start_time, &[])
+        }
+    }
+
+    /// Adds what the forks have read so far to [`Self::read_set`]. Each DML statement starts with this.
+    pub fn collect_fork_reads(&mut self) {
+        let Some(read_set) = &mut self.read_set else { return };
+        let mut forks = self.fork_reads.lock().unwrap_or_else(PoisonError::into_inner);
+        read_set.merge(std::mem::take(&mut forks.finished));
+        forks.running.iter().for_each(|reads| read_set.merge(ReadSet::clone(reads)));
+    }
+
+    pub(crate) fn lock_fork_reads(&self) -> MutexGuard<'_, ForkReads> {
+        self.fork_reads.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns the logged reads of `row` since the last commit.
+    pub(crate) fn get_logged_reads(&self, row: &RowId) -> ReadColumns {
+        let mut columns = self.reads.get_read_columns(row);
+        self.find_uncommitted_reads.iter().for_each(|find_reads| columns.merge(&find_reads(row)));
+        columns
     }
 
     /// Returns the value of `now()`, in microseconds since the Unix epoch.

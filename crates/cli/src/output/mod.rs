@@ -205,10 +205,7 @@ impl Output {
             return 0;
         }
         if has_written && self.stdout.has_failed() {
-            let message =
-                format!("the write was applied, but its result is lost: {}", error.message);
-            error = CommandError::new(ErrorCode::InDoubt, message)
-                .with_hint("check `anabranch status` and the rows before you repeat the command");
+            error = describe_lost_result(&error);
         }
         if self.is_json {
             self.stdout.discard();
@@ -222,6 +219,13 @@ impl Output {
         }
         code.get_exit_status()
     }
+}
+
+/// Returns the error for output that failed with `cause` after a write was applied.
+pub fn describe_lost_result(cause: &CommandError) -> CommandError {
+    let message = format!("the write was applied, but its result is lost: {}", cause.message);
+    CommandError::new(ErrorCode::InDoubt, message)
+        .with_hint("check `anabranch status` and the rows before you repeat the command")
 }
 
 fn print_diagnostic(color: ColorChoice, style: Style, label: &str, text: &str) {

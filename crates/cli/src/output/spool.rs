@@ -27,7 +27,7 @@ impl Spool {
         self.last_error == Some(io::ErrorKind::BrokenPipe)
     }
 
-    /// Returns whether a write to stdout has failed.
+    /// Returns whether a write to stdout or to the temporary file has failed.
     pub fn has_failed(&self) -> bool {
         self.last_error.is_some()
     }
@@ -83,6 +83,7 @@ impl Write for Spool {
         self.buffer.extend_from_slice(bytes);
         if self.buffer.len() >= BUFFER_SIZE && self.is_withholding {
             self.write_overflow().map_err(|error| {
+                self.last_error = Some(error.kind());
                 let directory = std::env::temp_dir();
                 let message =
                     format!("cannot buffer the output in {}: {error}", directory.display());

@@ -88,3 +88,38 @@ fn a_write_whose_result_cannot_be_printed_is_reported_as_applied() {
     let read = sandbox.run_shell("anabranch -C db sql 'SELECT * FROM t' > /dev/full");
     assert_eq!(read.status.code(), Some(1));
 }
+
+#[test]
+fn output_that_cannot_be_buffered_after_a_write_is_reported_as_in_doubt() {
+    let sandbox = Sandbox::new();
+    let rows =
+        format!("{NUMBERS} INSERT INTO t SELECT 0, hex(zeroblob(500)) FROM numbers LIMIT 500");
+    let clone = sandbox.init_clone("db", &format!("CREATE TABLE t (n INTEGER, body TEXT); {rows}"));
+    let mut command = clone.create_command(&["sql", "UPDATE t SET n = n + 1 RETURNING *"]);
+    let output = command.env("TMPDIR", sandbox.get_directory().join("absent")).output().unwrap();
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(6), 0));
+    assert_eq!(clone.query_cell("SELECT max(n) FROM t"), 1);
+}
+
+#[test]
+fn a_closed_pipe_does_not_prevent_the_commit_after_a_query() {
+    let sandbox = Sandbox::new();
+    let clone = sandbox.init_clone("db", "CREATE TABLE t (n INTEGER)");
+    clone.run_json(&["sql", "INSERT INTO t VALUES (1)"]);
+    let query = format!("{NUMBERS} SELECT n FROM numbers LIMIT 100000");
+    let mut process =
+        Process::spawn_piped(&mut clone.create_command(&["sql", &query, "--commit", "Add"]));
+    drop(process.get_child().stdout.take());
+    assert!(process.get_child().wait().unwrap().success());
+    assert_eq!(clone.query_cell("SELECT dirty FROM anabranch_status"), false);
+}
+
+#[test]
+fn a_failed_sync_never_advises_to_repeat_a_script_of_local_writes() {
+    let sandbox = Sandbox::new();
+    let clone = sandbox.init_clone("db", "CREATE LOCAL TABLE t (n INTEGER)");
+    clone.run_json(&["commit", "-m", "Create"]);
+    let arguments = ["--json", "sql", "INSERT INTO t VALUES (1)", "--commit", "Add", "--sync"];
+    let error = &clone.run_command(&arguments).parse_json()["error"];
+    assert!(error["hint"].as_str().unwrap().starts_with("do not repeat the script"), "{error}");
+}

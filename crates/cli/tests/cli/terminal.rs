@@ -224,3 +224,15 @@ fn stored_text_reaches_a_terminal_without_control_codes() {
         assert!(!screen.contains(is_control), "{arguments:?}: {screen:?}");
     }
 }
+
+#[test]
+fn a_misspelled_keyword_fails_the_transaction_of_the_shell() {
+    let sandbox = Sandbox::new();
+    let clone = sandbox.init_clone("db", "CREATE TABLE t (n INTEGER)");
+    let mut shell = Terminal::spawn(clone.create_command(&["sql", "--color", "never"]));
+    shell.type_keys("", &["main> "]);
+    shell.type_keys("BEGIN; INSERT INTO t VALUES (1);\r", &["main*> "]);
+    shell.type_keys("UPDTAE t SET n = 2;\r", &["syntax error", "main!> "]);
+    shell.type_keys("COMMIT;\r", &["\n", "main> "]);
+    assert_eq!(clone.query_cell("SELECT count(*) FROM t"), 0);
+}

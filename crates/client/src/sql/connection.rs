@@ -156,7 +156,7 @@ impl Connection {
         if self.transaction.is_some() {
             return Err(Error::refuse(ErrorCode::Usage, "a transaction is already open"));
         }
-        self.transaction = Some(self.begin(true)?);
+        self.transaction.insert(self.begin(true)?).record_unchanged_rows();
         Ok(())
     }
 
@@ -194,7 +194,7 @@ impl Connection {
     }
 
     /// Returns a connection in a read-only transaction that sees the rows that this one sees now.
-    /// It lacks the registered tables and functions.
+    /// What it reads counts as read by this one. It lacks the registered tables and functions.
     pub fn fork_reader(&mut self) -> Result<Self> {
         let transaction = match &mut self.transaction {
             Some(_) if self.is_failed => return Err(Error::FailedTransaction),
@@ -218,7 +218,8 @@ impl Connection {
     /// Runs one statement and returns its rows. `parameters[0]` is the value of `$1`.
     pub fn query(&mut self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
         let mut result = ResultSet::default();
-        self.execute(&Statement::parse(sql)?, parameters, &mut result)?;
+        let statement = Statement::parse(sql).inspect_err(|_| self.fail_transaction())?;
+        self.execute(&statement, parameters, &mut result)?;
         Ok(result)
     }
 

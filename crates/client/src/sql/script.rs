@@ -140,42 +140,80 @@ impl Connection {
     }
 
     /// Runs `statements` in `transaction`, which stays open. Returns the number of rows that each
-    /// statement changed, except for DDL and for those that the script rolled back.
+    /// statement changed, except for DDL. It is 0 for those that the script rolled back.
     fn run_script(
         &mut self,
         transaction: OpenTransaction,
         statements: &[Statement],
-        mut expected_row_count: Option<u64>,
+        expected_row_count: Option<u64>,
         sink: &mut dyn RowSink,
     ) -> Result<Vec<u64>> {
         self.transaction.insert(transaction).add_savepoint(SCRIPT_SAVEPOINT);
         let is_ddl = |statement: &Statement| *statement.kind() == StatementKind::Ddl;
-        let (mut row_counts, mut kept_statement_count) = (Vec::new(), 0);
+        // Each savepoint has the number of `row_counts` that precede it.
+        let (mut row_counts, mut savepoints) = (Vec::new(), vec![(SCRIPT_SAVEPOINT, 0)]);
+        let (mut is_read_only, mut expected_index) = (false, None);
         for group in statements.chunk_by(|left, right| is_ddl(left) && is_ddl(right)) {
             let statement = &group[0];
+            if is_read_only && has_side_effects(statement) {
+                return Err(Error::ReadOnlyTransaction);
+            }
             match (statement.kind(), &mut self.transaction) {
                 (StatementKind::Ddl, _) => {
                     self.run_ddl(&group.iter().map(Statement::text).join(";\n"))?
                 }
                 (StatementKind::Begin { .. } | StatementKind::Commit, Some(transaction)) => {
-                    transaction.add_savepoint(SCRIPT_SAVEPOINT);
-                    kept_statement_count = row_counts.len();
+                    transaction.add_savepoint(SCRIPT_SAVEPOINT)
                 }
                 (StatementKind::Rollback, Some(transaction)) => {
-                    transaction.roll_back_to(SCRIPT_SAVEPOINT)?;
-                    row_counts.truncate(kept_statement_count);
+                    transaction.roll_back_to(SCRIPT_SAVEPOINT)?
                 }
                 _ => {
                     let row_count = self.run_statement(statement, &[], sink)?.changed_row_count;
-                    row_counts.push(row_count);
-                    if is_write(statement) {
-                        require_row_count(expected_row_count.take(), row_count)?;
+                    if is_write(statement) && expected_index.is_none() {
+                        expected_index = Some(row_counts.len());
+                        require_row_count(expected_row_count, row_count)?;
                     }
+                    row_counts.push(row_count);
                 }
             }
+            match statement.kind() {
+                StatementKind::Begin { is_read_only: has_mode, .. } => is_read_only |= has_mode,
+                StatementKind::Commit | StatementKind::Rollback => is_read_only = false,
+                _ => {}
+            }
+            track_savepoints(statement.kind(), &mut savepoints, &mut row_counts);
         }
-        require_row_count(expected_row_count, 0)?;
+        require_row_count(expected_row_count, expected_index.map_or(0, |index| row_counts[index]))?;
         Ok(row_counts)
+    }
+}
+
+/// Follows a statement of `kind` that has succeeded, and clears the `row_counts` that it undid.
+fn track_savepoints<'a>(
+    kind: &'a StatementKind,
+    savepoints: &mut Vec<(&'a str, usize)>,
+    row_counts: &mut [u64],
+) {
+    let name = match kind {
+        StatementKind::Savepoint(name)
+        | StatementKind::Release(name)
+        | StatementKind::RollbackTo(name) => name,
+        _ => SCRIPT_SAVEPOINT,
+    };
+    let find_index = || savepoints.iter().rposition(|(other, _)| other.eq_ignore_ascii_case(name));
+    match kind {
+        StatementKind::Begin { .. } | StatementKind::Commit | StatementKind::Savepoint(_) => {
+            savepoints.push((name, row_counts.len()))
+        }
+        StatementKind::Release(_) if let Some(index) = find_index() => savepoints.truncate(index),
+        StatementKind::Rollback | StatementKind::RollbackTo(_)
+            if let Some(index) = find_index() =>
+        {
+            row_counts[savepoints[index].1..].fill(0);
+            savepoints.truncate(index + 1);
+        }
+        _ => {}
     }
 }
 

@@ -4,9 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_sql::{ReadLog, SqlError, Transaction, find_check_violations};
+use anabranch_sql::{ReadLog, SqlError, Transaction, UnchangedRows, find_check_violations};
 use anabranch_store::WriteGuard;
-use anabranch_table::{ChainHash, RowChange, SchemaVersion, Snapshot, Violation, find_violations};
+use anabranch_table::{
+    ChainHash, Key, RowChange, RowId, SchemaVersion, Snapshot, TableSchema, Violation,
+    find_violations,
+};
 use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
 
@@ -42,6 +45,7 @@ struct Savepoint {
     start: Arc<Workspace>,
     snapshot: Snapshot,
     reads: ReadLog,
+    unchanged_row_count: usize,
     counter_resets: Range<usize>,
 }
 
@@ -51,7 +55,21 @@ impl OpenTransaction {
         let update = is_exclusive.then(|| Update::begin(storage)).transpose()?;
         let start = storage.load_workspace()?;
         let rows = Transaction::new(start.get_snapshot()?, &start.state.id.0);
-        Ok(Self { update, ..Self::new(storage, start, rows) })
+        let mut transaction = Self { update, ..Self::new(storage, start, rows) };
+        if !is_exclusive {
+            transaction.record_unchanged_rows();
+        }
+        Ok(transaction)
+    }
+
+    /// Must precede the first write of a transaction that can be without the clone's lock.
+    pub fn record_unchanged_rows(&mut self) {
+        let start = self.rows.snapshot.clone();
+        self.rows.unchanged_rows = Some(UnchangedRows { start, rows: Vec::new() });
+    }
+
+    fn list_unchanged_rows(&self) -> &[RowId] {
+        self.rows.unchanged_rows.as_ref().map_or(&[], |unchanged| &unchanged.rows)
     }
 
     fn new(storage: &CloneStorage, start: Arc<Workspace>, rows: Transaction) -> Self {
@@ -70,7 +88,7 @@ impl OpenTransaction {
 
     /// Returns a transaction that reads what this one reads now. It must not be committed.
     pub fn fork(&self) -> Self {
-        Self::new(&self.storage, Arc::clone(&self.start), self.rows.clone())
+        Self::new(&self.storage, Arc::clone(&self.start), self.rows.fork())
     }
 
     /// Releases the clone's lock, and returns whether it was held. The transaction must be unused.
@@ -105,6 +123,9 @@ impl OpenTransaction {
 
     /// Must precede each statement that writes.
     pub fn prepare_write(&mut self) -> Result<()> {
+        let start = Arc::clone(&self.start);
+        self.rows.find_uncommitted_reads =
+            Some(Arc::new(move |row| start.get_working_set().reads.get_read_columns(row)));
         if self.update.is_none() && self.guards.is_empty() {
             self.guards = self.start.stores.begin_write()?;
         }
@@ -152,7 +173,10 @@ impl OpenTransaction {
                     .map(|savepoint| rebase(&savepoint.start, &savepoint.snapshot, &current))
                     .try_collect()?;
                 let rebased = rebase(&self.start, &self.rows.snapshot, &current)?;
-                if self.is_serializable && self.differs_from_start(&current.get_snapshot()?)? {
+                let is_serializable = self.is_serializable
+                    || self.list_unchanged_rows().len() > UnchangedRows::MAX_COUNT;
+                self.check_unchanged_rows(&current)?;
+                if is_serializable && self.differs_from_start(&current.get_snapshot()?)? {
                     return Err(Error::Serialization("another transaction changed rows".into()));
                 }
                 for (savepoint, snapshot) in self.savepoints.iter_mut().zip(saved_snapshots) {
@@ -162,6 +186,7 @@ impl OpenTransaction {
             }
             self.update = Some(update);
         }
+        self.rows.unchanged_rows = None;
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
             let factory = CommitFactory::new(self.storage.get_options());
@@ -171,6 +196,19 @@ impl OpenTransaction {
             self.counter_resets.stash_deletes(&factory, &mut workspace)?;
         }
         Ok(workspace)
+    }
+
+    /// Fails if `current` has changed a row that the transaction wrote without changing it.
+    fn check_unchanged_rows(&self, current: &Workspace) -> Result<()> {
+        let (original, latest) = (self.start.get_snapshot()?, current.get_snapshot()?);
+        for RowId { table, key } in self.list_unchanged_rows() {
+            if original.get_row(self.start.stores.get_nodes(), *table, key)?
+                != latest.get_row(current.stores.get_nodes(), *table, key)?
+            {
+                return Err(create_changed_row_error(original.schema.require_table(*table)?, key));
+            }
+        }
+        Ok(())
     }
 
     fn is_changed(&self) -> Result<bool> {
@@ -210,6 +248,7 @@ impl OpenTransaction {
         self.savepoints.clear();
         self.lock()?;
         self.require_claimable(connections)?;
+        self.rows.collect_fork_reads();
         let read_set = self.rows.read_set.take().ok_or(Error::ReadOnlyTransaction)?;
         let matches = self.rows.reads.clone();
         let head = self.start.get_head().get_tip();
@@ -221,7 +260,7 @@ impl OpenTransaction {
     }
 
     pub fn commit(mut self) -> Result<()> {
-        if self.update.is_none() && !self.is_changed()? {
+        if self.update.is_none() && self.list_unchanged_rows().is_empty() && !self.is_changed()? {
             return Ok(());
         }
         self.savepoints.clear();
@@ -239,6 +278,7 @@ impl OpenTransaction {
             start,
             snapshot,
             reads,
+            unchanged_row_count: self.list_unchanged_rows().len(),
             counter_resets,
         });
     }
@@ -257,7 +297,11 @@ impl OpenTransaction {
     pub fn roll_back_to(&mut self, name: &str) -> Result<()> {
         let index = self.find_savepoint(name)?;
         self.savepoints.truncate(index + 1);
-        let Savepoint { start, snapshot, reads, counter_resets, .. } = &self.savepoints[index];
+        let Savepoint { start, snapshot, reads, counter_resets, unchanged_row_count, .. } =
+            &self.savepoints[index];
+        if let Some(unchanged) = &mut self.rows.unchanged_rows {
+            unchanged.rows.truncate(*unchanged_row_count);
+        }
         self.counter_resets.roll_back_to(counter_resets);
         (self.start, self.rows.snapshot, self.rows.reads) =
             (Arc::clone(start), snapshot.clone(), reads.clone());
@@ -289,11 +333,7 @@ fn rebase(start: &Workspace, edited: &Snapshot, current: &Workspace) -> Result<S
             let batch: Vec<RowChange> = batch.try_collect()?;
             for change in &batch {
                 if latest.get_row(nodes, table.id, &change.key)? != change.before {
-                    let key = table.format_key(&change.key);
-                    return Err(Error::Serialization(format!(
-                        "another transaction changed row {key} of {}",
-                        table.name
-                    )));
+                    return Err(create_changed_row_error(table, &change.key));
                 }
             }
             rebased.apply_changes(nodes, &[(table.id, batch)])?;
@@ -305,6 +345,11 @@ fn rebase(start: &Workspace, edited: &Snapshot, current: &Workspace) -> Result<S
         }
         None => Ok(rebased),
     }
+}
+
+fn create_changed_row_error(table: &TableSchema, key: &Key) -> Error {
+    let key = table.format_key(key);
+    Error::Serialization(format!("another transaction changed row {key} of {}", table.name))
 }
 
 /// Returns a constraint violation among the rows that differ from `before` to `after`.

@@ -1,6 +1,6 @@
 //! Transactions of several connections on one clone.
 
-use anabranch_client::{ErrorCode, ScriptOptions};
+use anabranch_client::{Error, ErrorCode, ScriptOptions};
 
 use crate::support::{Remote, assert_fails, format_rows};
 
@@ -72,4 +72,80 @@ fn failed_script_changes_neither_rows_nor_schema() {
     let root = clone.get_root();
     clone.sync();
     assert_eq!(clone.get_root(), root);
+}
+
+#[test]
+fn write_that_keeps_a_value_conflicts_with_a_concurrent_change() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    let increment = "UPDATE issues SET view_count = view_count + 1 WHERE id = 'a'";
+    let decrement = "UPDATE issues SET view_count = view_count - 1 WHERE id = 'a'";
+    let keep = "UPDATE issues SET view_count = view_count WHERE id = 'a'";
+    let change_other = "UPDATE issues SET view_count = view_count + 1 WHERE id = 'b'";
+    for (statements, has_conflict) in [
+        (&[keep, change_other][..], true),
+        (&[increment, decrement, change_other], true),
+        (&["SAVEPOINT s", keep, "ROLLBACK TO s", change_other], false),
+    ] {
+        let mut connection = clone.connect_sql().unwrap();
+        ["BEGIN"].iter().chain(statements).for_each(|sql| _ = connection.query(sql, &[]).unwrap());
+        clone.run_sql(increment);
+        let code = connection.query("COMMIT", &[]).err().map(|error| error.get_code());
+        assert_eq!(code, has_conflict.then_some(ErrorCode::Conflict), "{statements:?}");
+    }
+    assert_eq!(clone.query("SELECT view_count FROM issues"), "3, 1");
+}
+
+#[test]
+fn increment_counts_as_a_read_after_a_later_transaction_has_moved_its_row() {
+    let schema = "CREATE TABLE jobs (id INTEGER PRIMARY KEY, attempts INTEGER)";
+    let remote = Remote::start(&[schema], "INSERT INTO jobs VALUES (1, 0)");
+    let clones = ["a", "b"].map(|name| remote.create_clone(name));
+    for clone in &clones {
+        clone.run_sql("UPDATE jobs SET attempts = attempts + 1");
+        clone.commit_sql("UPDATE jobs SET id = 2");
+    }
+    clones[0].sync();
+    assert_fails(clones[1].try_sync(), ErrorCode::Conflict);
+}
+
+#[test]
+fn claim_guards_the_unique_keys_that_its_upsert_found_absent() {
+    let schema = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT UNIQUE, n INTEGER)";
+    let remote = Remote::start(&[schema], "INSERT INTO users VALUES (1, 'ann', 0)");
+    let [other, clone] = ["a", "b"].map(|name| remote.create_clone(name));
+    other.commit_sql("INSERT INTO users VALUES (2, 'bob', 0)");
+    other.sync();
+    let upsert = "INSERT INTO users VALUES (2, 'ann', 0)
+        ON CONFLICT (id) DO UPDATE SET n = 1 ON CONFLICT (name) DO UPDATE SET n = 2";
+    clone.claim(upsert).unwrap();
+    assert_eq!(clone.query("SELECT n FROM users"), "0, 1");
+}
+
+#[test]
+fn script_honors_read_only_and_counts_no_row_that_it_rolled_back() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    let options = ScriptOptions::default();
+    assert_fails(
+        clone.run_script("BEGIN READ ONLY; DELETE FROM issues; COMMIT", options),
+        ErrorCode::Sql,
+    );
+    let script = "BEGIN READ ONLY; COMMIT; SAVEPOINT s; DELETE FROM issues; ROLLBACK TO s;
+        UPDATE issues SET view_count = 1 WHERE id = 'a'";
+    let expecting = ScriptOptions { expected_row_count: Some(2), ..options };
+    assert!(matches!(clone.run_script(script, expecting), Err(Error::ClaimLost(_))));
+    assert_eq!(clone.run_script(script, options).unwrap().changed_row_count, 1);
+    assert_eq!(clone.query("SELECT view_count FROM issues"), "1, 0");
+}
+
+#[test]
+fn statement_that_cannot_be_parsed_fails_its_transaction() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    let mut connection = clone.connect_sql().unwrap();
+    let results = ["BEGIN", "DELETE FROM issues", "UPDTAE issues", "COMMIT"]
+        .map(|sql| connection.query(sql, &[]).is_ok());
+    assert_eq!(results, [true, true, false, true]);
+    assert_eq!(clone.query("SELECT count(*) FROM issues"), "2");
 }

@@ -5,6 +5,7 @@
 //! tables are in one leading `WITH` clause under unique names. That also holds for a common table
 //! that refers to an enclosing query, because SQLite resolves one where it is used.
 
+mod expansion;
 mod expression;
 mod names;
 mod pruning;
@@ -13,6 +14,7 @@ mod query;
 use std::collections::{BTreeSet, HashMap};
 use std::fmt::{Display, Write};
 
+use expansion::Expansion;
 use names::Names;
 use pruning::Pruning;
 
@@ -33,6 +35,8 @@ pub struct PrintedQuery {
     pub functions: BTreeSet<String>,
     /// The names of the tables, views and table-valued functions that it reads.
     pub tables: BTreeSet<String>,
+    /// Whether SQLite must prepare and run it inside [`crate::limits::run_with_large_stack`].
+    pub is_deep: bool,
 }
 
 /// Prints `query`.
@@ -43,11 +47,23 @@ pub fn print_query(query: &Query) -> PrintedQuery {
 /// Prints `query`. Each SELECT in it, also in views, is passed to `replace_select` with the query of
 /// which it is an arm, and a SELECT that is returned is printed in its place.
 pub fn print_query_with(query: &Query, replace_select: SelectReplacer<'_>) -> PrintedQuery {
+    print_root(query, replace_select, false)
+}
+
+/// As [`print_query`], but each row that a recursion produces passes the row that it comes from to
+/// [`crate::CHARGE_FUNCTION`].
+pub fn print_metered_query(query: &Query) -> PrintedQuery {
+    print_root(query, &|_, _| None, true)
+}
+
+fn print_root(query: &Query, replace_select: SelectReplacer<'_>, is_metered: bool) -> PrintedQuery {
     let mut printer = Printer {
         sql: String::with_capacity(256),
         depth: 0,
         root: query,
         pruning: None,
+        expansion: Expansion::new(query),
+        is_metered,
         names: Names::default(),
         common_table_names: HashMap::new(),
         common_tables: Vec::new(),
@@ -56,11 +72,12 @@ pub fn print_query_with(query: &Query, replace_select: SelectReplacer<'_>) -> Pr
         replace_select,
     };
     query::write_query(&mut printer, query);
+    let is_deep = printer.expansion.is_deep;
     let Printer { mut sql, common_tables, functions, tables, .. } = printer;
     if !common_tables.is_empty() {
         sql = format!("WITH {} {sql}", common_tables.join(", "));
     }
-    let mut printed = PrintedQuery { sql, functions, tables, ..PrintedQuery::default() };
+    let mut printed = PrintedQuery { sql, functions, tables, is_deep, ..PrintedQuery::default() };
     let results = query.get_select().map_or(&[][..], |select| &select.results);
     for (index, column) in query.list_columns().into_iter().enumerate() {
         match results.get(index).map(|result| &result.expression.kind) {
@@ -84,6 +101,8 @@ struct Printer<'a> {
     root: &'a Query,
     /// Computed from `root` when the first view is printed.
     pruning: Option<Pruning>,
+    expansion: Expansion,
+    is_metered: bool,
     names: Names,
     /// The quoted name of each common table that is printed.
     common_table_names: HashMap<NodeId, String>,

@@ -4,10 +4,20 @@ use super::Printer;
 use super::expression::{write_expression, write_order_by};
 use super::names::ResultNames;
 use super::pruning::Pruning;
+use crate::limits::MAX_LIST_LENGTH;
 use crate::operators::Keywords;
-use crate::{Arm, CommonTable, Item, Join, JoinKind, Query, Select, Source, get_table_name};
+use crate::{
+    Arm, CHARGE_FUNCTION, CommonTable, Item, Join, JoinKind, NodeId, Query, Select, Source,
+    get_table_name,
+};
 
 pub(super) fn write_query(printer: &mut Printer<'_>, query: &Query) {
+    write_arms(printer, query, None);
+}
+
+/// Writes `query`. If it is that of the recursive table `metered_table`, it gets a further column,
+/// which is always 0 and computes the charge. The other columns so keep their affinity and collation.
+fn write_arms(printer: &mut Printer<'_>, query: &Query, metered_table: Option<NodeId>) {
     for (index, arm) in query.arms.iter().enumerate() {
         if let Some(previous) = index.checked_sub(1) {
             printer.write_value(format_args!(" {} ", query.operators[previous].get_keywords()));
@@ -16,11 +26,11 @@ pub(super) fn write_query(printer: &mut Printer<'_>, query: &Query) {
             Arm::Select(select) => {
                 let names = printer.names.find_used_results(select);
                 let replacement = (printer.replace_select)(query, select).map(Box::new);
-                write_select(printer, replacement.as_ref().unwrap_or(select), names);
+                write_select(printer, replacement.as_ref().unwrap_or(select), names, metered_table);
             }
             Arm::Values(rows) => printer.write_list("VALUES ", rows, |printer, row| {
                 printer.write_list("(", row, write_expression);
-                printer.write_text(")");
+                printer.write_text(if metered_table.is_some() { ", 0)" } else { ")" });
             }),
         }
     }
@@ -29,7 +39,12 @@ pub(super) fn write_query(printer: &mut Printer<'_>, query: &Query) {
     printer.write_list(" OFFSET ", query.offset.as_deref(), write_expression);
 }
 
-fn write_select(printer: &mut Printer<'_>, select: &Select, names: Option<ResultNames>) {
+fn write_select(
+    printer: &mut Printer<'_>,
+    select: &Select,
+    names: Option<ResultNames>,
+    metered_table: Option<NodeId>,
+) {
     printer.names.add_select(select);
     let keywords = if select.is_distinct { "SELECT DISTINCT " } else { "SELECT " };
     let results = printer.pruning.as_ref().unwrap_or(&Pruning::default()).list_results(select);
@@ -41,6 +56,9 @@ fn write_select(printer: &mut Printer<'_>, select: &Select, names: Option<Result
             Printer::write_value,
         );
     });
+    if let Some(table) = metered_table {
+        write_charge(printer, select, table);
+    }
     if !select.from.is_empty() {
         printer.write_text(" FROM ");
         write_joins(printer, &select.from);
@@ -48,6 +66,22 @@ fn write_select(printer: &mut Printer<'_>, select: &Select, names: Option<Result
     printer.write_list(" WHERE ", &select.filter, write_expression);
     printer.write_list(" GROUP BY ", &select.group_by, write_expression);
     printer.write_list(" HAVING ", &select.having, write_expression);
+}
+
+/// Writes the result column that charges the current row of the recursive `table`, if `select` reads it.
+fn write_charge(printer: &mut Printer<'_>, select: &Select, table: NodeId) {
+    const MAX_ARGUMENT_COUNT: usize = 100;
+    let mut items = select.from.iter().map(|join| &join.item);
+    let Some(item) = items.find(|item| item.source == Source::Recursion(table)) else {
+        return printer.write_text(", 0");
+    };
+    let columns: Vec<_> = (0..item.columns.len()).map(|index| item.read_column(index)).collect();
+    for (index, arguments) in columns.chunks(MAX_ARGUMENT_COUNT).enumerate() {
+        printer.write_text(if index == 0 { ", " } else { " + " });
+        printer.write_text(CHARGE_FUNCTION);
+        printer.write_list("(", arguments, write_expression);
+        printer.write_text(")");
+    }
 }
 
 fn write_joins(printer: &mut Printer<'_>, joins: &[Join]) {
@@ -78,10 +112,10 @@ fn write_item(printer: &mut Printer<'_>, item: &Item) {
             printer.pruning.get_or_insert_with(|| Pruning::new(printer.root));
             // Each use of a view gets its own common tables. SQLite would materialize a shared one.
             let enclosing_names = std::mem::take(&mut printer.common_table_names);
-            write_subquery(printer, query);
+            write_item_query(printer, query, None);
             printer.common_table_names = enclosing_names;
         }
-        Source::Subquery(query) => write_subquery(printer, query),
+        Source::Subquery(query) => write_item_query(printer, query, None),
         Source::CommonTable(table) => {
             define_common_table(printer, table);
             printer.sql.push_str(&printer.common_table_names[&table.id]);
@@ -109,6 +143,14 @@ pub(super) fn write_subquery(printer: &mut Printer<'_>, query: &Query) {
     printer.write_text(")");
 }
 
+fn write_item_query(printer: &mut Printer<'_>, query: &Query, metered_table: Option<NodeId>) {
+    // SQLite neither merges a query that has an OFFSET nor copies a condition into it.
+    let is_separate = printer.expansion.is_separate(query);
+    printer.write_text(if is_separate { "(SELECT * FROM (" } else { "(" });
+    printer.write_nested(|printer| write_arms(printer, query, metered_table));
+    printer.write_text(if is_separate { ") LIMIT -1 OFFSET 0)" } else { ")" });
+}
+
 /// Adds `table` to the leading `WITH` clause, unless it is there.
 fn define_common_table(printer: &mut Printer<'_>, table: &CommonTable) {
     if printer.common_table_names.contains_key(&table.id) {
@@ -117,7 +159,9 @@ fn define_common_table(printer: &mut Printer<'_>, table: &CommonTable) {
     let name = printer.names.add_common_table(&table.name);
     printer.common_table_names.insert(table.id, name.clone());
     let enclosing_sql = std::mem::replace(&mut printer.sql, name);
-    printer.write_list("(", 0..table.query.get_column_count(), |printer, index| {
+    let column_count = table.query.get_column_count();
+    let is_metered = printer.is_metered && table.is_recursive && column_count < MAX_LIST_LENGTH;
+    printer.write_list("(", 0..column_count + usize::from(is_metered), |printer, index| {
         printer.write_value(ResultNames::Values.format_name(index));
     });
     printer.write_text(match table.is_materialized {
@@ -125,6 +169,6 @@ fn define_common_table(printer: &mut Printer<'_>, table: &CommonTable) {
         Some(true) => ") AS MATERIALIZED ",
         Some(false) => ") AS NOT MATERIALIZED ",
     });
-    write_subquery(printer, &table.query);
+    write_item_query(printer, &table.query, is_metered.then_some(table.id));
     printer.common_tables.push(std::mem::replace(&mut printer.sql, enclosing_sql));
 }

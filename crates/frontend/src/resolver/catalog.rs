@@ -21,6 +21,9 @@ pub struct Catalog<'a> {
     pub find_external_table: Option<TableFinder<'a>>,
     /// Whether an operation on the wrong types has SQLite's result, as stored SQL may rely on.
     pub is_lenient: bool,
+    /// Whether the text is no stored one, so that it also gets the refusals which a stored text is
+    /// exempt from without being lenient.
+    pub is_new_text: bool,
     /// The views that earlier statements have resolved with an equal catalog.
     pub view_cache: Option<&'a ViewCache>,
 }
@@ -33,6 +36,7 @@ impl<'a> Catalog<'a> {
             source_table: None,
             find_external_table: None,
             is_lenient: false,
+            is_new_text: false,
             view_cache: None,
         }
     }

@@ -95,6 +95,7 @@ fn resolve_definition(
     let mut assumed_columns = None;
     if is_recursive {
         let first_arm = resolve_first_arm(context, environment, &table.query)?;
+        context.inference.record_query(id, &first_arm);
         assumed_columns = Some(name_columns(&first_arm)?);
     }
     // The later arms read their own results, so their types are found by iteration. The sets only grow.
@@ -161,8 +162,9 @@ pub(super) fn resolve_view<'c>(context: &mut Context<'c>, view: &'c View) -> Res
     let start = context.budget.start_measurement();
     // The names in a view are not in the text of the statement.
     let occurrences = std::mem::take(&mut context.occurrences);
+    let is_new_text = std::mem::take(&mut context.inference.is_new_text);
     let query = resolve_query(context, Environment::default(), query)?;
-    context.occurrences = occurrences;
+    (context.occurrences, context.inference.is_new_text) = (occurrences, is_new_text);
     let definition = Definition {
         size: context.budget.finish_measurement(start),
         columns: name_columns(&view.name, &view.column_names, &query)?,

@@ -12,7 +12,7 @@ use crate::limits::{
 };
 use crate::parser::Parsed;
 use crate::typing::Inference;
-use crate::{Column, Parameter, Result, Source, ValueType};
+use crate::{Column, Result, Source, ValueType};
 
 pub(super) struct Context<'c> {
     pub catalog: &'c Catalog<'c>,
@@ -32,11 +32,10 @@ impl<'c> Context<'c> {
         parsed: &Parsed<T>,
         parameter_types: &'c [ValueType],
     ) -> Self {
-        let parameters = vec![Parameter::default(); parsed.parameter_count];
         Self {
             catalog,
             parameter_types,
-            inference: Inference { parameters, is_lenient: catalog.is_lenient },
+            inference: Inference::new(parsed.parameter_count, catalog),
             budget: Budget { written_node_count: parsed.size, ..Budget::default() },
             table_columns: BTreeMap::new(),
             views: HashMap::new(),

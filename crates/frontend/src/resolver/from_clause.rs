@@ -106,6 +106,7 @@ fn resolve_item(
         }
     };
     context.occurrences.record_item(join, &item);
+    context.inference.record_item(&item);
     if let Some(alias) = &join.alias {
         item.name = alias.to_string();
     }

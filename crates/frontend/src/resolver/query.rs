@@ -8,7 +8,7 @@ use super::environment::{Environment, Scope};
 use super::expression::{resolve_expression, resolve_expressions};
 use super::select::{SortKeys, resolve_select};
 use crate::limits::{MAX_LIST_LENGTH, check_limit};
-use crate::typing::unify_alternatives;
+use crate::typing::{check_set_operands, unify_alternatives};
 use crate::{Arm, CompoundOperator, Expression, Query, Result, StatementError, syntax};
 
 pub(super) fn resolve_query(
@@ -48,6 +48,12 @@ fn resolve_arms(
             check_column_counts(&query)?;
             for index in (0..query.get_column_count()).filter(|_| unifies_types) {
                 unify_alternatives(&mut context.inference, list_column_values(&mut query, index));
+                if syntax.operators.iter().any(|it| *it != CompoundOperator::UnionAll) {
+                    check_set_operands(
+                        &mut context.inference,
+                        &list_column_values(&mut query, index),
+                    )?;
+                }
             }
         }
         query.order_by = sort_keys.into_terms()?;

@@ -2,6 +2,7 @@
 
 use anabranch_table::{ColumnType, Value};
 
+use super::parameters::can_yield_operand;
 use super::{Inference, ValueType, unite_types};
 use crate::{
     CAST_FUNCTION, Expression, ExpressionKind, Operator, Result, Select, Source, StatementError,
@@ -26,7 +27,9 @@ pub(super) fn convert_compared(
         if is_row_query(operand)
             && let ExpressionKind::Subquery(_, query) = &mut operand.kind
         {
-            **query = Select::from_subquery(std::mem::take(query)).into();
+            let select = Select::from_subquery(std::mem::take(query));
+            inference.record_item(&select.from[0].item);
+            **query = select.into();
         }
     }
     for index in 0..column_count {
@@ -108,12 +111,15 @@ fn check_compared_pair(
     left: &Expression,
     right: &Expression,
 ) -> Result<()> {
-    if let Some(column_type) = right.value_type.predict_column_type() {
-        inference.expect_type(left, column_type);
+    record_comparison(inference, left, right);
+    if left.value_type == ValueType::BLOB
+        && let Some(text) = find_escaped_literal(right)
+    {
+        inference.refuse_new_text(format!(
+            "cannot compare the text '{text:.40}' with a BLOB; write X'...' or cast it with ::bytea"
+        ))?;
     }
-    if let ExpressionKind::Parameter(index) = left.kind {
-        inference.parameters[index].is_compared |= !right.value_type.is_empty();
-    }
+    let is_number = |value_type: ValueType| value_type.is_only(ValueType::ANY_NUMBER);
     if left.value_type == ValueType::TIMESTAMP
         && let Some(text) = right.get_text().filter(|text| !is_time_bound(text))
     {
@@ -126,12 +132,72 @@ fn check_compared_pair(
         // `coalesce(deleted_at, 0) = 0` compares two numbers where it matters.
         _ if left.value_type.intersects(ValueType::ANY_NUMBER) => return Ok(()),
         ValueType::DATE_PART => "the result of a date function that does not start with a year",
-        other if other.is_only(ValueType::ANY_NUMBER) => "a number",
+        other if is_number(other) => "a number",
+        _ if inference.find_parameters(right).into_values().any(is_number) => "a number",
         _ => return Ok(()),
     };
     inference.refuse_types(StatementError::Invalid(format!(
         "cannot compare a TIMESTAMP with {description}; apply the same function to both sides, such as unixepoch()"
     )))
+}
+
+/// Records what a comparison with `right` implies about the parameters that `left` can yield.
+fn record_comparison(inference: &mut Inference, left: &Expression, right: &Expression) {
+    let column_type = right.value_type.predict_column_type();
+    column_type.into_iter().for_each(|column_type| inference.require_type(left, column_type));
+    // Only the column of a table is known to have an affinity, which converts the text beside it.
+    let has_affinity = matches!(right.kind, ExpressionKind::Column(column)
+        if !inference.query_parameters.contains_key(&column.item));
+    let is_number = matches!(column_type, Some(ColumnType::Integer | ColumnType::Real));
+    let is_normalized = matches!(column_type, Some(ColumnType::Timestamp | ColumnType::Uuid));
+    for index in inference.find_parameters(left).into_keys() {
+        let parameter = &mut inference.parameters[index];
+        parameter.is_compared |= !right.value_type.is_empty() && !is_normalized;
+        parameter.has_number_comparison |= is_number && !has_affinity;
+    }
+}
+
+/// Returns a string literal with a backslash, as in a `bytea`, that `value` is or yields as an alternative.
+fn find_escaped_literal(value: &Expression) -> Option<&str> {
+    let operands = value.operands.iter().enumerate();
+    let mut alternatives = operands.filter(|(index, _)| can_yield_operand(value, *index));
+    value
+        .get_text()
+        .filter(|text| text.contains('\\'))
+        .or_else(|| alternatives.find_map(|(_, operand)| find_escaped_literal(operand)))
+}
+
+/// Checks the `values` of one result column of a compound query that compares its rows.
+pub(crate) fn check_set_operands(
+    inference: &mut Inference,
+    values: &[&mut Expression],
+) -> Result<()> {
+    let known = values
+        .iter()
+        .map(|value| &**value)
+        .filter(|value| !value.value_type.contains(ValueType::DYNAMIC));
+    if let Some(column_type) = unite_types(known).predict_column_type() {
+        values.iter().for_each(|value| inference.require_type(value, column_type));
+    }
+    for target in [ColumnType::Timestamp, ColumnType::Uuid, ColumnType::Boolean, ColumnType::Blob] {
+        let is_spelled = |value: &&mut Expression| match target {
+            ColumnType::Blob => value.get_text().is_some_and(|text| text.starts_with("\\x")),
+            _ if is_untyped(value) || value.value_type.contains(target.into()) => false,
+            // The values of JSON documents are 0 and 1 already.
+            ColumnType::Boolean => value.value_type == ValueType::TEXT,
+            _ => value.value_type.contains(ValueType::TEXT),
+        };
+        let is_typed = |value: &&mut Expression| {
+            value.value_type.contains(target.into())
+                && !value.value_type.contains(ValueType::DYNAMIC)
+        };
+        if values.iter().any(is_typed) && values.iter().any(is_spelled) {
+            inference.refuse_new_text(format!(
+                "UNION, INTERSECT and EXCEPT cannot compare values that can be a {target} or text; cast them to one type, as in x::{target} or x::TEXT"
+            ))?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the type, if SQLite holds it as text, in which `left` requires to be compared with `right`.
@@ -228,7 +294,7 @@ pub(crate) fn unify_alternatives(
 
 /// Converts an expression whose truth is tested. SQLite would take the text `'true'` as false.
 pub(crate) fn convert_condition(inference: &mut Inference, condition: &mut Expression) {
-    inference.expect_type(condition, ColumnType::Boolean);
+    inference.require_type(condition, ColumnType::Boolean);
     if is_untyped(condition) {
         normalize_value(condition, ColumnType::Boolean);
     }

@@ -39,6 +39,14 @@ pub(crate) fn create_call(
     if let (CAST_FUNCTION, [_, target]) = (name, &arguments[..])
         && let Some(column_type) = target.get_text().and_then(ColumnType::from_sql_name)
     {
+        if let (ColumnType::Blob, Some(text)) = (column_type, arguments[0].get_text())
+            && text.contains('\\')
+            && !text.starts_with("\\x")
+        {
+            inference.refuse_new_text(format!(
+                "the escape format of bytea in '{text:.40}' is not supported; write X'...' or '\\x...'::bytea"
+            ))?;
+        }
         return Ok(create_strict_cast(inference, arguments, column_type));
     }
     for (index, argument) in arguments.iter().enumerate() {
@@ -146,7 +154,7 @@ fn create_strict_cast(
     column_type: ColumnType,
 ) -> Expression {
     if let ExpressionKind::Parameter(_) = arguments[0].kind {
-        inference.expect_type(&arguments[0], column_type);
+        inference.suggest_type(&arguments[0], column_type);
     }
     // At run time a BOOLEAN looks like an INTEGER, and a `numeric` like a REAL.
     let source = match arguments[0].value_type {

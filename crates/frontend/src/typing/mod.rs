@@ -7,15 +7,19 @@
 mod conversions;
 mod functions;
 mod operations;
+mod parameters;
 mod value_type;
 
+use std::collections::HashMap;
+
 use anabranch_table::ColumnType;
-pub(crate) use conversions::{convert_condition, unify_alternatives};
+pub(crate) use conversions::{check_set_operands, convert_condition, unify_alternatives};
 pub(crate) use functions::{create_call, is_aggregate};
 pub(crate) use operations::create_operation;
 pub use value_type::ValueType;
 
-use crate::{Expression, ExpressionKind, Operator, Result, StatementError};
+use self::parameters::{ParameterSources, can_yield_operand};
+use crate::{Catalog, Expression, ExpressionKind, NodeId, Result, StatementError};
 
 /// What a statement implies about one of its parameters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,6 +28,10 @@ pub struct Parameter {
     pub inferred_type: Option<ColumnType>,
     /// Whether it is compared with something, so that a number and its text give different results.
     pub is_compared: bool,
+    /// Whether some use calls for text, so that its spelling matters whatever its type is.
+    pub has_text_use: bool,
+    /// Whether it is compared with a number where SQLite would not convert its text to one.
+    pub has_number_comparison: bool,
     /// Whether its type can change the resolved tree. That of a whole assigned value cannot.
     pub affects_tree: bool,
 }
@@ -33,33 +41,69 @@ pub(crate) struct Inference {
     pub parameters: Vec<Parameter>,
     /// Whether an operation on the wrong types has SQLite's result, instead of being refused.
     pub is_lenient: bool,
+    /// As [`crate::Catalog::is_new_text`]. It is false inside a view.
+    pub is_new_text: bool,
+    /// For each column of an item that has a query, the parameters that it can yield.
+    query_parameters: HashMap<NodeId, Vec<ParameterSources>>,
+}
+
+impl Parameter {
+    fn expect_type(&mut self, column_type: ColumnType) {
+        self.inferred_type.get_or_insert(column_type);
+        self.has_text_use |= column_type == ColumnType::Text;
+    }
 }
 
 impl Inference {
+    pub fn new(parameter_count: usize, catalog: &Catalog<'_>) -> Self {
+        let Catalog { is_lenient, is_new_text, .. } = *catalog;
+        let parameters = vec![Parameter::default(); parameter_count];
+        Self { parameters, is_lenient, is_new_text, query_parameters: HashMap::new() }
+    }
+
+    /// As [`Self::expect_type`], for a use that converts a value of any other type.
+    fn suggest_type(&mut self, expression: &Expression, column_type: ColumnType) {
+        self.visit_parameters(expression, column_type, |parameter, column_type| {
+            parameter.inferred_type.get_or_insert(column_type);
+        });
+    }
+
     /// Records that `expression` should have `column_type`, for the parameters that decide its type.
     pub fn expect_type(&mut self, expression: &Expression, column_type: ColumnType) {
+        self.visit_parameters(expression, column_type, Parameter::expect_type);
+    }
+
+    /// As [`Self::expect_type`], for a value that is compared or tested, which SQLite does not convert.
+    /// That also concerns the parameters that reach it through subqueries.
+    fn require_type(&mut self, expression: &Expression, column_type: ColumnType) {
+        self.expect_type(expression, column_type);
+        // Text is normalized wherever it meets these types.
+        if !matches!(column_type, ColumnType::Timestamp | ColumnType::Uuid) {
+            for index in self.find_parameters(expression).into_keys() {
+                self.parameters[index].expect_type(column_type);
+            }
+        }
+    }
+
+    fn visit_parameters(
+        &mut self,
+        expression: &Expression,
+        column_type: ColumnType,
+        visit: fn(&mut Parameter, ColumnType),
+    ) {
         if let ExpressionKind::Parameter(index) = expression.kind {
-            self.parameters[index].inferred_type.get_or_insert(column_type);
+            visit(&mut self.parameters[index], column_type);
         }
         if self.parameters.is_empty() || !expression.value_type.contains(ValueType::DYNAMIC) {
             return;
         }
-        let operand_count = expression.operands.len();
-        let passes_type = |index: usize| match &expression.kind {
-            ExpressionKind::Collate(_) | ExpressionKind::Alias { .. } => true,
-            ExpressionKind::Operation(Operator::Case { has_base }) => {
-                operations::is_case_result(index, operand_count, *has_base)
-            }
-            ExpressionKind::Operation(operator) => {
-                operations::is_arithmetic(*operator)
-                    && matches!(column_type, ColumnType::Integer | ColumnType::Real)
-            }
-            ExpressionKind::Call(call) => functions::can_return(&call.name, index, operand_count),
-            _ => false,
-        };
+        let is_arithmetic = matches!(column_type, ColumnType::Integer | ColumnType::Real)
+            && matches!(expression.kind, ExpressionKind::Operation(operator)
+                if operations::is_arithmetic(operator));
+        let passes_type = |index: usize| is_arithmetic || can_yield_operand(expression, index);
         for (index, operand) in expression.operands.iter().enumerate() {
             if passes_type(index) {
-                self.expect_type(operand, column_type);
+                self.visit_parameters(operand, column_type, visit);
             }
         }
     }
@@ -67,6 +111,11 @@ impl Inference {
     /// Fails with `error` unless typing is lenient.
     fn refuse_types(&self, error: StatementError) -> Result<()> {
         if self.is_lenient { Ok(()) } else { Err(error) }
+    }
+
+    /// Fails with `message` unless the text is stored, in which case it keeps SQLite's result.
+    fn refuse_new_text(&self, message: String) -> Result<()> {
+        if self.is_new_text { Err(StatementError::Invalid(message)) } else { Ok(()) }
     }
 
     /// Refuses arithmetic on a TIMESTAMP, for which SQLite would take the year alone.

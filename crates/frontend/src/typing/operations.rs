@@ -26,7 +26,10 @@ pub(crate) fn create_operation(
     };
     let value_type = match operator {
         Like | Glob | Regexp => expect_operands(ColumnType::Text, ValueType::TRUTH),
-        Concatenate => expect_operands(ColumnType::Text, ValueType::TEXT),
+        Concatenate => {
+            operands.iter().for_each(|operand| inference.suggest_type(operand, ColumnType::Text));
+            ValueType::TEXT
+        }
         BitAnd | BitOr | BitNot | ShiftLeft | ShiftRight => {
             expect_operands(ColumnType::Integer, ValueType::INTEGER)
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_frontend::{
     self as frontend, Action, CAST_FUNCTION, Catalog, Expression, ExpressionKind, Mutation,
-    NUMERIC_CAST, Operator, PrintedQuery, Select, ValueType, print_query, resolve_check,
+    NUMERIC_CAST, Operator, PrintedQuery, Select, ValueType, print_metered_query, resolve_check,
     resolve_constant, resolve_default, resolve_statement, resolve_stored_check,
 };
 use anabranch_sql::{CheckEvaluator, SqlError, evaluate_expression};
@@ -25,7 +25,7 @@ use crate::{MigrateError, Result};
 impl Compiler {
     /// Resolves an INSERT, UPDATE or DELETE against the working schema.
     pub(super) fn resolve_mutation(&self, sql: &str) -> Result<Mutation> {
-        let catalog = Catalog::new(&self.schema);
+        let catalog = Catalog { is_new_text: self.rules.is_new, ..Catalog::new(&self.schema) };
         let resolved = match resolve_statement(&catalog, sql, &[]) {
             // An earlier release accepted operations on the wrong types.
             Err(_) if !self.rules.is_new => {
@@ -52,7 +52,7 @@ impl Compiler {
         source: Option<TableId>,
         usage: Usage,
     ) -> Result<(PrintedQuery, Analysis)> {
-        let (schema, printed) = (self.freeze_schema(), print_query(query));
+        let (schema, printed) = (self.freeze_schema(), print_metered_query(query));
         match self.engine.check_query(&schema, &printed, source) {
             Ok(_) => Ok((printed, self.analyze_query(query, usage)?)),
             // The analysis names the cause more precisely.
@@ -214,7 +214,7 @@ impl Compiler {
             && self.is_batchable(&other.references)
             && count_untraceable(&other.references) < count_untraceable(&analysis.references)
         {
-            (printed, analysis) = (print_query(&correlated), other);
+            (printed, analysis) = (print_metered_query(&correlated), other);
         }
         let Analysis { references, is_recursive, .. } = analysis;
         let is_batchable = !is_recursive && self.is_batchable(&references);

@@ -11,9 +11,11 @@ use anabranch_sql::{DeterministicEngine, QueryLimits, RowSelection, SourceRows, 
 use anabranch_table::{Key, Row, RowId, Snapshot, TableSchema, Value};
 use anabranch_tree::{BulkContext, LayeredCursor};
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::Failures;
 use super::row_builder::{BuiltRow, Entry, RowBuilder};
+use super::temporary_space::TemporarySpace;
 use crate::Result;
 use crate::step::{Origin, Producer, Query};
 
@@ -26,6 +28,9 @@ const IDLE_ENGINE_COUNT: usize = 2;
 /// A recursive query fails after this many SQLite instructions, plus the second number for each
 /// row of the tables that it reads. A late commit that closes a cycle cannot make it run forever.
 const INSTRUCTION_LIMIT: (u64, u64) = (100_000_000, 5_000);
+/// It also fails once it has passed this many bytes from row to row, plus the second number for each
+/// row and the third for each byte of those tables. On a cycle, a path grows with every row.
+const RECURSION_BYTE_LIMIT: (u64, u64, u64) = (512 << 20, 16 << 10, 32);
 /// The most rows that the failure of a partition names.
 const PARTITION_ROW_COUNT: usize = 100;
 
@@ -41,6 +46,8 @@ pub(super) struct Evaluator<'a> {
     failures: Failures,
     /// Set by the first evaluation error of a query that is too expensive to repeat for each row.
     is_stopped: bool,
+    /// The result of [`Self::compute_recursion_byte_limit`], from its first use.
+    recursion_byte_limit: Option<u64>,
 }
 
 /// How one execution of the query ended.
@@ -72,6 +79,7 @@ impl<'a> Evaluator<'a> {
             engine: None,
             failures: Failures::default(),
             is_stopped: false,
+            recursion_byte_limit: None,
         })
     }
 
@@ -279,6 +287,19 @@ impl<'a> Evaluator<'a> {
         Ok(())
     }
 
+    /// Like the instruction limit, it depends on the rows alone, so all replicas agree on a failure.
+    fn compute_recursion_byte_limit(&self) -> Result<u64> {
+        let (mut limit, bytes_per_row, bytes_per_byte) = RECURSION_BYTE_LIMIT;
+        for reference in &self.producer.references {
+            let mut entries = self.input.get_rows_tree(reference.table).scan(self.context.nodes());
+            while let Some((key, value)) = entries.next()? {
+                self.context.check_cancellation()?;
+                limit += bytes_per_row + bytes_per_byte * (key.len() + value.len()) as u64;
+            }
+        }
+        Ok(limit)
+    }
+
     fn run_query(
         &mut self,
         query: &Query,
@@ -291,12 +312,19 @@ impl<'a> Evaluator<'a> {
             .iter()
             .map(|reference| input.get_rows_tree(reference.table).len())
             .sum();
-        let owned_context = context.clone();
+        if query.is_recursive && self.recursion_byte_limit.is_none() {
+            self.recursion_byte_limit = Some(self.compute_recursion_byte_limit()?);
+        }
+        let space = Arc::new(Mutex::new(TemporarySpace::new()));
+        let (owned_context, owned_space) = (context.clone(), Arc::clone(&space));
         let limits = QueryLimits {
             instruction_limit: query
                 .is_recursive
                 .then(|| INSTRUCTION_LIMIT.0 + INSTRUCTION_LIMIT.1 * row_count),
-            is_cancelled: Some(Arc::new(move || owned_context.check_cancellation().is_err())),
+            recursion_byte_limit: self.recursion_byte_limit,
+            is_cancelled: Some(Arc::new(move || {
+                owned_context.check_cancellation().is_err() || owned_space.lock().is_exhausted()
+            })),
         };
         let source = producer.origin.get_table().map(|table| SourceRows { table, selection });
         let mut engine =
@@ -325,7 +353,7 @@ impl<'a> Evaluator<'a> {
                 | SqlError::Nondeterministic(_)
                 | SqlError::Limit(_)),
             ) => Ok(Completion::Failed(error)),
-            Err(error) => Err(error.into()),
+            Err(error) => Err(space.lock().error.take().unwrap_or(error).into()),
         }
     }
 }

@@ -15,6 +15,7 @@ mod passage;
 mod regroup;
 mod rewrite;
 mod row_builder;
+mod temporary_space;
 
 use anabranch_base::Hasher;
 use anabranch_table::{CanonicalTables, Snapshot, TableError, TableTrees};

@@ -48,7 +48,7 @@ pub(super) fn define_functions(source: &CatalogSource) -> Vec<ExternalFunction> 
         (&["current_schema"], "public".into()),
         (&["pg_backend_pid"], (*process_id).into()),
         (&["pg_encoding_to_char"], "UTF8".into()),
-        (&["obj_description", "col_description"], Value::Null),
+        (&["obj_description", "col_description", "pg_advisory_unlock_all"], Value::Null),
     ];
     let mut functions = Vec::new();
     for (names, value) in constants {

@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use anabranch_client::has_side_effects;
-use anabranch_sql::{Description, ResultColumn, SqlError, StatementKind, tokenize};
+use anabranch_client::{Connection, TransactionStatus, has_side_effects};
+use anabranch_sql::{Description, ResultColumn, SqlError, Statement, StatementKind, tokenize};
 use anabranch_table::{ColumnType, Value};
 use bytes::Bytes;
 use itertools::{Itertools, izip};
@@ -40,6 +40,8 @@ pub(super) struct PreparedStatement {
     parameter_types: Vec<WireType>,
     /// The parameters that are text only for lack of a known type, and are compared with something.
     ambiguous_parameters: Vec<usize>,
+    /// The parameters that are used both as text and with another type.
+    respelled_parameters: Vec<usize>,
     /// The `numeric` parameters that become numbers. The others are used as text.
     numeric_parameters: Vec<usize>,
     has_division: bool,
@@ -50,6 +52,8 @@ pub(super) struct Portal {
     statement: Arc<PreparedStatement>,
     shape: ResultShape,
     state: PortalState,
+    /// For a query that has not started, the rows from before the first write since its `Bind`.
+    reader: Option<Box<Connection>>,
 }
 
 enum PortalState {
@@ -67,7 +71,8 @@ impl PreparedStatement {
         let decode = |(wire_type, bytes, format): (&WireType, &Option<Bytes>, Format)| {
             bytes.as_ref().map_or(Ok(Value::Null), |bytes| wire_type.decode_value(bytes, format))
         };
-        let inputs = izip!(&self.parameter_types, values, Format::expand_codes(codes, actual)?);
+        let formats = Format::expand_codes(codes, actual)?;
+        let inputs = izip!(&self.parameter_types, values, formats.iter().copied());
         let mut parameters = inputs.map(decode).collect::<Result<Vec<_>>>()?;
         for &index in &self.numeric_parameters {
             if let Value::Text(text) = &parameters[index] {
@@ -86,8 +91,25 @@ impl PreparedStatement {
                 return Err(error.with_hint(format!("write {name}::int, ::float8 or ::text")));
             }
         }
+        for &index in &self.respelled_parameters {
+            if let (Some(bytes), Format::Text) = (&values[index], formats[index])
+                && parameters[index].to_string().as_bytes() != &bytes[..]
+            {
+                let (name, other) =
+                    (format!("${}", index + 1), self.parameter_types[index].sql_name);
+                let message = format!("parameter {name} is used both as text and as {other}");
+                let error = WireError::new(sqlstate::INDETERMINATE_DATATYPE, message);
+                return Err(error.with_hint("pass the value in two parameters"));
+            }
+        }
         Ok(parameters)
     }
+}
+
+/// Returns the statement of `command`, if it only reads rows.
+fn get_plain_query(command: &Command) -> Option<&Statement> {
+    let statement = command.get_statement()?;
+    (*statement.kind() == StatementKind::Query && !has_side_effects(statement)).then_some(statement)
 }
 
 fn find_declared_type(oid: u32) -> Result<Option<WireType>> {
@@ -130,11 +152,15 @@ impl Session<'_> {
         let statement = command.as_ref().and_then(Command::get_statement);
         let mut declared_types: Vec<_> =
             types.iter().map(|known| Some(known.as_ref()?.column_type)).collect();
-        let Description { parameter_types: inferred_types, ambiguous_parameters, columns } =
-            match statement {
-                Some(statement) => executor.connection.describe(statement, &declared_types)?,
-                None => Description::default(),
-            };
+        let Description {
+            parameter_types: inferred_types,
+            ambiguous_parameters,
+            respelled_parameters,
+            columns,
+        } = match statement {
+            Some(statement) => executor.connection.describe(statement, &declared_types)?,
+            None => Description::default(),
+        };
         let is_numeric = |known: &Option<WireType>| known.is_some_and(|it| it.oid == NUMERIC_OID);
         let (mut numeric_parameters, mut has_division) =
             (types.iter().positions(is_numeric).collect_vec(), false);
@@ -159,6 +185,7 @@ impl Session<'_> {
             command,
             parameter_types,
             ambiguous_parameters,
+            respelled_parameters,
             numeric_parameters,
             has_division,
             columns,
@@ -180,10 +207,27 @@ impl Session<'_> {
             statement.decode_parameters(&bind.parameters, &bind.parameter_format_codes)?;
         let columns = statement.columns.clone();
         let formats = Format::expand_codes(&bind.result_column_format_codes, columns.len())?;
-        let shape = ResultShape { columns, formats, should_describe: false };
-        self.portals
-            .insert(name, Portal { statement, shape, state: PortalState::Bound(parameters) });
+        let shape =
+            ResultShape { formats, ..ResultShape::new(statement.command.as_ref(), columns) };
+        self.portals.insert(
+            name,
+            Portal { statement, shape, state: PortalState::Bound(parameters), reader: None },
+        );
         self.transport.send(&BindComplete::new())
+    }
+
+    /// Must precede a change of the transaction's rows. A query returns the rows from when it was bound.
+    pub(super) fn keep_portal_snapshots(&mut self) -> Result<()> {
+        let connection = &mut self.executor.connection;
+        for portal in self.portals.values_mut().filter(|portal| portal.reader.is_none()) {
+            if matches!(portal.state, PortalState::Bound(_))
+                && portal.statement.command.as_ref().and_then(get_plain_query).is_some()
+                && connection.get_transaction_status() == TransactionStatus::Open
+            {
+                portal.reader = Some(connection.fork_reader()?.into());
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn describe_target(&mut self, describe: Describe) -> Result<()> {
@@ -192,7 +236,7 @@ impl Session<'_> {
             let statement = self.executor.find_statement(name)?;
             let oids = statement.parameter_types.iter().map(|wire_type| wire_type.oid).collect();
             self.transport.send(&ParameterDescription::new(oids))?;
-            &ResultShape { columns: statement.columns.clone(), ..ResultShape::default() }
+            &ResultShape::new(statement.command.as_ref(), statement.columns.clone())
         } else {
             let portal =
                 self.portals.get_mut(name).ok_or_else(|| create_unknown_portal_error(name))?;
@@ -231,9 +275,13 @@ impl Session<'_> {
         };
         let row_limit = u64::try_from(execute.max_rows).ok().filter(|limit| *limit > 0);
         let mut result = match std::mem::replace(&mut portal.state, PortalState::Finished) {
+            PortalState::Bound(parameters) if let Some(reader) = portal.reader.take() => {
+                self.executor.require_no_failure()?;
+                self.start_limited_command(command, parameters, shape, Some(*reader))?
+            }
             PortalState::Bound(parameters) => {
                 let is_dml = matches!(command.get_kind(), Some(StatementKind::Dml(_)));
-                match self.transport.peek()? {
+                match self.transport.peek_past_closes()? {
                     Request::Sync(_) => {}
                     // The statement is probably alone, but `Sync` may follow only its result.
                     Request::Flush(_) if is_dml => {
@@ -246,7 +294,7 @@ impl Session<'_> {
                     let tag = self.run_command(command, &parameters, shape)?;
                     return self.transport.send(&CommandComplete::new(tag));
                 }
-                self.start_limited_command(command, parameters, shape)?
+                self.start_limited_command(command, parameters, shape, None)?
             }
             PortalState::Suspended(result) => {
                 self.executor.require_no_failure().map(|()| result)?
@@ -258,7 +306,7 @@ impl Session<'_> {
         };
         if let Some(interrupt) = result.get_interrupt_handle() {
             let timeout = self.executor.settings.get_statement_timeout();
-            self.registration.peer.begin_statement(interrupt, timeout);
+            self.registration.peer.begin_statement(interrupt, timeout)?;
         }
         let row_count = result.copy_rows(self.transport, row_limit)?;
         if Some(row_count) != row_limit {
@@ -271,16 +319,18 @@ impl Session<'_> {
         self.transport.send(&PortalSuspended::new())
     }
 
-    /// Starts a command whose rows the client takes in parts.
+    /// Starts a command whose rows the client takes in parts, or a query that has its own `reader`.
     fn start_limited_command(
         &mut self,
         command: &Command,
         parameters: Vec<Value>,
         shape: ResultShape,
+        reader: Option<Connection>,
     ) -> Result<SuspendedResult> {
-        match command.get_statement() {
-            Some(query) if *query.kind() == StatementKind::Query && !has_side_effects(query) => {
-                let mut reader = self.executor.connection.fork_reader()?;
+        match get_plain_query(command) {
+            Some(query) => {
+                let mut reader =
+                    reader.map_or_else(|| self.executor.connection.fork_reader(), Ok)?;
                 register_catalog(&mut reader, &self.identity);
                 SuspendedResult::start_query(reader, query.clone(), parameters, shape)
             }

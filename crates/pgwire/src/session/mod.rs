@@ -104,8 +104,12 @@ impl<'a> Session<'a> {
     /// Serves the client until it leaves. An open transaction is then rolled back.
     pub fn run(mut self) -> Result<()> {
         self.finish_request()?;
+        let mut is_ready = true;
         loop {
             let request = self.transport.receive()?;
+            if std::mem::take(&mut is_ready) {
+                self.registration.peer.begin_request();
+            }
             let ends_request = match request {
                 Request::Terminate(_) => return Ok(()),
                 Request::Sync(_) => true,
@@ -127,6 +131,7 @@ impl<'a> Session<'a> {
             self.report_error(result)?;
             if ends_request {
                 self.finish_request()?;
+                is_ready = true;
             }
         }
     }
@@ -139,10 +144,14 @@ impl<'a> Session<'a> {
                 Some(Request::Sync(_))
             )
         {
-            self.executor.connection.release_lock()?;
-            self.transport.set_write_timeout(None)?;
+            self.release_lock()?;
         }
         Ok(())
+    }
+
+    fn release_lock(&mut self) -> Result<()> {
+        self.executor.connection.release_lock()?;
+        self.transport.set_write_timeout(None)
     }
 
     /// Sends the error of `result` and fails the transaction. Only a fatal error is returned.
@@ -151,6 +160,10 @@ impl<'a> Session<'a> {
             Err(error) if !error.is_fatal => {
                 self.executor.connection.fail_transaction();
                 self.is_awaiting_sync = true;
+                // The `Flush` that would release the lock is ignored now.
+                if std::mem::take(&mut self.is_lock_provisional) {
+                    self.release_lock()?;
+                }
                 self.transport.send(&error.into_response())
             }
             result => result,
@@ -230,7 +243,10 @@ impl<'a> Session<'a> {
             if !is_last {
                 self.begin_implicit_transaction(command, is_exclusive)?;
             }
-            let mut shape = ResultShape { should_describe: true, ..ResultShape::default() };
+            let mut shape = ResultShape {
+                should_describe: true,
+                ..ResultShape::new(Some(command), Vec::new())
+            };
             if let Some(query) =
                 command.get_statement().filter(|s| *s.kind() == StatementKind::Query)
             {
@@ -259,8 +275,11 @@ impl<'a> Session<'a> {
             return Ok(command.format_tag(result.finish(row_count)?));
         }
         let is_failed = self.executor.require_no_failure().is_err();
-        self.begin_statement();
+        self.begin_statement(command)?;
         let row_count = self.executor.execute(command, parameters, shape, self.transport);
+        if let (Command::CloseAll, Ok(_)) = (command, &row_count) {
+            self.portals.clear();
+        }
         if let Some(StatementKind::Commit | StatementKind::Rollback) = command.get_kind() {
             self.portals.clear();
             self.end_implicit_transaction()?;
@@ -283,15 +302,20 @@ impl<'a> Session<'a> {
         shape: ResultShape,
     ) -> Result<SuspendedResult> {
         let mut spool = create_spool();
-        self.begin_statement();
+        self.begin_statement(command)?;
         let row_count = self.executor.execute(command, parameters, shape, &mut spool)?;
         SuspendedResult::from_spool(spool, row_count)
     }
 
-    fn begin_statement(&self) {
+    fn begin_statement(&mut self, command: &Command) -> Result<()> {
+        let changes_rows = matches!(command.get_kind(), Some(StatementKind::RollbackTo(_)))
+            || command.get_statement().is_some_and(has_side_effects);
+        if changes_rows {
+            self.keep_portal_snapshots()?;
+        }
         let Executor { connection, settings, .. } = &self.executor;
         let timeout = settings.get_statement_timeout();
-        self.registration.peer.begin_statement(connection.get_interrupt_handle(), timeout);
+        Ok(self.registration.peer.begin_statement(connection.get_interrupt_handle(), timeout)?)
     }
 }
 
@@ -333,6 +357,7 @@ impl Executor {
                 self.statements.remove(name);
             }
             Command::Deallocate(None) => self.statements.clear(),
+            Command::CloseAll | Command::UnlistenAll => {}
             Command::DiscardAll => {
                 self.statements.clear();
                 self.settings = self.startup_settings.clone();

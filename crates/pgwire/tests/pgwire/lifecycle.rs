@@ -86,7 +86,7 @@ async fn write_to_a_recreated_clone_is_refused_until_the_hinted_restart() {
     client.batch_execute(WRITE).await.unwrap();
 }
 
-fn frame_message(tag: &[u8], body: &[u8]) -> Vec<u8> {
+pub fn frame_message(tag: &[u8], body: &[u8]) -> Vec<u8> {
     [tag, &(body.len() as u32 + 4).to_be_bytes(), body].concat()
 }
 
@@ -100,7 +100,7 @@ fn exchange_bytes(mut socket: TcpStream, bytes: &[u8]) -> Vec<u8> {
 }
 
 /// Returns the socket of a session that tokio-postgres has authenticated.
-async fn open_session(server: &TestServer) -> TcpStream {
+pub async fn open_session(server: &TestServer) -> TcpStream {
     let socket = TcpStream::connect(server.address).unwrap();
     socket.set_nonblocking(true).unwrap();
     let stream = tokio::net::TcpStream::from_std(socket.try_clone().unwrap()).unwrap();

@@ -2,6 +2,7 @@
 
 mod external_drivers;
 mod lifecycle;
+mod portals;
 mod postgresql_comparison;
 mod queries;
 mod support;

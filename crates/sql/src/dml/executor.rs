@@ -30,6 +30,7 @@ pub(crate) fn execute_dml(
     if let Some(returning) = &plan.returning {
         sink.begin(&returning.info.columns)?;
     }
+    let mut has_stored_chunks = false;
     let mut executor = Executor {
         plan,
         parameters,
@@ -38,9 +39,9 @@ pub(crate) fn execute_dml(
             connection,
             context,
             interrupt,
-            transaction.snapshot.clone(),
-            &mut transaction.has_stored_chunks,
-            transaction.read_set.as_ref(),
+            plan,
+            transaction,
+            &mut has_stored_chunks,
         ),
         deriver: plan
             .table
@@ -50,19 +51,25 @@ pub(crate) fn execute_dml(
         hidden_keys: transaction.hidden_keys.clone(),
         changed_row_count: 0,
     };
-    connection.run(&plan.selection, parameters, |values| {
+    let result = connection.run(&plan.selection, parameters, |values| {
         interrupt.check()?;
         match plan.verb {
             DmlVerb::Insert => executor.insert_row(values)?,
             DmlVerb::Update | DmlVerb::Delete => executor.change_row(values)?,
         }
         Ok(ControlFlow::Continue(()))
-    })?;
-    let (snapshot, reads) = executor.writer.finish(&transaction.snapshot)?;
+    });
+    let Executor { writer, hidden_keys, changed_row_count, .. } = executor;
+    let result = result.and_then(|()| writer.finish(&transaction.snapshot));
+    transaction.has_stored_chunks |= has_stored_chunks;
+    let (snapshot, reads, unchanged_rows) = result?;
     transaction.snapshot = snapshot;
-    transaction.hidden_keys = executor.hidden_keys;
+    transaction.hidden_keys = hidden_keys;
     transaction.reads.merge(&reads);
-    Ok(Outcome { changed_row_count: executor.changed_row_count })
+    if let Some(all) = &mut transaction.unchanged_rows {
+        all.rows.extend(unchanged_rows);
+    }
+    Ok(Outcome { changed_row_count })
 }
 
 struct Executor<'a> {
@@ -96,6 +103,7 @@ impl Executor<'_> {
         }
         let conflicts = self.writer.find_conflicts(table, &key, &row, None)?;
         if let Some(first) = conflicts.first() {
+            self.writer.record_unique_searches(table, &key, &row);
             if let Some((update, conflict)) = find_upsert(self.plan, &conflicts) {
                 return update
                     .map_or(Ok(()), |update| self.upsert_row(update, &conflict.holder, row));
@@ -155,11 +163,9 @@ impl Executor<'_> {
         }
         self.report_row(&key, &before, reads)?;
         self.writer.delete_row(table, key, before)?;
-        // In a table that refers to itself, an early action could change a row that is yet to come.
-        let is_self_referring =
-            || table.foreign_keys.iter().any(|key| key.parent_table == table.id);
-        if self.writer.references.get_pending_count() >= MAX_PENDING_DELETE_COUNT
-            && !is_self_referring()
+        let references = &mut self.writer.references;
+        if references.get_pending_count() >= MAX_PENDING_DELETE_COUNT
+            && references.allows_early_actions(self.writer.connection.schema(), table.id)
         {
             self.writer.run_actions()?;
         }
@@ -190,10 +196,11 @@ impl Executor<'_> {
         reads: &ReadColumns,
     ) -> Result<(), SqlError> {
         let table = &self.plan.table;
+        let is_moved = table.has_changed_cells(&table.primary_key, Some(&before), Some(&after));
         let Some(row) = self.writer.update_row(table, key.clone(), before, after, policy)? else {
             return Ok(());
         };
-        if self.plan.assigned_columns.iter().any(|&index| table.is_key_column(index)) {
+        if is_moved {
             self.writer.reads.log.record_read(table.id, &table.encode_key(&row), reads);
         }
         self.report_row(key, &row, reads)

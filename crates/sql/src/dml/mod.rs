@@ -9,6 +9,7 @@ mod foreign_keys;
 mod increments;
 mod plan;
 mod read_tracker;
+mod row_origins;
 mod row_writer;
 mod write_buffer;
 

@@ -3,31 +3,66 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, Key, KeyRange, Row, RowId, TableId, TableSchema, Value};
+use anabranch_table::{
+    ColumnId, IndexId, Key, KeyRange, Row, RowId, TableId, TableSchema, Value, ValueRef,
+};
+use anabranch_tree::NodeStore;
 
 use crate::sqlite::Context;
-use crate::{RangeSet, ReadColumns, ReadLog, ReadSet};
+use crate::{
+    RangeSet, ReadColumns, ReadLog, ReadSet, Scan, SqlError, TableReads, Transaction, UnchangedRows,
+};
 
 pub(super) struct ReadTracker<'a> {
     context: &'a Context,
+    nodes: &'a NodeStore,
+    /// As it was before the statement.
+    transaction: &'a Transaction,
     /// `None` if the transaction does not record its reads.
     earlier_reads: Option<&'a ReadSet>,
+    /// What earlier statements have read of the rows that this one has removed from their keys, under
+    /// which it can insert rows again.
+    removed_rows: BTreeMap<TableId, TableReads>,
     /// What was read of each row that the statement has matched.
     pub(super) log: ReadLog,
     written_keys: BTreeMap<TableId, RangeSet>,
+    /// The additions to [`Transaction::unchanged_rows`].
+    unchanged_rows: Vec<RowId>,
 }
 
 impl<'a> ReadTracker<'a> {
-    pub(super) fn new(context: &'a Context, earlier_reads: Option<&'a ReadSet>) -> Self {
-        Self { context, earlier_reads, log: ReadLog::default(), written_keys: BTreeMap::new() }
+    pub(super) fn new(
+        context: &'a Context,
+        nodes: &'a NodeStore,
+        transaction: &'a Transaction,
+    ) -> Self {
+        Self {
+            context,
+            nodes,
+            transaction,
+            earlier_reads: transaction.read_set.as_ref(),
+            removed_rows: BTreeMap::new(),
+            log: ReadLog::default(),
+            written_keys: BTreeMap::new(),
+            unchanged_rows: Vec::new(),
+        }
     }
 
-    /// Ends a statement that succeeded, and returns [`Self::log`].
-    pub(super) fn finish_statement(self) -> ReadLog {
+    /// Ends a statement that succeeded, and returns [`Self::log`] and [`Self::unchanged_rows`].
+    pub(super) fn finish_statement(self) -> (ReadLog, Vec<RowId>) {
         for (table, keys) in self.written_keys {
             self.context.record_reads(table, |reads| reads.written_keys = keys);
         }
-        self.log
+        (self.log, self.unchanged_rows)
+    }
+
+    /// Records a search for the entries of `index` that start with `cells`.
+    pub(super) fn record_index_search(&self, table: TableId, index: IndexId, cells: Vec<ValueRef>) {
+        self.context.record_reads(table, |reads| {
+            let mut scan = Scan { index: Some(index), ..Scan::default() };
+            scan.keys.add_range(KeyRange::from_prefix(cells));
+            reads.add_scan(scan);
+        });
     }
 
     /// Records a read of `columns` in the row `key` of `table`.
@@ -69,17 +104,39 @@ impl<'a> ReadTracker<'a> {
         self.context.record_reads(table, |reads| reads.record_assignment(key, columns));
     }
 
-    /// Records that an update from `before` to `after` moves a row to `new_key`.
+    /// Records that an update from `before` to `after` moves the row `key` to `new_key`. What was read
+    /// of the row moves with it.
     pub(super) fn record_key_update(
         &mut self,
         table: &TableSchema,
+        key: &Key,
         new_key: &Key,
         before: &Row,
         after: &Row,
     ) {
+        let row = RowId { table: table.id, key: key.clone() };
+        let mut read = self.log.get_read_columns(&row);
+        read.merge(&self.transaction.get_logged_reads(&row));
+        let is_ordinary = |id: &ColumnId| {
+            !table.primary_key.contains(id) && !ReadColumns::PSEUDOCOLUMNS.contains(id)
+        };
+        read.filter.retain(is_ordinary);
+        read.assignment.retain(is_ordinary);
         let is_changed = |id: &ColumnId| table.has_changed_cells(&[*id], Some(before), Some(after));
-        let assignment = table.primary_key.iter().copied().filter(is_changed).collect();
-        self.log.record_read(table.id, new_key, &ReadColumns { assignment, ..Default::default() });
+        let (changed, unchanged): (Vec<_>, Vec<_>) =
+            self.find_read_columns(table, key, before).into_iter().partition(is_changed);
+        read.assignment.extend(table.primary_key.iter().copied().filter(is_changed).chain(changed));
+        self.log.record_read(table.id, new_key, &read);
+        if !unchanged.is_empty() {
+            self.record_row(table.id, new_key, &unchanged);
+        }
+    }
+
+    /// Returns the columns that earlier statements have read in `row`, whose key is `key`.
+    fn find_read_columns(&self, table: &TableSchema, key: &Key, row: &Row) -> BTreeSet<ColumnId> {
+        let earlier_reads = self.earlier_reads.and_then(|reads| reads.tables.get(&table.id));
+        let all_reads = earlier_reads.into_iter().chain(self.removed_rows.get(&table.id));
+        all_reads.flat_map(|reads| reads.find_read_columns(table, key, row)).collect()
     }
 
     /// Logs one of [`ReadColumns::PSEUDOCOLUMNS`] for the row `key`.
@@ -95,26 +152,32 @@ impl<'a> ReadTracker<'a> {
         key: &Key,
         before: Option<&Row>,
         after: Option<&Row>,
-    ) {
-        let Some(earlier_reads) = self.earlier_reads else { return };
+    ) -> Result<(), SqlError> {
+        let Some(earlier_reads) = self.earlier_reads else { return Ok(()) };
         let earlier_reads = earlier_reads.tables.get(&table.id);
         // A scan that would have returned an inserted row has read its absence.
-        let mut columns = match (earlier_reads, before.or(after)) {
-            (Some(reads), Some(row)) => reads.find_read_columns(table, key, row),
-            _ => Default::default(),
-        };
+        let mut columns =
+            before.or(after).map(|row| self.find_read_columns(table, key, row)).unwrap_or_default();
         // The write can move the row out of the range in which it was read.
         if !columns.is_empty() {
             self.record_row(table.id, key, &columns);
+            if after.is_none() {
+                self.removed_rows.entry(table.id).or_default().record_row(key, columns.clone());
+            }
         }
         let written_keys = self.written_keys.entry(table.id).or_default();
-        let is_written = || {
-            written_keys.contains_key(key)
-                || earlier_reads.is_some_and(|it| it.written_keys.contains_key(key))
-        };
-        let is_reinsert = before.is_none() && is_written();
+        let is_written = written_keys.contains_key(key)
+            || earlier_reads.is_some_and(|it| it.written_keys.contains_key(key));
         written_keys.add_range(KeyRange::from_encoded_prefix(key));
-        if is_reinsert {
+        if let Some(unchanged) = &self.transaction.unchanged_rows
+            && unchanged.rows.len() + self.unchanged_rows.len() <= UnchangedRows::MAX_COUNT
+            && after.is_some()
+            && (before == after || is_written)
+            && unchanged.start.get_row(self.nodes, table.id, key)?.as_ref() == after
+        {
+            self.unchanged_rows.push(RowId { table: table.id, key: key.clone() });
+        }
+        if before.is_none() && is_written {
             // A delete and an insert of one key commit only the cells in which they differ.
             let columns = table.columns.iter().map(|column| column.id);
             self.record_assignment(table.id, key, columns.collect());
@@ -127,5 +190,6 @@ impl<'a> ReadTracker<'a> {
         columns.retain(|&id| after.is_some() && table.has_changed_cells(&[id], before, after));
         let read = ReadColumns { assignment: columns, ..ReadColumns::default() };
         self.log.record_read(table.id, key, &read);
+        Ok(())
     }
 }

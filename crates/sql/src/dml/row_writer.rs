@@ -7,18 +7,20 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anabranch_table::{
-    ColumnId, DuplicateRule, Key, KeyDeriver, Row, Snapshot, TableId, TableSchema, Value,
-    Violation, add_ordinal, encode_content_key, has_ordinal_of,
+    ColumnId, DuplicateRule, Key, KeyDeriver, Row, TableId, TableSchema, Value, Violation,
+    add_ordinal, encode_content_key, has_ordinal_of,
 };
 use anabranch_tree::BulkContext;
 
 use super::foreign_keys::ReferenceTracker;
+use super::plan::DmlPlan;
 use super::read_tracker::ReadTracker;
+use super::row_origins::OriginId;
 use super::write_buffer::WriteBuffer;
 use crate::evaluator::find_row_violations;
 use crate::sqlite::Connection;
 use crate::violation::{create_not_null_violation, create_unique_violation};
-use crate::{ConflictPolicy, InterruptHandle, ReadColumns, ReadSet, SqlError};
+use crate::{ConflictPolicy, InterruptHandle, ReadColumns, SqlError, Transaction};
 
 /// The smallest number of waiting rows at which they are tried again.
 const MIN_RETRY_COUNT: usize = 1024;
@@ -36,7 +38,7 @@ pub(super) struct RowWriter<'a> {
     pub(super) references: ReferenceTracker,
     pub(super) reads: ReadTracker<'a>,
     /// Updated rows that are out of their table until their unique keys are free.
-    waiting_rows: Vec<(Arc<TableSchema>, Row)>,
+    waiting_rows: Vec<(Arc<TableSchema>, Row, Option<OriginId>)>,
     retry_count: usize,
     /// The rows that `UPDATE OR REPLACE` has deleted, which the statement must not update afterwards.
     replaced_rows: BTreeSet<(TableId, Key)>,
@@ -49,16 +51,16 @@ impl<'a> RowWriter<'a> {
         connection: &'a Connection,
         context: &'a BulkContext,
         interrupt: &'a InterruptHandle,
-        snapshot: Snapshot,
+        plan: &DmlPlan,
+        transaction: &'a Transaction,
         has_stored_chunks: &'a mut bool,
-        earlier_reads: Option<&'a ReadSet>,
     ) -> Self {
         Self {
             connection,
             interrupt,
-            buffer: WriteBuffer::new(context, snapshot, has_stored_chunks),
-            references: ReferenceTracker::default(),
-            reads: ReadTracker::new(connection.get_context(), earlier_reads),
+            buffer: WriteBuffer::new(context, transaction.snapshot.clone(), has_stored_chunks),
+            references: ReferenceTracker::new(connection.schema(), plan),
+            reads: ReadTracker::new(connection.get_context(), context.nodes(), transaction),
             waiting_rows: Vec::new(),
             retry_count: MIN_RETRY_COUNT,
             replaced_rows: BTreeSet::new(),
@@ -201,6 +203,17 @@ impl<'a> RowWriter<'a> {
         Ok(conflicts)
     }
 
+    /// Records the searches for all unique keys of `row`, whose primary key is `key`. If the row is not
+    /// inserted, the keys that no row held have decided what happens instead.
+    pub(super) fn record_unique_searches(&self, table: &TableSchema, key: &Key, row: &Row) {
+        self.reads.record_row(table.id, key, []);
+        for index in table.indexes.iter().filter(|index| index.is_unique) {
+            if let Some(cells) = table.select_non_null_cells(&index.columns, row) {
+                self.reads.record_index_search(table.id, index.id, cells);
+            }
+        }
+    }
+
     fn write_row(
         &mut self,
         table: &TableSchema,
@@ -208,8 +221,23 @@ impl<'a> RowWriter<'a> {
         before: Option<Row>,
         after: Option<Row>,
     ) -> Result<(), SqlError> {
-        self.reads.record_write(table, &key, before.as_ref(), after.as_ref());
+        self.reads.record_write(table, &key, before.as_ref(), after.as_ref())?;
         self.buffer.write_row(table, key, before, after)
+    }
+
+    /// Writes `after`, which is the updated row `id` or an untracked one.
+    fn write_updated_row(
+        &mut self,
+        table: &TableSchema,
+        key: Key,
+        before: Option<Row>,
+        after: Row,
+        id: Option<OriginId>,
+    ) -> Result<(), SqlError> {
+        if let Some(id) = id {
+            self.references.origins.set_key(id, table.id, &key);
+        }
+        self.write_row(table, key, before, Some(after))
     }
 
     /// Writes a new row that has passed all checks.
@@ -219,7 +247,7 @@ impl<'a> RowWriter<'a> {
         key: Key,
         row: Row,
     ) -> Result<(), SqlError> {
-        self.references.record_change(self.connection.schema(), table, None, Some(&row));
+        self.references.record_insert(table);
         self.write_row(table, key, None, Some(row))
     }
 
@@ -229,9 +257,7 @@ impl<'a> RowWriter<'a> {
         key: Key,
         row: Row,
     ) -> Result<(), SqlError> {
-        let action_count = self.references.get_pending_count();
-        self.references.record_change(self.connection.schema(), table, Some(&row), None);
-        if self.references.get_pending_count() > action_count {
+        if self.references.record_delete(self.connection.schema(), table, &key, &row) {
             self.reads.record_pseudocolumn(table.id, &key, ReadColumns::DELETED_PARENT);
         }
         self.write_row(table, key, Some(row), None)
@@ -284,22 +310,23 @@ impl<'a> RowWriter<'a> {
             }
             _ => {}
         }
-        self.references.record_change(self.connection.schema(), table, Some(&before), Some(&after));
+        let id =
+            self.references.record_update(self.connection.schema(), table, &key, &before, &after);
         if is_moved {
             self.reads.record_pseudocolumn(table.id, &key, ReadColumns::FORMER_KEY);
-            self.reads.record_key_update(table, &new_key, &before, &after);
+            self.reads.record_key_update(table, &key, &new_key, &before, &after);
         }
         if policy == ConflictPolicy::Abort && !conflicts.is_empty() {
             self.write_row(table, key, Some(before), None)?;
-            self.waiting_rows.push((table.clone(), after.clone()));
+            self.waiting_rows.push((table.clone(), after.clone(), id));
             if self.waiting_rows.len() >= self.retry_count {
                 self.retry_waiting_rows()?;
             }
         } else if is_moved {
             self.write_row(table, key, Some(before), None)?;
-            self.write_row(table, new_key, None, Some(after.clone()))?;
+            self.write_updated_row(table, new_key, None, after.clone(), id)?;
         } else {
-            self.write_row(table, key, Some(before), Some(after.clone()))?;
+            self.write_updated_row(table, key, Some(before), after.clone(), id)?;
         }
         Ok(Some(after))
     }
@@ -307,15 +334,15 @@ impl<'a> RowWriter<'a> {
     /// Writes the waiting rows whose keys are free. Returns the violation of the first that is not.
     fn retry_waiting_rows(&mut self) -> Result<Option<Violation>, SqlError> {
         let mut violation = None;
-        for (table, row) in std::mem::take(&mut self.waiting_rows) {
+        for (table, row, id) in std::mem::take(&mut self.waiting_rows) {
             let key = table.encode_key(&row);
             if let Some(conflict) = self.find_conflicts(&table, &key, &row, None)?.pop() {
                 violation.get_or_insert_with(|| {
                     create_unique_violation(&table, conflict.columns, &row, &conflict.holder)
                 });
-                self.waiting_rows.push((table, row));
+                self.waiting_rows.push((table, row, id));
             } else {
-                self.write_row(&table, key, None, Some(row))?;
+                self.write_updated_row(&table, key, None, row, id)?;
             }
         }
         // Doubling keeps the total number of retries linear.

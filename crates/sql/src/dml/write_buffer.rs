@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use anabranch_table::{
-    AccessPath, Index, IndexId, Key, Row, RowChange, Snapshot, TableId, TableSchema, TableTrees,
-    Value, encode_content_key, has_ordinal_of, list_ordinal_rows, update_indexes,
+    AccessPath, Index, IndexId, Key, KeyRange, Row, RowChange, Snapshot, TableId, TableSchema,
+    TableTrees, Value, encode_content_key, has_ordinal_of, list_ordinal_rows, update_indexes,
 };
-use anabranch_tree::{BulkContext, LayeredTree, NodeStore, VisitTrees, persist_trees};
+use anabranch_tree::{BulkContext, Direction, LayeredTree, NodeStore, VisitTrees, persist_trees};
 
 use crate::SqlError;
 
@@ -123,9 +123,17 @@ impl<'a> WriteBuffer<'a> {
         {
             return Ok(Some(holder.clone()));
         }
-        let stored =
-            self.snapshot.find_keys(self.nodes, table, &index.columns, &cells, usize::MAX)?;
-        Ok(stored.into_iter().find(|key| self.find_buffered_row(table.id, key).is_none()))
+        // Another index can start with the same columns, and be behind.
+        let tree = self.snapshot.get_tree(table.id, AccessPath::Index(index.id));
+        let mut entries =
+            KeyRange::from_prefix(&cells).open_cursor(self.nodes, &tree, Direction::Forward);
+        while let Some((entry, _)) = entries.next()? {
+            let key = Key::from_slice(index.get_primary_key(entry)?);
+            if self.find_buffered_row(table.id, &key).is_none() {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
     }
 
     /// Replaces the current row `before` with `after`. Both have the primary key `key`.

@@ -22,7 +22,7 @@ use super::functions::{FunctionRegistry, check_function};
 use super::row_table::{register_bound_rows, register_external_table};
 use super::types::{apply_type, convert_value};
 use super::{Context, Mode, Scope, SqliteValue};
-use crate::limits::MAX_COMPUTED_VALUE_BYTES;
+use crate::limits::{MAX_COMPUTED_VALUE_BYTES, run_with_large_stack};
 use crate::optimizer::replace_row_count;
 use crate::scan::register_stored_table;
 use crate::{ExternalFunction, ExternalTable, QueryInfo, ResultColumn, SqlError};
@@ -199,6 +199,7 @@ impl Connection {
             source_table,
             find_external_table: Some(&find_table),
             view_cache: Some(&self.view_cache),
+            is_new_text: true,
             ..Catalog::new(schema)
         };
         Ok(resolve_statement(&catalog, text, parameter_types)?)
@@ -221,7 +222,7 @@ impl Connection {
     /// Prepares `printed` and checks its functions. The result lists no reads.
     pub(crate) fn compile_printed(&self, printed: PrintedQuery) -> Result<Query, SqlError> {
         self.context.lock().planned_table_count = printed.tables.len();
-        self.prepare(&printed.sql)?;
+        run_on_stack(&printed, || self.prepare(&printed.sql).map(drop))?;
         printed.functions.iter().try_for_each(|name| check_function(name, self.mode))?;
         let mut definitions = self.definitions.borrow_mut();
         if definitions.queries.insert(printed.sql.clone()) {
@@ -261,7 +262,9 @@ impl Connection {
             is_hidden: false,
         });
         let sql = format!("EXPLAIN QUERY PLAN {}", query.printed.sql);
-        let printed = PrintedQuery { sql, columns: columns.into(), ..PrintedQuery::default() };
+        let is_deep = query.printed.is_deep;
+        let printed =
+            PrintedQuery { sql, columns: columns.into(), is_deep, ..PrintedQuery::default() };
         let mut explanation = self.compile_printed(printed)?;
         explanation.info.reads.clone_from(&query.info.reads);
         Ok(explanation)
@@ -269,6 +272,15 @@ impl Connection {
 
     /// Runs `query` and passes each row to `visit`, which may take the values.
     pub(crate) fn run(
+        &self,
+        query: &Query,
+        parameters: &[Value],
+        visit: impl FnMut(&mut Row) -> Result<ControlFlow<()>, SqlError>,
+    ) -> Result<(), SqlError> {
+        run_on_stack(&query.printed, || self.visit_rows(query, parameters, visit))
+    }
+
+    fn visit_rows(
         &self,
         query: &Query,
         parameters: &[Value],
@@ -320,6 +332,12 @@ impl Connection {
             |error| self.take_error().unwrap_or_else(|| SqlError::from_prepare_error(error));
         self.sqlite.prepare_cached(sql).map_err(convert_error)
     }
+}
+
+/// Runs `body`, in which SQLite prepares or runs `query`. SQLite never checks its stack, and what one
+/// thread has accepted must not abort a process whose threads have less.
+fn run_on_stack<T>(query: &PrintedQuery, body: impl FnOnce() -> T) -> T {
+    if query.is_deep { run_with_large_stack(body) } else { body() }
 }
 
 fn open_sqlite(context: &Context) -> rusqlite::Result<rusqlite::Connection> {

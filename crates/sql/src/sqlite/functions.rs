@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use anabranch_frontend::{CAST_FUNCTION, NORMALIZE_FUNCTION, PACK_FUNCTION, SPELLING_FUNCTION};
+use anabranch_frontend::{
+    CAST_FUNCTION, CHARGE_FUNCTION, NORMALIZE_FUNCTION, PACK_FUNCTION, SPELLING_FUNCTION,
+};
 use anabranch_table::{TableId, Value};
 use regex::bytes::Regex;
 use rusqlite::functions::{Context as Call, FunctionFlags};
@@ -99,6 +101,7 @@ impl FunctionRegistry<'_> {
             Ok(Value::Integer(row_count as i64))
         })?;
         if mode == Mode::Deterministic {
+            self.register(CHARGE_FUNCTION, -1, false, charge_row)?;
             let evaluator = Arc::new(DateEvaluator::default());
             for (name, last_time_index) in DATE_FUNCTIONS {
                 let evaluator = evaluator.clone();
@@ -122,6 +125,19 @@ impl FunctionRegistry<'_> {
             body(&snapshot, &arguments.collect::<Result<Vec<_>, _>>()?)
         })
     }
+}
+
+/// Implements [`CHARGE_FUNCTION`].
+fn charge_row(call: &Call<'_>, context: &Context) -> Result<Value, SqlError> {
+    let get_length = |index| match call.get_raw(index) {
+        RawValue::Text(bytes) | RawValue::Blob(bytes) => bytes.len() as u64,
+        _ => 0,
+    };
+    let byte_count = (0..call.len()).map(get_length).sum();
+    let limits = &mut context.lock().scope.limits;
+    // The call, its arguments and its result column do not count against the instruction limit.
+    limits.instruction_limit.iter_mut().for_each(|limit| *limit += call.len() as u64 + 3);
+    limits.consume_recursion_bytes(byte_count).map(|()| Value::Integer(0))
 }
 
 /// Implements `subject REGEXP pattern`, which SQLite calls as `regexp(pattern, subject)`.

@@ -30,7 +30,7 @@ fn run_query(
 ) -> Result<String, SqlError> {
     let source =
         selection.map(|selection| SourceRows { table: database.get_table("t").id, selection });
-    let limits = QueryLimits { instruction_limit, is_cancelled: None };
+    let limits = QueryLimits { instruction_limit, ..QueryLimits::default() };
     let source_table = source.as_ref().map(|source| source.table);
     let catalog = Catalog { source_table, ..Catalog::new(&database.transaction.snapshot.schema) };
     let mut rows = Vec::new();

@@ -120,3 +120,41 @@ fn insert_counts_as_read_if_an_earlier_statement_found_no_row() {
     database.execute("SELECT n FROM t WHERE id = 3; INSERT INTO t (id, n) VALUES (3, 1), (4, 1)");
     assert_eq!([get_reads(&database, 3), get_reads(&database, 4)], [" / n", " / "]);
 }
+
+#[test]
+fn read_counts_for_a_row_that_one_statement_removes_and_writes_again() {
+    let mut database = create_database();
+    database.execute(
+        "SELECT n FROM t WHERE status = 'open'; REPLACE INTO t VALUES (1, 'taken', 1, NULL)",
+    );
+    assert_eq!(get_reads(&database, 1), " / status,n");
+}
+
+#[test]
+fn reads_move_with_their_row() {
+    for script in [
+        "UPDATE t SET n = n + 1 WHERE id = 1; UPDATE t SET id = 5 WHERE id = 1",
+        "SELECT n FROM t WHERE id = 1; UPDATE t SET id = 5, n = 1 WHERE id = 1",
+        "SELECT n FROM t WHERE id = 1; UPDATE t SET id = 5 WHERE id = 1; UPDATE t SET n = 1 WHERE id = 5",
+        "INSERT INTO t (id) VALUES (1) ON CONFLICT DO UPDATE SET id = 5, n = n + 1",
+    ] {
+        let mut database = create_database();
+        database.execute(script);
+        assert!(get_reads(&database, 5).ends_with("/ id,n"), "{script}");
+    }
+}
+
+#[test]
+fn reads_of_a_fork_count_for_its_transaction() {
+    for (query, expected) in
+        [("SELECT n FROM t WHERE id = 1", "id / n"), ("SELECT n FROM t WHERE id = 2", "id / ")]
+    {
+        let mut database = create_database();
+        let fork = database.transaction.fork();
+        let transaction = std::mem::replace(&mut database.transaction, fork);
+        database.execute(query);
+        database.transaction = transaction;
+        database.execute("UPDATE t SET n = 5 WHERE id = 1");
+        assert_eq!(get_reads(&database, 1), expected, "{query}");
+    }
+}

@@ -109,7 +109,7 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
         output,
         arguments.format,
         &script,
-        arguments.push || arguments.sync,
+        arguments.commit.is_some() || arguments.expect_rows.is_some(),
         |printer| connection.execute_script(&script, options, printer),
     )?;
     drop(connection);
@@ -145,12 +145,13 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
 
 /// Names the `commit` that stays, so that the user does not run the script a second time.
 fn describe_sync_failure(error: CommandError, commit: Option<CommitId>) -> CommandError {
-    let Some(commit) = commit else { return error };
+    // A script without a commit can still have changed local tables.
+    let effect = commit.map_or("the script was applied".into(), |id| format!("committed {id:.12}"));
     const RETRY_ADVICE: &str = "repeat the command";
     let hint = error.hint.as_deref().unwrap_or(RETRY_ADVICE);
     let hint = hint.replace(RETRY_ADVICE, "run `anabranch sync`");
     CommandError {
-        message: format!("committed {commit:.12}, but the sync failed: {}", error.message),
+        message: format!("{effect}, but the sync failed: {}", error.message),
         hint: Some(format!("do not repeat the script; {hint}")),
         ..error
     }

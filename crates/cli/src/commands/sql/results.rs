@@ -40,21 +40,22 @@ pub struct ResultPrinter<'a> {
     text_buffer: String,
 }
 
-impl<'a> ResultPrinter<'a> {
+impl ResultPrinter<'_> {
     /// Runs `execute`, which passes the results of `script` to the printer. With `--json`, the
-    /// caller completes the output with [`Output::print_remaining_fields`].
+    /// caller completes the output with [`Output::print_remaining_fields`]. `has_further_effect` says
+    /// that the command does more than run the script, which a closed pipe must not prevent.
     pub fn print_results<T>(
-        output: &'a mut Output,
+        output: &mut Output,
         format: ResultFormat,
         script: &str,
-        uses_remote: bool,
-        execute: impl FnOnce(&mut Self) -> anabranch_client::Result<T>,
+        has_further_effect: bool,
+        execute: impl FnOnce(&mut ResultPrinter<'_>) -> anabranch_client::Result<T>,
     ) -> Result<T> {
-        let should_withhold = output.is_json() || uses_remote || !is_single_query(script);
+        let should_withhold = output.is_json() || has_further_effect || !is_single_query(script);
         output.get_raw_stdout().set_withholding(should_withhold);
-        let mut printer = Self {
+        let mut printer = ResultPrinter {
             format: if output.is_json() { ResultFormat::Json } else { format },
-            output,
+            output: &mut *output,
             column_names: None,
             row_count: 0,
             table: None,
@@ -63,7 +64,13 @@ impl<'a> ResultPrinter<'a> {
             text_buffer: String::new(),
         };
         match execute(&mut printer) {
-            Ok(report) => printer.finish().map(|()| report),
+            Ok(report) => match printer.finish() {
+                Ok(()) => Ok(report),
+                Err(error) => {
+                    output.get_raw_stdout().discard();
+                    Err(error)
+                }
+            },
             Err(error) => {
                 // The script's error is the one to report.
                 printer.abandon().ok();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use anabranch_client::{Connection, Repository, TransactionStatus};
+use anabranch_client::{Connection, Repository, TransactionStatus, has_side_effects};
 use anabranch_sql::{StatementKind, parse_statements};
 use clap::{Parser, ValueEnum};
 use signal_hook::consts::SIGINT;
@@ -23,6 +23,7 @@ use crate::commands::Command;
 use crate::commands::schema;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
+use crate::output::describe_lost_result;
 
 const HELP: &str = "\
 End a statement with a semicolon. Tab completes names, and Ctrl-C cancels.
@@ -109,18 +110,27 @@ impl Shell<'_> {
     }
 
     fn run_statements(&mut self, script: &str) -> Result<()> {
+        let result = self.run_each_statement(script);
+        // No error may leave a transaction in which `COMMIT` applies only some of the statements.
+        result.inspect_err(|_| self.connection.fail_transaction())
+    }
+
+    fn run_each_statement(&mut self, script: &str) -> Result<()> {
         let (output, format) = (&mut self.context.output, self.arguments.format);
         for statement in parse_statements(script)? {
             let start_time = Instant::now();
-            let mut execute =
-                |printer: &mut ResultPrinter| self.connection.execute(&statement, &[], printer);
-            let outcome = ResultPrinter::print_results(
-                output,
-                format,
-                statement.text(),
-                false,
-                &mut execute,
-            )?;
+            let mut is_applied = false;
+            let mut execute = |printer: &mut ResultPrinter| {
+                let outcome = self.connection.execute(&statement, &[], printer)?;
+                is_applied = has_side_effects(&statement)
+                    && self.connection.get_transaction_status() == TransactionStatus::Idle;
+                Ok(outcome)
+            };
+            let outcome =
+                ResultPrinter::print_results(output, format, statement.text(), false, &mut execute)
+                    .map_err(
+                        |error| if is_applied { describe_lost_result(&error) } else { error },
+                    )?;
             if matches!(statement.kind(), StatementKind::Dml(_)) {
                 output.print_line(describe_changes(outcome.changed_row_count))?;
             }
@@ -146,7 +156,11 @@ impl Shell<'_> {
                     .map_err(|_| CommandError::create_usage(".mode takes table, csv or json"))?;
             }
             ("timer", setting @ ("on" | "off")) => self.shows_duration = setting == "on",
-            ("read", path) => self.run_statements(&read_script(Some(Path::new(path)))?)?,
+            ("read", path) => {
+                let script = read_script(Some(Path::new(path)));
+                let script = script.inspect_err(|_| self.connection.fail_transaction())?;
+                self.run_statements(&script)?
+            }
             ("commit", message) if !message.is_empty() && !message.starts_with('-') => {
                 let unquoted = shlex::split(message).filter(|words| words.len() == 1);
                 self.run_subcommand([

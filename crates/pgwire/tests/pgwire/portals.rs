@@ -1,0 +1,156 @@
+//! Portals, pipelines and cancel requests, as drivers other than tokio-postgres use them.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use tokio_postgres::NoTls;
+
+use crate::lifecycle::{frame_message, open_session};
+use crate::support::{TestServer, assert_steps, get_sqlstate, query_text};
+
+/// Returns the messages that run `sql` with untyped `parameters`.
+fn frame_statement(sql: &str, parameters: &[&str]) -> Vec<u8> {
+    let mut bind = vec![0, 0, 0, 0, 0, parameters.len() as u8];
+    for parameter in parameters {
+        bind.extend([&(parameter.len() as u32).to_be_bytes(), parameter.as_bytes()].concat());
+    }
+    bind.extend([0, 0]);
+    let parse = frame_message(b"P", format!("\0{sql}\0\0\0").as_bytes());
+    [parse, frame_message(b"B", &bind), frame_message(b"E", &[0; 5])].concat()
+}
+
+/// Sends `messages`, and reads up to a reply with `last_tag`. Returns the SQLSTATE of an error.
+fn exchange_messages(socket: &mut TcpStream, messages: &[&[u8]], last_tag: u8) -> Option<String> {
+    socket.write_all(&messages.concat()).unwrap();
+    let (mut header, mut sqlstate) = ([0; 5], None);
+    while header[0] != last_tag {
+        socket.read_exact(&mut header).unwrap();
+        let mut body = vec![0; u32::from_be_bytes(*header.last_chunk().unwrap()) as usize - 4];
+        socket.read_exact(&mut body).unwrap();
+        let mut fields = body.split(|byte| *byte == 0).filter(|_| header[0] == b'E');
+        let code = fields.find_map(|field| field.strip_prefix(b"C"));
+        sqlstate = code.map(|code| String::from_utf8_lossy(code).into_owned()).or(sqlstate);
+    }
+    sqlstate
+}
+
+const SYNC: &[u8] = b"S\0\0\0\x04";
+const FLUSH: &[u8] = b"H\0\0\0\x04";
+
+#[tokio::test]
+async fn query_with_a_row_limit_counts_as_a_read() {
+    // The second query is still running when its transaction writes.
+    for query in [
+        "SELECT view_count FROM issues WHERE id = 'a'",
+        "SELECT view_count, hex(zeroblob(1000)) FROM issues, events",
+    ] {
+        let server = TestServer::start();
+        let mut client = server.connect().await;
+        client.batch_execute("SELECT anabranch_create_branch('other')").await.unwrap();
+        for branch in ["other", "main"] {
+            client.execute("SELECT anabranch_switch($1)", &[&branch]).await.unwrap();
+            let transaction = client.transaction().await.unwrap();
+            let portal = transaction.bind(query, &[]).await.unwrap();
+            let next = transaction.query_portal(&portal, 1).await.unwrap()[0].get::<_, i64>(0) + 1;
+            let update = "UPDATE issues SET view_count = $1 WHERE id = 'a'";
+            transaction.execute(update, &[&next]).await.unwrap();
+            transaction.execute("SELECT anabranch_commit($1)", &[&branch]).await.unwrap();
+            transaction.commit().await.unwrap();
+        }
+        assert_eq!(query_text(&client, "SELECT anabranch_merge('other')").await, "VC002");
+    }
+}
+
+#[tokio::test]
+async fn portal_returns_the_rows_from_when_it_was_bound() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    for row_limit in [0, 9000] {
+        let transaction = client.transaction().await.unwrap();
+        let portal = transaction.bind("SELECT id FROM events", &[]).await.unwrap();
+        transaction.batch_execute("DELETE FROM events").await.unwrap();
+        assert_eq!(transaction.query_portal(&portal, row_limit).await.unwrap().len(), 5000);
+    }
+}
+
+#[tokio::test]
+async fn only_the_name_of_a_call_is_shortened() {
+    let server = TestServer::start();
+    let client = server.connect().await;
+    client.batch_execute(r#"CREATE TABLE prices ("cost(usd)" REAL)"#).await.unwrap();
+    let statement =
+        client.prepare(r#"SELECT *, 1 AS "cost(eur)", count(*) FROM prices"#).await.unwrap();
+    let names: Vec<_> = statement.columns().iter().map(|column| column.name()).collect();
+    assert_eq!(names, ["cost(usd)", "cost(eur)", "count"]);
+}
+
+#[tokio::test]
+async fn parameter_that_is_also_text_keeps_its_spelling_or_is_refused() {
+    let server = TestServer::start();
+    let mut socket = open_session(&server).await;
+    for (value, expected) in [("007", Some("42P18")), ("7", None)] {
+        let delete = frame_statement("DELETE FROM events WHERE sequence = $1 OR id = $1", &[value]);
+        assert_eq!(exchange_messages(&mut socket, &[&delete, SYNC], b'Z').as_deref(), expected);
+    }
+    assert_eq!(query_text(&server.connect().await, "SELECT count(*) FROM events").await, "4999");
+}
+
+#[tokio::test]
+async fn failed_write_before_a_flush_releases_the_lock() {
+    let server = TestServer::start();
+    let mut socket = open_session(&server).await;
+    let insert = frame_statement("INSERT INTO issues (id) VALUES ('a')", &[]);
+    assert_eq!(exchange_messages(&mut socket, &[&insert, FLUSH], b'E').unwrap(), "23505");
+    assert_steps(&server.connect().await, &[("INSERT INTO issues (id) VALUES ('c')", "")]).await;
+}
+
+#[tokio::test]
+async fn lone_write_whose_portal_is_closed_never_conflicts() {
+    let server = TestServer::start();
+    let mut socket = open_session(&server).await;
+    const INCREMENT: &str = "UPDATE issues SET view_count = view_count + 1 WHERE id = 'a'";
+    let close = frame_message(b"C", b"P\0");
+    // The reply to `Bind` shows that the server has read what it was sent, and waits for more.
+    exchange_messages(&mut socket, &[&frame_statement(INCREMENT, &[]), &close], b'2');
+    let client = server.connect().await;
+    client.batch_execute(INCREMENT).await.unwrap();
+    assert_eq!(exchange_messages(&mut socket, &[SYNC], b'Z'), None);
+    assert_eq!(query_text(&client, "SELECT max(view_count) FROM issues").await, "2");
+}
+
+#[tokio::test]
+async fn cancel_request_stops_a_message_of_short_statements() {
+    let server = TestServer::start();
+    let connect_socket = || {
+        let socket = TcpStream::connect(server.address).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        (tokio::net::TcpStream::from_std(socket.try_clone().unwrap()).unwrap(), socket)
+    };
+    let (stream, mut socket) = connect_socket();
+    let (client, _) = server.create_config().connect_raw(stream, NoTls).await.unwrap();
+    socket.set_nonblocking(false).unwrap();
+    // The results exceed the socket's buffers, so the statements wait until they are read.
+    let script = format!("DELETE FROM events; {}\0", "SELECT hex(zeroblob(20000));".repeat(3000));
+    exchange_messages(&mut socket, &[&frame_message(b"Q", script.as_bytes())], b'D');
+    let (stream, mut cancel_socket) = connect_socket();
+    client.cancel_token().cancel_query_raw(stream, NoTls).await.unwrap();
+    cancel_socket.set_nonblocking(false).unwrap();
+    cancel_socket.read_to_end(&mut Vec::new()).unwrap();
+    assert_eq!(exchange_messages(&mut socket, &[], b'Z').unwrap(), "57014");
+    assert_eq!(
+        exchange_messages(&mut socket, &[&frame_statement("SELECT 1", &[]), SYNC], b'Z'),
+        None
+    );
+    assert_eq!(query_text(&server.connect().await, "SELECT count(*) FROM events").await, "5000");
+}
+
+#[tokio::test]
+async fn pool_can_reset_a_connection() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let transaction = client.transaction().await.unwrap();
+    let portal = transaction.bind("SELECT 1", &[]).await.unwrap();
+    let reset = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;";
+    transaction.batch_execute(reset).await.unwrap();
+    assert_eq!(get_sqlstate(transaction.query_portal(&portal, 0).await), "34000");
+}

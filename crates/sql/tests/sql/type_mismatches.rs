@@ -1,0 +1,103 @@
+//! Parameters and literals that SQLite would compare as another type than was meant.
+
+use anabranch_sql::{Description, SqlError, Statement};
+use anabranch_table::{ColumnType, Value};
+
+use crate::support::Database;
+
+fn create_database() -> Database {
+    let mut database = Database::new(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, code TEXT, data JSON, digest BLOB, at TIMESTAMP, u UUID, flag BOOLEAN)",
+    );
+    database.execute(
+        "INSERT INTO t (id, code, digest, at) VALUES (1, '2020-01-01', X'610062', '2020-01-01')",
+    );
+    database
+}
+
+fn describe_query(sql: &str) -> Description {
+    let Database { mut engine, transaction, .. } = create_database();
+    engine.describe(&transaction.snapshot, &Statement::parse(sql).unwrap(), &[]).unwrap()
+}
+
+#[test]
+fn parameter_takes_its_type_through_subqueries() {
+    use ColumnType::{Boolean, Integer, Text};
+    for (sql, expected) in [
+        ("WITH s AS (SELECT $1 AS low) DELETE FROM t WHERE id + 1 < (SELECT low FROM s)", Integer),
+        ("SELECT 1 FROM t WHERE id + 1 IN (VALUES ($1))", Integer),
+        (
+            "SELECT 1 FROM t, (SELECT coalesce(x, NULL) AS y FROM (SELECT $1 AS x)) WHERE id + 1 > y",
+            Integer,
+        ),
+        ("SELECT 1 FROM t WHERE (id + 1, 2) = (SELECT $1, 2)", Integer),
+        (
+            "WITH RECURSIVE r (n) AS (SELECT $1 UNION ALL SELECT n + 1 FROM r WHERE n < 9) SELECT n FROM r",
+            Integer,
+        ),
+        ("WITH s (x) AS (SELECT $1) SELECT id FROM t EXCEPT SELECT x FROM s", Integer),
+        ("WITH s (is_on) AS (SELECT $1) SELECT 1 FROM s WHERE is_on", Boolean),
+        ("WITH s (x) AS (SELECT $1) SELECT 1 FROM s, t WHERE code = x", Text),
+    ] {
+        let description = describe_query(sql);
+        assert_eq!(description.parameter_types, [Some(expected)], "{sql}");
+        assert!(description.ambiguous_parameters.is_empty(), "{sql}");
+    }
+}
+
+#[test]
+fn parameter_with_two_readings_is_reported() {
+    for (condition, is_ambiguous, is_respelled) in [
+        ("data ->> 'n' > (SELECT $1)", true, false),
+        ("data ->> 'n' > coalesce($1, NULL)", true, false),
+        ("code = $1 OR id + 1 > $1", true, false),
+        ("code = $1 OR id = $1", false, false),
+        ("id = $1 OR code = $1", false, true),
+        ("at > $1 OR code LIKE $1", false, true),
+        ("id = $1 OR code = $1::text OR code = 'x' || $1", false, false),
+    ] {
+        let description = describe_query(&format!("SELECT 1 FROM t WHERE {condition}"));
+        let actual =
+            (description.ambiguous_parameters == [0], description.respelled_parameters == [0]);
+        assert_eq!(actual, (is_ambiguous, is_respelled), "{condition}");
+    }
+}
+
+#[test]
+fn text_that_would_be_compared_as_another_type_is_refused() {
+    let mut database = create_database();
+    for condition in [
+        r"digest <> '\x610062'",
+        r"digest NOT IN (X'00', '\x00')",
+        r"digest <> coalesce(NULL, '\x610062')",
+        r"digest <> 'a\000b'",
+        r"digest <> 'a\000b'::bytea",
+        "at IN (SELECT at FROM t EXCEPT SELECT code FROM t)",
+        "EXISTS (SELECT code FROM t INTERSECT SELECT u FROM t)",
+        "EXISTS (SELECT flag FROM t UNION SELECT code FROM t)",
+    ] {
+        let sql = format!("DELETE FROM t WHERE {condition}");
+        assert!(matches!(database.get_error(&sql), SqlError::Invalid(_)), "{condition}");
+        assert!(database.migrate(&sql).is_err(), "{condition}");
+    }
+    assert_eq!(database.query("SELECT id FROM t WHERE digest <> 'abc'"), "1");
+    assert_eq!(database.query(r"SELECT id FROM t WHERE digest = '\x610062'::bytea"), "1");
+    assert_eq!(database.query("SELECT at FROM t EXCEPT SELECT code::timestamp FROM t"), "");
+}
+
+#[test]
+fn number_is_never_compared_with_a_timestamp() {
+    for bound in ["coalesce($1, now())", "(SELECT coalesce($1, now()))"] {
+        let sql = format!("DELETE FROM t WHERE at > {bound}");
+        let result = create_database().try_execute(&sql, &[Value::Integer(1_767_225_600)]);
+        assert!(matches!(result, Err(SqlError::Invalid(_))), "{bound}");
+    }
+}
+
+#[test]
+fn parameter_that_no_column_can_hold_is_refused() {
+    for value in [Value::Real(f64::NAN), Value::Timestamp(1_767_225_600_000_000_000)] {
+        let result = create_database().try_execute("SELECT $1", &[value]);
+        assert!(matches!(result, Err(SqlError::Type(_))), "{result:?}");
+    }
+}

@@ -3,12 +3,13 @@
 //! Each branch is restored by itself. One whose state no remote serves any more keeps its own commits
 //! and its schema, so that it can still be listed, pushed, merged or deleted. Every repair tries it again.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
 use anabranch_mirror::{RunCache, remove_mirrors};
-use anabranch_store::ChunkStore;
+use anabranch_store::{ChunkHash, ChunkStore};
 use anabranch_table::SchemaVersion;
 
 use super::rebuild::rebuild_on;
@@ -175,11 +176,33 @@ impl BranchRestorer<'_> {
         }
         branch.head = nodes.put_object(&head, &[])?;
         // A lost pin keeps nothing, and would make every registration need the remote.
-        branch.pins.retain(|pin| {
-            !stores.shared.get_chunk(pin).is_err_and(|it| is_data_loss(it.get_code()))
-        });
+        let mut roots = vec![branch.head];
+        roots.extend(branch.pins.iter().chain(&state.working_set));
+        branch.pins = vec![stores.put_pins(&list_remaining_shared_roots(stores, roots)?)?];
         self.begin_update(state)
     }
+}
+
+/// Returns the topmost chunks that the shared store has at or below the `pending` ones.
+fn list_remaining_shared_roots(
+    stores: &Stores,
+    mut pending: Vec<ChunkHash>,
+) -> Result<Vec<ChunkHash>> {
+    let (mut roots, mut visited) = (Vec::new(), HashSet::new());
+    while let Some(hash) = pending.pop() {
+        if !visited.insert(hash) {
+            continue;
+        }
+        if stores.shared.contains_chunk(&hash)? {
+            roots.push(hash);
+            continue;
+        }
+        match stores.chunks.get_chunk(&hash) {
+            Err(error) if is_data_loss(error.get_code()) => {}
+            chunk => pending.extend(chunk?.references()),
+        }
+    }
+    Ok(roots)
 }
 
 fn explain_saved_branch(name: &str, cause: &Error) -> Error {

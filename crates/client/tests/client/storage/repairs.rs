@@ -102,6 +102,7 @@ fn branch_that_the_remote_has_deleted_blocks_neither_the_others_nor_its_deletion
         clone.sync();
         clone.switch_branch("main").unwrap();
         clone.merge("feature", ConflictPolicy::Stop).unwrap();
+        clone.commit_sql("UPDATE issues SET status = 'closed'");
         clone.sync();
         if has_own_commit {
             clone.switch_branch("feature").unwrap();
@@ -123,6 +124,26 @@ fn branch_that_the_remote_has_deleted_blocks_neither_the_others_nor_its_deletion
         let row = clone.query("SELECT title, view_count FROM issues WHERE id = 'a'");
         assert_eq!(row, format!("unpushed|{}", 1 + u8::from(has_own_commit)));
     }
+}
+
+#[test]
+fn rows_that_a_deleted_branch_has_in_common_with_a_restored_one_survive_a_collection() {
+    let remote = start_remote();
+    let clone = remote.create_clone("clone");
+    clone.create_branch("feature", None, true).unwrap();
+    clone.commit_sql(INCREMENT);
+    clone.sync();
+    clone.switch_branch("main").unwrap();
+    clone.merge("feature", ConflictPolicy::Stop).unwrap();
+    clone.sync();
+    remote.cluster.create_client("tracker").delete_branch("feature").unwrap();
+    let (clone, result) = repair_without_store(&remote);
+    result.unwrap();
+    clone.commit_sql(INCREMENT);
+    clone.sync();
+    clone.collect_garbage(false).unwrap();
+    let clone = remote.open_clone("clone", remote.get_options());
+    assert_eq!(clone.query_at("feature", "SELECT view_count FROM issues"), "1, 1");
 }
 
 #[test]

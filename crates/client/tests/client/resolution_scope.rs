@@ -219,3 +219,46 @@ fn sql_resolution_refuses_local_tables() {
     }
     assert_eq!(clone.list_conflicts().unwrap().len(), 2);
 }
+
+#[test]
+fn only_the_cell_that_makes_a_migration_fail_loses() {
+    for migration in [
+        "ALTER TABLE issues RENAME title TO heading; CREATE UNIQUE INDEX headings ON issues (heading)",
+        "ALTER TABLE issues ADD heading TEXT; UPDATE issues SET heading = lower(title), slug = notes; \
+         CREATE UNIQUE INDEX headings ON issues (heading)",
+    ] {
+        let losing = "UPDATE issues SET title = 'x', notes = 'kept', total = 100 WHERE id = 2";
+        let winning = "UPDATE issues SET title = 'x' WHERE id = 1";
+        for (theirs, ours, side) in [(losing, winning, "ours"), (winning, losing, "theirs")] {
+            let script = format!(
+                "a push {theirs}
+                 a publish {migration}
+                 b commit {ours}
+                 b migrate
+                 b choose {side}
+                 remote SELECT heading, notes, total FROM issues ORDER BY id => x|NULL|0, NULL|kept|100"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn only_the_cell_that_makes_a_migration_drop_its_row_loses() {
+    for earlier in ["a sync", "a publish UPDATE issues SET slug = upper(notes)"] {
+        for first_write in ["b sync", "b commit INSERT INTO issues (id) VALUES (3)"] {
+            let script = format!(
+                "{first_write}
+                 {earlier}
+                 a publish DELETE FROM issues WHERE title = 'obsolete'
+                 b commit UPDATE issues SET title = 'new', notes = id, total = total + 5
+                 b commit UPDATE issues SET title = 'obsolete' WHERE id > 1
+                 b migrate
+                 b pull theirs
+                 b sync
+                 remote SELECT DISTINCT title, notes = id, total FROM issues => new|1|5"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}

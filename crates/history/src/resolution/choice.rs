@@ -9,18 +9,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
 use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
+use itertools::izip;
 
 use super::causes::CauseSearch;
 use super::dependents::DependencyIndex;
 use super::permanent_moves::PermanentMoves;
 use super::sides::{Cells, SideWrite, Sides};
+use super::trials::Cause;
 use super::{AmendedPart, ConflictedMerge, Resolution, Side, WonMove};
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{index_commits, visit_entries};
 use crate::record::BULK_BYTE_COUNT;
 use crate::{
-    AmendmentKind, CommitKind, Conflict, ConflictKind, Entry, Result, RowDelta, WriteKind,
+    AmendmentKind, CommitKind, Conflict, ConflictKind, Entry, HistoryError, Result, RowDelta,
+    WriteKind,
 };
 
 pub(super) struct Choice<'a> {
@@ -92,9 +95,12 @@ impl Choice<'_> {
     ) -> Result<()> {
         let (mut undone, mut superseded, mut untraced) = (Vec::new(), Vec::new(), Vec::new());
         let (mut moves, mut won_moves, mut byte_budget) = (Vec::new(), Vec::new(), BULK_BYTE_COUNT);
-        let loser = self.winner.to_opposite();
+        let (loser, mut ambiguous) = (self.winner.to_opposite(), Vec::new());
         for conflict in conflicts {
             match self.decide_conflict(conflict, &mut byte_budget)? {
+                Decision::Undo(writes) if Self::needs_trials(conflict) => {
+                    ambiguous.push((conflict, writes))
+                }
                 Decision::Undo(writes) => {
                     // An update that an earlier round made must not outlive the row beneath it.
                     if conflict.kind != ConflictKind::Cell
@@ -119,6 +125,7 @@ impl Choice<'_> {
             }
             self.confirm_winner(resolution, conflict)?;
         }
+        undone.extend(self.select_causes(resolution, ambiguous)?);
         undone.extend(self.select_moving_updates(loser, moves)?);
         if undone.is_empty() && !untraced.is_empty() {
             undone = self.search_causes(loser, &untraced, SearchScope::Cells)?;
@@ -167,6 +174,40 @@ impl Choice<'_> {
         }
         undone.into_iter().for_each(|write| resolution.amend_write(write.undo, write));
         Ok(())
+    }
+
+    /// Returns the writes that cause the `ambiguous` conflicts. Each has those that its columns name.
+    fn select_causes(
+        &self,
+        resolution: &mut Resolution,
+        ambiguous: Vec<(&Conflict, Vec<SideWrite>)>,
+    ) -> Result<Vec<SideWrite>> {
+        let (conflicts, named): (Vec<_>, Vec<_>) = ambiguous.into_iter().unzip();
+        let (causes, mut selected) = (self.find_causes_by_trials(&conflicts)?, Vec::new());
+        for (conflict, cause, named) in izip!(conflicts, causes, named) {
+            let is_unnamed = |write: &SideWrite| {
+                let table = self.merged_rows.schema.get_table(write.row.table);
+                let column = write.to_part().3.and_then(|id| table?.get_column(id));
+                column.is_some_and(|column| !conflict.columns.contains(&column.name))
+            };
+            let writes = match cause {
+                Cause::Updates(updates) => self.select_newest_writes(updates)?,
+                Cause::Unknown if self.winner == Side::Ours && named.iter().any(is_unnamed) => {
+                    return Err(HistoryError::RefusedChoice(format!(
+                        "it is unknown which of the other side's writes cause it: {}",
+                        conflict.message
+                    )));
+                }
+                Cause::Row | Cause::Unknown => named,
+            };
+            if !writes.iter().all(SideWrite::is_update) {
+                for row in &conflict.rows {
+                    resolution.writes.take_update(self.version, row);
+                }
+            }
+            selected.extend(writes);
+        }
+        Ok(selected)
     }
 
     /// Records which writes of the winner have defeated the `losers` of each conflict.
@@ -299,19 +340,15 @@ impl Choice<'_> {
         if losing.is_empty() {
             return Ok(Decision::SearchCauses);
         }
-        Ok(Decision::Undo(self.select_violating_writes(conflict, losing)?))
+        if !conflict.kind.is_write_conflict() && !conflict.columns.is_empty() {
+            losing = self.select_newest_writes(losing)?;
+        }
+        Ok(Decision::Undo(losing))
     }
 
-    /// Removes from `losing` the writes whose values a later one replaced, if `conflict` is about a
-    /// constraint. They return in the next round if they violate it too.
-    fn select_violating_writes(
-        &self,
-        conflict: &Conflict,
-        losing: Vec<SideWrite>,
-    ) -> Result<Vec<SideWrite>> {
-        if conflict.kind.is_write_conflict() || conflict.columns.is_empty() {
-            return Ok(losing);
-        }
+    /// Removes from `losing`, which violate a constraint, the writes whose values a later one replaced.
+    /// They return in the next round if they violate it too.
+    fn select_newest_writes(&self, losing: Vec<SideWrite>) -> Result<Vec<SideWrite>> {
         let mut updates = BTreeMap::<_, Vec<&SideWrite>>::new();
         for write in losing.iter().filter(|it| it.is_update() && it.undo == AmendmentKind::Retract)
         {
@@ -410,7 +447,11 @@ impl Choice<'_> {
         conflict.rows.iter().take(row_count).map(select_cells).collect()
     }
 
-    fn list_conflicting_writes(&self, side: Side, conflict: &Conflict) -> Result<Vec<SideWrite>> {
+    pub fn list_conflicting_writes(
+        &self,
+        side: Side,
+        conflict: &Conflict,
+    ) -> Result<Vec<SideWrite>> {
         let mut writes = Vec::new();
         let absent_parent = self.find_absent_parent(conflict)?;
         for cells in self.list_cells(conflict)? {

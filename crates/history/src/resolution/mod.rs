@@ -20,6 +20,7 @@ mod parents;
 mod permanent_moves;
 mod sides;
 mod successors;
+mod trials;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};

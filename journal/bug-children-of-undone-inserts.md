@@ -26,4 +26,4 @@ An unattended `ours` stops if both sides inserted one key with different cells a
 measured. No format changed.
 
 ## Tests
-The last five tests of `crates/client/tests/client/resolution_children.rs`.
+`theirs_retracts_the_references_to_our_retracted_row` and the four tests after it in `crates/client/tests/client/resolution_children.rs`.

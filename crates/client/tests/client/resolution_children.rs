@@ -122,3 +122,33 @@ fn restored_insert_returns_with_the_children_that_were_retracted_with_it() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn ours_keeps_an_inserted_child_whose_reference_our_delete_sets_to_null() {
+    let script = "
+        a push INSERT INTO issues (id, title, epic) VALUES (3, 'new', 1), (4, 'new', 2)
+        a push UPDATE issues SET epic = 1 WHERE id = 4
+        b commit DELETE FROM issues WHERE id = 1
+        b choose ours
+        remote SELECT id, epic FROM issues ORDER BY id => 2|NULL, 3|NULL, 4|2";
+    run_scenario_with_migrations(SCHEMA, ROWS, script);
+}
+
+#[test]
+fn restored_child_outlives_a_second_parent_whose_delete_sets_null() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
+        CREATE TABLE agents (name TEXT PRIMARY KEY);
+        CREATE TABLE comments (issue_id INTEGER PRIMARY KEY REFERENCES issues ON DELETE CASCADE,
+          body TEXT, author TEXT REFERENCES agents ON DELETE SET NULL)";
+    let rows = "INSERT INTO issues VALUES (1, NULL); INSERT INTO agents VALUES ('ada');
+        INSERT INTO comments VALUES (1, NULL, 'ada')";
+    for winner in ["UPDATE issues SET title = 'kept'", "UPDATE comments SET body = 'kept'"] {
+        for side in ["ours", "theirs"] {
+            let script = format!(
+                "{}\nremote SELECT issue_id, author, (SELECT count(*) FROM agents) FROM comments => 1|NULL|0",
+                format_choice(&["DELETE FROM issues", "DELETE FROM agents"], winner, side)
+            );
+            run_scenario_with_migrations(schema, rows, &script);
+        }
+    }
+}

@@ -52,7 +52,7 @@ fn rejected_delete_is_undone_with_its_foreign_key_actions() {
              b commit {ours}
              b choose {side}
              remote SELECT id FROM t => 1, 2, 3, 5
-             remote SELECT * FROM links => 1|3|5, 2|5|1, 4|5|NULL"
+             remote SELECT * FROM links => 1|3|5, 2|5|1, 3|1|NULL, 4|5|NULL"
         );
         run_scenario_with_migrations(schema, rows, &script);
     }

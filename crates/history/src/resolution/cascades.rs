@@ -15,6 +15,7 @@ use itertools::Itertools;
 
 use super::compaction::create_placeholder_row;
 use super::key_updates::find_key_updates;
+use super::null_references::sets_null_on_delete;
 use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution};
 use crate::history::get_table;
@@ -411,9 +412,12 @@ impl<'a> ChangeIndex<'a> {
         visited
     }
 
-    /// Returns whether each parent of the deleted `child` is in the merged rows or in `restored`.
+    /// Returns whether each parent of the deleted `child` is in the merged rows or in `restored`. A
+    /// reference that the delete of its parent sets to NULL needs none.
     fn has_parents(&self, child: &Change<'a>, restored: &BTreeSet<Reference<'a>>) -> Result<bool> {
-        for key in &child.table.foreign_keys {
+        for key in
+            child.table.foreign_keys.iter().filter(|it| !sets_null_on_delete(child.table, it))
+        {
             let parent = get_table(&self.merged.schema, key.parent_table)?;
             let (columns, (values, _)) =
                 (&key.parent_columns[..], child.select_values(&key.columns));

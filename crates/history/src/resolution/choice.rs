@@ -13,6 +13,7 @@ use itertools::izip;
 
 use super::causes::CauseSearch;
 use super::dependents::DependencyIndex;
+use super::null_references::NullReferences;
 use super::permanent_moves::PermanentMoves;
 use super::sides::{Cells, SideWrite, Sides};
 use super::trials::Cause;
@@ -45,6 +46,8 @@ pub(super) enum Decision {
     /// Older updates have moved the row. Those that do not affect its key stand.
     UndoMove(Vec<SideWrite>),
     Supersede,
+    /// Some children outlive their parent, and the writes that gave it the others are undone.
+    SetNull(NullReferences, Vec<SideWrite>),
     /// A late write stands, with what a migration then does to other rows.
     AcceptConsequences,
     /// The lineage leads to no write of the losing side.
@@ -95,7 +98,8 @@ impl Choice<'_> {
     ) -> Result<()> {
         let (mut undone, mut superseded, mut untraced) = (Vec::new(), Vec::new(), Vec::new());
         let (mut moves, mut won_moves, mut byte_budget) = (Vec::new(), Vec::new(), BULK_BYTE_COUNT);
-        let (loser, mut ambiguous) = (self.winner.to_opposite(), Vec::new());
+        let (loser, mut ambiguous, mut null_references) =
+            (self.winner.to_opposite(), Vec::new(), Vec::new());
         for conflict in conflicts {
             match self.decide_conflict(conflict, &mut byte_budget)? {
                 Decision::Undo(writes) if Self::needs_trials(conflict) => {
@@ -117,6 +121,10 @@ impl Choice<'_> {
                 }
                 Decision::UndoMove(updates) => moves.push((conflict, updates)),
                 Decision::Supersede => superseded.push(conflict),
+                Decision::SetNull(references, writes) => {
+                    null_references.push(references);
+                    undone.extend(writes);
+                }
                 Decision::AcceptConsequences => {
                     resolution.accepted_consequences.extend(conflict.consequences.iter().cloned())
                 }
@@ -171,6 +179,12 @@ impl Choice<'_> {
         // A write records the base underneath it, which an amendment of an older version changes.
         if undone.iter().all(|write| write.version == self.version) {
             superseded.iter().try_for_each(|it| self.supersede_writes(resolution, it))?;
+            // Another conflict can restore the parent.
+            let undone_rows: BTreeSet<_> = undone.iter().map(|write| &write.row).collect();
+            for references in null_references.iter().filter(|it| !undone_rows.contains(&it.parent))
+            {
+                self.write_nulls(resolution, references)?;
+            }
         }
         undone.into_iter().for_each(|write| resolution.amend_write(write.undo, write));
         Ok(())
@@ -326,6 +340,18 @@ impl Choice<'_> {
             if winning.iter().any(SideWrite::is_removal) && !winner_has_parent {
                 // The parent stays absent, whatever the loser did to it.
                 losing.truncate(losing.len() - losing_parent.len());
+                if !self.are_older_updates(&losing) {
+                    losing = self.select_newest_writes(losing)?;
+                }
+                if let Some(references) =
+                    self.take_inserted_children(conflict, &parent.row, &winning, &mut losing)?
+                {
+                    return Ok(Decision::SetNull(references, losing));
+                }
+            } else if let Some(references) =
+                self.select_restored_children(conflict, &parent.row, &losing_parent)?
+            {
+                return Ok(Decision::SetNull(references, Vec::new()));
             } else if is_moved_by_loser || losing_parent.iter().any(SideWrite::is_removal) {
                 losing = losing_parent;
             } else if self.winner == Side::Ours {

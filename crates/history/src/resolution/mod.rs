@@ -14,6 +14,7 @@ mod dependents;
 mod effects;
 mod flatten;
 mod key_updates;
+mod null_references;
 mod obsolete;
 mod origins;
 mod parents;

@@ -134,6 +134,7 @@ impl OriginSearch<'_> {
         Ok(match self.choice.decide_conflict(conflict, &mut byte_budget)? {
             Decision::Undo(writes) | Decision::UndoMove(writes) => writes.iter().any(is_discarding),
             Decision::Supersede | Decision::AcceptConsequences | Decision::SearchCauses => true,
+            Decision::SetNull(_, writes) => writes.iter().any(is_discarding),
             Decision::Unresolved => false,
         })
     }

@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::ConsensusError;
 use crate::retention::{Retention, RetentionGuard};
 use crate::session::Session;
+use crate::term::get_generation;
 use crate::types::{Command, LeaderId, ProposalId, RaftTypes};
 
 /// The greatest length of a proposal's payload.
@@ -33,6 +34,14 @@ pub const MAX_PAYLOAD_LENGTH: usize = 256 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Leadership {
     epoch: u64,
+    recovery_count: u64,
+}
+
+impl Leadership {
+    /// Returns the number of forced recoveries so far, each of which may have lost proposals.
+    pub fn get_recovery_count(&self) -> u64 {
+        self.recovery_count
+    }
 }
 
 type ProposalResult = Result<u64, ConsensusError>;
@@ -189,7 +198,8 @@ pub(crate) async fn maintain_leadership(session: &Session) {
                 never = session.transfer_leadership_while_lagging() => match never {},
             };
             context.counters.lock().leadership_count += 1;
-            let leadership = Leadership { epoch: response.log_id.index };
+            let recovery_count = get_generation(Some(response.log_id));
+            let leadership = Leadership { epoch: response.log_id.index, recovery_count };
             tracing::info!(address = context.config.address, term.term, "this node is the leader");
             context.leadership.publish_leadership(leadership).serve_proposals(session).await
         };

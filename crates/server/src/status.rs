@@ -67,6 +67,7 @@ impl StatusReporter {
                 chain: log.branch.get_chain().to_vec(),
                 first_live_version: log.branch.get_first_live_version(),
                 irreproducible_versions: log.branch.list_irreproducible_versions().collect(),
+                resumption_indexes: log.resumption_indexes.clone(),
                 upgrade,
             });
         }

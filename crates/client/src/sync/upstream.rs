@@ -4,20 +4,26 @@
 //! after it are delivered like unpushed commits. That one mechanism serves a first push, a new
 //! branch, a second remote, and a remote that was restored from an older backup.
 
+mod branch_creation;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError};
 use anabranch_mirror::MissingHistory;
-use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncReply, SyncRequest};
+use anabranch_protocol::{PushStatus, SyncReply, SyncRequest};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
+use self::branch_creation::create_remote_branch;
 use super::exchange::{Exchange, StepResult};
-use super::grafts::{create_grafts, find_backup_end, find_last_absent_index, list_outside_parents};
+use super::grafts::{
+    create_grafts, find_backup_end, find_common_entry, find_held_common_entry,
+    find_last_absent_index, list_outside_parents,
+};
 use crate::merging::widen_branch;
 use crate::pending::list_pending_commits;
-use crate::remote::{RemoteBranch, create_version_error};
+use crate::remote::create_version_error;
 use crate::revisions::record_pushed_commits;
-use crate::storage::{BranchState, PushProgress, Stores};
+use crate::storage::PushProgress;
 use crate::{Error, Result};
 
 /// The branch that keeps the rows of lost commits which the clone cannot push.
@@ -42,10 +48,10 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
     {
         return Ok(state.published.index == 0 && state.progress.upstream_version.0 == 0);
     }
-    let state = state.clone();
+    let (state, head) = (state.clone(), exchange.update.get_head().clone());
     let reply = exchange.call_remote(|remote, stores| match remote.request_status(stores) {
         Err(error) if error.get_code() == ErrorCode::NotFound && attachment != Attachment::Pull => {
-            create_remote_branch(remote, stores, &state)
+            create_remote_branch(remote, stores, &state, &head, attachment)
         }
         reply => reply,
     })?;
@@ -106,12 +112,12 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
     if parents.is_empty() {
         return Ok(index);
     }
-    let backup_end = find_backup_end(
-        &exchange.remote.to_log(),
-        stores.get_nodes(),
-        head,
-        index.min(status.tip.index),
-    )?;
+    let (log, nodes, max_index) =
+        (exchange.remote.to_log(), stores.get_nodes(), index.min(status.tip.index));
+    let backup_end = match find_held_common_entry(&log, nodes, head, max_index)? {
+        Some(entry) => entry,
+        None => find_backup_end(&log, nodes, head, max_index)?,
+    };
 
     // The remote may have lost migrations too, and a graft fits every version.
     let mut remote = exchange.remote.clone();
@@ -131,56 +137,13 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
     Ok(index)
 }
 
-fn create_remote_branch(
-    remote: &mut RemoteBranch,
-    stores: &Stores,
-    state: &BranchState,
-) -> Result<SyncReply> {
-    let (client, name) = (&remote.client, remote.get_name());
-    if remote.database_id.is_none() {
-        let has_database = client.get_database_status().is_ok();
-        if !has_database {
-            client.create_database()?;
-        }
-    }
-    if name != DEFAULT_BRANCH {
-        let source = state.upstream.as_ref().filter(|upstream| {
-            upstream.remote == remote.upstream.remote
-                && upstream.branch != name
-                && state.progress.common_index == state.published.index
-        });
-        match source {
-            Some(source) => client
-                .create_branch(name, &source.branch, state.published)
-                .map_err(|error| explain_failed_fork(error.into(), name, &source.branch))?,
-            None => client.create_branch(name, DEFAULT_BRANCH, EntryReference::default())?,
-        }
-    }
-    remote.request_status(stores)
-}
-
 /// Returns the index of the last entry that the clone's log and the remote's both have, after
 /// making sure that the clone holds all of its later entries.
 fn find_common_index(exchange: &Exchange, remote_tip: EntryReference) -> Result<u64> {
     let (stores, head) = (&exchange.update.stores, exchange.update.get_head());
-    let log = exchange.remote.to_log();
-    let is_common = |index: u64| -> Result<bool> {
-        Ok(index == 0
-            || head.contains_entry(stores.get_nodes(), &log.fetch_entry_reference(index)?)?)
-    };
-    // The logs usually differ near their ends, and the clone may hold nothing older.
-    let mut different = exchange.update.state.branch.published.index.min(remote_tip.index) + 1;
-    let first_known = head.find_first_held_index(stores.get_nodes())? - 1;
-    let (mut common, mut step) = (different - 1, 1);
-    while !is_common(common)? {
-        different = common;
-        let limit = if common > first_known { first_known } else { 0 };
-        (common, step) = (common.saturating_sub(step).max(limit), step * 2);
-    }
-    while different - common > 1 {
-        let middle = common.midpoint(different);
-        *(if is_common(middle)? { &mut common } else { &mut different }) = middle;
-    }
+    let max_index = exchange.update.state.branch.published.index.min(remote_tip.index);
+    let common =
+        find_common_entry(&exchange.remote.to_log(), stores.get_nodes(), head, max_index)?.index;
     let later_count = (head.get_tip().index - common) as usize;
     let mut later_entries =
         head.read_history(stores.get_nodes(), head.get_tip().index)?.take(later_count);
@@ -188,19 +151,4 @@ fn find_common_index(exchange: &Exchange, remote_tip: EntryReference) -> Result<
         .try_for_each(|entry| entry.map(drop))
         .map_err(|error: HistoryError| Error::from(error))?;
     Ok(common)
-}
-
-/// Adds a hint to `error` if the branch `name` starts at a version that `source` has retired.
-fn explain_failed_fork(error: Error, name: &str, source: &str) -> Error {
-    if error.get_code() != ErrorCode::SchemaVersion {
-        return error;
-    }
-    Error::refuse_with_hint(
-        error.get_code(),
-        format!("the remote cannot create the branch {name:?}: {error}"),
-        format!(
-            "commit, then run `anabranch switch {source}`, `anabranch migrate`, `anabranch sync` \
-             and `anabranch merge {name}`"
-        ),
-    )
 }

@@ -257,3 +257,131 @@ fn clone_recovers_its_commit_without_the_trees_of_a_lost_bulk_commit() {
     let counts = recent.query("SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues");
     assert_eq!(counts, "1|11002");
 }
+
+/// Pushes more entries than a new clone holds, each with one comment.
+fn push_long_history(clone: &TestClone, first_id: u32) {
+    for id in first_id..first_id + 270 {
+        clone.commit_sql(&format!("INSERT INTO comments VALUES ({id}, 'a')"));
+        clone.sync();
+    }
+}
+
+fn back_up(remote: &Remote) {
+    let client = remote.cluster.create_client("tracker");
+    back_up_database(&client, &remote.get_path("backup"), &|_| {}).unwrap();
+}
+
+const COMMENT_COUNT: &str = "SELECT count(*) FROM comments";
+
+#[test]
+fn recovered_branch_keeps_the_rows_that_it_inherited() {
+    let mut remote = Remote::start_tracker();
+    let mut clone = remote.create_clone("clone");
+    push_long_history(&clone, 1);
+    back_up(&remote);
+    clone.create_branch("task", None, true).unwrap();
+    clone.commit_sql("INSERT INTO comments VALUES (0, 'a')");
+    clone.sync();
+    restore_backup(&mut remote, &mut [&mut clone]);
+    assert_eq!(clone.push(RECOVER).unwrap().recovery_branch, None);
+    clone.sync();
+    assert_eq!(clone.query(COMMENT_COUNT), "271");
+    assert_eq!(remote.create_clone("other").query_at("origin/task", COMMENT_COUNT), "271");
+}
+
+#[test]
+fn branch_with_an_unknown_start_is_not_recovered_without_its_rows() {
+    let mut remote = Remote::start_tracker();
+    back_up(&remote);
+    let author = remote.create_clone("author");
+    author.create_branch("task", None, true).unwrap();
+    push_long_history(&author, 1);
+    let mut recent = remote.create_clone("recent");
+    recent.create_branch("task", Some("origin/task"), true).unwrap();
+    recent.sync();
+    restore_backup(&mut remote, &mut [&mut recent]);
+    assert_fails(recent.push(RECOVER), ErrorCode::HistoryMismatch);
+    let status = remote.cluster.create_client("tracker").get_database_status().unwrap();
+    assert_eq!((status.branches.len(), recent.query(COMMENT_COUNT).as_str()), (1, "270"));
+}
+
+#[test]
+fn unpushed_branch_that_starts_at_a_lost_entry_can_be_pushed_and_merged() {
+    let mut remote = Remote::start_tracker();
+    back_up(&remote);
+    let mut old = remote.create_clone("old");
+    push_long_history(&old, 1);
+    let mut recent = remote.create_clone("recent");
+    for (clone, name) in [(&old, "first"), (&recent, "second")] {
+        clone.create_branch(name, None, true).unwrap();
+        clone.commit_sql(INCREMENT);
+        clone.switch_branch("main").unwrap();
+    }
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    for clone in [&old, &recent] {
+        clone.push(RECOVER).unwrap();
+        clone.sync();
+    }
+    recent.merge("second", ConflictPolicy::Stop).unwrap();
+    recent.sync();
+    for (clone, name) in [(&old, "first"), (&recent, "second")] {
+        clone.switch_branch(name).unwrap();
+        assert_fails(clone.push(PushOptions::default()), ErrorCode::HistoryMismatch);
+        clone.push(RECOVER).unwrap();
+        clone.sync();
+    }
+    let other = remote.create_clone("other");
+    for name in ["main", "origin/first", "origin/second"] {
+        let query = "SELECT sum(view_count), (SELECT count(*) FROM comments) FROM issues";
+        assert_eq!(other.query_at(name, query), "1|270", "{name}");
+    }
+}
+
+/// The writes on the second remote precede the lost ones, as they seem to under a clock that is behind.
+#[test]
+fn recovered_commit_conflicts_with_a_write_after_the_restore_whatever_its_time() {
+    let mut remote = Remote::start_tracker();
+    back_up(&remote);
+    let original = std::mem::replace(&mut remote.cluster, TestCluster::start(1));
+    restore_database(&remote.get_path("backup"), &remote.cluster.create_client("tracker")).unwrap();
+    let other = remote.create_clone("other");
+    other.commit_sql("UPDATE issues SET title = 'after the restore' WHERE id = 'a'");
+    other.sync();
+
+    let restored = std::mem::replace(&mut remote.cluster, original);
+    push_long_history(&remote.create_clone("lost"), 1);
+    let recent = remote.create_clone("recent");
+    recent.commit_sql("UPDATE issues SET title = 'lost' WHERE id = 'a'");
+    recent.sync();
+    remote.cluster = restored;
+    recent.set_remote_url("origin", &remote.get_url()).unwrap();
+    assert_fails(
+        remote.open_clone("recent", remote.get_options()).push(RECOVER),
+        ErrorCode::Conflict,
+    );
+    other.sync();
+    assert_eq!(other.query("SELECT title FROM issues WHERE id = 'a'"), "after the restore");
+}
+
+#[test]
+fn recovered_maximum_does_not_hide_a_later_write_after_a_lost_decrease() {
+    let schema = "CREATE TABLE jobs (id TEXT PRIMARY KEY, priority INTEGER MERGE MAX);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, job_id TEXT)";
+    let mut remote = Remote::start(&[schema], "INSERT INTO jobs VALUES ('a', 0)");
+    back_up(&remote);
+    let push_priority = |name: &str, priority: u32| {
+        let clone = remote.create_clone(name);
+        clone.commit_sql(&format!("UPDATE jobs SET priority = {priority}"));
+        clone.sync();
+        clone
+    };
+    let mut old = push_priority("old", 100);
+    push_long_history(&push_priority("lost", 5), 1);
+    let mut recent = push_priority("recent", 6);
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    old.push(RECOVER).unwrap();
+    assert_fails(recent.push(RECOVER), ErrorCode::Conflict);
+    recent.resolve(Side::Ours, None, &[]).unwrap();
+    assert_converged(&remote, &[&old, &recent]);
+    assert_eq!(old.query("SELECT priority FROM jobs"), "6");
+}

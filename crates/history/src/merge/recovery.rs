@@ -26,7 +26,9 @@ pub(super) fn list_possibly_replaced_values(
             let has_seen = |stamp| candidate.stamp.as_ref().is_some_and(|it| it.includes(stamp));
             writes.iter().any(|write| {
                 let change = write.find_cell_change(at.column.id);
-                change.is_some_and(|change| may_replace(rule, change, &candidate.value))
+                let is_older =
+                    candidate.stamp.as_ref().is_some_and(|it| it.time <= write.stamp.time);
+                change.is_some_and(|change| may_replace(rule, change, &candidate.value, is_older))
                     && grafts
                         .iter()
                         .any(|graft| write.stamp.descends_from(graft) && !has_seen(graft))
@@ -36,12 +38,13 @@ pub(super) fn list_possibly_replaced_values(
     values.filter(|value| others.iter().all(|other| other.value != *value)).collect()
 }
 
-/// Returns whether `change` moved its cell away from `value`, or past it, against `rule`.
-fn may_replace(rule: MergeRule, change: &CellChange, value: &Value) -> bool {
+/// Returns whether `change` moved its cell away from `value`, or past it, against `rule`. If `value`
+/// was written earlier (`is_older`), a commit that is still lost may have done that before `change`.
+fn may_replace(rule: MergeRule, change: &CellChange, value: &Value, is_older: bool) -> bool {
     let is_losing = |other: &Value| match rule {
         MergeRule::Max => *other == Value::Null || other < value,
         MergeRule::Min => *other == Value::Null || other > value,
         MergeRule::Latest | MergeRule::Sum => other != value,
     };
-    is_losing(&change.after) && !is_losing(&change.before)
+    is_losing(&change.after) && (is_older || !is_losing(&change.before))
 }

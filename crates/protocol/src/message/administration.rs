@@ -135,6 +135,9 @@ pub struct BranchStatus {
     pub first_live_version: SchemaVersion,
     /// The versions whose migrations this release cannot reproduce. Their rows must be copied.
     pub irreproducible_versions: Vec<SchemaVersion>,
+    /// The indexes, in ascending order, of the entries after which the log may differ from an earlier
+    /// one of this name: where the branch was created, restored, or resumed by `cluster recover`.
+    pub resumption_indexes: Vec<u64>,
     /// The pending or failed upgrade.
     pub upgrade: Option<UpgradeStatus>,
 }

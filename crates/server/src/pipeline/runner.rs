@@ -61,6 +61,9 @@ impl RoundRunner {
         let (history, (state, staged)) = (&self.storage.history, head.copy_head());
         let completions: Vec<Completion> = vec![Box::new(|_| drop(permit))];
         let mut round = Round { history, state, staged, commands: Vec::new(), completions };
+        if round.state.recovery_count != leadership.get_recovery_count() {
+            mark_resumptions(&mut round, leadership.get_recovery_count());
+        }
         let mut pushes = Vec::new();
         for job in jobs {
             match job {
@@ -104,5 +107,14 @@ impl RoundRunner {
         if is_large {
             self.merge_threads.spawn(|| drop(proposal));
         }
+    }
+}
+
+/// Records where each log continues after a forced recovery, before anything is appended to it.
+fn mark_resumptions(round: &mut Round, recovery_count: u64) {
+    let names = Vec::from_iter(round.state.databases.keys().cloned());
+    let marks = names.into_iter().map(|database| Command::MarkResumption { database });
+    for command in marks.chain([Command::SetRecoveryCount(recovery_count)]) {
+        round.execute_command(command).expect("each database is served");
     }
 }

@@ -37,6 +37,7 @@ struct StoredState {
     upgrades: Arc<Upgrades>,
     databases: BTreeMap<String, DatabaseReference>,
     changes: Arc<ChangeLog>,
+    recovery_count: u64,
 }
 
 impl Record for StoredState {
@@ -44,15 +45,21 @@ impl Record for StoredState {
     const FORMAT_VERSION: u8 = 3;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
-        let changes = Arc::default();
+        let (changes, recovery_count) = Default::default();
         if version == 2 {
             let (tokens, upgrades, databases) = decode(Self::NAME, body)?;
-            return Ok(Self { tokens, upgrades, databases, changes });
+            return Ok(Self { tokens, upgrades, databases, changes, recovery_count });
         }
         let (tokens, upgrades, roots): (_, _, BTreeMap<_, _>) = decode(Self::NAME, body)?;
         // Only the object of a database has its ID in version 1.
         let convert = |(name, root)| (name, DatabaseReference::new(DatabaseId::default(), root));
-        Ok(Self { tokens, upgrades, databases: roots.into_iter().map(convert).collect(), changes })
+        Ok(Self {
+            tokens,
+            upgrades,
+            databases: roots.into_iter().map(convert).collect(),
+            changes,
+            recovery_count,
+        })
     }
 }
 
@@ -61,23 +68,33 @@ impl VisitTrees for StoredState {
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredDatabase<Index = StoredWriteIndex> {
+struct StoredDatabase<Index = StoredWriteIndex, Resumptions = Vec<u64>> {
     id: DatabaseId,
     is_frozen: bool,
-    branches: BTreeMap<String, (Branch, Index)>,
+    branches: BTreeMap<String, (Branch, Index, Resumptions)>,
     clones: CloneRegistry,
 }
 
 /// Format version 1, in which a write index is one tree.
-type LegacyDatabase = StoredDatabase<IndexPartition>;
+type LegacyDatabase = StoredDatabase<IndexPartition, ()>;
+/// Format version 2, which has no resumption indexes.
+type DatabaseVersion2 = StoredDatabase<StoredWriteIndex, ()>;
 
 impl Record for StoredDatabase {
     const NAME: &'static str = "database";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
-    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
-        decode::<LegacyDatabase>(Self::NAME, body).map(Self::from)
+    fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        match version {
+            1 => decode::<LegacyDatabase>(Self::NAME, body).map(Self::from),
+            _ => decode::<DatabaseVersion2>(Self::NAME, body).map(Self::from),
+        }
     }
+}
+
+impl Record for DatabaseVersion2 {
+    const NAME: &'static str = "database";
+    const FORMAT_VERSION: u8 = 2;
 }
 
 impl Record for LegacyDatabase {
@@ -85,9 +102,10 @@ impl Record for LegacyDatabase {
     const FORMAT_VERSION: u8 = 1;
 }
 
-impl From<LegacyDatabase> for StoredDatabase {
-    fn from(LegacyDatabase { id, is_frozen, branches, clones }: LegacyDatabase) -> Self {
-        let convert = |(name, (branch, index))| (name, (branch, StoredWriteIndex::from(index)));
+impl<Index: Into<StoredWriteIndex>> From<StoredDatabase<Index, ()>> for StoredDatabase {
+    fn from(StoredDatabase { id, is_frozen, branches, clones }: StoredDatabase<Index, ()>) -> Self {
+        let convert =
+            |(name, (branch, index, ()))| (name, (branch, Index::into(index), Vec::new()));
         Self { id, is_frozen, branches: branches.into_iter().map(convert).collect(), clones }
     }
 }
@@ -109,9 +127,9 @@ fn decode_backup<T: Record + VisitTrees>(
     }
 }
 
-impl<Index: VisitTrees> VisitTrees for StoredDatabase<Index> {
+impl<Index: VisitTrees, Resumptions> VisitTrees for StoredDatabase<Index, Resumptions> {
     fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
-        for (branch, index) in self.branches.values() {
+        for (branch, index, _) in self.branches.values() {
             branch.visit_trees(visit);
             index.visit_trees(visit);
         }
@@ -126,7 +144,8 @@ impl Database {
         for (name, log) in &self.branches {
             let index = log.index.flush(nodes)?;
             flushed.push((log.id, index.clone()));
-            branches.insert(name.clone(), (log.branch.clone(), index));
+            branches
+                .insert(name.clone(), (log.branch.clone(), index, log.resumption_indexes.clone()));
         }
         let (id, is_frozen, clones) = (self.id, self.is_frozen, self.clones.clone());
         Ok(nodes.put_object(&StoredDatabase { id, is_frozen, branches, clones }, &[])?)
@@ -137,7 +156,9 @@ impl Database {
     }
 
     fn from_stored(StoredDatabase { id, is_frozen, branches, clones }: StoredDatabase) -> Self {
-        let create_log = |(name, (branch, index))| (name, Arc::new(BranchLog::new(branch, index)));
+        let create_log = |(name, (branch, index, resumption_indexes))| {
+            (name, Arc::new(BranchLog { resumption_indexes, ..BranchLog::new(branch, index) }))
+        };
         Self { id, is_frozen, branches: branches.into_iter().map(create_log).collect(), clones }
     }
 
@@ -145,9 +166,10 @@ impl Database {
     /// refers to every tree that it names.
     pub fn load_backup(nodes: &NodeStore, root: &ChunkHash, max_size: usize) -> Result<Self> {
         let chunk = nodes.get_chunk_store().get_chunk(root)?;
-        let stored = match decode_backup::<LegacyDatabase>(nodes, &chunk, max_size)? {
-            Some(legacy) => Some(legacy.into()),
-            None => decode_backup(nodes, &chunk, max_size)?,
+        let stored = match chunk.payload().first() {
+            Some(1) => decode_backup::<LegacyDatabase>(nodes, &chunk, max_size)?.map(Into::into),
+            Some(2) => decode_backup::<DatabaseVersion2>(nodes, &chunk, max_size)?.map(Into::into),
+            _ => decode_backup(nodes, &chunk, max_size)?,
         };
         stored.map(Self::from_stored).ok_or_else(|| {
             let message = format!("chunk {root} is not a backup that this release reads");
@@ -167,14 +189,19 @@ impl State {
         }
         let references: Vec<_> = databases.values().map(DatabaseReference::get_root).collect();
         let (tokens, upgrades) = (Arc::clone(&self.tokens), Arc::clone(&self.upgrades));
-        let stored =
-            StoredState { tokens, upgrades, databases, changes: Arc::clone(&self.changes) };
+        let stored = StoredState {
+            tokens,
+            upgrades,
+            databases,
+            changes: Arc::clone(&self.changes),
+            recovery_count: self.recovery_count,
+        };
         let root = nodes.put_object(&stored, &references)?;
         Ok(Manifest { root })
     }
 
     pub fn load(nodes: &NodeStore, manifest: &Manifest) -> Result<Self> {
-        let StoredState { tokens, upgrades, databases: references, changes } =
+        let StoredState { tokens, upgrades, databases: references, changes, recovery_count } =
             nodes.get_object(&manifest.root)?;
         let (mut databases, mut suspended) = (BTreeMap::new(), BTreeMap::new());
         for (name, reference) in references {
@@ -183,6 +210,6 @@ impl State {
                 None => drop(suspended.insert(name, reference)),
             }
         }
-        Ok(Self { tokens, databases, suspended, upgrades, changes, generation: 0 })
+        Ok(Self { tokens, databases, suspended, upgrades, changes, recovery_count, generation: 0 })
     }
 }

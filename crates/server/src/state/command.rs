@@ -92,6 +92,10 @@ pub(crate) enum Command {
         updates: Vec<LastSeenUpdate>,
     },
     RecordChange(ChangeRecord),
+    MarkResumption {
+        database: String,
+    },
+    SetRecoveryCount(u64),
 }
 
 /// Log entries that are serialized as their records, which the leader has encoded already.
@@ -135,6 +139,7 @@ impl Command {
             | Self::DeleteBranch { path } => Some(&path.database),
             Self::RestoreDatabase { database, .. }
             | Self::SetFrozen { database, .. }
+            | Self::MarkResumption { database }
             | Self::UpdateLegacyLastSeen { database, .. }
             | Self::UpdateLastSeen { database, .. }
             | Self::SetPushEpoch { database, .. } => Some(database),
@@ -142,7 +147,8 @@ impl Command {
             | Self::CreateDatabase { .. }
             | Self::DeleteDatabase { .. }
             | Self::PutToken { .. }
-            | Self::RecordChange(_) => None,
+            | Self::RecordChange(_)
+            | Self::SetRecoveryCount(_) => None,
         }
     }
 
@@ -221,8 +227,14 @@ impl State {
                 self.databases.insert(database.clone(), Arc::new(created));
             }
             Command::RestoreDatabase { database, root } => {
-                self.databases.insert(database.clone(), Arc::new(Database::load(nodes, root)?));
+                let mut restored = Database::load(nodes, root)?;
+                restored.mark_resumption();
+                self.databases.insert(database.clone(), Arc::new(restored));
             }
+            Command::MarkResumption { database } => {
+                self.get_database_mut(database)?.mark_resumption()
+            }
+            Command::SetRecoveryCount(count) => self.recovery_count = *count,
             Command::DeleteDatabase { database } => {
                 self.databases.remove(database);
                 self.suspended.remove(database);

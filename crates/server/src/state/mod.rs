@@ -38,6 +38,8 @@ pub(crate) struct State {
     pub suspended: BTreeMap<String, DatabaseReference>,
     pub upgrades: Arc<Upgrades>,
     pub changes: Arc<ChangeLog>,
+    /// The number of forced recoveries whose resumptions are marked.
+    pub recovery_count: u64,
     /// How often this process has replaced its state by a checkpoint, which may be an older one.
     pub generation: u64,
 }
@@ -63,6 +65,8 @@ pub(crate) struct BranchLog {
     pub id: BranchLogId,
     pub branch: Branch,
     pub index: WriteIndex,
+    /// See [`anabranch_protocol::BranchStatus::resumption_indexes`].
+    pub resumption_indexes: Vec<u64>,
     /// Held exclusively by the one expensive push that is being prepared or merged, and shared by
     /// the pushes of late commits.
     pub preparation_lock: Arc<tokio::sync::RwLock<()>>,
@@ -95,6 +99,7 @@ impl BranchLog {
             id: BranchLogId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
             branch,
             index: stored_index.into(),
+            resumption_indexes: Vec::new(),
             preparation_lock: Arc::default(),
             switch_lock: Arc::default(),
         }
@@ -127,7 +132,20 @@ impl BranchLog {
         }
         let nodes = history.get_nodes();
         let branch = history.rewind(&self.branch, entry_index)?;
-        Ok(Self::new(branch, self.index.rewind(nodes, &self.branch, entry_index)?.flush(nodes)?))
+        let index = self.index.rewind(nodes, &self.branch, entry_index)?.flush(nodes)?;
+        let earlier = self.resumption_indexes.iter().filter(|&&index| index < entry_index);
+        let resumption_indexes = earlier.copied().chain([entry_index]).collect();
+        Ok(Self { resumption_indexes, ..Self::new(branch, index) })
+    }
+}
+
+impl Database {
+    /// Records that entries after the present end of each log may have been lost.
+    fn mark_resumption(&mut self) {
+        for log in self.branches.values_mut().map(Arc::make_mut) {
+            log.resumption_indexes.push(log.branch.get_tip().index);
+            log.resumption_indexes.dedup();
+        }
     }
 }
 
@@ -141,6 +159,7 @@ impl State {
             suspended: BTreeMap::new(),
             upgrades: Arc::default(),
             changes: Arc::default(),
+            recovery_count: 0,
             generation: 0,
         }
     }

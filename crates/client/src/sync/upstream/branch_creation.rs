@@ -1,0 +1,123 @@
+//! Creates the remote branch for a push, from an entry that gives it the rows which it inherited.
+
+use anabranch_base::ErrorCode;
+use anabranch_history::{Branch, EntryReference};
+use anabranch_mirror::RemoteLog;
+use anabranch_protocol::{DEFAULT_BRANCH, SyncReply};
+
+use super::Attachment;
+use crate::pending::list_pending_commits;
+use crate::remote::RemoteBranch;
+use crate::storage::{BranchState, Stores};
+use crate::sync::grafts::{
+    find_backup_end, find_held_common_entry, find_last_absent_index, list_outside_parents,
+};
+use crate::{Error, Result};
+
+/// Creates the branch of `remote`, and its database if that is new, for the local branch `head` that
+/// `state` describes. Returns the status of the new branch.
+pub(super) fn create_remote_branch(
+    remote: &mut RemoteBranch,
+    stores: &Stores,
+    state: &BranchState,
+    head: &Branch,
+    attachment: Attachment,
+) -> Result<SyncReply> {
+    let (client, name) = (remote.client.clone(), remote.get_name().to_owned());
+    if remote.database_id.is_none() && client.get_database_status().is_err() {
+        client.create_database()?;
+    }
+    if name == DEFAULT_BRANCH {
+        return remote.request_status(stores);
+    }
+    let fork = |source: &str, entry| {
+        let result = client.create_branch(&name, source, entry);
+        result.map_err(|error| explain_failed_fork(error.into(), &name, source))
+    };
+    let upstream = state.upstream.as_ref().filter(|it| it.remote == remote.upstream.remote);
+    let source = upstream.map(|it| it.branch.as_str()).filter(|source| *source != name);
+    if let Some(source) = source.filter(|_| state.progress.common_index == state.published.index) {
+        match fork(source, state.published) {
+            Err(error)
+                if error.get_code() == ErrorCode::NotFound
+                    || (error.get_code() == ErrorCode::HistoryMismatch
+                        && attachment == Attachment::Recover) => {}
+            result => return result.and_then(|()| remote.request_status(stores)),
+        }
+    }
+    // The push fills an empty branch if the clone holds the whole log, or can get it elsewhere.
+    if (upstream.is_none() && attachment != Attachment::Recover)
+        || find_last_absent_index(stores.get_nodes(), head)? == 0
+    {
+        fork(DEFAULT_BRANCH, EntryReference::default())?;
+    } else {
+        let (source, entry) = find_fork_point(remote, stores, state, head, source)?;
+        fork(&source, entry)?;
+    }
+    remote.request_status(stores)
+}
+
+/// Returns a remote branch, and its entry on top of which the commits that `head` holds belong.
+/// `source` is the branch from whose log `head` starts, if that is known.
+fn find_fork_point(
+    remote: &mut RemoteBranch,
+    stores: &Stores,
+    state: &BranchState,
+    head: &Branch,
+    source: Option<&str>,
+) -> Result<(String, EntryReference)> {
+    let (nodes, log) = (stores.get_nodes(), remote.to_log());
+    let mut branches = remote.client.get_database_status()?.branches;
+    branches.sort_by_key(|it| (Some(it.name.as_str()) != source, it.name != DEFAULT_BRANCH));
+    let get_log = |name: &str| RemoteLog { branch_name: name.to_owned(), ..log.clone() };
+    for branch in &branches {
+        let max_index = state.published.index.min(branch.tip.index);
+        if let Some(entry) = find_held_common_entry(&get_log(&branch.name), nodes, head, max_index)?
+        {
+            return Ok((branch.name.clone(), entry));
+        }
+    }
+
+    // The default branch always exists, so the first one is that or the source.
+    let (branch, index) = (&branches[0], find_last_absent_index(nodes, head)?);
+    let parents = list_outside_parents(&list_pending_commits(nodes, head, state, index)?);
+    let mut other = remote.clone();
+    other.upstream.branch.clone_from(&branch.name);
+    let present_count = other.settle_commits(&parents)?.len();
+    remote.identity = other.identity;
+    let entry = if present_count == parents.len() {
+        // Another clone has recovered the older history there.
+        branch.tip
+    } else if Some(branch.name.as_str()) == source {
+        find_backup_end(&get_log(&branch.name), nodes, head, index.min(branch.tip.index))?
+    } else {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::HistoryMismatch,
+            format!(
+                "the remote has no branch {:?}, and this clone lacks the log up to entry {index}, \
+                 which tells where that branch starts",
+                remote.get_name()
+            ),
+            format!(
+                "recover {DEFAULT_BRANCH} first, and this branch from a clone with a longer log; \
+                 otherwise `anabranch export` its tables and `anabranch import` them on a new branch"
+            ),
+        ));
+    };
+    Ok((branch.name.clone(), entry))
+}
+
+/// Adds a hint to `error` if the branch `name` starts at a version that `source` has retired.
+fn explain_failed_fork(error: Error, name: &str, source: &str) -> Error {
+    if error.get_code() != ErrorCode::SchemaVersion {
+        return error;
+    }
+    Error::refuse_with_hint(
+        error.get_code(),
+        format!("the remote cannot create the branch {name:?}: {error}"),
+        format!(
+            "commit, then run `anabranch switch {source}`, `anabranch migrate`, `anabranch sync` \
+             and `anabranch merge {name}`"
+        ),
+    )
+}

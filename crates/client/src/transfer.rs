@@ -25,7 +25,7 @@ pub struct SqliteImportReport {
 
 /// Implements [`crate::Repository::import_sqlite`].
 pub(crate) fn import_sqlite(storage: &CloneStorage, path: &Path) -> Result<SqliteImportReport> {
-    let mut transaction = OpenTransaction::begin(storage, true)?;
+    let mut transaction = OpenTransaction::begin(storage, true, Default::default())?;
     let version = transaction.get_workspace().get_version();
     if version.0 != 0 {
         return Err(Error::refuse_with_hint(

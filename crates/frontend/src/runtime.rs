@@ -18,6 +18,9 @@ pub const DATE_CAST: &str = "DATE";
 pub const NUMERIC_CAST: &str = "NUMERIC";
 /// The target of a cast that yields a TIMESTAMP, or unchanged text for which [`is_time_bound`] holds.
 pub const TIME_BOUND_CAST: &str = "TIME BOUND";
+/// The target of a cast that respells a time whose offset has no minutes, which SQLite's date functions
+/// cannot read. It leaves any other value as it is.
+pub const TIME_ARGUMENT_CAST: &str = "TIME ARGUMENT";
 /// The function `(value, type)` that implements [`Operator::Normalize`](crate::Operator::Normalize).
 pub const NORMALIZE_FUNCTION: &str = "anabranch_normalize";
 /// The function of `text_column MATCH value`, which is always true. The table of `text_column` may

@@ -122,6 +122,17 @@ impl WireError {
         SqlError::External { code: ErrorCode::Sql, cause: Box::new(self) }
     }
 
+    /// Keeps this error from advising a retry of a request in which a transaction has committed.
+    pub fn follow_commit(self) -> Self {
+        if self.sqlstate != sqlstate::UNAVAILABLE {
+            return self;
+        }
+        let message =
+            format!("a transaction committed, but what followed failed: {}", self.message);
+        Self::new(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN, message)
+            .with_hint("repeat only the statements after that COMMIT")
+    }
+
     pub fn into_response(self) -> ErrorResponse {
         /// Clients limit the length of a message, and this text can quote any value.
         const MAX_FIELD_LENGTH: usize = 2000;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anabranch_sql::{ResultColumn, RowSink, SqlError, TokenKind, tokenize};
 use anabranch_table::{AsValueRef, ColumnType, Row, Value};
 use itertools::{Itertools, izip};
+use parking_lot::Mutex;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW, RowDescription};
 
 use crate::command::Command;
@@ -32,6 +33,8 @@ pub(crate) struct ResultShape {
     pub should_describe: bool,
     /// The text of the statement.
     pub text: Arc<str>,
+    /// Receives the columns of each description.
+    pub described_columns: Arc<Mutex<Vec<ResultColumn>>>,
 }
 
 impl ResultShape {
@@ -43,6 +46,7 @@ impl ResultShape {
     }
 
     pub fn create_description(&self) -> RowDescription {
+        self.described_columns.lock().clone_from(&self.columns);
         let describe = |(column, format): (&ResultColumn, Format)| {
             let wire_type = WireType::from_column_type(get_result_type(column));
             let name = simplify_column_name(&column.name, &self.text).to_owned();

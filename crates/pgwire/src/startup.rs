@@ -14,6 +14,8 @@ use pgwire::messages::startup::{
 };
 use pgwire::messages::{PgWireFrontendMessage, ProtocolVersion, SslNegotiationMetaMessage};
 use rustls::ServerConfig;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 use crate::error::{Result, WireError, sqlstate};
 use crate::registry::Registration;
@@ -27,6 +29,17 @@ pub(crate) struct Authenticator {
     scram: ScramServerAuth,
     salt: Vec<u8>,
     salted_password: Vec<u8>,
+}
+
+/// Returns whether the first certificate of `chain_pem` is signed with Ed25519 or Ed448. Those name no
+/// hash function, so RFC 5929 defines no channel binding for them.
+fn has_edwards_signature(chain_pem: &[u8]) -> bool {
+    let Ok(certificate) = CertificateDer::from_pem_slice(chain_pem) else { return false };
+    // A certificate ends with the algorithm's OID and the signature as a bit string (RFC 8410).
+    [(0x70, 64), (0x71, 114)].into_iter().any(|(oid_byte, signature_length): (u8, u8)| {
+        let header = [0x30, 5, 6, 3, 0x2b, 0x65, oid_byte, 3, signature_length + 1, 0];
+        certificate[..certificate.len().saturating_sub(signature_length.into())].ends_with(&header)
+    })
 }
 
 impl Authenticator {
@@ -43,7 +56,8 @@ impl Authenticator {
                 .map_err(|error| ServeError::InvalidCredentials(error.to_string()))?;
             tls = Some(server_tls.get_config());
             // Channel binding is undefined for some signature algorithms, and is then not offered.
-            let supports_binding = scram.configure_certificate(chain_pem).is_ok();
+            let supports_binding =
+                !has_edwards_signature(chain_pem) && scram.configure_certificate(chain_pem).is_ok();
             scram.set_channel_binding_supported(supports_binding);
         }
         Ok(Self { tls, scram, salt, salted_password })
@@ -154,4 +168,18 @@ fn receive_password_message(transport: &mut Transport) -> Result<PasswordMessage
 pub(crate) fn create_unexpected_message_error(expected: &str) -> WireError {
     let message = format!("expected {expected}, but received another message");
     WireError::create_fatal(sqlstate::PROTOCOL_VIOLATION, message)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_an_edwards_signature_rules_out_channel_binding() {
+        for (algorithm, expected) in
+            [(&rcgen::PKCS_ED25519, true), (&rcgen::PKCS_ECDSA_P256_SHA256, false)]
+        {
+            let key = rcgen::KeyPair::generate_for(algorithm).unwrap();
+            let certificate = rcgen::CertificateParams::default().self_signed(&key).unwrap();
+            assert_eq!(super::has_edwards_signature(certificate.pem().as_bytes()), expected);
+        }
+    }
 }

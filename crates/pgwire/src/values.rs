@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::io::Write;
 
 use anabranch_sql::SqlError;
-use anabranch_table::{AsValueRef, ColumnType, Value, format_timestamp, parse_local_timestamp};
+use anabranch_table::{
+    AsValueRef, ColumnType, Value, format_timestamp, parse_local_timestamp, parse_timestamp,
+};
 
 use crate::error::{Result, WireError, sqlstate};
 use crate::numeric::format_binary_numeric;
@@ -13,6 +15,7 @@ use crate::numeric::format_binary_numeric;
 const POSTGRESQL_EPOCH: i64 = 946_684_800_000_000;
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
 pub(crate) const NUMERIC_OID: u32 = 1700;
+pub(crate) const DATE_OID: u32 = 1082;
 const JSONB_OID: u32 = 3802;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -76,7 +79,7 @@ pub(crate) const WIRE_TYPES: [WireType; 19] = {
         define(19, "name", "name", -1, Text),
         define(1042, "bpchar", "character", -1, Text),
         define(1043, "varchar", "character varying", -1, Text),
-        define(1082, "date", "date", 4, Timestamp),
+        define(DATE_OID, "date", "date", 4, Timestamp),
         define(1114, "timestamp", "timestamp without time zone", 8, Timestamp),
         define(JSONB_OID, "jsonb", "jsonb", -1, Json),
     ]
@@ -158,6 +161,15 @@ impl WireType {
         };
         Ok(result.map_err(SqlError::from)?)
     }
+}
+
+/// Returns whether `bytes` are a date with an offset other than zero and no time, as JDBC's `setDate`
+/// sends it. PostgreSQL reads it as that day for a `date`, and as its local start for a `timestamptz`.
+pub(crate) fn is_date_with_offset(bytes: &[u8]) -> bool {
+    let text = str::from_utf8(bytes).unwrap_or_default();
+    let date = text.rsplit_once(['+', '-']).map(|(date, _)| date);
+    date.is_some_and(|date| date.ends_with(' ') && !date.contains(':'))
+        && parse_local_timestamp(text).ok() != parse_timestamp(text, None).ok()
 }
 
 fn decode_text(bytes: &[u8]) -> Result<&str> {

@@ -18,20 +18,42 @@ use crate::{
 
 /// Cancels the statement that an [`Engine`] is running, from any thread.
 #[derive(Clone, Debug, Default)]
-pub struct InterruptHandle(Arc<AtomicBool>);
+pub struct InterruptHandle {
+    is_interrupted: Arc<AtomicBool>,
+    /// Whether later statements are interrupted too.
+    is_persistent: Arc<AtomicBool>,
+}
 
 impl InterruptHandle {
     /// Makes the running statement fail with [`SqlError::Cancelled`]. It does not affect later ones.
     pub fn interrupt(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.is_interrupted.store(true, Ordering::Relaxed);
     }
 
-    pub(crate) fn check(&self) -> Result<(), SqlError> {
+    /// Like [`Self::interrupt`], but later statements fail too until [`Self::resume`].
+    pub fn interrupt_until_resumed(&self) {
+        self.is_persistent.store(true, Ordering::SeqCst);
+        self.is_interrupted.store(true, Ordering::SeqCst);
+    }
+
+    /// Lets statements run again after [`Self::interrupt_until_resumed`].
+    pub fn resume(&self) {
+        self.is_persistent.store(false, Ordering::SeqCst);
+    }
+
+    /// Forgets an interrupt that was meant for an earlier statement, or fails if it is for all.
+    pub fn begin_statement(&self) -> Result<(), SqlError> {
+        self.is_interrupted.store(false, Ordering::SeqCst);
+        if self.is_persistent.load(Ordering::SeqCst) { Err(SqlError::Cancelled) } else { Ok(()) }
+    }
+
+    /// Fails if the running statement has been interrupted.
+    pub fn check(&self) -> Result<(), SqlError> {
         if self.is_interrupted() { Err(SqlError::Cancelled) } else { Ok(()) }
     }
 
     fn is_interrupted(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.is_interrupted.load(Ordering::Relaxed)
     }
 }
 
@@ -54,7 +76,7 @@ impl Engine {
             is_cancelled: Some(Arc::new(move || handle.is_interrupted())),
             ..QueryLimits::default()
         };
-        let context = BulkContext::new(&nodes).with_cancellation(interrupt.0.clone());
+        let context = BulkContext::new(&nodes).with_cancellation(interrupt.is_interrupted.clone());
         Self { context, options: ConnectionOptions::default(), interrupt, limits, session: None }
     }
 
@@ -62,7 +84,7 @@ impl Engine {
     /// its index entries. Without a scratch directory in `context`, that sort stays in memory.
     /// Cached plans stay valid.
     pub fn set_bulk_context(&mut self, context: BulkContext) {
-        self.context = context.with_cancellation(self.interrupt.0.clone());
+        self.context = context.with_cancellation(self.interrupt.is_interrupted.clone());
     }
 
     /// Returns the handle that cancels this engine's statements.
@@ -91,7 +113,7 @@ impl Engine {
         parameters: &[Value],
         sink: &mut dyn RowSink,
     ) -> Result<Outcome, SqlError> {
-        self.interrupt.0.store(false, Ordering::Relaxed);
+        self.interrupt.begin_statement()?;
         parameters.iter().try_for_each(validate_parameter)?;
         let scope = self.create_scope(&transaction.snapshot, transaction.get_start_time());
         let session = Session::open(&mut self.session, &self.options, &transaction.snapshot)?;
@@ -112,7 +134,10 @@ impl Engine {
         if let PlanAction::Dml(_) = plan.action {
             transaction.collect_fork_reads();
         }
-        if transaction.read_set.is_some() || transaction.is_recording_fork {
+        if transaction.read_set.is_some()
+            || transaction.is_recording_fork
+            || transaction.last_reads.is_some()
+        {
             let scope = &mut session.connection.get_context().lock().scope;
             scope.read_set = Some(ReadSet::default());
             scope.read_columns = match &plan.action {
@@ -142,6 +167,9 @@ impl Engine {
             ),
         };
         let statement_reads = session.connection.get_context().lock().scope.read_set.take();
+        if let Some(last_reads) = &mut transaction.last_reads {
+            *last_reads = statement_reads.clone().unwrap_or_default();
+        }
         if let Some(running) = fork_reads {
             let mut forks = transaction.lock_fork_reads();
             forks.running.retain(|reads| !Arc::ptr_eq(reads, &running));

@@ -113,6 +113,9 @@ impl Session {
         Ok(Description {
             ambiguous_parameters: undeclared().filter(is_ambiguous).collect(),
             respelled_parameters: undeclared().filter(is_respelled).collect(),
+            date_parameters: undeclared()
+                .filter(|&index| first_plan.parameters[index].is_date)
+                .collect(),
             columns: columns.collect(),
             parameter_types,
         })

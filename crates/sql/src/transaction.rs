@@ -45,6 +45,8 @@ pub struct Transaction {
     /// Everything that its statements have read, even those that failed. A caller may set `None`,
     /// which saves the recording, if the transaction is no claim and no write follows a read.
     pub read_set: Option<ReadSet>,
+    /// What the last statement read. It is recorded only if the caller sets `Some`.
+    pub last_reads: Option<ReadSet>,
     start_time: i64,
     /// The source of the keys of rows in tables without a primary key.
     pub hidden_keys: HiddenKeyGenerator,
@@ -77,6 +79,7 @@ impl Transaction {
             snapshot,
             reads: ReadLog::default(),
             read_set: Some(ReadSet::default()),
+            last_reads: None,
             start_time,
             hidden_keys,
             has_stored_chunks: false,

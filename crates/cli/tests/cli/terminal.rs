@@ -236,3 +236,29 @@ fn a_misspelled_keyword_fails_the_transaction_of_the_shell() {
     shell.type_keys("COMMIT;\r", &["\n", "main> "]);
     assert_eq!(clone.query_cell("SELECT count(*) FROM t"), 0);
 }
+
+#[test]
+fn the_shell_runs_each_of_the_lines_that_arrive_together() {
+    let sandbox = Sandbox::new();
+    let clone = sandbox.init_clone("db", "CREATE TABLE t (n INTEGER)");
+    let mut shell = Terminal::spawn(clone.create_command(&["sql", "--color", "never"]));
+    shell.type_keys("", &["main> "]);
+    shell.type_keys(&"INSERT INTO t VALUES (1);\r".repeat(60), &["Changed 1 row"; 60]);
+    assert_eq!(clone.query_cell("SELECT count(*) FROM t"), 60);
+}
+
+#[test]
+fn control_c_cancels_a_statement_that_waits_for_the_lock() {
+    let sandbox = Sandbox::new();
+    let clone = sandbox.init_clone("db", "CREATE TABLE t (n INTEGER); INSERT INTO t VALUES (1)");
+    let [mut shell, mut holder] =
+        [(); 2].map(|()| Terminal::spawn(clone.create_command(&["sql", "--color", "never"])));
+    holder.type_keys("", &["main> "]);
+    holder.type_keys("BEGIN; SELECT anabranch_commit('Lock');\r", &["main*> "]);
+    shell.type_keys("", &["main> "]);
+    shell.type_keys("SELECT 6 * 7; DELETE FROM t;\r", &["(1 row)"]);
+    shell.process.send_signal(Signal::INT);
+    shell.type_keys("", &["cancelled"]);
+    holder.type_keys("ROLLBACK;\r", &["\n", "main> "]);
+    assert_eq!(clone.query_cell("SELECT count(*) FROM t"), 1);
+}

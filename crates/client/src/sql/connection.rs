@@ -11,7 +11,7 @@ use anabranch_table::{ChainHash, ColumnType, SchemaVersion, Snapshot, Value};
 
 use parking_lot::Mutex;
 
-use super::procedures::{Call, explain_error, has_side_effects};
+use super::procedures::{Call, describe_partial_effect, explain_error, has_side_effects};
 use super::system_tables::register_system_tables;
 use super::transaction::OpenTransaction;
 use crate::commit_factory::CommitFactory;
@@ -48,6 +48,8 @@ pub struct Connection {
     pub(super) transaction: Option<OpenTransaction>,
     is_read_only: bool,
     is_failed: bool,
+    /// Whether the last statement was a `COMMIT` that failed.
+    has_failed_commit: bool,
 }
 
 /// Implements [`crate::Repository::connect_sql`].
@@ -101,6 +103,7 @@ impl Connection {
             transaction: None,
             is_read_only: false,
             is_failed: false,
+            has_failed_commit: false,
         }
     }
 
@@ -156,6 +159,8 @@ impl Connection {
         if self.transaction.is_some() {
             return Err(Error::refuse(ErrorCode::Usage, "a transaction is already open"));
         }
+        self.has_failed_commit = false;
+        self.engine.get_interrupt_handle().begin_statement()?;
         self.transaction.insert(self.begin(true)?).record_unchanged_rows();
         Ok(())
     }
@@ -232,6 +237,13 @@ impl Connection {
         sink: &mut dyn RowSink,
     ) -> Result<Outcome> {
         let kind = statement.kind();
+        let has_failed_commit = std::mem::take(&mut self.has_failed_commit);
+        if *kind != StatementKind::Rollback {
+            self.engine
+                .get_interrupt_handle()
+                .begin_statement()
+                .inspect_err(|_| self.fail_transaction())?;
+        }
         match kind {
             StatementKind::Begin { is_read_only, is_serializable } if !self.is_failed => {
                 let mut transaction =
@@ -241,10 +253,13 @@ impl Connection {
                 self.transaction = Some(transaction);
                 return Ok(Outcome::default());
             }
-            StatementKind::Commit | StatementKind::Rollback => {
-                return self
-                    .end_transaction(*kind == StatementKind::Commit)
-                    .map(|()| Outcome::default());
+            StatementKind::Commit => {
+                let result = self.run_commit(has_failed_commit);
+                self.has_failed_commit = result.is_err();
+                return result.map(|()| Outcome::default());
+            }
+            StatementKind::Rollback => {
+                return self.end_transaction(false).map(|()| Outcome::default());
             }
             StatementKind::RollbackTo(_) => {}
             _ if self.is_failed => return Err(Error::FailedTransaction),
@@ -253,7 +268,7 @@ impl Connection {
         if self.transaction.is_some() {
             let result = self.run_statement(statement, parameters, sink);
             self.is_failed = result.is_err();
-            return result;
+            return result.map_err(|error| self.explain_failure(error));
         }
         match kind {
             StatementKind::Set { .. } | StatementKind::Show(_) => {
@@ -268,9 +283,37 @@ impl Connection {
             _ => {
                 self.transaction.insert(self.begin(is_write(statement))?).rows.read_set = None;
                 let result = self.run_statement(statement, parameters, sink);
+                let result = result.map_err(|error| self.explain_failure(error));
                 self.end_transaction(result.is_ok() && has_side_effects(statement)).and(result)
             }
         }
+    }
+
+    /// Runs `COMMIT`, which ends the transaction in any case, and succeeds only if it has stored it.
+    fn run_commit(&mut self, has_failed_commit: bool) -> Result<()> {
+        let message = match (self.is_failed, has_failed_commit) {
+            (true, _) => {
+                "the transaction was rolled back, because one of its statements had failed"
+            }
+            (_, true) => "no transaction is open, because the previous COMMIT failed and ended it",
+            _ => {
+                return self.end_transaction(true).map_err(|error| match error.get_code() {
+                    // Repeating only the COMMIT, as that class advises, would store nothing.
+                    ErrorCode::Unavailable if !matches!(error, Error::InDoubt(_)) => {
+                        Error::Serialization(error.to_string())
+                    }
+                    _ => error,
+                });
+            }
+        };
+        self.end_transaction(false)?;
+        Err(Error::refuse(ErrorCode::Sql, message))
+    }
+
+    /// Returns the error for a failure in the open transaction.
+    pub(super) fn explain_failure(&self, error: Error) -> Error {
+        let applied_calls = self.transaction.as_ref().map_or(&[][..], |it| &it.applied_calls);
+        describe_partial_effect(error, applied_calls)
     }
 
     /// Returns the parameter types and the result columns of `statement`, without running it.
@@ -312,8 +355,9 @@ impl Connection {
     /// `BEGIN` leaves the version check to the first statement that reads rows, because a driver
     /// that begins transactions by itself also sends `BEGIN` before `SET schema_version`.
     fn begin_at_any_version(&self, is_exclusive: bool) -> Result<OpenTransaction> {
+        let is_exclusive = is_exclusive && self.revision_rows.is_none();
         let mut transaction =
-            OpenTransaction::begin(&self.storage, is_exclusive && self.revision_rows.is_none())?;
+            OpenTransaction::begin(&self.storage, is_exclusive, self.get_interrupt_handle())?;
         if let Some(rows) = &self.revision_rows {
             transaction.rows = Transaction::new(rows.clone(), &[]);
         }
@@ -324,13 +368,14 @@ impl Connection {
     pub(super) fn end_transaction(&mut self, should_commit: bool) -> Result<()> {
         let should_commit = should_commit && !self.is_failed && self.revision_rows.is_none();
         (self.is_failed, self.is_read_only) = (false, false);
-        let Some(transaction) =
+        let Some(mut transaction) =
             self.transaction.take().filter(|open| should_commit && open.is_used)
         else {
             return Ok(());
         };
         let version = transaction.get_version();
-        transaction.commit()?;
+        let applied_calls = std::mem::take(&mut transaction.applied_calls);
+        transaction.commit().map_err(|error| describe_partial_effect(error, &applied_calls))?;
         self.version = version;
         Ok(())
     }
@@ -380,7 +425,8 @@ impl Connection {
                     self.engine.execute(&mut transaction.rows, statement, parameters, sink);
                 transaction.finish_statement();
                 before.map_or(Ok(()), |before| transaction.finish_write(before))?;
-                return result.map_err(explain_error);
+                let outcome = result.map_err(explain_error)?;
+                return transaction.check_isolation(is_write(statement)).map(|()| outcome);
             }
             _ => {}
         }

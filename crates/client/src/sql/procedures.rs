@@ -28,6 +28,9 @@ use crate::{
 const NAME_PREFIX: &str = "anabranch_";
 const SIDES: [(&str, Side); 2] = [("ours", Side::Ours), ("theirs", Side::Theirs)];
 
+/// The procedures that succeed with a further effect if they are called again.
+const UNREPEATABLE_NAMES: [&str; 4] = ["reset", "resolve", "resolve_sql", "revert"];
+
 struct Procedure {
     /// The name without [`NAME_PREFIX`].
     name: &'static str,
@@ -147,6 +150,22 @@ pub(super) fn explain_error(error: SqlError) -> Error {
     }
 }
 
+/// Keeps `error` from advising a retry of statements that include the `applied_calls`.
+pub(super) fn describe_partial_effect(error: Error, applied_calls: &[&str]) -> Error {
+    let advises_retry = matches!(error, Error::Serialization(_))
+        || matches!(error.get_code(), ErrorCode::Unavailable | ErrorCode::DiskFull);
+    if applied_calls.is_empty() || !advises_retry {
+        return error;
+    }
+    let names: Vec<_> = applied_calls.iter().map(|name| format!("{NAME_PREFIX}{name}")).collect();
+    let message = format!("{} took effect, but what followed failed: {error}", names.join(" and "));
+    Error::refuse_with_hint(
+        ErrorCode::InDoubt,
+        message,
+        "repeat only the statements after that call",
+    )
+}
+
 impl Connection {
     /// Runs `call` in the open transaction.
     pub(super) fn run_call(
@@ -174,6 +193,10 @@ impl Connection {
             (Action::Run(body) | Action::ChangeVersion(body), Some(transaction)) if !was_used => {
                 let is_exclusive = transaction.release_lock();
                 let value = body(&self.storage, &self.connections, &arguments)?;
+                let name = call.procedure.name;
+                transaction
+                    .applied_calls
+                    .extend(UNREPEATABLE_NAMES.contains(&name).then_some(name));
                 if matches!(call.procedure.action, Action::ChangeVersion(_)) {
                     let workspace = self.storage.load_workspace()?;
                     self.version = (workspace.get_version(), workspace.get_head().get_chain_hash());

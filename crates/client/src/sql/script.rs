@@ -62,6 +62,8 @@ impl Connection {
                 "a script cannot run inside an open transaction",
             ));
         }
+        require_finished_transactions(&statements)?;
+        self.get_interrupt_handle().begin_statement()?;
         if options.is_claim && options.commit_message.is_none() {
             return Err(Error::refuse(ErrorCode::Usage, "a claim needs a commit message"));
         }
@@ -90,6 +92,7 @@ impl Connection {
                 ..ScriptReport::default()
             })
         });
+        let result = result.map_err(|error| self.explain_failure(error));
         self.end_transaction(result.is_ok()).and(result)
     }
 
@@ -187,6 +190,25 @@ impl Connection {
         require_row_count(expected_row_count, expected_index.map_or(0, |index| row_counts[index]))?;
         Ok(row_counts)
     }
+}
+
+/// Refuses a script that ends inside `BEGIN`, as one does whose producer has died.
+fn require_finished_transactions(statements: &[Statement]) -> Result<()> {
+    let last_boundary = statements.iter().map(Statement::kind).rfind(|kind| {
+        matches!(
+            kind,
+            StatementKind::Begin { .. } | StatementKind::Commit | StatementKind::Rollback
+        )
+    });
+    if let Some(StatementKind::Begin { .. }) = last_boundary {
+        let message = "the script ends inside a transaction, so it may be incomplete";
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Sql,
+            message,
+            "end it with COMMIT or ROLLBACK",
+        ));
+    }
+    Ok(())
 }
 
 /// Follows a statement of `kind` that has succeeded, and clears the `row_counts` that it undid.

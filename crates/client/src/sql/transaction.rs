@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_sql::{ReadLog, SqlError, Transaction, UnchangedRows, find_check_violations};
+use anabranch_sql::{
+    InterruptHandle, ReadLog, ReadSet, SqlError, Transaction, UnchangedRows, find_check_violations,
+};
 use anabranch_store::WriteGuard;
 use anabranch_table::{
     ChainHash, Key, RowChange, RowId, SchemaVersion, Snapshot, TableSchema, Violation,
@@ -13,9 +15,10 @@ use anabranch_table::{
 use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
 
+use super::concurrent_changes::ConcurrentChanges;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
-use crate::storage::{CloneStorage, Update, Workspace};
+use crate::storage::{CloneLock, CloneStorage, Update, Workspace};
 use crate::uncommitted::{CounterResets, cancel_undone_writes, stash_earlier_deletes};
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
@@ -34,6 +37,12 @@ pub(crate) struct OpenTransaction {
     guards: Vec<WriteGuard>,
     savepoints: Vec<Savepoint>,
     counter_resets: CounterResets,
+    /// Ends a wait for the clone's lock.
+    interrupt: InterruptHandle,
+    /// What `start` has gained since the transaction began, if it has read some of those rows before.
+    concurrent_changes: Option<Arc<ConcurrentChanges>>,
+    /// The functions that have taken effect in it, and would have another effect if they ran again.
+    pub applied_calls: Vec<&'static str>,
     /// Whether a statement has read or written `rows`.
     pub is_used: bool,
     /// Whether any write of another transaction conflicts with a write of this one.
@@ -51,11 +60,15 @@ struct Savepoint {
 
 impl OpenTransaction {
     /// Begins on the clone's current state, holding its lock if `is_exclusive`.
-    pub fn begin(storage: &CloneStorage, is_exclusive: bool) -> Result<Self> {
-        let update = is_exclusive.then(|| Update::begin(storage)).transpose()?;
+    pub fn begin(
+        storage: &CloneStorage,
+        is_exclusive: bool,
+        interrupt: InterruptHandle,
+    ) -> Result<Self> {
+        let update = is_exclusive.then(|| begin_update(storage, &interrupt)).transpose()?;
         let start = storage.load_workspace()?;
         let rows = Transaction::new(start.get_snapshot()?, &start.state.id.0);
-        let mut transaction = Self { update, ..Self::new(storage, start, rows) };
+        let mut transaction = Self { update, interrupt, ..Self::new(storage, start, rows) };
         if !is_exclusive {
             transaction.record_unchanged_rows();
         }
@@ -81,6 +94,9 @@ impl OpenTransaction {
             guards: Vec::new(),
             savepoints: Vec::new(),
             counter_resets: CounterResets::default(),
+            interrupt: InterruptHandle::default(),
+            concurrent_changes: None,
+            applied_calls: Vec::new(),
             is_used: false,
             is_serializable: false,
         }
@@ -88,7 +104,24 @@ impl OpenTransaction {
 
     /// Returns a transaction that reads what this one reads now. It must not be committed.
     pub fn fork(&self) -> Self {
-        Self::new(&self.storage, Arc::clone(&self.start), self.rows.fork())
+        let mut fork = Self::new(&self.storage, Arc::clone(&self.start), self.rows.fork());
+        fork.set_concurrent_changes(self.concurrent_changes.clone());
+        fork
+    }
+
+    fn set_concurrent_changes(&mut self, changes: Option<Arc<ConcurrentChanges>>) {
+        self.rows.last_reads = changes.is_some().then(ReadSet::default);
+        self.concurrent_changes = changes;
+    }
+
+    /// Must follow each statement that succeeds. It fails one that has seen a later snapshot.
+    pub fn check_isolation(&self, is_write: bool) -> Result<()> {
+        match (&self.concurrent_changes, &self.rows.last_reads) {
+            (Some(changes), Some(reads)) => {
+                changes.check_reads(&self.rows.snapshot, reads, is_write)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Releases the clone's lock, and returns whether it was held. The transaction must be unused.
@@ -110,7 +143,8 @@ impl OpenTransaction {
     /// Continues this unused transaction, with its savepoints, on the snapshot of `fresh`.
     pub fn restart(&mut self, mut fresh: Self) {
         self.savepoints.iter().for_each(|savepoint| fresh.add_savepoint(&savepoint.name));
-        *self = Self { is_serializable: self.is_serializable, ..fresh };
+        let applied_calls = std::mem::take(&mut self.applied_calls);
+        *self = Self { is_serializable: self.is_serializable, applied_calls, ..fresh };
     }
 
     pub fn get_workspace(&self) -> &Arc<Workspace> {
@@ -154,7 +188,17 @@ impl OpenTransaction {
         change: impl FnOnce(&mut Workspace) -> Result<T>,
     ) -> Result<T> {
         self.is_used = true;
-        let mut workspace = self.lock()?;
+        let start = Arc::clone(&self.start);
+        let locked = self.lock();
+        self.rows.collect_fork_reads();
+        if let Some(reads) =
+            self.rows.read_set.as_ref().filter(|_| !Arc::ptr_eq(&start, &self.start))
+        {
+            let (nodes, current) = (start.stores.get_nodes(), self.start.get_snapshot()?);
+            let changes = ConcurrentChanges::find(nodes, start.get_snapshot()?, &current, reads)?;
+            self.set_concurrent_changes(changes.map(Arc::new));
+        }
+        let mut workspace = locked?;
         let result = change(&mut workspace)?;
         (self.rows.snapshot, self.rows.reads) = (workspace.get_snapshot()?, ReadLog::default());
         self.start = Arc::new(workspace);
@@ -165,7 +209,7 @@ impl OpenTransaction {
     /// Takes the lock, and returns the clone's state with the transaction's writes.
     fn lock(&mut self) -> Result<Workspace> {
         if self.update.is_none() {
-            let update = Update::begin(&self.storage)?;
+            let update = begin_update(&self.storage, &self.interrupt)?;
             let current = self.storage.load_workspace()?;
             if !Arc::ptr_eq(&current, &self.start) {
                 // A savepoint's rows would undo what others wrote before the lock was taken.
@@ -309,6 +353,11 @@ impl OpenTransaction {
     }
 }
 
+fn begin_update(storage: &CloneStorage, interrupt: &InterruptHandle) -> Result<Update> {
+    let lock = CloneLock::acquire_unless(storage, || Ok(interrupt.check()?))?;
+    Update::begin_with_lock(storage, lock)
+}
+
 /// Returns the rows of `current` with the changes from the rows of `start` to `edited`.
 fn rebase(start: &Workspace, edited: &Snapshot, current: &Workspace) -> Result<Snapshot> {
     let (original, latest) = (start.get_snapshot()?, current.get_snapshot()?);
@@ -376,7 +425,7 @@ pub(crate) fn edit_rows<T>(
     storage: &CloneStorage,
     edit: impl FnOnce(&BulkContext, &mut Transaction) -> Result<T>,
 ) -> Result<T> {
-    let mut transaction = OpenTransaction::begin(storage, true)?;
+    let mut transaction = OpenTransaction::begin(storage, true, InterruptHandle::default())?;
     let context = transaction.start.get_history().get_context().clone();
     let result = edit(&context, &mut transaction.rows)?;
     transaction.commit().map(|()| result)

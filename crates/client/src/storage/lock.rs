@@ -31,11 +31,28 @@ pub(crate) struct CloneLock {
 impl CloneLock {
     /// Waits for the lock, for at most the configured timeout.
     pub fn acquire(storage: &CloneStorage) -> Result<Arc<Self>> {
-        let timeout = storage.get_options().lock_timeout;
-        Self::try_acquire(storage, timeout)?.ok_or_else(|| {
-            let message = format!("another process has been writing to this clone for {timeout:?}");
-            Error::refuse(ErrorCode::Unavailable, message)
-        })
+        Self::acquire_unless(storage, || Ok(()))
+    }
+
+    /// Like [`Self::acquire`], but stops waiting once `check_cancellation` fails.
+    pub fn acquire_unless(
+        storage: &CloneStorage,
+        check_cancellation: impl Fn() -> Result<()>,
+    ) -> Result<Arc<Self>> {
+        const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+        let (timeout, start_time) = (storage.get_options().lock_timeout, std::time::Instant::now());
+        loop {
+            let remaining = timeout.saturating_sub(start_time.elapsed());
+            if let Some(lock) = Self::try_acquire(storage, remaining.min(CHECK_INTERVAL))? {
+                return Ok(lock);
+            }
+            if remaining <= CHECK_INTERVAL {
+                let message =
+                    format!("another process has been writing to this clone for {timeout:?}");
+                return Err(Error::refuse(ErrorCode::Unavailable, message));
+            }
+            check_cancellation()?;
+        }
     }
 
     /// Returns `None` if the lock is still held after `timeout`.

@@ -61,7 +61,11 @@ pub(crate) struct Update {
 impl Update {
     /// Waits for the clone's lock, for at most the configured timeout.
     pub fn begin(storage: &CloneStorage) -> Result<Self> {
-        let lock = CloneLock::acquire(storage)?;
+        Self::begin_with_lock(storage, CloneLock::acquire(storage)?)
+    }
+
+    /// Starts a change of the clone's state under `lock`.
+    pub fn begin_with_lock(storage: &CloneStorage, lock: Arc<CloneLock>) -> Result<Self> {
         let stored = register_clone(storage, &lock, MissingChunkPolicy::Download)?;
         let workspace = Workspace::clone(&*storage.get_cache().load_workspace(stored)?);
         Ok(Self::new(storage, lock, workspace.state.clone(), workspace))

@@ -1,6 +1,6 @@
 //! Transactions of several connections on one clone.
 
-use anabranch_client::{Error, ErrorCode, ScriptOptions};
+use anabranch_client::{Error, ErrorCode, Options, ScriptOptions};
 
 use crate::support::{Remote, assert_fails, format_rows};
 
@@ -146,6 +146,70 @@ fn statement_that_cannot_be_parsed_fails_its_transaction() {
     let mut connection = clone.connect_sql().unwrap();
     let results = ["BEGIN", "DELETE FROM issues", "UPDTAE issues", "COMMIT"]
         .map(|sql| connection.query(sql, &[]).is_ok());
-    assert_eq!(results, [true, true, false, true]);
+    assert_eq!(results, [true, true, false, false]);
     assert_eq!(clone.query("SELECT count(*) FROM issues"), "2");
+}
+
+#[test]
+fn commit_function_keeps_the_isolation_of_its_transaction() {
+    let read_b = "SELECT view_count FROM issues WHERE id = 'b'";
+    let write_b = "UPDATE issues SET view_count = 1 WHERE id = 'b'";
+    let write_a = "UPDATE issues SET view_count = 7 WHERE id = 'a'";
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    for (before, after, has_conflict) in [
+        (read_b, write_b, true),
+        (read_b, read_b, true),
+        (read_b, write_a, false),
+        (write_a, "UPDATE issues SET view_count = view_count + 1 WHERE id = 'b'", false),
+    ] {
+        let mut connection = clone.connect_sql().unwrap();
+        ["BEGIN", before].iter().for_each(|sql| _ = connection.query(sql, &[]).unwrap());
+        clone.run_sql("UPDATE issues SET view_count = view_count + 100 WHERE id = 'b'");
+        connection.query("SELECT anabranch_commit('Edit')", &[]).unwrap();
+        let code = connection.query(after, &[]).err().map(|error| error.get_code());
+        assert_eq!(code, has_conflict.then_some(ErrorCode::Conflict), "{before}; {after}");
+        assert_eq!(connection.query("COMMIT", &[]).is_err(), has_conflict);
+    }
+    assert_eq!(clone.query("SELECT view_count FROM issues"), "7, 401");
+}
+
+#[test]
+fn commit_that_timed_out_is_not_confirmed_by_its_repetition() {
+    let remote = Remote::start_tracker();
+    drop(remote.create_clone("clone"));
+    let options = Options { lock_timeout: std::time::Duration::ZERO, ..remote.get_options() };
+    let clone = remote.open_clone("clone", options);
+    let [mut connection, mut holder] = [(); 2].map(|()| clone.connect_sql().unwrap());
+    ["BEGIN", "DELETE FROM issues"].iter().for_each(|sql| _ = connection.query(sql, &[]).unwrap());
+    holder.begin_exclusive_transaction().unwrap();
+    assert!(matches!(connection.query("COMMIT", &[]), Err(Error::Serialization(_))));
+    drop(holder);
+    assert_fails(connection.query("COMMIT", &[]), ErrorCode::Sql);
+    assert_eq!(clone.query("SELECT count(*) FROM issues"), "2");
+}
+
+#[test]
+fn script_that_ends_inside_a_transaction_changes_nothing() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    let result = clone.run_script("BEGIN; DELETE FROM issues", ScriptOptions::default());
+    assert_fails(result, ErrorCode::Sql);
+    assert_eq!(clone.query("SELECT count(*) FROM issues"), "2");
+}
+
+#[test]
+fn failure_after_a_revert_does_not_advise_to_repeat_it() {
+    let remote = Remote::start_tracker();
+    drop(remote.create_clone("clone"));
+    let options = Options { lock_timeout: std::time::Duration::ZERO, ..remote.get_options() };
+    let clone = remote.open_clone("clone", options);
+    clone.commit_sql("UPDATE issues SET view_count = 1");
+    let [mut connection, mut holder] = [(); 2].map(|()| clone.connect_sql().unwrap());
+    let statements = ["BEGIN", "SELECT anabranch_revert('HEAD')"];
+    statements.iter().for_each(|sql| _ = connection.query(sql, &[]).unwrap());
+    holder.begin_exclusive_transaction().unwrap();
+    let error = connection.query("SELECT anabranch_commit('More')", &[]).unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::InDoubt);
+    assert!(error.to_string().starts_with("anabranch_revert took effect"), "{error}");
 }

@@ -5,7 +5,10 @@ use anabranch_table::ColumnType;
 use super::conversions::{convert_compared, unify_alternatives};
 use super::operations::{create_operation, infer_case, is_case_result};
 use super::{Inference, ValueType, select_operands};
-use crate::{CAST_FUNCTION, Call, Expression, ExpressionKind, NUMERIC_CAST, Operator, Result};
+use crate::{
+    CAST_FUNCTION, Call, DATE_CAST, Expression, ExpressionKind, NUMERIC_CAST, Operator, Result,
+    TIME_ARGUMENT_CAST,
+};
 
 /// Returns whether `name` is an aggregate when it has `argument_count` arguments and no window.
 pub(crate) fn is_aggregate(name: &str, argument_count: usize) -> bool {
@@ -54,6 +57,13 @@ pub(crate) fn create_call(
             inference.expect_type(argument, column_type);
         }
     }
+    for time in arguments.get_mut(get_time_argument_indexes(name)).unwrap_or_default() {
+        if inference.find_parameters(time).values().any(|it| it.contains(ValueType::TEXT)) {
+            let value_type = time.value_type;
+            let arguments = vec![std::mem::take(time), Expression::from_text(TIME_ARGUMENT_CAST)];
+            *time = Expression::from_call(CAST_FUNCTION, arguments, value_type);
+        }
+    }
     // The comparison normalizes the text of a column, which must be returned as it is.
     if let ("nullif", [first, second]) = (name, &arguments[..])
         && matches!(first.kind, ExpressionKind::Column(_))
@@ -82,6 +92,16 @@ pub(crate) fn create_call(
         _ => get_result_type(name, &arguments),
     };
     Ok(Expression::new(ExpressionKind::Call(call), arguments, value_type))
+}
+
+/// Returns the indexes of the arguments that the function `name` reads as times.
+fn get_time_argument_indexes(name: &str) -> std::ops::Range<usize> {
+    match name {
+        "date" | "datetime" | "julianday" | "time" | "unixepoch" => 0..1,
+        "strftime" => 1..2,
+        "timediff" => 0..2,
+        _ => 0..0,
+    }
 }
 
 /// Returns the type of an argument for which a parameter of any other type would be a mistake.
@@ -153,7 +173,10 @@ fn create_strict_cast(
     mut arguments: Vec<Expression>,
     column_type: ColumnType,
 ) -> Expression {
-    if let ExpressionKind::Parameter(_) = arguments[0].kind {
+    if let ExpressionKind::Parameter(index) = arguments[0].kind {
+        let parameter = &mut inference.parameters[index];
+        parameter.is_date |=
+            parameter.inferred_type.is_none() && arguments[1].get_text() == Some(DATE_CAST);
         inference.suggest_type(&arguments[0], column_type);
     }
     // At run time a BOOLEAN looks like an INTEGER, and a `numeric` like a REAL.

@@ -28,6 +28,8 @@ pub struct Parameter {
     pub inferred_type: Option<ColumnType>,
     /// Whether it is compared with something, so that a number and its text give different results.
     pub is_compared: bool,
+    /// Whether that use is a cast to `DATE`.
+    pub is_date: bool,
     /// Whether some use calls for text, so that its spelling matters whatever its type is.
     pub has_text_use: bool,
     /// Whether it is compared with a number where SQLite would not convert its text to one.

@@ -11,6 +11,7 @@ use anabranch_sql::{Description, ResultColumn, SqlError, Statement, StatementKin
 use anabranch_table::{ColumnType, Value};
 use bytes::Bytes;
 use itertools::{Itertools, izip};
+use parking_lot::Mutex;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
@@ -26,7 +27,7 @@ use crate::command::{Command, parse_commands};
 use crate::error::{Result, WireError, sqlstate};
 use crate::numeric::parse_numeric;
 use crate::results::ResultShape;
-use crate::values::{Format, NUMERIC_OID, WireType};
+use crate::values::{DATE_OID, Format, NUMERIC_OID, WireType, is_date_with_offset};
 
 const MAX_STATEMENT_COUNT: usize = 10_000;
 /// A suspended portal can own a thread.
@@ -45,7 +46,12 @@ pub(super) struct PreparedStatement {
     /// The `numeric` parameters that become numbers. The others are used as text.
     numeric_parameters: Vec<usize>,
     has_division: bool,
+    /// The parameters that are times by inference, and could be meant as dates.
+    time_parameters: Vec<usize>,
     columns: Vec<ResultColumn>,
+    /// `columns` as the client last received them, which the rows of a portal can have decided. A
+    /// client that does not describe a later portal decodes its rows by those types.
+    described_columns: Arc<Mutex<Vec<ResultColumn>>>,
 }
 
 pub(super) struct Portal {
@@ -60,9 +66,16 @@ enum PortalState {
     Bound(Vec<Value>),
     Suspended(SuspendedResult),
     Finished,
+    /// Its rows ended with an error, which `ROLLBACK TO` does not undo.
+    Failed,
 }
 
 impl PreparedStatement {
+    fn create_shape(&self, columns: Vec<ResultColumn>) -> ResultShape {
+        let described_columns = Arc::clone(&self.described_columns);
+        ResultShape { described_columns, ..ResultShape::new(self.command.as_ref(), columns) }
+    }
+
     fn decode_parameters(&self, values: &[Option<Bytes>], codes: &[i16]) -> Result<Vec<Value>> {
         let (expected, actual) = (self.parameter_types.len(), values.len());
         if actual != expected {
@@ -89,6 +102,18 @@ impl PreparedStatement {
                 let message = format!("parameter {name} could be a number or text");
                 let error = WireError::new(sqlstate::INDETERMINATE_DATATYPE, message);
                 return Err(error.with_hint(format!("write {name}::int, ::float8 or ::text")));
+            }
+        }
+        for &index in &self.time_parameters {
+            if formats[index] == Format::Text
+                && values[index].as_deref().is_some_and(is_date_with_offset)
+            {
+                let name = format!("${}", index + 1);
+                let message = format!(
+                    "parameter {name} could be a date or the time at which it starts in another zone"
+                );
+                let error = WireError::new(sqlstate::INDETERMINATE_DATATYPE, message);
+                return Err(error.with_hint(format!("write {name}::date, or pass a time of day")));
             }
         }
         for &index in &self.respelled_parameters {
@@ -156,6 +181,7 @@ impl Session<'_> {
             parameter_types: inferred_types,
             ambiguous_parameters,
             respelled_parameters,
+            date_parameters,
             columns,
         } = match statement {
             Some(statement) => executor.connection.describe(statement, &declared_types)?,
@@ -176,6 +202,14 @@ impl Session<'_> {
                 .any(|token| token.is_symbol("/"));
         }
         types.resize(types.len().max(inferred_types.len()), None);
+        date_parameters
+            .into_iter()
+            .for_each(|index| types[index] = WireType::find_by_oid(DATE_OID));
+        let time_parameters = izip!(&types, &inferred_types)
+            .positions(|(known, inferred)| {
+                known.is_none() && *inferred == Some(ColumnType::Timestamp)
+            })
+            .collect();
         for (wire_type, inferred) in types.iter_mut().zip(inferred_types) {
             *wire_type = wire_type.or(inferred.map(WireType::from_column_type));
         }
@@ -188,6 +222,8 @@ impl Session<'_> {
             respelled_parameters,
             numeric_parameters,
             has_division,
+            time_parameters,
+            described_columns: Arc::new(Mutex::new(columns.clone())),
             columns,
         };
         executor.statements.insert(name, Arc::new(prepared));
@@ -205,10 +241,9 @@ impl Session<'_> {
         let statement = self.executor.find_statement(&bind.statement_name.unwrap_or_default())?;
         let parameters =
             statement.decode_parameters(&bind.parameters, &bind.parameter_format_codes)?;
-        let columns = statement.columns.clone();
+        let columns = statement.described_columns.lock().clone();
         let formats = Format::expand_codes(&bind.result_column_format_codes, columns.len())?;
-        let shape =
-            ResultShape { formats, ..ResultShape::new(statement.command.as_ref(), columns) };
+        let shape = ResultShape { formats, ..statement.create_shape(columns) };
         self.portals.insert(
             name,
             Portal { statement, shape, state: PortalState::Bound(parameters), reader: None },
@@ -236,7 +271,7 @@ impl Session<'_> {
             let statement = self.executor.find_statement(name)?;
             let oids = statement.parameter_types.iter().map(|wire_type| wire_type.oid).collect();
             self.transport.send(&ParameterDescription::new(oids))?;
-            &ResultShape::new(statement.command.as_ref(), statement.columns.clone())
+            &statement.create_shape(statement.columns.clone())
         } else {
             let portal =
                 self.portals.get_mut(name).ok_or_else(|| create_unknown_portal_error(name))?;
@@ -245,6 +280,7 @@ impl Session<'_> {
                 && matches!(self.transport.peek()?, Request::Execute(next) if next.name == describe.name)
             {
                 portal.shape.should_describe = true;
+                portal.shape.columns.clone_from(&portal.statement.columns);
                 return Ok(());
             }
             &portal.shape
@@ -274,9 +310,11 @@ impl Session<'_> {
             return self.transport.send(&EmptyQueryResponse::new());
         };
         let row_limit = u64::try_from(execute.max_rows).ok().filter(|limit| *limit > 0);
-        let mut result = match std::mem::replace(&mut portal.state, PortalState::Finished) {
+        if !matches!(portal.state, PortalState::Bound(_)) || portal.reader.is_some() {
+            self.executor.require_no_failure()?;
+        }
+        let mut result = match std::mem::replace(&mut portal.state, PortalState::Failed) {
             PortalState::Bound(parameters) if let Some(reader) = portal.reader.take() => {
-                self.executor.require_no_failure()?;
                 self.start_limited_command(command, parameters, shape, Some(*reader))?
             }
             PortalState::Bound(parameters) => {
@@ -292,16 +330,15 @@ impl Session<'_> {
                 }
                 if row_limit.is_none() || shape.columns.is_empty() {
                     let tag = self.run_command(command, &parameters, shape)?;
-                    return self.transport.send(&CommandComplete::new(tag));
+                    return self.finish_portal(&name, tag);
                 }
                 self.start_limited_command(command, parameters, shape, None)?
             }
-            PortalState::Suspended(result) => {
-                self.executor.require_no_failure().map(|()| result)?
-            }
-            PortalState::Finished => {
-                self.executor.require_no_failure()?;
-                return self.transport.send(&CommandComplete::new(command.format_tag(0)));
+            PortalState::Suspended(result) => result,
+            PortalState::Finished => return self.finish_portal(&name, command.format_tag(0)),
+            PortalState::Failed => {
+                let message = format!("portal {name:?} has failed and cannot be run");
+                return Err(WireError::new(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE, message));
             }
         };
         if let Some(interrupt) = result.get_interrupt_handle() {
@@ -311,12 +348,19 @@ impl Session<'_> {
         let row_count = result.copy_rows(self.transport, row_limit)?;
         if Some(row_count) != row_limit {
             let tag = command.format_tag(result.finish(row_count)?);
-            return self.transport.send(&CommandComplete::new(tag));
+            return self.finish_portal(&name, tag);
         }
         if let Some(portal) = self.portals.get_mut(&name) {
             portal.state = PortalState::Suspended(result);
         }
         self.transport.send(&PortalSuspended::new())
+    }
+
+    fn finish_portal(&mut self, name: &str, tag: String) -> Result<()> {
+        if let Some(portal) = self.portals.get_mut(name) {
+            portal.state = PortalState::Finished;
+        }
+        self.transport.send(&CommandComplete::new(tag))
     }
 
     /// Starts a command whose rows the client takes in parts, or a query that has its own `reader`.

@@ -47,6 +47,8 @@ pub(crate) struct Session<'a> {
     is_lock_provisional: bool,
     /// Whether a message of the extended protocol failed, so that all up to `Sync` are ignored.
     is_awaiting_sync: bool,
+    /// Whether a `COMMIT` has succeeded since the client was last told that the session is ready.
+    has_committed: bool,
 }
 
 /// The state that commands read and change.
@@ -98,6 +100,7 @@ impl<'a> Session<'a> {
             is_transaction_implicit: false,
             is_lock_provisional: false,
             is_awaiting_sync: false,
+            has_committed: false,
         })
     }
 
@@ -164,6 +167,7 @@ impl<'a> Session<'a> {
                 if std::mem::take(&mut self.is_lock_provisional) {
                     self.release_lock()?;
                 }
+                let error = if self.has_committed { error.follow_commit() } else { error };
                 self.transport.send(&error.into_response())
             }
             result => result,
@@ -174,7 +178,7 @@ impl<'a> Session<'a> {
     fn finish_request(&mut self) -> Result<()> {
         let result = self.end_implicit_transaction();
         self.report_error(result)?;
-        self.is_awaiting_sync = false;
+        (self.is_awaiting_sync, self.has_committed) = (false, false);
         let status = match self.executor.connection.get_transaction_status() {
             TransactionStatus::Idle => {
                 self.portals.clear();
@@ -200,15 +204,19 @@ impl<'a> Session<'a> {
         command: &Command,
         is_exclusive: bool,
     ) -> Result<bool> {
-        let connection = &mut self.executor.connection;
         let needs_transaction = matches!(command, Command::SetTransaction(_))
             || matches!(
                 command.get_kind(),
                 Some(StatementKind::Query | StatementKind::Dml(_) | StatementKind::Ddl)
             );
-        if !needs_transaction || connection.get_transaction_status() != TransactionStatus::Idle {
+        if !needs_transaction
+            || self.executor.connection.get_transaction_status() != TransactionStatus::Idle
+        {
             return Ok(false);
         }
+        // A cancel request or the timeout can end the wait for the lock.
+        self.begin_statement(command)?;
+        let connection = &mut self.executor.connection;
         if is_exclusive {
             connection.begin_exclusive_transaction()?;
             self.transport.set_write_timeout(Some(LOCKED_WRITE_TIMEOUT))?;
@@ -225,7 +233,9 @@ impl<'a> Session<'a> {
             return Ok(());
         }
         self.transport.set_write_timeout(None)?;
-        Ok(self.executor.connection.query("COMMIT", &[]).map(drop)?)
+        let connection = &mut self.executor.connection;
+        let is_open = connection.get_transaction_status() == TransactionStatus::Open;
+        Ok(connection.query(if is_open { "COMMIT" } else { "ROLLBACK" }, &[]).map(drop)?)
     }
 
     fn run_simple_query(&mut self, text: &str) -> Result<()> {
@@ -274,7 +284,15 @@ impl<'a> Session<'a> {
             let row_count = result.copy_rows(self.transport, None)?;
             return Ok(command.format_tag(result.finish(row_count)?));
         }
-        let is_failed = self.executor.require_no_failure().is_err();
+        if command.get_kind() == Some(&StatementKind::Commit)
+            && self.executor.require_no_failure().is_err()
+        {
+            return self.run_command(
+                &Command::Sql(Statement::parse("ROLLBACK")?),
+                parameters,
+                shape,
+            );
+        }
         self.begin_statement(command)?;
         let row_count = self.executor.execute(command, parameters, shape, self.transport);
         if let (Command::CloseAll, Ok(_)) = (command, &row_count) {
@@ -286,7 +304,7 @@ impl<'a> Session<'a> {
         }
         let row_count = row_count?;
         match command.get_kind() {
-            Some(StatementKind::Commit) if is_failed => return Ok("ROLLBACK".into()),
+            Some(StatementKind::Commit) => self.has_committed = true,
             Some(StatementKind::Begin { .. }) => self.is_transaction_implicit = false,
             _ => {}
         }

@@ -3,10 +3,12 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use anabranch_client::{Options, Repository};
+use anabranch_pgwire::ServerOptions;
 use tokio_postgres::NoTls;
 
 use crate::lifecycle::{frame_message, open_session};
-use crate::support::{TestServer, assert_steps, get_sqlstate, query_text};
+use crate::support::{PASSWORD, TestServer, assert_steps, get_sqlstate, query_text};
 
 /// Returns the messages that run `sql` with untyped `parameters`.
 fn frame_statement(sql: &str, parameters: &[&str]) -> Vec<u8> {
@@ -153,4 +155,85 @@ async fn pool_can_reset_a_connection() {
     let reset = "SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;";
     transaction.batch_execute(reset).await.unwrap();
     assert_eq!(get_sqlstate(transaction.query_portal(&portal, 0).await), "34000");
+}
+
+#[tokio::test]
+async fn later_portals_have_the_types_that_were_last_described() {
+    let server = TestServer::start();
+    let mut socket = open_session(&server).await;
+    let parse = frame_message(b"P", b"s\0SELECT '[1767225600]' ->> 0\0\0\0");
+    let (describe, execute) = (frame_message(b"D", b"P\0"), frame_message(b"E", &[0; 5]));
+    let bind = frame_message(b"B", b"\0s\0\0\0\0\0\0\x01\0\x01");
+    assert_eq!(
+        exchange_messages(&mut socket, &[&parse, &bind, &describe, &execute, SYNC], b'Z'),
+        None
+    );
+    exchange_messages(&mut socket, &[&bind, &execute, SYNC], b'2');
+    let expected =
+        frame_message(b"D", &[&[0, 1, 0, 0, 0, 8], &1_767_225_600_i64.to_be_bytes()[..]].concat());
+    let mut actual = vec![0; expected.len()];
+    socket.read_exact(&mut actual).unwrap();
+    assert_eq!(actual, expected);
+}
+
+#[tokio::test]
+async fn failed_portal_stays_failed_after_a_rollback_to_a_savepoint() {
+    let server = TestServer::start();
+    let mut client = server.connect().await;
+    let transaction = client.transaction().await.unwrap();
+    let query = "SELECT iif(sequence = 5, 'none', '1')::int FROM events";
+    let portal = transaction.bind(query, &[]).await.unwrap();
+    assert_eq!(transaction.query_portal(&portal, 4).await.unwrap().len(), 4);
+    transaction.batch_execute("SAVEPOINT s").await.unwrap();
+    assert_eq!(get_sqlstate(transaction.query_portal(&portal, 4).await), "22P02");
+    transaction.batch_execute("ROLLBACK TO s").await.unwrap();
+    assert_eq!(get_sqlstate(transaction.query_portal(&portal, 4).await), "55000");
+}
+
+#[tokio::test]
+async fn untyped_date_with_an_offset_keeps_its_day_or_is_refused() {
+    let server = TestServer::start();
+    let mut socket = open_session(&server).await;
+    for (value, expected) in [("$1", Some("42P18")), ("$1::date", None)] {
+        let insert = frame_statement(
+            &format!("INSERT INTO samples (at) VALUES ({value})"),
+            &["2026-03-01 +01"],
+        );
+        assert_eq!(exchange_messages(&mut socket, &[&insert, SYNC], b'Z').as_deref(), expected);
+    }
+    assert_eq!(
+        query_text(&server.connect().await, "SELECT date(at) FROM samples").await,
+        "2026-03-01"
+    );
+}
+
+#[tokio::test]
+async fn statement_timeout_ends_a_wait_for_the_lock() {
+    let server = TestServer::start();
+    let mut holder = server.repository.connect_sql().unwrap();
+    holder.begin_exclusive_transaction().unwrap();
+    let steps = [
+        ("SET statement_timeout = 100", ""),
+        ("DELETE FROM events", "57014"),
+        ("DELETE FROM events; DELETE FROM issues", "57014"),
+        ("SET statement_timeout = 0", ""),
+        ("SELECT count(*) FROM events", "5000"),
+    ];
+    assert_steps(&server.connect().await, &steps).await;
+}
+
+#[tokio::test]
+async fn failure_after_a_commit_in_the_same_message_permits_no_retry() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = Options { lock_timeout: std::time::Duration::ZERO, ..Options::default() };
+    let repository = Repository::init(directory.path(), None, options).unwrap();
+    let options = ServerOptions { password: PASSWORD, certificate: None, max_connection_count: 1 };
+    let server = TestServer::serve_clone(repository, directory.into(), options);
+    let mut holder = server.repository.connect_sql().unwrap();
+    holder.begin_exclusive_transaction().unwrap();
+    let steps = [
+        ("BEGIN; COMMIT; CREATE TABLE t (n INTEGER)", "08007"),
+        ("CREATE TABLE t (n INTEGER)", "VC003"),
+    ];
+    assert_steps(&server.connect().await, &steps).await;
 }

@@ -1,7 +1,9 @@
 //! The functions through which printed SQL converts values.
 
-use anabranch_frontend::{DATE_CAST, NUMERIC_CAST, TIME_BOUND_CAST, is_time_bound, normalize_text};
-use anabranch_table::{ColumnType, Row, Value};
+use anabranch_frontend::{
+    DATE_CAST, NUMERIC_CAST, TIME_ARGUMENT_CAST, TIME_BOUND_CAST, is_time_bound, normalize_text,
+};
+use anabranch_table::{ColumnType, Row, Value, parse_local_timestamp};
 use rusqlite::functions::Context as Call;
 use rusqlite::types::ValueRef as RawValue;
 
@@ -19,6 +21,9 @@ fn get_type_name<'c>(call: &'c Call<'_>, index: usize) -> &'c str {
 /// except where PostgreSQL's cast has another result.
 pub(super) fn cast_value(call: &Call<'_>) -> Result<Value, SqlError> {
     let target = get_type_name(call, 1);
+    if target == TIME_ARGUMENT_CAST {
+        return Ok(respell_time_argument(convert_value(call.get_raw(0), None)?));
+    }
     if target == TIME_BOUND_CAST {
         return Ok(match convert_value(call.get_raw(0), None)? {
             Value::Text(text) if is_time_bound(&text) => {
@@ -60,6 +65,20 @@ pub(super) fn cast_value(call: &Call<'_>) -> Result<Value, SqlError> {
             converted => converted,
         },
     })
+}
+
+/// Implements [`TIME_ARGUMENT_CAST`], for `2026-03-01 10:00+02`, `10:00+0200` and `2026-03-01 +02`.
+fn respell_time_argument(value: Value) -> Value {
+    let Value::Text(text) = &value else { return value };
+    let Some((time, offset)) = text.rsplit_once(['+', '-']) else { return value };
+    let converted = if time.contains(':') && !offset.contains(':') {
+        ColumnType::Timestamp.parse_text(text)
+    } else if time.ends_with(' ') && !time.contains(':') {
+        parse_local_timestamp(text).map(Value::Timestamp)
+    } else {
+        return value;
+    };
+    converted.unwrap_or(value)
 }
 
 /// Implements [`anabranch_frontend::NORMALIZE_FUNCTION`].

@@ -101,3 +101,17 @@ fn parameter_that_no_column_can_hold_is_refused() {
         assert!(matches!(result, Err(SqlError::Type(_))), "{result:?}");
     }
 }
+
+#[test]
+fn date_function_reads_a_parameter_whose_offset_has_no_minutes() {
+    let mut database = create_database();
+    for (sql, parameter, expected) in [
+        ("SELECT datetime($1, '-1 day')", "2026-03-01 10:00:00+00", "2026-02-28 10:00:00"),
+        ("SELECT strftime('%H:%M', coalesce($1, 'now'))", "2026-03-01 10:00:00.5-0530", "15:30"),
+        ("SELECT date($1)", "2026-03-01 +01", "2026-03-01"),
+        ("SELECT date($1, 'unixepoch')", "20260301", "1970-08-23"),
+        ("SELECT time($1)", "10:00-02:00", "12:00:00"),
+    ] {
+        assert_eq!(database.query_with(sql, &[parameter.into()]), expected, "{sql}");
+    }
+}

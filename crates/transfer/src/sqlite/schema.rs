@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_migrate::{MigrateError, MigrationFile, Plan};
-use anabranch_sql::{TokenReader, get_source_text, quote_identifier, tokenize};
+use anabranch_sql::{Token, TokenReader, get_source_text, quote_identifier, tokenize};
 use anabranch_table::{ColumnType, Schema, SchemaVersion};
 use rusqlite::{Connection, Params, Row};
 
@@ -42,8 +42,9 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
         statements: Vec::new(),
         notices: Vec::new(),
     };
-    let objects: Vec<(String, String, String)> =
+    let mut objects: Vec<(String, String, String)> =
         translator.query(OBJECTS, [], |row| row.try_into())?;
+    mark_external_content_tables(&mut objects);
     let views = objects.iter().filter(|(kind, ..)| kind == "view");
     let views: Vec<_> =
         views.map(|(_, name, sql)| (format!("view {name}"), sql.as_str())).collect();
@@ -58,7 +59,8 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
         tables.insert(name.to_ascii_lowercase(), read_columns(connection, name, &dependents)?);
     }
     match_foreign_key_types(connection, &mut tables)?;
-    let (mut table_names, mut view_names) = (Vec::new(), Vec::new());
+    let (mut table_names, mut view_names, mut postponed_views) =
+        (Vec::new(), Vec::new(), Vec::new());
     for (kind, name, sql) in objects {
         match kind.as_str() {
             "table" => {
@@ -70,11 +72,20 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
             "virtual" => {
                 _ = translator.add_optional_statement(&format!("virtual table {name}"), sql)
             }
+            // It can read a view that was created after it.
+            "view" if translator.compile(&sql).is_err() => postponed_views.push((name, sql)),
             _ => {
                 let is_added = translator.add_optional_statement(&format!("{kind} {name}"), sql);
                 view_names.extend((is_added && kind == "view").then_some(name));
             }
         }
+    }
+    while !postponed_views.is_empty() {
+        let valid_index =
+            postponed_views.iter().position(|(_, sql)| translator.compile(sql).is_ok());
+        let (name, sql) = postponed_views.remove(valid_index.unwrap_or(0));
+        let is_added = translator.add_optional_statement(&format!("view {name}"), sql);
+        view_names.extend(is_added.then_some(name));
     }
     table_names.iter().try_for_each(|name| translator.translate_foreign_keys(name))?;
 
@@ -90,6 +101,24 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
     let migration = create_migration(SchemaVersion(1), text);
     Plan::compile(&Arc::default(), &migration)?;
     Ok(Translation { migration, notices, table_names, view_names })
+}
+
+/// SQLite calls `NAME_content` the storage of the full-text index `NAME` by its name alone. If that
+/// index has the option `content`, it has created no such table, so this one is the user's.
+fn mark_external_content_tables(objects: &mut [(String, String, String)]) {
+    let has_content_option = |sql: &str| {
+        let is_option =
+            |pair: &[Token<'_>]| pair[0].is_keyword("content") && pair[1].is_symbol("=");
+        tokenize(sql).is_ok_and(|tokens| tokens.windows(2).any(is_option))
+    };
+    let indexes =
+        objects.iter().filter(|(kind, _, sql)| kind == "virtual" && has_content_option(sql));
+    let names: Vec<_> = indexes.map(|(_, name, _)| format!("{name}_content")).collect();
+    for (kind, name, _) in objects.iter_mut().filter(|(kind, ..)| kind == "shadow") {
+        if names.iter().any(|it| it.eq_ignore_ascii_case(name)) {
+            *kind = "table".into();
+        }
+    }
 }
 
 fn create_migration(version: SchemaVersion, text: String) -> MigrationFile {

@@ -222,3 +222,19 @@ fn file_that_ends_inside_a_page_is_refused() {
     let message = SqliteDatabase::open(&path).err().unwrap().to_string();
     assert!(message.contains("truncated"), "{message}");
 }
+
+#[test]
+fn external_content_table_and_view_of_a_later_view_are_imported() {
+    let (mut database, notices) = import_script(
+        "CREATE TABLE notes_content (body TEXT);
+         CREATE VIRTUAL TABLE notes USING fts5 (body, content = 'notes_content');
+         CREATE VIEW a AS SELECT * FROM b; CREATE VIEW b AS SELECT * FROM c;
+         CREATE VIEW c AS SELECT body FROM notes_content;
+         INSERT INTO notes_content VALUES ('Hello');",
+    );
+    assert!(
+        matches!(&notices[..], [only] if only.starts_with("virtual table notes ")),
+        "{notices:?}"
+    );
+    assert_eq!(database.query_literals("SELECT * FROM a"), "'Hello'");
+}

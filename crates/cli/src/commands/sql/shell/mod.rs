@@ -61,7 +61,10 @@ pub fn run_shell(
     let connection = arguments.connect(&repository)?;
     let (interrupt_handle, mut signals) =
         (connection.get_interrupt_handle(), Signals::new([SIGINT])?);
-    std::thread::spawn(move || signals.forever().for_each(|_| interrupt_handle.interrupt()));
+    // Ctrl-C cancels all that remains of the input, also between two statements.
+    std::thread::spawn(move || {
+        signals.forever().for_each(|_| interrupt_handle.interrupt_until_resumed())
+    });
     let is_running_subcommand = Arc::default();
     signal_hook::flag::register_conditional_default(SIGINT, Arc::clone(&is_running_subcommand))?;
     let mut editor = LineEditor::open()?;
@@ -81,6 +84,7 @@ pub fn run_shell(
         }
         editor.set_schema(&schema);
         let Some(input) = editor.read_input(&shell.format_prompt()?)? else { break };
+        shell.connection.get_interrupt_handle().resume();
         let result = match input.trim().strip_prefix('.') {
             Some("quit" | "exit" | "q") => break,
             Some(line) => shell.run_dot_command(line, &schema),

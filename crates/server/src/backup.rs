@@ -11,7 +11,7 @@ use std::time::Duration;
 use anabranch_base::{ErrorCode, Record};
 use anabranch_protocol::{BackupLease, DatabaseStatus, RemoteClient};
 use anabranch_store::{
-    CopyOptions, CopyReport, DiskStore, FileSystem, GcOptions, OsFileSystem, StateFile,
+    CopyOptions, CopyReport, DiskStore, FileSystem, GcOptions, OsFileSystem, StateFile, StoreKind,
     copy_missing_chunks,
 };
 use serde::{Deserialize, Serialize};
@@ -44,14 +44,19 @@ pub fn back_up_database(
     let mut lease = client.get_backup()?;
     let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
     let manifest_path = directory.join(MANIFEST_FILE);
+    let store_directory = directory.join(STORE_DIRECTORY);
+    StoreKind::Backup.require(&file_system, &store_directory)?;
+    let open_file = || StateFile::open(Arc::clone(&file_system), &manifest_path);
+    // A file of that name may belong to something else, and then nothing must be written beside it.
+    manifest_path.exists().then(open_file).transpose()?;
     let open = if manifest_path.exists() { DiskStore::open_for_repair } else { DiskStore::create };
-    let store = open(Arc::clone(&file_system), &directory.join(STORE_DIRECTORY))?;
+    let store = open(Arc::clone(&file_system), &store_directory)?;
+    StoreKind::Backup.write_mark(&*file_system, &store_directory)?;
     let Some(_lock) = store.lock_with_timeout("backup", Duration::ZERO)? else {
         let message = format!("another backup is writing to {}", directory.display());
         return Err(ServerError::create_unavailable(message));
     };
     let manifest = Manifest { database_id: lease.status.id }.to_record();
-    let open_file = || StateFile::open(Arc::clone(&file_system), &manifest_path);
     let file = manifest_path.exists().then(open_file).transpose()?;
     let previous = file.as_ref().map(StateFile::read).transpose()?;
     if previous.as_ref().is_some_and(|previous| previous.payload != manifest) {

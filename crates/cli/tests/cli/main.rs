@@ -16,6 +16,7 @@ mod remote_failures;
 mod rollback;
 mod serve;
 mod sqlite_import;
+mod store_kinds;
 mod support;
 mod terminal;
 mod tracker;

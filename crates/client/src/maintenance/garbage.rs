@@ -53,6 +53,9 @@ fn collect_stores(
     options: GcOptions,
     is_automatic: bool,
 ) -> Result<GarbageReport> {
+    // An earlier release may have created this clone on the store of a node or of a backup.
+    let directory = storage.get_stores().shared.directory().to_owned();
+    anabranch_store::StoreKind::Clones.require(&storage.get_options().file_system, &directory)?;
     try_register_clone(storage, MissingChunkPolicy::Postpone)?;
     // The handles are temporary, because a view would keep the removed segments open.
     let (stores, lease_timeout) = (storage.get_stores(), storage.get_options().lease_timeout);

@@ -116,6 +116,9 @@ impl CloneStorage {
         let resolve = |path: &Path| std::path::absolute(path).with_path("resolve", path);
         let metadata_directory = resolve(directory)?.join(METADATA_DIRECTORY);
         let store_directory = store_directory.map(resolve).transpose()?;
+        if let Some(store_directory) = &store_directory {
+            anabranch_store::StoreKind::Clones.require(file_system, store_directory)?;
+        }
         file_system
             .create_directory_all(&metadata_directory)
             .with_path("create", &metadata_directory)?;

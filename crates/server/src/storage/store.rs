@@ -7,7 +7,7 @@ use anabranch_history::History;
 use anabranch_protocol::{Failure, MAX_HASH_COUNT};
 use anabranch_store::{
     Chunk, ChunkFetcher, ChunkHash, ChunkStore, CopyOptions, DiskStore, FileSystem, IoResultExt,
-    OsFileSystem, PackedChunks, StoreError, copy_missing_chunks,
+    OsFileSystem, PackedChunks, StoreError, StoreKind, copy_missing_chunks,
 };
 use anabranch_tree::{BulkContext, LayeredTree, NodeStore, VisitTrees, persist_trees};
 use parking_lot::Mutex;
@@ -162,9 +162,15 @@ impl Storage {
 
 /// Opens or creates the store, and replaces whatever it has lost other than chunks.
 fn open_store(directory: &Path) -> Result<DiskStore> {
+    let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
+    StoreKind::Node.require(&file_system, directory)?;
     // Opening writes nothing, so a node also starts on a full disk.
     let open = |error| DiskStore::open(Arc::new(OsFileSystem), directory).or(Err(error));
-    Ok(DiskStore::open_for_repair(Arc::new(OsFileSystem), directory).or_else(open)?)
+    let store = DiskStore::open_for_repair(Arc::new(OsFileSystem), directory).or_else(open)?;
+    if let Err(error) = StoreKind::Node.write_mark(&*file_system, directory) {
+        tracing::warn!(%error, "cannot mark the store as a node's");
+    }
+    Ok(store)
 }
 
 /// A source that has no chunk and records which ones it was asked for.

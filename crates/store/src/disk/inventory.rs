@@ -16,7 +16,7 @@ use crate::envelope::{self, Magic};
 use crate::error::ignore_not_found;
 use crate::{IoResultExt, Lock, Result, StoreError};
 
-const FILE_NAME: &str = "inventory";
+pub(super) const FILE_NAME: &str = "inventory";
 const MAGIC: Magic = *b"ABin";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 

@@ -20,7 +20,9 @@ pub(crate) fn announce_clone(storage: &CloneStorage, connections: &ConnectionCac
         let workspace = storage.load_workspace()?;
         let mut remote = connections.get_remote_branch(&workspace, None)?;
         // The remote records no request for a branch that was never pushed.
-        remote.upstream = workspace.state.branch.upstream.clone().unwrap_or(remote.upstream);
+        let upstream = workspace.state.branch.upstream.clone();
+        remote.upstream =
+            upstream.filter(|it| it.remote == remote.upstream.remote).unwrap_or(remote.upstream);
         remote.request_status(&workspace.stores).map(drop)
     };
     announce().ok();

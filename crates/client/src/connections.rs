@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_mirror::Mirrors;
-use anabranch_protocol::RemoteClient;
+use anabranch_protocol::{DEFAULT_BRANCH, RemoteClient, RemoteUrl};
 use parking_lot::Mutex;
 
 use crate::remote::{
-    DEFAULT_REMOTE, RemoteBranch, create_identity, create_unknown_remote_error, open_client,
-    read_leader_hint,
+    RemoteBranch, create_identity, create_unknown_remote_error, open_client, read_leader_hint,
 };
 use crate::storage::{BranchState, CloneState, Stores, Upstream, Workspace};
 use crate::{Error, Options, Result};
@@ -41,17 +40,14 @@ impl ConnectionCache {
         self.clients.lock().values().map(|client| client.get_bytes_received()).sum()
     }
 
-    /// Returns the remote branch that the current branch uses on `remote`, or on its own remote.
+    /// Returns the remote branch that the current branch uses on `remote`, or on the default one.
     pub fn get_remote_branch(
         &self,
         workspace: &Workspace,
         remote: Option<&str>,
     ) -> Result<RemoteBranch> {
         let state = &workspace.state;
-        let current = state.branch.upstream.as_ref();
-        let only_remote = state.remotes.keys().next().filter(|_| state.remotes.len() == 1);
-        let default = current.map(|upstream| &upstream.remote).or(only_remote);
-        let remote = remote.or(default.map(String::as_str)).unwrap_or(DEFAULT_REMOTE);
+        let remote = remote.unwrap_or(state.get_default_remote());
         let mut connection = self.get_anonymous_branch(
             &workspace.stores,
             state,
@@ -74,8 +70,10 @@ impl ConnectionCache {
         let client = match clients.get(&config.url) {
             Some(client) => Arc::clone(client),
             None => {
-                let url = config.url.parse()?;
-                let hint = read_leader_hint(stores, &url).or(config.leader_hint.clone());
+                let url: RemoteUrl = config.url.parse()?;
+                // An address that the URL does not list may belong to another cluster by now.
+                let hint = config.leader_hint.clone().filter(|it| url.get_addresses().contains(it));
+                let hint = read_leader_hint(stores, &url).or(hint);
                 open_client(url, &self.options, hint)?
             }
         };
@@ -83,7 +81,42 @@ impl ConnectionCache {
         Ok(RemoteBranch { client, upstream, database_id: config.database_id, identity: None })
     }
 
-    /// Returns the remote branch whose log `branch` continues.
+    /// Returns the branches of the remotes that the clone has used and that answer.
+    pub fn list_remote_branches(
+        &self,
+        stores: &Stores,
+        state: &CloneState,
+    ) -> impl Iterator<Item = Upstream> {
+        let remotes = state.remotes.iter().filter(|(_, config)| config.database_id.is_some());
+        remotes.flat_map(move |(remote, _)| {
+            let name_branch = move |branch: String| Upstream { remote: remote.clone(), branch };
+            let connection =
+                self.get_anonymous_branch(stores, state, name_branch(DEFAULT_BRANCH.to_owned()));
+            let status = connection.ok().and_then(|it| it.client.get_database_status().ok());
+            status.into_iter().flat_map(|it| it.branches).map(move |it| name_branch(it.name))
+        })
+    }
+
+    /// Returns a remote branch that has the entries which `branch` has pulled. That is its upstream,
+    /// unless it has taken another one since.
+    pub fn find_published_branch(
+        &self,
+        stores: &Stores,
+        state: &CloneState,
+        branch: &BranchState,
+    ) -> Result<RemoteBranch> {
+        if branch.progress.common_index < branch.published.index {
+            for upstream in self.list_remote_branches(stores, state) {
+                let mut remote = self.get_anonymous_branch(stores, state, upstream)?;
+                if remote.require_entry(stores, branch.published).is_ok() {
+                    return Ok(remote);
+                }
+            }
+        }
+        self.get_origin_branch(stores, state, branch)
+    }
+
+    /// Returns the upstream of `branch`.
     pub fn get_origin_branch(
         &self,
         stores: &Stores,
@@ -100,7 +133,7 @@ impl ConnectionCache {
         self.get_anonymous_branch(stores, state, upstream)
     }
 
-    /// Returns the mirrors of the remote branch whose log `branch` continues.
+    /// Returns the mirrors of the upstream of `branch`.
     pub fn open_origin_mirrors(
         &self,
         stores: &Stores,

@@ -17,7 +17,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// The remote [default: the current branch's remote, or origin]
+    /// The remote [default: origin, or else the first one that was added]
     remote: Option<String>,
     /// Apply commits as they arrive, until SIGTERM or SIGINT. This speeds up each sync on the store
     #[arg(long)]

@@ -14,7 +14,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// The remote [default: the current branch's remote, or origin]
+    /// The remote [default: origin, or else the first one that was added]
     remote: Option<String>,
     #[command(flatten)]
     conflicts: ConflictHandling,

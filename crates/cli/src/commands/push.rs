@@ -16,7 +16,7 @@ Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// The remote [default: the current branch's remote, or origin]
+    /// The remote [default: origin, or else the first one that was added]
     remote: Option<String>,
     /// Publish this clone's migrations and wait until the remote has switched (admin)
     #[arg(long)]

@@ -11,11 +11,11 @@ use anabranch_table::{Snapshot, TableId, TableTrees};
 use anabranch_tree::{Direction, Tree};
 
 use super::sources::{Base, SourceFinder, is_permanent};
+use crate::Result;
 use crate::commit_factory::CommitFactory;
-use crate::merging::{MergeSource, Merging};
+use crate::merging::merge_into_state;
 use crate::revisions::merge_selection;
 use crate::storage::{Update, Workspace};
-use crate::{ConflictPolicy, Result};
 
 /// Merges the work of the current branch into `base` again, without its stored migration results.
 pub(super) fn rebuild_on(finder: &SourceFinder, update: &mut Update, base: &Base) -> Result<()> {
@@ -26,10 +26,9 @@ pub(super) fn rebuild_on(finder: &SourceFinder, update: &mut Update, base: &Base
     let mut own_commits = list_commits_after(update, &head, published.index)?;
     own_commits.extend_from_slice(update.get_working_set().get_stashed_commits());
     update.set_head(head);
-    // The merge fetches what it lacks from the upstream, and takes that to have `published`.
+    // Bulk trees come from the same remote branch as the base.
     let state = &mut update.state.branch;
     (state.upstream, state.pins) = (base.source.clone(), vec![base.mirror.hash]);
-    state.progress.common_index = published.index;
     for (index, commit) in own_commits.iter().enumerate() {
         if !commit.list_trees().is_empty() && !download_trees(finder, update, commit)? {
             rebuild_parent_state(finder, update, commit, &own_commits[..index])?;
@@ -39,8 +38,7 @@ pub(super) fn rebuild_on(finder: &SourceFinder, update: &mut Update, base: &Base
     // On a later state, the uncommitted changes must be merged too.
     let has_same_rows = base.mirror.branch.get_tip() == published;
     let tables = has_same_rows.then(|| std::mem::take(&mut update.edit_working_set().tables));
-    let source = MergeSource::from_mirror(base.mirror.hash);
-    Merging::new(update, finder.connections, source).run(ConflictPolicy::Stop)?;
+    merge_into_state(update, finder.connections, &base.mirror, base.source.clone())?;
     if let Some(tables) = tables.filter(|tables| !tables.is_empty()) {
         let old_rows = match old_clean.is_placeholder() {
             true => Snapshot::default(),
@@ -49,9 +47,6 @@ pub(super) fn rebuild_on(finder: &SourceFinder, update: &mut Update, base: &Base
         restore_edited_tables(update, tables, &old_rows)?;
     }
     update.state.branch.upstream = old_state.upstream;
-    if has_same_rows && old_state.progress.common_index < published.index {
-        update.state.branch.progress = old_state.progress;
-    }
     Ok(())
 }
 

@@ -3,7 +3,7 @@
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference};
 use anabranch_mirror::{Mirror, MissingHistory};
-use anabranch_protocol::{DEFAULT_BRANCH, SyncRequest};
+use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;
 
 use crate::connections::ConnectionCache;
@@ -67,9 +67,7 @@ impl SourceFinder<'_> {
         entry: EntryReference,
     ) -> Result<RemoteBranch> {
         let mut remote = self.connect(source)?;
-        let request = SyncRequest { required_entry: Some(entry), ..SyncRequest::default() };
-        remote.send_request(self.stores, request)?;
-        Ok(remote)
+        remote.require_entry(self.stores, entry).map(|()| remote)
     }
 
     /// Returns the state at the last published entry of `branch`. If its upstream does not serve
@@ -95,24 +93,13 @@ impl SourceFinder<'_> {
             Err(error) if is_permanent(&error) => error,
             result => return result,
         };
-        for source in self.list_remote_branches() {
+        for source in self.connections.list_remote_branches(self.stores, self.state) {
             match load(Some(source)) {
                 Err(error) if is_permanent(&error) => {}
                 result => return result,
             }
         }
         Err(error)
-    }
-
-    /// Returns the branches of the remotes that the clone has used and that answer.
-    fn list_remote_branches(&self) -> impl Iterator<Item = Upstream> {
-        let remotes = self.state.remotes.iter().filter(|(_, config)| config.database_id.is_some());
-        remotes.flat_map(|(remote, _)| {
-            let name_branch = move |branch: String| Upstream { remote: remote.clone(), branch };
-            let connection = self.connect(&name_branch(DEFAULT_BRANCH.to_owned()));
-            let status = connection.ok().and_then(|it| it.client.get_database_status().ok());
-            status.into_iter().flat_map(|it| it.branches).map(move |it| name_branch(it.name))
-        })
     }
 
     /// Returns the upstream's state at the upgrade to a version that `head` has migrated to by

@@ -28,12 +28,12 @@ pub use self::resolve::ResolveReport;
 use self::stages::STAGE_COUNT;
 use self::stop::{Stop, StoppedMerge};
 pub(crate) use self::undeliverable::{keep_undeliverable_commits, list_keeping_branches};
-pub(crate) use self::widening::widen_branch;
+pub(crate) use self::widening::{merge_into_state, widen_branch};
 use crate::announcement::finish_merge;
 use crate::commit_factory::{CommitFactory, Signature};
 use crate::connections::ConnectionCache;
 use crate::remote::list_work_versions;
-use crate::revisions::RevisionReader;
+use crate::revisions::{RevisionReader, require_related_database};
 use crate::storage::{BranchState, CloneStorage, Update, Workspace};
 use crate::{Error, Result};
 
@@ -238,6 +238,11 @@ pub(crate) fn merge_revision(
     let mut update = Update::begin(storage)?;
     let work_versions = list_work_versions(&update)?;
     let mut checkout = RevisionReader::new(&update, connections).check_out(revision)?;
+    if let Some(upstream) = &checkout.state.upstream
+        && revision.starts_with(&format!("{}/", upstream.remote))
+    {
+        require_related_database(&update, connections, upstream)?;
+    }
     checkout.store(&mut update)?;
     let source = MergeSource::Branch { name: revision.to_owned(), state: Box::new(checkout.state) };
     let result = Merging::new(&mut update, connections, source).run(policy);

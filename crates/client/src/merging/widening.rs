@@ -1,11 +1,11 @@
 //! Fetches the older versions and entries that a merge turns out to need.
 
-use anabranch_history::Branch;
-use anabranch_mirror::{Mirrors, MissingHistory};
+use anabranch_history::{Branch, HistoryError};
+use anabranch_mirror::{Mirror, Mirrors, MissingHistory};
 
 use super::{MergeSource, Merging, keep_undeliverable_commits};
 use crate::connections::ConnectionCache;
-use crate::storage::{BranchState, Update};
+use crate::storage::{BranchState, Update, Upstream};
 use crate::{ConflictPolicy, Result};
 
 /// Makes the branch that a merge with `source` starts from hold what `missing` lists.
@@ -32,17 +32,39 @@ pub(crate) fn widen_branch(
     connections: &ConnectionCache,
     missing: MissingHistory,
 ) -> Result<()> {
-    let (state, missing) = (&update.state.branch, missing.with_held_versions(update.get_head()));
-    let mirror = open_mirrors(update, connections)?.load_state(
-        state.published,
-        state.published_version,
-        missing,
-    )?;
+    let (state, mut missing) =
+        (&update.state.branch, missing.with_held_versions(update.get_head()));
+    // The entries that the upstream lacks are still to be pushed.
+    missing.insert(&HistoryError::EntryNotHeld(state.progress.common_index + 1));
+    let mut remote = connections.find_published_branch(&update.stores, &update.state, state)?;
+    let mirrors = remote.open_mirrors(&update.stores)?;
+    let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
     let stopped_merge = update.state.stopped_merge.clone();
-    let source = MergeSource::from_mirror(mirror.hash);
-    Merging::new(update, connections, source).run(ConflictPolicy::Stop)?;
+    merge_into_state(update, connections, &mirror, Some(remote.upstream))?;
     update.state.stopped_merge = stopped_merge;
     Ok(())
+}
+
+/// Merges the work of the current branch into `mirror`, which is the state of `source` at the
+/// branch's last published entry, or a later state of its upstream. The upstream stays.
+pub(crate) fn merge_into_state(
+    update: &mut Update,
+    connections: &ConnectionCache,
+    mirror: &Mirror,
+    source: Option<Upstream>,
+) -> Result<()> {
+    let old = update.state.branch.clone();
+    // The merge fetches what it lacks from the upstream, and takes that to have the published entry.
+    let state = &mut update.state.branch;
+    (state.upstream, state.progress.common_index) = (source, old.published.index);
+    let result = Merging::new(update, connections, MergeSource::from_mirror(mirror.hash))
+        .run(ConflictPolicy::Stop);
+    let state = &mut update.state.branch;
+    state.upstream = old.upstream;
+    if state.published == old.published && old.progress.common_index < old.published.index {
+        state.progress = old.progress;
+    }
+    result.map(drop)
 }
 
 /// Returns the source that pulls `source`, a later state of the upstream. Its rows have the effects

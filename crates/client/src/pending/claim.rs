@@ -1,11 +1,14 @@
 //! The record of a claim.
 //!
 //! A claim stays outside the branch until the remote has acknowledged it, so discarding one leaves
-//! no trace and no later commit can descend from it.
+//! no trace and no later commit can descend from it. Its writes to local tables wait too, and
+//! nothing else may change those tables meanwhile.
 
 use anabranch_base::{DecodeError, ErrorCode, Record, decode};
 use anabranch_history::{ClaimGuard, Commit};
+use anabranch_table::{Snapshot, TableId};
 use anabranch_tree::{LayeredTree, VisitTrees};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{LocalTables, Workspace};
@@ -57,6 +60,65 @@ impl Workspace {
     pub(crate) fn read_claim(&self) -> Result<Option<Claim>> {
         let object = self.state.claim_in_doubt;
         Ok(object.map(|hash| self.stores.get_nodes().get_object(&hash)).transpose()?)
+    }
+
+    /// Returns the local tables whose rows differ between `left` and `right`.
+    fn list_different_tables(&self, [left, right]: [&LocalTables; 2]) -> Result<Vec<TableId>> {
+        let mut different = Vec::new();
+        for &table in left.keys().chain(right.keys().filter(|it| !left.contains_key(it))) {
+            let [left, right] = [left, right].map(|tables| {
+                let tables = tables.get(&table).map(|trees| (table, trees.clone()));
+                Snapshot { tables: tables.into_iter().collect(), ..Snapshot::default() }
+            });
+            if !left.has_equal_tables(self.stores.get_nodes(), &right)? {
+                different.push(table);
+            }
+        }
+        Ok(different)
+    }
+
+    /// Returns the local tables that `claim` writes, or `None` if its writes no longer apply: the
+    /// schema, one of those tables, or a table that a foreign key relates to one has changed.
+    fn find_applicable_tables(&self, claim: &Claim) -> Result<Option<Vec<TableId>>> {
+        let [before, after] = &claim.local_tables;
+        let written = self.list_different_tables([before, after])?;
+        if claim.commit.chain_hash != self.get_head().get_chain_hash() {
+            return Ok(written.is_empty().then_some(written));
+        }
+        if self.has_local_tables(before.clone())? {
+            return Ok(Some(written));
+        }
+        let changed = self.list_different_tables([before, &self.get_local_tables()])?;
+        let schema = self.get_history().get_schema(self.get_head(), self.get_version())?;
+        let refers_to = |child: TableId, parent: TableId| {
+            let table = schema.get_table(child);
+            table.is_some_and(|it| it.foreign_keys.iter().any(|key| key.parent_table == parent))
+        };
+        let are_related =
+            |(&left, &right)| left == right || refers_to(left, right) || refers_to(right, left);
+        let is_affected = written.iter().cartesian_product(&changed).any(are_related);
+        Ok((!is_affected).then_some(written))
+    }
+
+    /// Applies the writes to local tables of `claim`, which the remote has accepted.
+    pub(crate) fn accept_local_tables(&mut self, claim: &Claim) -> Result<()> {
+        let Some(written) = self.find_applicable_tables(claim)? else {
+            return Err(Error::refuse_with_hint(
+                ErrorCode::Conflict,
+                format!(
+                    "the remote accepted the claim {:.12}, but an earlier release has changed the \
+                     local tables that it writes, so those writes were not applied",
+                    claim.commit.id()
+                ),
+                "run `anabranch sync`, then repeat the claim's statements on local tables",
+            ));
+        };
+        let mut tables = self.get_local_tables();
+        tables.retain(|table, _| !written.contains(table));
+        let after = claim.local_tables[1].iter().filter(|(table, _)| written.contains(table));
+        tables.extend(after.map(|(&table, trees)| (table, trees.clone())));
+        self.set_local_tables(self.get_head().get_chain_hash(), tables);
+        Ok(())
     }
 
     /// Fails if a claim is in doubt. `action` names what the caller is about to do.

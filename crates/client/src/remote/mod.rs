@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, CommitId, Parent, VersionInfo};
+use anabranch_history::{Branch, CommitId, EntryReference, Parent, VersionInfo};
 use anabranch_mirror::{Mirrors, RemoteLog};
 use anabranch_protocol::{
     ClientOptions, CloneIdentity, DatabaseId, RemoteClient, RemoteError, RemoteUrl, Response,
@@ -40,6 +40,17 @@ pub(crate) struct RemoteBranch {
 impl RemoteBranch {
     pub fn get_name(&self) -> &str {
         &self.upstream.branch
+    }
+
+    /// Returns false if `remote set-url` has changed `config` since the connection was made.
+    pub fn has_url_of(&self, config: &RemoteConfig) -> bool {
+        config.url.parse().is_ok_and(|url: RemoteUrl| url == *self.client.get_url())
+    }
+
+    /// Fails unless the branch's log has `entry`.
+    pub fn require_entry(&mut self, stores: &Stores, entry: EntryReference) -> Result<()> {
+        let request = SyncRequest { required_entry: Some(entry), ..SyncRequest::default() };
+        Ok(self.send_request(stores, request).map(drop)?)
     }
 
     pub fn to_log(&self) -> RemoteLog {
@@ -105,8 +116,10 @@ impl RemoteBranch {
     pub fn record_contact(&self, workspace: &mut Workspace) {
         write_leader_hint(&workspace.stores, &self.client);
         if let Some(config) = workspace.state.remotes.get_mut(&self.upstream.remote) {
-            config.database_id = self.database_id.or(config.database_id);
-            config.leader_hint = self.client.get_leader_hint().or(config.leader_hint.take());
+            if self.has_url_of(config) {
+                config.database_id = self.database_id.or(config.database_id);
+                config.leader_hint = self.client.get_leader_hint().or(config.leader_hint.take());
+            }
             let push_epoch = self.identity.as_ref().map_or(0, |identity| identity.push_epoch);
             config.push_epoch = config.push_epoch.max(push_epoch);
         }
@@ -192,7 +205,15 @@ pub(crate) fn add_remote(storage: &CloneStorage, name: &str, url: &str) -> Resul
             format!("run `anabranch remote set-url {name} URL` to change its address"),
         ));
     }
-    let config = RemoteConfig { url, database_id: None, leader_hint: None, push_epoch: 0 };
+    if name == DEFAULT_REMOTE {
+        update.require_no_claim("change the default remote")?;
+    }
+    if update.state.remotes.len() == 1 {
+        // An older format has no record of that.
+        update.state.remotes.values_mut().for_each(|config| config.is_first = true);
+    }
+    let config =
+        RemoteConfig { url, is_first: update.state.remotes.is_empty(), ..Default::default() };
     update.state.remotes.insert(name.to_owned(), config);
     update.finish()
 }

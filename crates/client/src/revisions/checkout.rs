@@ -307,11 +307,9 @@ impl<'a> RevisionReader<'a> {
                 let entry = entry?;
                 selection.prepend(&entry, |_, _| true);
             }
-            let mirrors = self.connections.open_origin_mirrors(
-                &self.workspace.stores,
-                &self.workspace.state,
-                &state,
-            )?;
+            let Workspace { stores, state: clone_state, .. } = self.workspace;
+            let mut remote = self.connections.find_published_branch(stores, clone_state, &state)?;
+            let mirrors = remote.open_mirrors(stores)?;
             let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
             state.pins.push(mirror.hash);
             start = Ok(mirror.branch);

@@ -45,7 +45,7 @@ impl EntryReader {
 
     fn fetch_next(&mut self) -> Result<Entry> {
         if self.fetched.is_empty() {
-            let remote = self.connections.get_origin_branch(
+            let remote = self.connections.find_published_branch(
                 &self.workspace.stores,
                 &self.workspace.state,
                 &self.state,

@@ -201,7 +201,9 @@ fn restore_published_entries(
             Ok(merged) => break merged,
             Err(error) => error.record_missing_history(&mut missing)?,
         }
-        let mirrors = connections.open_origin_mirrors(&old.stores, &old.state, state)?;
+        let mirrors = connections
+            .find_published_branch(&old.stores, &old.state, state)?
+            .open_mirrors(&old.stores)?;
         let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
         (start, pins) = (mirror.branch, vec![mirror.hash]);
     };

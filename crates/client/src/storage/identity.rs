@@ -94,9 +94,11 @@ impl Location {
 }
 
 /// Records `fingerprint` in `state`, with a new ID if another clone may have the current one.
+/// `has_push_in_doubt` covers all branches and remotes.
 pub(crate) fn relocate_clone(
     state: &mut CloneState,
     fingerprint: Fingerprint,
+    has_push_in_doubt: bool,
     file_system: &dyn FileSystem,
 ) {
     if state.location.matches(&fingerprint) {
@@ -106,7 +108,7 @@ pub(crate) fn relocate_clone(
     let fence_id = Some(state.ancestry.fence_id.unwrap_or(state.id));
     if state.location.excludes(&fingerprint, machine_id) {
         // Only a settlement under the old ID excludes the delayed pushes of that ID.
-        let fence_id = fence_id.filter(|_| state.has_push_in_doubt());
+        let fence_id = fence_id.filter(|_| has_push_in_doubt);
         if fence_id.is_none() {
             state.remotes.values_mut().for_each(|remote| remote.push_epoch = 0);
         }

@@ -17,7 +17,7 @@ use anabranch_table::SchemaVersion;
 use super::cache::Fingerprints;
 use super::identity::relocate_clone;
 use super::push_mark::restore_lost_mark;
-use super::{CloneLock, CloneState, CloneStorage, Fingerprint, Location, Stores};
+use super::{CloneLock, CloneState, CloneStorage, Fingerprint, Location, SavedBranches, Stores};
 use crate::Result;
 
 /// The ID of a clone's pin in a store of its own, which other clones can name as their shared store.
@@ -95,7 +95,13 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
     {
         restore_lost_mark(stores.get_nodes(), &mut state)?;
     }
-    relocate_clone(&mut state, fingerprint, &*stores.file_system);
+    let saved = state.saved_branches.map(|(object, _)| stores.get_nodes().get_object(&object));
+    let has_push_in_doubt = state.has_push_in_doubt()
+        || state.remotes.values().any(|remote| !remote.unsettled_branches.is_empty())
+        || saved.transpose()?.is_some_and(|SavedBranches(branches)| {
+            branches.values().any(|it| it.progress.has_commits_in_doubt())
+        });
+    relocate_clone(&mut state, fingerprint, has_push_in_doubt, &*stores.file_system);
     Ok(lock.write_state(stores, &old_state, &mut state)?)
 }
 

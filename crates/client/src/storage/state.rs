@@ -1,6 +1,6 @@
 //! The contents of a clone's state file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anabranch_base::{DecodeError, Record, decode};
@@ -11,12 +11,13 @@ use anabranch_table::{ChainHash, RootHash, SchemaVersion};
 use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
-use super::version_1::CloneStateVersion1;
+use super::version_1::{CloneStateVersion1, RemoteConfigVersion1};
 use super::{Location, PushProgress};
+use crate::remote::DEFAULT_REMOTE;
 
-/// Everything that identifies the clone and names its current state.
+/// Everything that identifies the clone and names its current state. `R` differs in older formats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CloneState {
+pub(crate) struct CloneState<R = RemoteConfig> {
     pub id: CloneId,
     pub name: String,
     pub ancestry: CloneAncestry,
@@ -24,7 +25,7 @@ pub(crate) struct CloneState {
     pub location: Location,
     /// The shared store. Without one, the clone has a single store of its own.
     pub store_directory: Option<PathBuf>,
-    pub remotes: BTreeMap<String, RemoteConfig>,
+    pub remotes: BTreeMap<String, R>,
     pub branch_name: String,
     pub branch: BranchState,
     /// The object with the other branches, and a chunk of the shared store that pins for them.
@@ -50,6 +51,15 @@ impl CloneState {
     /// Returns whether a push of the current branch may still reach the remote.
     pub fn has_push_in_doubt(&self) -> bool {
         self.branch.progress.has_commits_in_doubt() || self.claim_in_doubt.is_some()
+    }
+
+    /// Returns the remote of a command that names none: `origin`, or else the first that was added.
+    pub fn get_default_remote(&self) -> &str {
+        let is_first = |config: &RemoteConfig| config.is_first || self.remotes.len() == 1;
+        match self.remotes.iter().find(|(_, config)| is_first(config)) {
+            Some((name, _)) if !self.remotes.contains_key(DEFAULT_REMOTE) => name,
+            _ => DEFAULT_REMOTE,
+        }
     }
 
     /// Returns the garbage collection roots of the clone, for both of its stores.
@@ -80,18 +90,20 @@ impl CloneState {
 
 impl Record for CloneState {
     const NAME: &'static str = "clone state";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
-        match version {
-            1 => decode::<CloneStateVersion1>(Self::NAME, body).map(Self::from),
-            _ => Err(DecodeError::from_unsupported_version::<Self>(version)),
-        }
+        let old: CloneState<RemoteConfigVersion1> = match version {
+            1 => decode::<CloneStateVersion1>(Self::NAME, body)?.into(),
+            2 => decode(Self::NAME, body)?,
+            _ => return Err(DecodeError::from_unsupported_version::<Self>(version)),
+        };
+        Ok(old.into())
     }
 }
 
 /// One remote database.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RemoteConfig {
     pub url: String,
     /// Known after the first contact.
@@ -99,6 +111,10 @@ pub(crate) struct RemoteConfig {
     pub leader_hint: Option<String>,
     /// Pushes with a lower epoch are refused, which settles commits that were in doubt.
     pub push_epoch: u64,
+    /// Whether the clone had no other remote when this one was added.
+    pub is_first: bool,
+    /// The branches that have taken another upstream while a push to this remote was in doubt.
+    pub unsettled_branches: BTreeSet<String>,
 }
 
 /// The remote branch that a local branch pushes to and pulls from.

@@ -1,9 +1,9 @@
-//! The clone state in format version 1, which release 0.1.0 wrote.
+//! The clone state in format version 1, which release 0.1.0 wrote. Version 2 has the same remotes.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anabranch_protocol::{CloneAncestry, CloneId};
+use anabranch_protocol::{CloneAncestry, CloneId, DatabaseId};
 use anabranch_store::ChunkHash;
 use serde::Deserialize;
 
@@ -15,7 +15,7 @@ pub(super) struct CloneStateVersion1 {
     name: String,
     inode: u64,
     store_directory: Option<PathBuf>,
-    remotes: BTreeMap<String, RemoteConfig>,
+    remotes: BTreeMap<String, RemoteConfigVersion1>,
     branch_name: String,
     branch: BranchState,
     saved_branches: Option<(ChunkHash, ChunkHash)>,
@@ -25,7 +25,54 @@ pub(super) struct CloneStateVersion1 {
     migration: Option<MigrationMarker>,
 }
 
-impl From<CloneStateVersion1> for CloneState {
+#[derive(Deserialize)]
+pub(super) struct RemoteConfigVersion1 {
+    url: String,
+    database_id: Option<DatabaseId>,
+    leader_hint: Option<String>,
+    push_epoch: u64,
+}
+
+impl From<CloneState<RemoteConfigVersion1>> for CloneState {
+    fn from(old: CloneState<RemoteConfigVersion1>) -> Self {
+        let used_remote = old.branch.upstream.as_ref().map(|upstream| &upstream.remote);
+        let convert_remote = |(name, old): (String, RemoteConfigVersion1)| {
+            let RemoteConfigVersion1 { url, database_id, leader_hint, push_epoch } = old;
+            let (is_first, unsettled_branches) = (used_remote == Some(&name), Default::default());
+            (
+                name,
+                RemoteConfig {
+                    url,
+                    database_id,
+                    leader_hint,
+                    push_epoch,
+                    is_first,
+                    unsettled_branches,
+                },
+            )
+        };
+        Self {
+            remotes: old.remotes.into_iter().map(convert_remote).collect(),
+            id: old.id,
+            name: old.name,
+            ancestry: old.ancestry,
+            location: old.location,
+            store_directory: old.store_directory,
+            branch_name: old.branch_name,
+            branch: old.branch,
+            saved_branches: old.saved_branches,
+            working_set: old.working_set,
+            stopped_merge: old.stopped_merge,
+            claim_in_doubt: old.claim_in_doubt,
+            migration: old.migration,
+            pushed_commits: old.pushed_commits,
+            disjoint_branches: old.disjoint_branches,
+            push_count: old.push_count,
+        }
+    }
+}
+
+impl From<CloneStateVersion1> for CloneState<RemoteConfigVersion1> {
     fn from(old: CloneStateVersion1) -> Self {
         Self {
             id: old.id,

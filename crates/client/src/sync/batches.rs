@@ -82,6 +82,9 @@ fn push_batch(
     })?;
 
     *has_unanswered_attempt |= is_unanswered;
+    if exchange.is_url_outdated() {
+        return Err(Interruption::Restart);
+    }
     match result.as_ref().map(|received| &received.reply.push_status) {
         Ok(Some(PushStatus::Accepted(entry))) => {
             sent.record_acceptance(exchange.update, *entry, must_restart)?;

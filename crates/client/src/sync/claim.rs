@@ -12,7 +12,8 @@ use anabranch_sql::{ReadLog, ReadSet};
 
 use super::batches::{PushPlan, push_batches};
 use super::exchange::{Exchange, LockPolicy, StepResult};
-use super::upstream::{Attachment, attach_upstream};
+use super::other_remotes::select_upstream;
+use super::upstream::Attachment;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::pending::{Claim, PendingCommit};
@@ -61,7 +62,7 @@ impl Update {
                 exchange.update.state.claim_in_doubt =
                     Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
                 let result = exchange.run_with_restarts(|exchange| {
-                    attach_upstream(exchange, Attachment::Push)?;
+                    select_upstream(exchange, Attachment::Push)?;
                     let pending = exchange.update.list_unacknowledged_commits()?;
                     push_claim(exchange, &pending, &claim, Some(&edited))
                 });
@@ -86,11 +87,13 @@ impl Update {
     /// Learns from the remote which commits in doubt it has, and makes sure that it never accepts
     /// the others from an earlier attempt. Whatever discards commits does this first.
     pub(crate) fn settle_commits(&mut self, connections: &ConnectionCache) -> Result<()> {
+        self.fence_unsettled_pushes(connections, &self.state.branch_name.clone())?;
         if !self.state.branch.progress.has_commits_in_doubt() && self.state.claim_in_doubt.is_none()
         {
             return Ok(());
         }
-        settle_pushes(&mut Exchange::new(self, connections, None, LockPolicy::Keep)?)?;
+        let remote = self.state.branch.upstream.as_ref().map(|upstream| upstream.remote.clone());
+        settle_pushes(&mut Exchange::new(self, connections, remote.as_deref(), LockPolicy::Keep)?)?;
         self.save()
     }
 }
@@ -134,7 +137,7 @@ pub(super) fn push_claim(
     exchange.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
     let Some(edited) = edited.filter(|_| is_logged) else {
         // The next pull brings the claim's rows, if it has any.
-        accept_local_tables(exchange.update, claim)?;
+        exchange.update.accept_local_tables(claim)?;
         return Ok(());
     };
     *exchange.update.edit_working_set() = edited.get_working_set().clone();
@@ -182,18 +185,7 @@ fn settle_pushes(exchange: &mut Exchange) -> Result<HashSet<CommitId>> {
     exchange.update.state.claim_in_doubt = None;
     if let Some(claim) = claim.filter(|claim| accepted.contains(&claim.commit.id())) {
         exchange.report.acknowledged_commits.push(claim.commit.id());
-        accept_local_tables(exchange.update, &claim)?;
+        exchange.update.accept_local_tables(&claim)?;
     }
     Ok(accepted)
-}
-
-/// Applies the claim's changes of local tables, unless those tables have changed since.
-fn accept_local_tables(workspace: &mut Workspace, claim: &Claim) -> Result<()> {
-    let ([before, after], chain_hash) = (&claim.local_tables, claim.commit.chain_hash);
-    if chain_hash == workspace.get_head().get_chain_hash()
-        && workspace.has_local_tables(before.clone())?
-    {
-        workspace.set_local_tables(chain_hash, after.clone());
-    }
-    Ok(())
 }

@@ -63,7 +63,8 @@ pub(crate) fn create_clone(
         url: url.to_string(),
         database_id: remote.database_id,
         leader_hint: remote.client.get_leader_hint(),
-        push_epoch: 0,
+        is_first: true,
+        ..RemoteConfig::default()
     };
     let storage =
         CloneStorage::create(directory, stores, Arc::clone(options), maintenance, |state| {

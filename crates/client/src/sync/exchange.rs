@@ -12,6 +12,7 @@ use anabranch_history::EntryReference;
 use anabranch_table::{ChainHash, SchemaVersion};
 use itertools::Itertools;
 
+use super::other_remotes::{FormerBranch, restore_upstream};
 use super::report::{Meter, SyncReport};
 use crate::announcement::announce_clone;
 use crate::connections::ConnectionCache;
@@ -53,6 +54,7 @@ pub(super) struct Exchange<'a> {
     pub connections: &'a ConnectionCache,
     pub remote: RemoteBranch,
     pub report: SyncReport,
+    pub former_branch: Option<FormerBranch>,
     lock_policy: LockPolicy,
     restart_count: u32,
     /// The work versions in the last request.
@@ -75,6 +77,7 @@ impl<'a> Exchange<'a> {
             sent_work_versions: get_work_versions(&remote),
             remote,
             report: SyncReport::default(),
+            former_branch: None,
             lock_policy,
             restart_count: 0,
             has_seen_change: false,
@@ -92,8 +95,12 @@ impl<'a> Exchange<'a> {
         let mut exchange = Exchange::new(&mut update, connections, remote, lock_policy)?;
         let meter = Meter::start(&exchange.remote);
         let result = operation(&mut exchange);
-        let Exchange { remote, mut report, sent_work_versions, has_seen_change, .. } = exchange;
+        let Exchange {
+            remote, mut report, former_branch, sent_work_versions, has_seen_change, ..
+        } = exchange;
         remote.record_contact(&mut update);
+        let restored =
+            former_branch.map_or(Ok(()), |it| restore_upstream(&mut update, &remote.upstream, it));
         report.has_uncommitted_changes = update.get_working_set().is_dirty();
         report.acknowledged_commits = report.acknowledged_commits.into_iter().unique().collect();
         let has_other_work = (has_seen_change || !sent_work_versions.is_empty())
@@ -104,7 +111,7 @@ impl<'a> Exchange<'a> {
         if has_other_work {
             announce_clone(&storage, connections);
         }
-        result.map(|()| meter.finish(report))
+        result.and(restored).map(|()| meter.finish(report))
     }
 
     /// Runs `steps` until no other process interrupts them.
@@ -130,10 +137,21 @@ impl<'a> Exchange<'a> {
                     format!("run `anabranch switch {name}`, then repeat the command"),
                 ));
             }
+            if self.is_url_outdated() {
+                let remote = self.remote.upstream.remote.clone();
+                self.remote = self.connections.get_remote_branch(self.update, Some(&remote))?;
+            }
             if self.restart_count >= MAX_RESTART_COUNT {
                 self.lock_policy = LockPolicy::Keep;
             }
         }
+    }
+
+    /// Returns whether another process has given the remote a new URL. What the old one has
+    /// answered then says nothing about the clone's remote.
+    pub fn is_url_outdated(&self) -> bool {
+        let config = self.update.state.remotes.get(&self.remote.upstream.remote);
+        !config.is_some_and(|config| self.remote.has_url_of(config))
     }
 
     /// Saves the clone, and runs `call` without its lock and its write guards. Also returns whether
@@ -157,7 +175,7 @@ impl<'a> Exchange<'a> {
         }
         self.has_seen_change = true;
         self.remote.identity = Some(create_identity(self.update, &self.remote.upstream.remote)?);
-        Ok((value, !released.is_extended_by(self.update)))
+        Ok((value, self.is_url_outdated() || !released.is_extended_by(self.update)))
     }
 
     /// Like [`Exchange::run_unlocked`], for a call whose result the clone need not record.
@@ -166,7 +184,9 @@ impl<'a> Exchange<'a> {
         call: impl FnOnce(&mut RemoteBranch, &Stores) -> Result<T>,
     ) -> StepResult<T> {
         match self.run_unlocked(call)? {
-            (Ok(_), true) => Err(Interruption::Restart),
+            (result, true) if result.is_ok() || self.is_url_outdated() => {
+                Err(Interruption::Restart)
+            }
             (result, _) => Ok(result?),
         }
     }

@@ -17,6 +17,7 @@ mod clone;
 mod exchange;
 mod fetch;
 mod grafts;
+mod other_remotes;
 mod pull;
 mod push;
 mod remote_upgrade;
@@ -31,12 +32,13 @@ pub use self::clone::CloneRequest;
 pub(crate) use self::clone::create_clone;
 use self::exchange::{Exchange, Interruption, LockPolicy, StepResult};
 pub(crate) use self::fetch::{fetch_entries, run_fetch_daemon};
+use self::other_remotes::select_upstream;
 use self::pull::{pull_entries, pull_older_version};
 pub use self::push::PushOptions;
 use self::push::{PushResult, push_commits};
 pub use self::remote_upgrade::UpgradeMode;
 pub use self::report::SyncReport;
-use self::upstream::{Attachment, attach_upstream};
+use self::upstream::Attachment;
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneStorage, Update};
 use crate::{ConflictPolicy, Error, Result, VersionError};
@@ -71,7 +73,7 @@ pub(crate) fn pull_branch(
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
     run_command(storage, connections, remote, |exchange| {
-        attach_upstream(exchange, Attachment::Pull)?;
+        select_upstream(exchange, Attachment::Pull)?;
         pull_entries(exchange, None, policy, None)
     })
 }
@@ -79,7 +81,8 @@ pub(crate) fn pull_branch(
 impl Update {
     /// Pulls the entries before the remote's next upgrade into the workspace, without saving.
     pub(crate) fn pull_up_to_upgrade(&mut self, connections: &ConnectionCache) -> Result<()> {
-        let mut exchange = Exchange::new(self, connections, None, LockPolicy::Keep)?;
+        let remote = self.state.branch.upstream.as_ref().map(|upstream| upstream.remote.clone());
+        let mut exchange = Exchange::new(self, connections, remote.as_deref(), LockPolicy::Keep)?;
         if exchange.update.state.branch.upstream.as_ref() != Some(&exchange.remote.upstream) {
             return Ok(());
         }

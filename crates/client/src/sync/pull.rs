@@ -111,7 +111,11 @@ fn merge_mirror(
     keep_undeliverable_commits(update, &mirror.branch, pending)?;
     let mut known_count = update.state.branch.progress.pushed_commit_count;
     let is_same_version = mirror.branch.get_version() == update.get_version();
-    if pending.is_empty() && is_same_version && !update.get_working_set().is_dirty() {
+    // The mirror ends before an upgrade, and a commit may have been acknowledged after that.
+    let last_entry = update.state.branch.get_last_upstream_entry();
+    let has_all_commits =
+        pending.is_empty() && last_entry.is_none_or(|it| it.index <= mirror.get_last_index());
+    if has_all_commits && is_same_version && !update.get_working_set().is_dirty() {
         let upstream = update.state.branch.upstream.clone();
         let state = BranchState::from_published(&mirror.branch, mirror.hash, upstream);
         update.set_stored_branch(state, mirror.branch.clone());

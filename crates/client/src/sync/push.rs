@@ -11,15 +11,16 @@ use anabranch_table::SchemaVersion;
 use super::batches::{PushPlan, push_batches};
 use super::claim::{push_claim, settle_outdated_claim};
 use super::exchange::{Exchange, StepResult};
+use super::other_remotes::select_upstream;
 use super::remote_upgrade::{UpgradeMode, upgrade_remote};
 use super::round_trip::{FetchedMirror, PullTarget, ReceivedReply};
-use super::upstream::{Attachment, attach_upstream};
+use super::upstream::Attachment;
 use crate::remote::{create_version_error, require_same_version};
 
 /// The settings of a push.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PushOptions<'a> {
-    /// The remote. By default the branch's own.
+    /// The remote. By default `origin`, or else the first one that was added.
     pub remote: Option<&'a str>,
     /// What to do with migrations that the remote lacks. Upgrading needs an admin token.
     pub upgrade: UpgradeMode,
@@ -51,7 +52,7 @@ pub(super) fn push_commits(
 ) -> StepResult<PushResult> {
     let attachment =
         if options.recovers_lost_commits { Attachment::Recover } else { Attachment::Push };
-    let is_remote_empty = attach_upstream(exchange, attachment)?;
+    let is_remote_empty = select_upstream(exchange, attachment)?;
     settle_outdated_claim(exchange)?;
     match options.upgrade {
         // The first push creates the database, with all of its versions.
@@ -63,9 +64,14 @@ pub(super) fn push_commits(
         return Ok(PushResult::Accepted(None));
     }
 
-    let pending = exchange.update.list_unacknowledged_commits()?;
+    let mut pending = exchange.update.list_unacknowledged_commits()?;
     if let Some(claim) = exchange.update.read_claim()? {
-        return push_claim(exchange, &pending, &claim, None).map(|()| PushResult::Accepted(None));
+        push_claim(exchange, &pending, &claim, None)?;
+        // An earlier attempt may have delivered the claim, while this one was refused.
+        pending = exchange.update.list_unacknowledged_commits()?;
+        if pending.is_empty() {
+            return Ok(PushResult::Accepted(None));
+        }
     }
     let (head, range) = (exchange.update.get_head(), exchange.update.get_pull_range([]));
     let target = should_pull.then(|| PullTarget { range, head: Some(head.clone()) });

@@ -1,5 +1,6 @@
 //! Pushing and pulling at one schema version.
 
+mod claims_in_doubt;
 mod remotes;
 
 use anabranch_client::{ErrorCode, PushOptions};
@@ -148,7 +149,7 @@ fn history_moves_to_a_second_remote() {
 
 fn assert_converged_with(left: &crate::support::TestClone, right: &crate::support::TestClone) {
     left.commit_sql("UPDATE issues SET view_count = view_count + 1");
-    left.sync();
+    left.repository.sync(Some("other"), anabranch_client::ConflictPolicy::Stop).unwrap();
     right.sync();
     assert_eq!(right.query("SELECT view_count FROM issues"), "4, 4");
 }

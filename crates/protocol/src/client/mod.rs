@@ -181,6 +181,11 @@ impl RemoteClient {
                     may_have_killed_node = is_long_push && is_broken && has_unanswered_attempt;
                     error.to_string()
                 }
+                // The address of a former leader may belong to another cluster by now.
+                Err(_) if attempt_count == 1 && !self.url.get_addresses().contains(&address) => {
+                    self.router.lock().record_failure(&address, false);
+                    continue;
+                }
                 Err(error) => {
                     break RemoteError::new(error.get_code(), format!("node {address}: {error}"));
                 }
@@ -236,7 +241,11 @@ impl RemoteClient {
         };
         let was_unanswered = std::mem::replace(is_unanswered, true);
         self.bytes_sent.fetch_add(request.len() as u64, Ordering::Relaxed);
-        let response = connection.call(request, deadline).inspect_err(|_| {
+        let response = connection.call(request, deadline).inspect_err(|error| {
+            // A node refuses a connection as unauthorized only before it reads any request.
+            let is_unread =
+                matches!(error, TransportError::Refused(it) if it.code == ErrorCode::Unauthorized);
+            *is_unanswered = was_unanswered || !is_unread;
             self.idle_connections.lock().retain(|(idle_address, _)| idle_address != address);
         })?;
         self.bytes_received.fetch_add(response.len() as u64, Ordering::Relaxed);

@@ -105,7 +105,8 @@ impl Service for ClientService {
                     current.authorize(token_hash, Role::Read, get_wall_time().as_secs())
             {
                 tokio::time::sleep(REVOCATION_DELAY).await;
-                return Refusal::new(error.get_code(), error.to_string());
+                // A request may be running. `unauthorized` would tell its client that none was read.
+                return Refusal::new(ErrorCode::Unavailable, error.to_string());
             }
             drop(tokio::time::timeout(EXPIRY_CHECK_INTERVAL, tokens.changed()).await);
         }

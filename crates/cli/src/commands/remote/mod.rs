@@ -33,7 +33,7 @@ pub struct Arguments {
 
 #[derive(clap::Args)]
 pub struct RemoteSelection {
-    /// The remote to ask. With a URL, no clone is needed [default: the current branch's remote]
+    /// The remote to ask. With a URL, no clone is needed [default: the clone's default remote]
     #[arg(long, visible_alias = "url", global = true, value_name = "NAME_OR_URL")]
     remote: Option<String>,
 }

@@ -40,7 +40,8 @@ pub(super) fn merge_branch(
         .into());
     }
     let extend_log = |branch: &Branch, index| {
-        let remote = merger.connections.get_origin_branch(&old.stores, &old.state, source_state)?;
+        let remote =
+            merger.connections.find_published_branch(&old.stores, &old.state, source_state)?;
         let downloader = Downloader { store: &old.stores.mirror_store, remote: &remote.to_log() };
         Ok(downloader.extend_log(history, branch, index, &source_state.pins)?)
     };
@@ -104,7 +105,9 @@ fn load_older_version(
     state: &BranchState,
     version: SchemaVersion,
 ) -> Result<Branch> {
-    let mirrors = connections.open_origin_mirrors(&update.stores, &update.state, state)?;
+    let mirrors = connections
+        .find_published_branch(&update.stores, &update.state, state)?
+        .open_mirrors(&update.stores)?;
     let pending =
         list_pending_commits(update.stores.get_nodes(), branch, state, state.published.index)?;
     let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();

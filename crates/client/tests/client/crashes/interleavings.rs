@@ -413,3 +413,33 @@ fn sync_with_an_unavailable_remote_blocks_no_commit_and_leaves_none_in_doubt() {
         assert_state(victim, 0, 0);
     });
 }
+
+#[test]
+fn sync_continues_at_the_url_that_another_process_has_set() {
+    check_points(&PAUSE_POINTS, |host, victim, point| {
+        let old_client = victim.get_remote_client(None).unwrap();
+        let name = format!("{}-moved", old_client.get_url().get_database().unwrap());
+        let (client, backup) =
+            (host.remote.cluster.create_client(&name), host.remote.get_path(&name));
+        anabranch_server::back_up_database(&old_client, &backup, &|_| {}).unwrap();
+        anabranch_server::restore_database(&backup, &client).unwrap();
+        let url = client.get_url().to_string();
+        sync_with_pause(host, point, move |other| other.set_remote_url("origin", &url).unwrap())
+            .unwrap();
+        assert_state(victim, 11, 0);
+        assert_eq!(client.get_database_status().unwrap().branches[0].root_hash, victim.get_root());
+    });
+}
+
+#[test]
+fn commit_that_is_discarded_after_the_use_of_another_remote_is_never_accepted() {
+    check_points(&[PausePoint::BeforeRequest], |host, victim, point| {
+        victim.add_remote("nearby", &victim.list_remotes().unwrap()[0].1).unwrap();
+        let discard = |other: &TestClone| {
+            other.pull(Some("nearby"), ConflictPolicy::Stop).unwrap();
+            other.reset("HEAD~1", ResetMode::Hard).unwrap();
+        };
+        sync_with_pause(host, point, discard).unwrap();
+        assert_synced(host, victim, 10);
+    });
+}

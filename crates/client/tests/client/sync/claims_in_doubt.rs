@@ -1,0 +1,84 @@
+//! A claim whose outcome is unknown takes effect whole, on its own remote, and hides no refusal.
+
+use std::time::Duration;
+
+use anabranch_client::{ConflictPolicy, ErrorCode, Options, PushOptions};
+
+use crate::support::{INCREMENT, Remote, TestClone, assert_fails, copy_directory};
+
+const CLAIM: &str = "UPDATE issues SET assignee = 'me' WHERE id = 'a' AND assignee IS NULL";
+
+/// Makes `sql` a claim of a new clone while the remote is down.
+fn create_claim_in_doubt(remote: &mut Remote, sql: &str) -> TestClone {
+    let clone = remote.create_clone("clone");
+    remote.cluster.stop_node(0);
+    let options = Options { retry_timeout: Some(Duration::ZERO), ..remote.get_options() };
+    let script_options = anabranch_client::ScriptOptions {
+        commit_message: Some("claim"),
+        is_claim: true,
+        expected_row_count: None,
+    };
+    assert_fails(
+        remote.open_clone("clone", options).run_script(sql, script_options),
+        ErrorCode::Unavailable,
+    );
+    remote.cluster.start_node(0);
+    clone
+}
+
+#[test]
+fn push_reports_the_refusal_of_a_commit_that_follows_an_accepted_claim() {
+    let mut remote = Remote::start_tracker();
+    let clone = create_claim_in_doubt(&mut remote, CLAIM);
+    // The copy delivers the claim, as an attempt without an answer would.
+    copy_directory(clone.get_directory(), &remote.get_path("copy"));
+    remote.open_clone("copy", remote.get_options()).sync();
+    clone.commit_sql(INCREMENT);
+    remote.upgrade_to(2);
+    assert_fails(clone.push(PushOptions::default()), ErrorCode::SchemaVersion);
+    assert_eq!((clone.count_unpushed(), clone.get_status().unwrap().claim_in_doubt), (1, None));
+}
+
+#[test]
+fn claim_keeps_its_local_writes() {
+    let schema = "CREATE TABLE issues (id TEXT PRIMARY KEY, assignee TEXT);
+        CREATE LOCAL TABLE projects (id INTEGER PRIMARY KEY);
+        CREATE LOCAL TABLE tasks (id INTEGER PRIMARY KEY REFERENCES projects (id));
+        CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY)";
+    let migrations = [schema, "ALTER TABLE tasks ADD COLUMN note TEXT"];
+    let mut remote = Remote::start(&migrations, "INSERT INTO issues VALUES ('a', NULL)");
+    let sql = format!("{CLAIM}; INSERT INTO projects VALUES (1); INSERT INTO tasks VALUES (1)");
+    let clone = create_claim_in_doubt(&mut remote, &sql);
+    clone.run_sql("INSERT INTO notes VALUES (7)");
+    clone.sync();
+    assert_eq!(
+        clone.query("SELECT assignee, tasks.id, notes.id FROM issues, tasks, notes"),
+        "me|1|7"
+    );
+    clone.migrate_to(2);
+    assert_eq!(clone.query("SELECT * FROM tasks"), "1|NULL");
+}
+
+#[test]
+fn claim_is_not_sent_to_another_remote() {
+    let mut remote = Remote::start_tracker();
+    let clone = create_claim_in_doubt(&mut remote, CLAIM);
+    clone.add_remote("mirror", &remote.cluster.get_url("mirror").to_string()).unwrap();
+    assert_fails(clone.repository.sync(Some("mirror"), ConflictPolicy::Stop), ErrorCode::Usage);
+    remote.create_clone("winner").claim(&CLAIM.replace("'me'", "'winner'")).unwrap();
+    assert_fails(clone.try_sync(), ErrorCode::Conflict);
+    clone.repository.sync(Some("mirror"), ConflictPolicy::Stop).unwrap();
+    clone.sync();
+    assert_eq!(clone.query("SELECT assignee FROM issues WHERE id = 'a'"), "winner");
+}
+
+#[test]
+fn claim_with_an_invalid_token_is_not_in_doubt() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    let mut options = remote.get_options();
+    options.credentials.as_mut().unwrap().token = "invalid".to_owned();
+    assert_fails(remote.open_clone("clone", options).claim(CLAIM), ErrorCode::Unauthorized);
+    clone.sync();
+    assert_eq!(clone.query("SELECT count(assignee) FROM issues"), "0");
+}

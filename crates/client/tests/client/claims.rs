@@ -338,3 +338,27 @@ fn script_runs_again_at_most_eight_times() {
     assert_eq!(clone.query("SELECT count(*) FROM events"), "9");
     assert_eq!(clone.query("SELECT count(*) FROM issues WHERE owner = 'me'"), "0");
 }
+
+#[test]
+fn claim_that_assigns_a_constant_to_a_counter_leaves_that_constant() {
+    let schema = "CREATE TABLE jobs (id INTEGER PRIMARY KEY, note TEXT, n INTEGER MERGE SUM)";
+    for sql in [
+        "UPDATE jobs SET n = 0 WHERE id = 1",
+        "UPDATE jobs SET n = 5",
+        "UPDATE jobs SET (note, n) = (SELECT 'reset', 0) WHERE id = 1",
+        "INSERT INTO jobs VALUES (1, NULL, 0) ON CONFLICT DO UPDATE SET n = excluded.n",
+        "REPLACE INTO jobs VALUES (1, NULL, 0)",
+    ] {
+        let remote = Remote::start(&[schema], "INSERT INTO jobs VALUES (1, NULL, 5)");
+        let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+        other.claim("UPDATE jobs SET n = n + 2").unwrap();
+        if let Err(error) = clone.claim(sql) {
+            assert_eq!(error.get_code(), ErrorCode::Conflict, "{sql}");
+            clone.sync();
+            clone.claim(sql).unwrap();
+        }
+        other.sync();
+        let expected = if sql.ends_with('5') { "5" } else { "0" };
+        assert_eq!(other.query("SELECT n FROM jobs"), expected, "{sql}");
+    }
+}

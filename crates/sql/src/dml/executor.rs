@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use anabranch_table::{HiddenKeyGenerator, Key, KeyDeriver, Row, Value};
+use anabranch_table::{HiddenKeyGenerator, Key, KeyDeriver, MergeRule, Row, Value};
 use anabranch_tree::BulkContext;
 
 use super::plan::{DmlPlan, UpsertUpdate};
@@ -184,6 +184,15 @@ impl Executor<'_> {
         assign_cells(&self.plan.table, &mut after, columns, values)?;
         let unchanged = columns.iter().copied().filter(|&index| before[index] == after[index]);
         self.writer.reads.record_unchanged_cells(&self.plan.table, key, unchanged);
+        // No scan reads a counter that is assigned without being named.
+        let DmlPlan { table, read_columns, .. } = self.plan;
+        for column in columns.iter().map(|&index| &table.columns[index]) {
+            if column.merge_rule == Some(MergeRule::Sum)
+                && read_columns.get(&table.id).is_some_and(|read| read.contains(&column.id))
+            {
+                self.writer.reads.record_row(table.id, key, [&column.id]);
+            }
+        }
         Ok(after)
     }
 

@@ -1,7 +1,8 @@
 //! Finds what an update reads apart from the counters that it increments.
 //!
 //! `SET n = n + 1` on a `MERGE SUM` column adds 1 whatever `n` is, so it does not depend on `n`.
-//! Claims that increment one counter therefore do not make each other stale.
+//! Claims that increment one counter therefore do not make each other stale. Any other assignment
+//! is stored as its difference from `n`, so it depends on `n` even if it does not name it.
 
 use anabranch_frontend::{
     ColumnReads, Expression, ExpressionKind, Operator, Output, Query, SubqueryKind, find_reads,
@@ -24,14 +25,19 @@ pub(super) fn find_reads_without_increments(
     let is_row_assignment = |it: &Output| {
         matches!(it.expression.kind, ExpressionKind::Subquery(SubqueryKind::Assignment, _))
     };
-    if let Some(select) =
-        query.get_select_mut().filter(|it| !it.results.iter().any(is_row_assignment))
-    {
-        for (result, &index) in select.results.iter_mut().rev().zip(assigned_columns.iter().rev()) {
-            if is_counter(index) {
-                remove_summand(&mut result.expression, &select.from[0].item.read_column(index));
+    if let Some(select) = query.get_select_mut() {
+        let (is_aligned, mut counters) =
+            (!select.results.iter().any(is_row_assignment), Vec::new());
+        let mut results = select.results.iter_mut().rev().filter(|_| is_aligned);
+        for &index in assigned_columns.iter().rev() {
+            let (result, expression) = (results.next(), select.from[0].item.read_column(index));
+            if is_counter(index)
+                && !result.is_some_and(|it| remove_summand(&mut it.expression, &expression))
+            {
+                counters.push(Output { name: String::new(), expression });
             }
         }
+        select.results.extend(counters);
     }
     find_reads(&query)
 }

@@ -722,3 +722,40 @@ fn resolution_of_a_bulk_commit_is_delivered_even_if_its_rows_exceed_a_message() 
         );
     }
 }
+
+#[test]
+fn undoing_a_move_restores_an_acknowledged_update_that_the_clone_had_not_pulled() {
+    let script = "
+        c commit UPDATE issues SET title = 'moved'
+        a publish ALTER TABLE issues REKEY id FROM (title)
+        a sync
+        b migrate
+        b push UPDATE issues SET body = 'b'
+        a commit UPDATE issues SET total = total + 4
+        c migrate
+        c choose ours
+        a choose ours
+        remote SELECT title, body, total FROM issues => old|b|5";
+    run_scenario(ISSUES, ISSUE, script);
+}
+
+#[test]
+fn update_that_follows_its_row_keeps_the_updates_under_the_other_key() {
+    for migration in ["a sync", "a publish CREATE TABLE unrelated (id TEXT PRIMARY KEY)"] {
+        let script = format!(
+            "c commit UPDATE issues SET title = 'moved'
+             a publish ALTER TABLE issues REKEY id FROM (title)
+             a push UPDATE issues SET total = total + 1; INSERT INTO comments SELECT 'c', id FROM issues
+             {migration}
+             c migrate
+             c commit UPDATE issues SET title = 'new'
+             c sync => conflict
+             c resolve ours issues
+             c resolve theirs comments
+             c resolve ours issues
+             c sync
+             remote SELECT title, total FROM issues => new|2"
+        );
+        run_scenario(ISSUES, ISSUE, &script);
+    }
+}

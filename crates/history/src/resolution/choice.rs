@@ -254,7 +254,7 @@ impl Choice<'_> {
     }
 
     /// Returns the loser's retracted updates of the rows of `conflicts` that depend on a write which
-    /// `undone` restores. The winner keeps its row, so a delete, a reinsert and its updates stay retracted.
+    /// `undone` restores, or that lost to a move which it retracts. The winner keeps its row, so a delete, a reinsert and its updates stay retracted.
     fn list_dependent_writes(
         &self,
         conflicts: &[Conflict],
@@ -262,7 +262,11 @@ impl Choice<'_> {
         side_position: u64,
     ) -> Result<Vec<SideWrite>> {
         let restored = Vec::from_iter(undone.iter().filter(|it| it.undo == AmendmentKind::Restore));
-        if restored.is_empty() {
+        let movers = undone.iter().filter(|it| {
+            it.undo == AmendmentKind::Retract && it.is_update() && it.version < self.version
+        });
+        let movers: BTreeSet<_> = movers.map(SideWrite::to_part).collect();
+        if restored.is_empty() && movers.is_empty() {
             return Ok(Vec::new());
         }
         let identities: BTreeSet<_> = restored.iter().map(|it| it.encode_identity()).collect();
@@ -280,10 +284,13 @@ impl Choice<'_> {
                 let causes = if traced.is_empty() { &restored } else { &causes.collect() };
                 let (updates, replacements): (Vec<_>, _) =
                     retracted.into_iter().partition(SideWrite::is_update);
+                let movers =
+                    Vec::from_iter(traced.iter().filter(|it| movers.contains(&it.to_part())));
                 let is_dependent = |write: &SideWrite| {
                     !replacements.iter().any(|it| {
                         matches!(it.delta, RowDelta::Insert(_)) && write.stamp.includes(&it.stamp)
-                    }) && causes.iter().any(|it| index.is_dependent(write, it))
+                    }) && (causes.iter().any(|it| index.is_dependent(write, it))
+                        || movers.iter().any(|it| index.has_lost_to(write, it)))
                 };
                 dependents.extend(updates.into_iter().filter(is_dependent));
             }
@@ -554,8 +561,17 @@ impl Choice<'_> {
         };
         let compares_sources = scope == SearchScope::Sources;
         let search = CauseSearch { merge: self.merge, before: &before, after, compares_sources };
+        // An update cannot have moved a row whose key the later migrations keep.
+        let (moves, others): (Vec<&Conflict>, Vec<_>) =
+            conflicts.iter().partition(|it| it.kind == ConflictKind::Moved);
+        let mut unmoved_rows: BTreeSet<_> = moves.iter().flat_map(|it| &it.rows).collect();
+        others.iter().flat_map(|it| &it.rows).for_each(|row| _ = unmoved_rows.remove(row));
         let mut writes = Vec::new();
         while version > oldest_version && writes.is_empty() {
+            if !unmoved_rows.is_empty() {
+                let record = history.get_record(merged, version)?;
+                unmoved_rows.retain(|row| record.lineage_map.is_identity(row.table));
+            }
             if scope == SearchScope::Key {
                 // Only an insert or a delete affects an empty list of columns.
                 targets.iter_mut().for_each(|cells| _ = cells.columns.get_or_insert_default());
@@ -574,6 +590,7 @@ impl Choice<'_> {
             {
                 writes.extend(self.sides.list_decisive_writes(side, version, cells, false)?);
             }
+            writes.retain(|write| !write.is_update() || !unmoved_rows.contains(&write.row));
             if targets.is_empty() {
                 break;
             }

@@ -65,6 +65,24 @@ impl DependencyIndex {
             && amended.list_retractions().into_iter().all(is_consequence)
     }
 
+    /// Returns whether `write` is retracted only because it lost to `mover`, an older write that gave
+    /// its row another key. Both cannot be live in one state, so no revert can have met them.
+    pub fn has_lost_to(&self, write: &SideWrite, mover: &SideWrite) -> bool {
+        let Some(amended) = &write.amended else { return false };
+        let is_consequence = |retraction: &Stamp| {
+            let is_earlier = |it: &Stamp| {
+                retraction.descends_from(it) && !self.part_positions.contains(&it.position)
+            };
+            retraction.descends_from(&mover.stamp)
+                && amended.get_status_in_view(is_earlier) != WriteStatus::Retracted
+                // Otherwise its author chose `theirs` before pushing it, so it counts as never made.
+                && self.is_pushed_before(&write.stamp, retraction)
+        };
+        mover.version < write.version
+            && !write.stamp.includes(&mover.stamp)
+            && amended.list_retractions().into_iter().all(is_consequence)
+    }
+
     /// Returns whether some log entry has `commit` without `retraction`.
     fn is_pushed_before(&self, commit: &Stamp, retraction: &Stamp) -> bool {
         let start = self.headers.partition_point(|it| it.position < commit.position);

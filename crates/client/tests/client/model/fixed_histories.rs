@@ -33,14 +33,12 @@ fn compare_histories(
 }
 
 #[test]
-#[should_panic(expected = "an unrelated migration has an effect")]
 fn opposite_resolutions_of_a_move_do_not_depend_on_an_unrelated_migration() {
     let migrations = [DeleteSpam, SplitNotes, RekeyIssues { uses_title: true }, RekeyComments];
     compare_histories(false, migrations, SEED_6870, (41, AddColumn));
 }
 
 #[test]
-#[should_panic(expected = "an unrelated migration has an effect")]
 fn an_undone_move_does_not_depend_on_an_unrelated_migration() {
     let migrations = [DeleteSpam, SplitNotes, RekeyComments, RekeyIssues { uses_title: true }];
     compare_histories(true, migrations, SEED_9102, (40, AddTable));

@@ -16,6 +16,10 @@ use crate::{MigrateError, Result};
 /// The largest length of the name and the text of a migration together.
 pub(crate) const MAX_MIGRATION_BYTES: usize = 16 << 20;
 
+/// A larger file is refused before it is read. Release 0.1.0 had no limit, but could not publish a
+/// migration that exceeds one message of the protocol.
+const MAX_READ_BYTES: u64 = 96 << 20;
+
 /// The text of one migration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MigrationFile {
@@ -92,6 +96,11 @@ pub fn read_migration_directory(directory: &Path) -> Result<Vec<MigrationFile>> 
         let (version, name) = parse_file_stem(&stem).ok_or_else(|| {
             create_error("the name must have the form NNNN_name.sql, where NNNN is at least 1")
         })?;
+        let byte_count = path.metadata().map_err(|error| create_io_error(&path, error))?.len();
+        if byte_count > MAX_READ_BYTES {
+            let file_name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+            return Err(MigrateError::TooLarge { file_name, byte_count: byte_count as usize });
+        }
         let bytes = std::fs::read(&path).map_err(|error| create_io_error(&path, error))?;
         let text = String::from_utf8(bytes).map_err(|_| create_error("the text is not UTF-8"))?;
         files.push(MigrationFile { version, name: name.to_owned(), text });

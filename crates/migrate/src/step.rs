@@ -11,6 +11,7 @@ use anabranch_sql::DeterministicEngine;
 use anabranch_table::{ColumnId, ContentKey, IndexId, Schema, TableId, TableSchema, Value};
 use parking_lot::Mutex;
 
+use crate::DataFlow;
 use crate::analysis::{Reference, Variation};
 
 pub(crate) struct Step {
@@ -117,11 +118,15 @@ pub(crate) enum Cell {
 }
 
 /// What happens to produced rows that break a type, NOT NULL, a size limit or a CHECK constraint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Validation {
     /// The cells are those of a valid row, so they are not examined.
     Skip,
     Reject,
+    /// Also rejects text that would lose a digit or a plus sign as a number.
+    RejectLostDigits,
+    /// For a producer without cells: each of its rows is rejected with this message.
+    RejectAll(String),
     /// `INSERT OR IGNORE`: NOT NULL and CHECK omit the row, and the others reject it.
     IgnoreConstraints,
     /// A later step validates the same values, so an invalid row is omitted.
@@ -139,9 +144,12 @@ pub(crate) struct Query {
     pub is_recursive: bool,
     /// Whether all results for one source row are equal, and count as one.
     pub is_one_per_source: bool,
-    /// Idle connections that have the query prepared.
-    pub engines: Mutex<Vec<DeterministicEngine>>,
+    pub engines: IdleEngines,
 }
+
+/// The idle engines of one plan. Its queries share them, so their memory does not grow with the
+/// number of statements.
+pub(crate) type IdleEngines = Arc<Mutex<Vec<DeterministicEngine>>>;
 
 impl Operation {
     /// Returns whether a key of the table may have no row afterwards.
@@ -151,6 +159,14 @@ impl Operation {
             Self::Rewrite(Rewrite { deletes: true, .. })
                 | Self::Regroup(Regroup { is_insert: false, .. })
         )
+    }
+}
+
+impl Regroup {
+    /// Returns the content key of an insert, if no two rows may have the same content.
+    pub fn get_unique_content_key(&self) -> Option<&ContentKey> {
+        let is_unique = self.is_insert && self.on_collision != CollisionRule::Keep;
+        self.producers.first()?.content_key.as_ref().filter(|_| is_unique)
     }
 }
 
@@ -214,5 +230,14 @@ impl Step {
             .map(|reference| reference.table)
             .chain(foreign_keys.map(|key| key.parent_table))
             .chain([self.table.id])
+    }
+}
+
+impl DataFlow<'_> {
+    /// Returns whether the plan rejects rows that the plan of the published migration converts.
+    /// Where both succeed, their runs are equal.
+    pub fn has_strict_conversions(self) -> bool {
+        let mut producers = self.steps.iter().flat_map(Step::list_producers);
+        producers.any(|producer| producer.validation == Validation::RejectLostDigits)
     }
 }

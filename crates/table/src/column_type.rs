@@ -139,11 +139,29 @@ impl ColumnType {
         hex::decode(digits).map(Value::Blob).map_err(|_| self.create_error(ValueRef::Text(text)))
     }
 
+    /// Returns whether `text` is a number of this type that would lose a plus sign, a leading zero or
+    /// a digit, as a telephone number, a postal code or a long decimal would.
+    pub fn loses_digits(self, text: &str) -> bool {
+        let text = text.trim();
+        let is_rounded = match self.parse_borrowed(text) {
+            Ok(ValueRef::Integer(_)) => false,
+            Ok(ValueRef::Real(real)) if real.is_finite() => {
+                !has_digits(real, &list_significant_digits(text))
+            }
+            _ => return false,
+        };
+        let magnitude = text.strip_prefix('-').unwrap_or(text).as_bytes();
+        is_rounded || matches!(magnitude, [b'+', ..] | [b'0', b'0'..=b'9', ..])
+    }
+
     /// [`Self::parse_text`] for the types that need no allocation, which is all but BLOB.
     fn parse_borrowed(self, text: &str) -> Result<ValueRef<'_>> {
         let value = match self {
             Self::Integer => parse_integer(text.trim()).map(ValueRef::Integer),
-            Self::Real => parse_real(text.trim()).map(ValueRef::Real),
+            Self::Real => match parse_real(text.trim()) {
+                Some(real) => Some(ValueRef::Real(check_real(real, text.trim())?)),
+                None => None,
+            },
             Self::Text => Some(ValueRef::Text(text)),
             Self::Blob => None,
             Self::Boolean => parse_boolean(text.trim()).map(ValueRef::Boolean),
@@ -206,6 +224,43 @@ fn parse_integer(text: &str) -> Option<i64> {
 fn parse_real(text: &str) -> Option<f64> {
     let real: f64 = text.parse().ok()?;
     (!real.is_nan()).then(|| f64::from_bits(get_canonical_bits(real)))
+}
+
+/// Fails if `real` is another number than `text`, beyond the rounding of a fraction. An integer may
+/// be an identifier, so it must keep its digits. SQLite spells infinity with the exponent 999.
+fn check_real(real: f64, text: &str) -> Result<f64> {
+    const MAX_EXACT_INTEGER: f64 = ((1u64 << f64::MANTISSA_DIGITS) - 1) as f64;
+    let digits = text.trim_start_matches(['+', '-', '0']);
+    let reason = if real == 0.0 || real.is_infinite() {
+        let is_infinity = real != 0.0 && ["e999", "e+999"].iter().any(|it| text.ends_with(it));
+        (!is_infinity && !list_significant_digits(text).is_empty())
+            .then_some("it is outside the range of a 64-bit float")
+    } else {
+        // Programs print a large REAL either exactly or as its shortest digits followed by zeros.
+        let is_rounded = real.abs() > MAX_EXACT_INTEGER
+            && digits.bytes().all(|byte| byte.is_ascii_digit())
+            && ![format!("{:.0}", real.abs()), real.abs().to_string()].contains(&digits.to_owned());
+        is_rounded.then_some("it would be rounded; declare the column as INTEGER or TEXT")
+    };
+    let Some(reason) = reason else { return Ok(real) };
+    let value = ValueRef::Text(text).to_abbreviated_literal();
+    Err(TableError::InvalidValue { value, column_type: ColumnType::Real, reason })
+}
+
+/// Returns the digits of a number's mantissa, without leading and trailing zeros.
+fn list_significant_digits(text: &str) -> String {
+    let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+    mantissa.replace(|it: char| !it.is_ascii_digit(), "").trim_matches('0').to_owned()
+}
+
+/// Returns whether printing `real` at the precision of the significant `digits` gives them back.
+fn has_digits(real: f64, digits: &str) -> bool {
+    /// No exact value of a float has more significant digits.
+    const MAX_DIGIT_COUNT: usize = 767;
+    let precision = digits.len().clamp(1, MAX_DIGIT_COUNT) - 1;
+    [format!("{real:e}"), format!("{real:.precision$e}")]
+        .iter()
+        .any(|printed| list_significant_digits(printed) == digits)
 }
 
 fn parse_boolean(text: &str) -> Option<bool> {

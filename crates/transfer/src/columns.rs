@@ -2,9 +2,7 @@
 
 use std::collections::HashMap;
 
-use anabranch_table::{
-    ColumnType, DateOrder, TableError, TableSchema, Value, ValueRef, parse_timestamp,
-};
+use anabranch_table::{ColumnType, DateOrder, TableSchema, Value, ValueRef, parse_timestamp};
 
 use crate::{ImportOptions, RowError};
 
@@ -97,7 +95,7 @@ impl<'a> Columns<'a> {
             }
             _ => column_type.parse_text(text),
         };
-        value.and_then(|value| check_digits(value, text)).map_err(|cause| RowError {
+        value.map_err(|cause| RowError {
             hint: self.find_hint(column_type, text),
             ..self.table.create_cell_error(column_index, cause).into()
         })
@@ -123,22 +121,6 @@ impl<'a> Columns<'a> {
             _ => None,
         }
     }
-}
-
-/// Refuses a REAL `value` that has lost digits of the integer `text`, which may be an identifier.
-pub(crate) fn check_digits(value: Value, text: &str) -> Result<Value, TableError> {
-    const MAX_EXACT_INTEGER: f64 = ((1u64 << f64::MANTISSA_DIGITS) - 1) as f64;
-    let Value::Real(real) = value else { return Ok(value) };
-    let digits = text.trim().trim_start_matches(['+', '-', '0']);
-    // Programs print a large REAL either exactly or as its shortest digits followed by zeros.
-    if real.abs() <= MAX_EXACT_INTEGER
-        || !digits.bytes().all(|byte| byte.is_ascii_digit())
-        || [format!("{:.0}", real.abs()), real.abs().to_string()].iter().any(|it| it == digits)
-    {
-        return Ok(value);
-    }
-    let reason = "it would be rounded; declare the column as INTEGER or TEXT";
-    Err(TableError::InvalidValue { value: quote_text(text), column_type: ColumnType::Real, reason })
 }
 
 /// The most fields in one record. It is the width of a spreadsheet.

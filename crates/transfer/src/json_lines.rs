@@ -13,9 +13,7 @@ use serde_json::value::RawValue;
 
 use crate::blocks::find_last_line_end;
 use crate::collector::{PartialRow, RowCollector};
-use crate::columns::{
-    Columns, MAX_FIELD_COUNT, check_digits, create_field_count_error, quote_text,
-};
+use crate::columns::{Columns, MAX_FIELD_COUNT, create_field_count_error, quote_text};
 use crate::import::RecordParser;
 use crate::{Result, RowError};
 
@@ -99,7 +97,6 @@ impl JsonLinesParser<'_> {
             None => {
                 let table = self.columns.table;
                 let value = table.columns[column_index].column_type.coerce(raw.get().into());
-                let value = value.and_then(|value| check_digits(value, raw.get()));
                 Ok(value.map_err(|cause| table.create_cell_error(column_index, cause))?)
             }
         }

@@ -76,3 +76,19 @@ fn fetch_follow_updates_only_the_store_until_a_signal_arrives() {
     assert_eq!(reader.query_cell("SELECT count(*) FROM t"), 0);
     assert_eq!(reader.run_json(&["pull"])["pulled_commit_count"], 4);
 }
+
+#[test]
+fn the_memory_of_a_migration_does_not_follow_its_statement_count() {
+    let sandbox = Sandbox::with_cluster(1);
+    let clone = sandbox.publish_clone("author", SCHEMA);
+    let inserts: String = (0..4000).map(|id| format!("INSERT INTO t VALUES ({id});")).collect();
+    sandbox.write_file("migrations/0002_fill.sql", inserts);
+    clone.run_json(&["migrate", "--from", "migrations"]);
+    clone.run_json(&["push", "--upgrade"]);
+    let process_id = &run_cluster_command(&sandbox, "status")[0]["pid"];
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+    let mut words = status.split_whitespace().skip_while(|word| *word != "VmHWM:");
+    let peak_kib: u64 = words.nth(1).unwrap().parse().unwrap();
+    assert!(peak_kib < 256 << 10, "the node took {peak_kib} KiB");
+    assert_eq!(sandbox.create_clone("fresh").query_cell("SELECT count(*) FROM t"), 4000);
+}

@@ -43,22 +43,34 @@ pub(super) fn apply_migration(
     let remote = match (remote.cloned(), plan) {
         (None, Ok(plan)) => {
             let mut remote = None;
-            if let MigrationSource::Files(_) = source
-                && !is_marked(&start.state, &plan)
-                && let Err(error) = Plan::compile(plan.previous_schema(), file)
-            {
-                remote = Some(find_publication(connections, &start, file).ok_or(error)?);
+            if let MigrationSource::Files(_) = source {
+                let find_remote = || find_publication(connections, &start, file);
+                match Plan::compile(plan.previous_schema(), file) {
+                    Ok(strict) if strict.get_data_flow().has_strict_conversions() => {
+                        match compute_migration(storage, connections, file, &strict, false, report)
+                        {
+                            Err(error @ Error::Migrate(MigrateError::RowsRejected { .. })) => {
+                                remote = Some(find_remote().ok_or(error)?);
+                            }
+                            result => return result,
+                        }
+                    }
+                    Err(error) if !is_marked(&start.state, &plan) => {
+                        remote = Some(find_remote().ok_or(error)?);
+                    }
+                    _ => {}
+                }
             }
             match remote.filter(|it| it.irreproducible_versions.contains(&file.version)) {
                 Some(remote) => remote,
-                None => return compute_migration(storage, connections, file, false, report),
+                None => return compute_migration(storage, connections, file, &plan, false, report),
             }
         }
         (None, Err(error)) => find_publication(connections, &start, file)
             .filter(|remote| !remote.published.is_empty())
             .ok_or(error)?,
-        (Some(remote), Ok(_)) if !remote.irreproducible_versions.contains(&file.version) => {
-            match compute_migration(storage, connections, file, true, report) {
+        (Some(remote), Ok(plan)) if !remote.irreproducible_versions.contains(&file.version) => {
+            match compute_migration(storage, connections, file, &plan, true, report) {
                 Err(Error::History(HistoryError::DivergedMigration { .. })) => remote,
                 result => return result,
             }
@@ -74,6 +86,7 @@ fn compute_migration(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     file: &MigrationFile,
+    plan: &Plan,
     is_published: bool,
     report: &mut MigrateReport,
 ) -> Result<()> {
@@ -81,8 +94,10 @@ fn compute_migration(
     if list_unapplied_files(&update, std::slice::from_ref(file))?.is_empty() {
         return Ok(());
     }
-    let plan = update.get_history().compile_plan(update.get_head(), file)?;
-    if is_marked(&update.state, &plan) {
+    if update.get_head().get_chain_hash() != plan.previous_schema().chain_hash {
+        return Err(create_cancellation_error(file));
+    }
+    if is_marked(&update.state, plan) {
         report.is_resumed = true;
     } else {
         let source_root = update.get_history().compute_root_hash(update.get_head())?;
@@ -90,7 +105,7 @@ fn compute_migration(
         update.state.migration = Some(MigrationMarker { version, chain_hash, source_root });
         update.save()?;
     }
-    let migrator = Migrator { storage, connections, file, plan: &plan, start: update.clone() };
+    let migrator = Migrator { storage, connections, file, plan, start: update.clone() };
     drop(update);
 
     let result = migrator.migrate(is_published, report);
@@ -129,11 +144,7 @@ impl Migrator<'_> {
         let is_same_schema =
             update.get_head().get_chain_hash() == self.plan.previous_schema().chain_hash;
         if !is_marked(&update.state, self.plan) || !is_same_schema {
-            let message = format!(
-                "migration {} was aborted, or the clone switched branches",
-                self.file.version
-            );
-            return Err(Error::refuse(ErrorCode::Cancelled, message));
+            return Err(create_cancellation_error(self.file));
         }
         // A pull meanwhile has released chunks of `start` that the propagated run may refer to.
         let propagated =
@@ -206,10 +217,16 @@ impl Migrator<'_> {
             &CommitFactory::new(self.storage.get_options()),
             workspace,
             self.file,
+            self.plan,
             &run,
         )?;
         workspace.add_pins(pin).map(|()| run)
     }
+}
+
+fn create_cancellation_error(file: &MigrationFile) -> Error {
+    let message = format!("migration {} was aborted, or the clone switched branches", file.version);
+    Error::refuse(ErrorCode::Cancelled, message)
 }
 
 fn is_marked(state: &CloneState, plan: &Plan) -> bool {

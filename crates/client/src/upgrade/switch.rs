@@ -14,7 +14,7 @@ use crate::uncommitted::stash_edits;
 use crate::{Error, Result};
 
 /// Migrates the commits, the uncommitted changes and the local tables of `workspace`. `run` is
-/// a run of the migration on any input. Returns the run on the rows that the user saw.
+/// a run of `plan` on any input. Returns the run on the rows that the user saw.
 ///
 /// If the migration reads or changes an edited table, the uncommitted changes stay writes of the old
 /// version, so they merge with other clones' work as if they had been committed before it.
@@ -22,10 +22,10 @@ pub(super) fn switch_version(
     factory: &CommitFactory,
     workspace: &mut Workspace,
     file: &MigrationFile,
+    plan: &Plan,
     run: &MigrationRun,
 ) -> Result<MigrationRun> {
     let history = workspace.get_history().clone();
-    let plan = history.compile_plan(workspace.get_head(), file)?;
     let upgrade = |branch: &Branch, run: &MigrationRun| -> Result<(Branch, MigrationRun)> {
         let run = plan.propagate(history.get_context(), run, &history.get_head(branch)?)?;
         let upgrades = [Upgrade { file: file.clone(), run: run.clone() }];
@@ -48,12 +48,12 @@ pub(super) fn switch_version(
             edited.set_table_trees(table, trees.clone());
         }
         run = plan.propagate(history.get_context(), &run, &edited)?;
-        let output = run.get_output(&plan);
+        let output = run.get_output(plan);
         for (&table, trees) in &mut working_set.tables {
             *trees = output.get_table_trees(table);
         }
     }
-    migrate_local_tables(workspace, &plan, &run)?;
+    migrate_local_tables(workspace, plan, &run)?;
     workspace.set_head(head);
     workspace.state.stopped_merge = None;
     Ok(run)
@@ -92,6 +92,6 @@ pub(crate) fn migrate_workspace(
     let plan = Plan::compile(&schema, file)?;
     let cached =
         workspace.get_or_compute_run(&RunCache::new(&workspace.stores.mirror_store, &plan))?;
-    switch_version(factory, workspace, file, &cached.run)?;
+    switch_version(factory, workspace, file, &plan, &cached.run)?;
     workspace.add_pins(cached.pin)
 }

@@ -12,11 +12,9 @@ use anabranch_table::{
 
 use super::Compiler;
 use super::update::RowEdit;
+use super::update_cascade::{MAP_ALIAS, UpdateCascade};
 use crate::step::{Cell, CollisionRule, Producer, Validation};
 use crate::{MigrateError, Result};
-
-/// The name by which an `ON UPDATE` action reads the old and new keys.
-const MAP_ALIAS: &str = "anabranch_map";
 
 impl Compiler {
     /// Returns the foreign keys that refer to `parent` from tables that may have rows.
@@ -31,6 +29,7 @@ impl Compiler {
     pub(super) fn delete_with_cascades(&mut self, edit: &RowEdit) -> Result<()> {
         self.delete_rows(edit)?;
         let parent = self.get_table(edit.table)?;
+        self.reject_restricted_children(&parent)?;
         let is_recursive = |(child, key): &(TableId, ForeignKey)| {
             *child == parent.id && key.get_effect(ParentEvent::Delete) == ChildEffect::Delete
         };
@@ -40,6 +39,7 @@ impl Compiler {
             let keys = recursive_keys.iter().map(|(_, key)| key).collect();
             let clauses = format!("WHERE {}", format_descendant_condition(&parent, keys));
             self.delete_rows(&self.create_deletion(&parent, &clauses)?)?;
+            self.reject_restricted_children(&parent)?;
         }
         for (child, key) in other_keys {
             let child = self.get_table(child)?;
@@ -49,9 +49,50 @@ impl Compiler {
         Ok(())
     }
 
-    fn create_deletion(&self, table: &TableSchema, clauses: &str) -> Result<RowEdit> {
-        let sql = format!("DELETE FROM {} {clauses}", quote_identifier(&table.name));
-        RowEdit::from_mutation(self.resolve_mutation(&sql)?)
+    /// Fails for the rows that refer to a deleted row of `parent` under `ON DELETE RESTRICT`, before
+    /// an action of that deletion can remove them. A child that another branch of the statement's
+    /// cascades reaches may still be deleted by it, so it is only verified at the end.
+    fn reject_restricted_children(&mut self, parent: &TableSchema) -> Result<()> {
+        let get_effect = |key: &ForeignKey| key.get_effect(ParentEvent::Delete);
+        let mut children = self.list_children(parent.id);
+        let has_action = |(_, key): &(TableId, ForeignKey)| {
+            matches!(get_effect(key), ChildEffect::Delete | ChildEffect::Assign(_))
+        };
+        if !children.iter().any(has_action) {
+            return Ok(());
+        }
+        let mut reached = Vec::from_iter(self.active_cascades.first().map(|it| it.1.parent_table));
+        let mut next = 0;
+        while let Some(&table) = reached.get(next) {
+            next += 1;
+            for (child, key) in self.list_children(table) {
+                if get_effect(&key) == ChildEffect::Delete
+                    && child != parent.id
+                    && !reached.contains(&child)
+                {
+                    reached.push(child);
+                }
+            }
+        }
+        children
+            .retain(|(id, key)| get_effect(key) == ChildEffect::Reject && !reached.contains(id));
+        for (child, key) in children {
+            let child = self.get_table(child)?;
+            let message = format!(
+                "foreign key {} of {} has ON DELETE RESTRICT, and its row of {} is deleted",
+                key.name, child.name, parent.name
+            );
+            self.reject_rows(&child, &format_orphan_condition(&child, parent, &key), message)?;
+        }
+        Ok(())
+    }
+
+    /// Marks the tables that refer to `parent` by another key than the primary one, after a step
+    /// that keeps only one of the rows with a primary key.
+    pub(super) fn verify_unique_key_children(&mut self, parent: &TableSchema) {
+        let children = self.schema.list_references_to(parent.id);
+        let children = children.filter(|(_, key)| key.parent_columns != parent.primary_key);
+        self.unverified_tables.extend(children.map(|(child, _)| child.id));
     }
 
     /// Compiles the effect of `event` on the rows of `child` that the SQL `clauses` select.
@@ -62,7 +103,7 @@ impl Compiler {
         event: ParentEvent,
         clauses: &str,
     ) -> Result<()> {
-        let cascade = (child.id, key.name.clone());
+        let cascade = (child.id, key.clone());
         if self.active_cascades.contains(&cascade) {
             let feature = format!("a cycle of cascades through foreign key {}", key.name);
             return Err(MigrateError::unsupported(&feature));
@@ -124,13 +165,10 @@ impl Compiler {
         }
         self.update_rows(edit, CollisionRule::Fail)?;
         for (child, key, map) in cascades {
-            let child = self.get_table(child)?;
-            self.apply_effect(
-                &child,
-                &key,
-                ParentEvent::Update,
-                &format_map_join(&child, &key, &map),
-            )?;
+            let cascade = UpdateCascade { child: self.get_table(child)?, key, map };
+            let clauses = cascade.format_map_join() + &self.exclude_moved_rows(&cascade)?;
+            self.finished_cascades.push(cascade.clone());
+            self.apply_effect(&cascade.child, &cascade.key, ParentEvent::Update, &clauses)?;
         }
         Ok(())
     }
@@ -204,11 +242,11 @@ impl Compiler {
     }
 }
 
-fn join_terms(terms: impl Iterator<Item = String>, separator: &str) -> String {
+pub(super) fn join_terms(terms: impl Iterator<Item = String>, separator: &str) -> String {
     terms.collect::<Vec<_>>().join(separator)
 }
 
-fn list_qualified_columns(
+pub(super) fn list_qualified_columns(
     qualifier: &str,
     table: &TableSchema,
     columns: &[ColumnId],
@@ -218,17 +256,6 @@ fn list_qualified_columns(
         .iter()
         .map(|name| format!("{qualifier}.{}", quote_identifier(name)))
         .collect()
-}
-
-/// Returns the clauses that join each row of `child` whose parent's key changed with its `map` entry.
-fn format_map_join(child: &TableSchema, key: &ForeignKey, map: &TableSchema) -> String {
-    let columns = list_qualified_columns(&quote_identifier(&child.name), child, &key.columns);
-    let matches =
-        (0..columns.len()).map(|index| format!("{MAP_ALIAS}.old_{index} = {}", columns[index]));
-    let changes = (0..columns.len())
-        .map(|index| format!("{MAP_ALIAS}.old_{index} IS NOT {MAP_ALIAS}.new_{index}"));
-    let (matches, changes) = (join_terms(matches, " AND "), join_terms(changes, " OR "));
-    format!("FROM {} AS {MAP_ALIAS} WHERE {matches} AND ({changes})", map.name)
 }
 
 /// Returns the condition that a row of `child` refers to the row `anabranch_parent`.

@@ -80,9 +80,7 @@ impl Compiler {
                 });
             }
         }
-        let children = self.schema.list_references_to(table.id);
-        let children = children.filter(|(_, key)| key.parent_columns != table.primary_key);
-        self.unverified_tables.extend(children.map(|(child, _)| child.id));
+        self.verify_unique_key_children(table);
         Ok(())
     }
 

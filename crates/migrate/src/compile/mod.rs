@@ -12,10 +12,12 @@ mod insert_order;
 mod key_dependence;
 mod omission;
 mod query;
+mod references;
 mod rekey;
 mod rename;
 mod selection;
 mod update;
+mod update_cascade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,17 +28,20 @@ use anabranch_frontend::{
     tokenize,
 };
 use anabranch_sql::DeterministicEngine;
-use anabranch_table::{ChainHash, ColumnId, Index, IndexId, Schema, TableId, TableSchema};
+use anabranch_table::{
+    ChainHash, ColumnId, ForeignKey, Index, IndexId, Schema, TableId, TableSchema,
+};
 
 use self::insert_order::list_rows;
 use self::key_dependence::{KEY_HINT, find_key_name, record_step};
 pub(crate) use self::omission::Omission;
 use self::update::RowEdit;
+use self::update_cascade::UpdateCascade;
 use crate::analysis::StoredValues;
 use crate::ddl::{Ddl, parse_ddl};
 use crate::lineage::{Copying, Transition, Unmoved};
 use crate::rules::Rules;
-use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Step};
+use crate::step::{Cell, CollisionRule, IdleEngines, Operation, Origin, Producer, Regroup, Step};
 use crate::{LineageMap, MigrateError, MigrationFile, Result, compute_chain_hash};
 
 /// The IDs from here on belong to tables and indexes that exist only inside a migration, so that
@@ -72,10 +77,15 @@ struct Compiler {
     /// Tables whose UNIQUE constraints and foreign keys the current statement may have broken.
     unverified_tables: BTreeSet<TableId>,
     /// The foreign keys whose actions are being compiled, to detect a cycle.
-    active_cascades: Vec<(TableId, String)>,
+    active_cascades: Vec<(TableId, ForeignKey)>,
+    /// The `ON UPDATE` actions of the current statement that have changed their children.
+    finished_cascades: Vec<UpdateCascade>,
+    /// Tables whose content keys were derived from values that have been converted since.
+    stale_content_keys: BTreeSet<TableId>,
     /// Counts temporary IDs and intermediate schemas.
     next_serial: u32,
     engine: DeterministicEngine,
+    idle_engines: IdleEngines,
 }
 
 pub(crate) fn compile_migration(
@@ -118,6 +128,7 @@ pub(crate) fn compile_migration(
     }
     if compiler.rules.is_new {
         compiler.validate_views(previous).map_err(|error| error.locate(file, None))?;
+        compiler.require_current_content_keys().map_err(|error| error.locate(file, None))?;
     }
     if let Some(omission) = &compiler.omission {
         compiler.transitions.truncate(omission.transition_count);
@@ -155,8 +166,11 @@ impl Compiler {
             stored: StoredValues::default(),
             unverified_tables: BTreeSet::new(),
             active_cascades: Vec::new(),
+            finished_cascades: Vec::new(),
+            stale_content_keys: BTreeSet::new(),
             next_serial: 0,
             engine: DeterministicEngine::new(),
+            idle_engines: IdleEngines::default(),
         }
     }
 
@@ -243,6 +257,7 @@ impl Compiler {
     /// Restores the invariants that hold between statements.
     fn finish_statement(&mut self) -> Result<()> {
         self.schema.tables.retain(|&table, _| !is_temporary(table));
+        self.finished_cascades.clear();
         self.schema.update_implicit_indexes();
         self.schema.validate()?;
         for table in self.schema.tables.clone().into_values() {

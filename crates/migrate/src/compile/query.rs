@@ -224,7 +224,7 @@ impl Compiler {
             is_batchable,
             is_recursive,
             is_one_per_source: usage == Usage::OnePerSource,
-            engines: Default::default(),
+            engines: Arc::clone(&self.idle_engines),
         });
         Ok(Producer {
             origin,

@@ -89,14 +89,11 @@ impl Compiler {
         let rekey_step = self.steps.len();
         self.push_step(format!("rekey {}", table.name), input.clone(), table.clone(), operation);
 
+        self.stale_content_keys.remove(&id);
         // A dropped row may have been a parent through a unique key, and the key may have been a child.
-        let other_children =
-            input.list_references_to(id).filter(|(_, key)| key.parent_columns != [key_column]);
-        self.unverified_tables.extend(
-            other_children
-                .filter(|_| on_collision == CollisionRule::Collapse)
-                .map(|(child, _)| child.id),
-        );
+        if on_collision == CollisionRule::Collapse {
+            self.verify_unique_key_children(&table);
+        }
         self.unverified_tables.extend(
             table.foreign_keys.iter().any(|key| key.columns.contains(&key_column)).then_some(id),
         );
@@ -126,7 +123,10 @@ impl Compiler {
         } else {
             CollisionRule::Fail
         };
-        self.rewrite_references(referring_columns, Some(&map), ColumnType::Uuid, on_collision)
+        self.rewrite_references(referring_columns, Some(&map), ColumnType::Uuid, on_collision)?;
+        // No key can be derived from the new value of a self-reference.
+        self.stale_content_keys.remove(&id);
+        Ok(())
     }
 
     pub(super) fn change_column_type(
@@ -154,10 +154,9 @@ impl Compiler {
         if needs_map {
             let cells = vec![Cell::Source(index), Cell::Result(0)];
             let producer = Producer { cells, ..self.compile_selection(&edit)? };
-            // In a composite key one old value occurs in several rows. If they get different new
-            // values, the foreign keys fail their verification.
             let map = map.insert(self.create_value_map(&table, &[old_type], &[new_type]));
             self.fill_value_map(map, &table, producer, CollisionRule::Ignore)?;
+            self.reject_ambiguous_references(&edit, column, map)?;
         }
         self.convert_columns(&edit, CollisionRule::Fail)?;
         self.rewrite_references(referring_columns, map.as_ref(), new_type, CollisionRule::Fail)
@@ -173,6 +172,11 @@ impl Compiler {
     ) -> Result<()> {
         for (id, columns) in columns {
             let table = self.get_table(id)?;
+            if let Some(map) = map {
+                for &column in &columns {
+                    self.reject_unmapped_references(&table, column, map)?;
+                }
+            }
             let values = map.map(|map| {
                 let (map, table_name) = (&map.name, quote_identifier(&table.name));
                 let format_lookup = |name: &String| {
@@ -208,6 +212,7 @@ impl Compiler {
     /// Applies the conversion `edit`. Defaults and CHECK constraints must fit the new type.
     fn convert_columns(&mut self, edit: &RowEdit, on_collision: CollisionRule) -> Result<()> {
         let previous = self.get_table(edit.table)?;
+        self.record_stale_content_key(&previous, edit);
         self.update_rows(edit, on_collision)?;
         let table = self.get_table(edit.table)?;
         for check in table.checks.iter().filter(|_| self.rules.is_new) {

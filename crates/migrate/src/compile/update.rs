@@ -8,7 +8,7 @@ use anabranch_table::{ColumnId, ColumnType, TableId, TableSchema, Value};
 use super::selection::select_from_source;
 use super::{Compiler, list_copying_cells};
 use crate::analysis::Usage;
-use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Rewrite};
+use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Rewrite, Validation};
 use crate::{MigrateError, Result};
 
 /// An UPDATE or a DELETE.
@@ -96,6 +96,28 @@ impl Compiler {
         self.compile_producer(&table, Origin::Row(table.id), Usage::OnePerSource, &select.into())
     }
 
+    /// Returns the DELETE from `table` with the SQL `clauses`.
+    pub(super) fn create_deletion(&self, table: &TableSchema, clauses: &str) -> Result<RowEdit> {
+        let sql = format!("DELETE FROM {} {clauses}", quote_identifier(&table.name));
+        RowEdit::from_mutation(self.resolve_mutation(&sql)?)
+    }
+
+    /// Adds a step that fails with `message` for each row of `table` that meets the SQL `condition`.
+    pub(super) fn reject_rows(
+        &mut self,
+        table: &Arc<TableSchema>,
+        condition: &str,
+        message: String,
+    ) -> Result<()> {
+        let selection = self.create_deletion(table, &format!("WHERE {condition}"))?;
+        let mut producer = self.compile_selection(&selection)?;
+        producer.validation = Validation::RejectAll(message);
+        let input = self.prepare_input(std::slice::from_mut(&mut producer), table.is_local)?;
+        let description = format!("verify the references of {}", table.name);
+        self.push_step(description, input, table.clone(), Operation::VerifyRows(producer));
+        Ok(())
+    }
+
     /// Adds the step that deletes rows, without regard to foreign keys.
     pub(super) fn delete_rows(&mut self, edit: &RowEdit) -> Result<()> {
         let table = self.get_table(edit.table)?;
@@ -126,6 +148,13 @@ impl Compiler {
             producer.cells[index] = cell;
             if let Some(new_type) = edit.new_type {
                 let column = &mut self.schema.get_table_mut(id)?.columns[index];
+                if self.rules.is_new
+                    && edit.select.is_none()
+                    && column.column_type == ColumnType::Text
+                    && matches!(new_type, ColumnType::Integer | ColumnType::Real)
+                {
+                    producer.validation = Validation::RejectLostDigits;
+                }
                 (column.column_type, column.absent_value) = (new_type, Value::Null);
             }
         }
@@ -146,6 +175,9 @@ impl Compiler {
             table.get_column_names(&assigned_columns).join(", ")
         );
         let operation = if edit.assigns_any(&table.primary_key) {
+            if on_collision == CollisionRule::Collapse {
+                self.verify_unique_key_children(&table);
+            }
             producer.keeps_unmatched = edit.is_filtered();
             create_rekey(&input_table, &table, producer, on_collision)
         } else {

@@ -23,7 +23,7 @@ use crate::step::{Origin, Producer, Query};
 const BATCH_BYTES: usize = 256 << 10;
 /// The bytes of results at which such a batch is halved.
 const RESULT_BYTES: usize = 4 << 20;
-/// The connections that a query keeps between evaluations.
+/// The engines that a plan keeps between evaluations.
 const IDLE_ENGINE_COUNT: usize = 2;
 /// A recursive query fails after this many SQLite instructions, plus the second number for each
 /// row of the tables that it reads. A late commit that closes a cycle cannot make it run forever.

@@ -4,7 +4,7 @@
 //! propagation agree whenever they present the same group.
 
 use anabranch_base::DecodeError;
-use anabranch_table::{ColumnId, Key, RowId, find_free_ordinal};
+use anabranch_table::{ColumnId, Key, KeyDeriver, RowId, find_free_ordinal, list_ordinal_rows};
 use anabranch_tree::Tree;
 
 use super::evaluator::list_origin_rows;
@@ -60,6 +60,8 @@ pub(super) struct GroupResolver<'a> {
     /// The rows that the produced ones join.
     pub existing_rows: Tree,
     pub failures: Failures,
+    /// Present if an existing row with the content of a produced one is its duplicate.
+    deriver: Option<KeyDeriver>,
     entry_key: Vec<u8>,
 }
 
@@ -67,7 +69,9 @@ impl<'a> GroupResolver<'a> {
     pub fn new(executor: &'a StepExecutor<'a>, regroup: &'a Regroup) -> Self {
         let existing_rows =
             if regroup.is_insert { executor.get_input_rows() } else { Tree::default() };
+        let content_key = regroup.get_unique_content_key().filter(|_| !existing_rows.is_empty());
         Self {
+            deriver: content_key.map(|key| KeyDeriver::new(&executor.step.table, key)),
             executor,
             regroup,
             existing_rows,
@@ -83,6 +87,9 @@ impl<'a> GroupResolver<'a> {
         members: &mut [Member<'_>],
         sink: GroupSink<'_>,
     ) -> Result<()> {
+        let ordinal = self.find_content_ordinal(key)?;
+        let shifted_key = (ordinal > 0).then(|| shift_ordinal(key, ordinal.cast_signed()));
+        let key = shifted_key.as_deref().unwrap_or(key);
         let existing = if self.existing_rows.is_empty() {
             None
         } else {
@@ -94,7 +101,15 @@ impl<'a> GroupResolver<'a> {
             return if is_omitted {
                 Ok(())
             } else {
-                self.write_entry(Output::Lineage, key, member, &[], sink)
+                let annotation = (ordinal > 0)
+                    .then(|| Annotation { ordinal, ..Annotation::default() }.to_bytes());
+                self.write_entry(
+                    Output::Lineage,
+                    key,
+                    member,
+                    &annotation.unwrap_or_default(),
+                    sink,
+                )
             };
         }
         members.sort_unstable();
@@ -118,13 +133,28 @@ impl<'a> GroupResolver<'a> {
             let member = &same_origin[0];
             let differing_columns = self.list_differing_columns(key, member.value, survivor)?;
             let annotation =
-                Annotation { ordinal: 0, differing_columns, is_existing_kept: existing.is_some() };
+                Annotation { ordinal, differing_columns, is_existing_kept: existing.is_some() };
             self.write_entry(Output::Lineage, key, member, &annotation.to_bytes(), sink)?;
             if self.regroup.on_collision == CollisionRule::Collapse && *member != smallest {
                 self.write_entry(Output::DroppedRows, key, member, &[], sink)?;
             }
         }
         Ok(())
+    }
+
+    /// Returns the ordinal of the existing row with the content of `key`, or else the first free one.
+    /// An edited row keeps its key, but is no duplicate of its former content.
+    fn find_content_ordinal(&mut self, key: &[u8]) -> Result<u64> {
+        let Some(deriver) = &mut self.deriver else { return Ok(0) };
+        let first_uuid = *key.last_chunk().expect("a content key is a UUID");
+        let (nodes, rows) = (self.executor.nodes, self.existing_rows.clone().into());
+        let holders = list_ordinal_rows(nodes, &self.executor.step.table, &rows, first_uuid)?;
+        let equal = holders.iter().find(|(_, row)| deriver.derive_uuid(row, 0) == first_uuid);
+        Ok(match equal.and_then(|(key, _)| key.last_chunk()) {
+            Some(&uuid) => (u128::from_be_bytes(uuid) - u128::from_be_bytes(first_uuid)) as u64,
+            None if holders.is_empty() => 0,
+            None => find_free_ordinal(nodes, &rows, first_uuid, 0)?,
+        })
     }
 
     fn write_entry(

@@ -137,7 +137,7 @@ impl<'a> StepExecutor<'a> {
         extra_input: &Tree,
         body: impl FnMut(&mut Job) -> StepResult<T>,
     ) -> StepResult<T> {
-        let mut hasher = Hasher::with_domain("anabranch migration step 2");
+        let mut hasher = Hasher::with_domain("anabranch migration step 3");
         hasher
             .update(&self.step.input_schema.chain_hash.0)
             .update(self.step.description.to_ascii_lowercase().as_bytes());

@@ -6,7 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{IndexEmitter, IndexId, Key, RowId, TableTrees, build_index_trees};
+use anabranch_table::{
+    IndexEmitter, IndexId, Key, KeyDeriver, RowId, TableTrees, build_index_trees,
+    encode_content_key,
+};
 use anabranch_tree::Tree;
 use anabranch_tree::bulk::{RecordStream, SortedRecords, Stage, TaskOutput};
 
@@ -243,7 +246,12 @@ impl StepExecutor<'_> {
         edits: &mut Edits,
     ) -> Result<()> {
         let table = &self.step.table;
+        let mut deriver = regroup.get_unique_content_key().map(|key| KeyDeriver::new(table, key));
         for change in changes[&table.id].iter().filter(|_| regroup.is_insert) {
+            // The duplicate of a group can have any ordinal.
+            if let Some((deriver, row)) = deriver.as_mut().zip(change.after.as_ref()) {
+                groups.entry(encode_content_key(deriver.derive_uuid(row, 0), 0)).or_default();
+            }
             edits.set(
                 &change.key,
                 change.after.as_ref().map(|row| table.encode_row(row)).as_deref(),
@@ -286,11 +294,9 @@ impl StepExecutor<'_> {
             }
         }
         for key in groups.into_keys() {
-            let entries = if regroup.on_collision == CollisionRule::Keep {
-                lineage.list_group(&key)?
-            } else {
-                Vec::new()
-            };
+            let has_ordinals = regroup.on_collision == CollisionRule::Keep
+                || regroup.get_unique_content_key().is_some();
+            let entries = if has_ordinals { lineage.list_group(&key)? } else { Vec::new() };
             targets.extend(entries.is_empty().then_some(RowId { table, key }));
             targets.extend(entries.into_iter().map(|entry| RowId { table, key: entry.target }));
         }

@@ -85,11 +85,11 @@ impl StepExecutor<'_> {
         previous: &Previous<'_>,
     ) -> StepResult<Option<StepState>> {
         let Some(changes) = self.list_changes(previous)? else { return Ok(None) };
+        let Some(affected_keys) = self.find_affected_origins(producer, &changes)? else {
+            return Ok(None);
+        };
         let mut evaluator = self.create_evaluator(producer)?;
-        evaluator.evaluate_origins(
-            changes[&self.step.table.id].iter().map(|change| &change.key),
-            &mut |_, _| Ok(()),
-        )?;
+        evaluator.evaluate_origins(&affected_keys, &mut |_, _| Ok(()))?;
         Failures::check([evaluator.finish()]).map(|()| Some(StepState::default()))
     }
 

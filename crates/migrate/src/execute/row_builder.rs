@@ -27,6 +27,12 @@ pub(super) struct Rejection {
     is_ignorable: bool,
 }
 
+impl Rejection {
+    fn new(message: String, columns: Vec<String>) -> Self {
+        Self { message, columns, is_ignorable: false }
+    }
+}
+
 pub(super) struct RowBuilder<'a> {
     producer: &'a Producer,
     table: &'a TableSchema,
@@ -86,7 +92,12 @@ impl<'a> RowBuilder<'a> {
     ) -> Result<BuiltRow<'b>> {
         let Self { producer, table, conversions, .. } = self;
         if let (Some((key, _)), []) = (source, &producer.cells[..]) {
-            return Ok(BuiltRow::Valid((key, &[])));
+            return Ok(match &producer.validation {
+                Validation::RejectAll(message) => {
+                    BuiltRow::Rejected(Rejection::new(message.clone(), Vec::new()))
+                }
+                _ => BuiltRow::Valid((key, &[])),
+            });
         }
         let view = match (&mut self.reader, source) {
             (Some(reader), Some((key, value))) => Some(reader.read_row(key, value)?),
@@ -105,6 +116,24 @@ impl<'a> RowBuilder<'a> {
                 }
                 _ => continue,
             };
+            let column = &table.columns[index];
+            if producer.validation == Validation::RejectLostDigits
+                && let Value::Text(text) = &value
+                && column.column_type.loses_digits(text)
+            {
+                let message = format!(
+                    "converting {} in {}.{} to {} loses a sign, a leading zero or a digit; to accept \
+                     that, add USING with a CAST",
+                    value.as_value_ref().to_abbreviated_literal(),
+                    table.name,
+                    column.name,
+                    column.column_type
+                );
+                return Ok(reject_row(
+                    producer,
+                    Rejection::new(message, vec![column.name.clone()]),
+                ));
+            }
             match table.coerce_cell(index, value) {
                 Ok(value) => *converted = value,
                 Err(error) => return Ok(reject_row(producer, error.into())),
@@ -132,10 +161,7 @@ impl<'a> RowBuilder<'a> {
                     "content key {}.{name} must be {derived}, but the statement gives it {supplied}",
                     table.name
                 );
-                return Ok(reject_row(
-                    producer,
-                    Rejection { message, columns: vec![name.clone()], is_ignorable: false },
-                ));
+                return Ok(reject_row(producer, Rejection::new(message, vec![name.clone()])));
             }
         }
         self.key.clear();

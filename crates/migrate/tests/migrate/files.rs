@@ -112,3 +112,12 @@ fn new_file_must_be_small_enough_to_publish() {
     assert!(error.to_string().contains("0002_test.sql has 16777217 bytes"), "{error}");
     assert!(!database.migrate_applied(&oversized).plan.is_refused());
 }
+
+#[test]
+fn a_huge_file_is_refused_before_it_is_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = std::fs::File::create(directory.path().join("0001_dump.sql")).unwrap();
+    file.set_len(1 << 30).unwrap();
+    let error = anabranch_migrate::read_migration_directory(directory.path()).unwrap_err();
+    assert!(error.to_string().contains("0001_dump.sql has 1073741824 bytes"), "{error}");
+}

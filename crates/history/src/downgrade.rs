@@ -168,7 +168,11 @@ impl<'a> TableConverter<'a> {
                     .iter()
                     .all(|it| is_copied(it.column) && is_valid(it.column, &it.after)));
             }
-            RowDelta::Delete(_) => return Ok(true),
+            // The older version lacks a row that the migration inserted.
+            RowDelta::Delete(_) => {
+                return Ok(self.input_rows.contains_key(self.nodes, key)?
+                    || !self.output_rows.contains_key(self.nodes, key)?);
+            }
             RowDelta::Insert(encoded) => encoded,
         };
         let is_lost = |(column, value): (&Column, &Value)| match self.has_column(column.id) {

@@ -20,8 +20,8 @@ use crate::connections::ConnectionCache;
 use crate::merging::{list_keeping_branches, widen_branch};
 use crate::pending::{find_tips, list_pending_commits};
 use crate::revisions::{
-    keep_on_new_branch, list_shared_commits, record_pushed_commits, record_reads,
-    set_uncommitted_changes,
+    RevisionReader, keep_on_new_branch, list_shared_commits, merge_selection,
+    record_pushed_commits, record_reads, set_uncommitted_changes,
 };
 use crate::storage::{CloneStorage, Update, Workspace};
 use crate::{Error, Result};
@@ -63,9 +63,13 @@ pub(crate) fn abort_migration(
     update.settle_commits(connections)?;
     let (keeping_branches, mut missing) =
         (list_keeping_branches(&update)?, MissingHistory::default());
+    let factory = CommitFactory::new(storage.get_options());
     let (workspace, report) = loop {
-        match undo_version(&CommitFactory::new(storage.get_options()), &update, &keeping_branches) {
+        match undo_version(&factory, &update, &keeping_branches) {
             Ok(result) => break result,
+            Err(error) if error.get_code() == ErrorCode::Conflict => {
+                break rewind_to_older_commits(&factory, connections, &update)?.ok_or(error)?;
+            }
             Err(error) => error.record_missing_history(&mut missing)?,
         }
         widen_branch(&mut update, connections, missing)?;
@@ -121,6 +125,10 @@ fn undo_version(
         }
     };
     let mut changes = CommitGroup::new(&uncommitted, &shared_ids, version);
+    // A copy would no longer follow the skipped commit, so the earlier write could win a later merge.
+    for group in groups.iter().filter(|group| group.is_skipped) {
+        changes.is_skipped |= changes.overwrites(history, old.get_clean_branch(), group)?;
+    }
     let committed_retraction_count = replay.retractions.len();
     replay.commits.clear();
     replay.add_group(old.get_clean_branch(), &mut changes)?;
@@ -162,6 +170,46 @@ fn undo_version(
     }
     record_pushed_commits(&mut new, old.get_clean_branch(), &old.state.branch)?;
     Ok((new, report))
+}
+
+/// Returns `old` as it was at its last own commit of an older version, for older commits that merge
+/// with pulled ones only through the migration or a resolution that cannot be copied. The next pull
+/// reports their conflicts. Nothing is copied, so a branch keeps `old` as it is.
+fn rewind_to_older_commits(
+    factory: &CommitFactory,
+    connections: &ConnectionCache,
+    old: &Workspace,
+) -> Result<Option<(Workspace, AbortReport)>> {
+    let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
+    let mut commits = list_commits_after(old, old.state.branch.published.index)?;
+    commits.retain(Commit::is_visible);
+    let Some(last) = commits.iter().rfind(|it| it.schema_version < version) else {
+        return Ok(None);
+    };
+    let checkout = RevisionReader::new(old, connections).check_out(&last.id().to_string())?;
+    let previous = SchemaVersion(version.0 - 1);
+    let (branch, pins) = merge_selection(factory, old, &checkout.branch, head, &[], previous)?;
+    let mut new = old.clone();
+    new.state.branch = checkout.state;
+    let mut new = replace_head(&new, branch)?;
+    new.add_pins(pins)?;
+    restore_local_tables(&mut new, &*history.get_plan(head, version)?)?;
+    let prefix = format!("aborted-migration-{version}");
+    let remaining = list_commits_after(&new, new.state.branch.published.index)?;
+    let remaining_ids: HashSet<_> = remaining.iter().map(Commit::id).collect();
+    let report = AbortReport {
+        aborted_version: version,
+        kept_branch: Some(keep_on_new_branch(factory, &mut new, old.clone(), &prefix)?),
+        replayed_commits: Vec::new(),
+        skipped_commits: commits
+            .iter()
+            .map(Commit::id)
+            .filter(|id| !remaining_ids.contains(id))
+            .collect(),
+        has_skipped_changes: old.get_working_set().is_dirty(),
+    };
+    record_pushed_commits(&mut new, old.get_clean_branch(), &old.state.branch)?;
+    Ok(Some((new, report)))
 }
 
 /// Returns the index of the last entry that has nothing of the newest version. Stashed changes

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, HashSet};
 
 use anabranch_history::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
-    Conflict, History, TableWrites,
+    Conflict, History, RowDelta, TableWrites,
 };
 use anabranch_table::{RowId, SchemaVersion};
+use anabranch_tree::NodeStore;
 
 use crate::Result;
 use crate::revisions::CommitRewriter;
@@ -78,6 +79,24 @@ impl CommitGroup {
         Ok(written)
     }
 
+    /// Returns whether the group may overwrite a write of `earlier`. `branch` has both groups.
+    pub fn overwrites(&self, history: &History, branch: &Branch, earlier: &Self) -> Result<bool> {
+        let earlier_changesets = || earlier.commits.iter().flat_map(|commit| &commit.changesets);
+        for changeset in self.commits.iter().flat_map(|commit| &commit.changesets) {
+            let mut changeset = changeset.clone();
+            changeset.remove_increments(&*history.get_schema(branch, changeset.version)?);
+            for (table, writes) in &changeset.tables {
+                let others = earlier_changesets().flat_map(|it| &it.tables);
+                for (_, other) in others.filter(|(id, _)| id == table) {
+                    if have_common_cell(history.get_nodes(), writes, other)? {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Copies less of the group if it writes one of `rows`. Returns whether that changed anything.
     fn skip_if_writing(&mut self, history: &History, rows: &HashSet<&RowId>) -> Result<bool> {
         let is_changed = !self.is_dropped && !self.select_written_rows(history, rows)?.is_empty();
@@ -85,6 +104,31 @@ impl CommitGroup {
             (self.is_dropped, self.is_skipped) = (self.is_skipped, true);
         }
         Ok(is_changed)
+    }
+}
+
+/// Returns whether two sets of writes to one table may write the same cell.
+fn have_common_cell(nodes: &NodeStore, left: &TableWrites, right: &TableWrites) -> Result<bool> {
+    match (left, right) {
+        (TableWrites::Bulk(_), TableWrites::Bulk(_)) => Ok(true),
+        (TableWrites::Bulk(bulk), TableWrites::Rows(writes))
+        | (TableWrites::Rows(writes), TableWrites::Bulk(bulk)) => {
+            for write in writes {
+                if bulk.before.get(nodes, &write.key)? != bulk.after.get(nodes, &write.key)? {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        }
+        (TableWrites::Rows(left), TableWrites::Rows(right)) => Ok(left.iter().any(|write| {
+            let index = right.binary_search_by(|other| other.key.cmp(&write.key));
+            index.is_ok_and(|index| match (&write.delta, &right[index].delta) {
+                (RowDelta::Update(cells), RowDelta::Update(others)) => {
+                    cells.iter().any(|cell| others.iter().any(|other| other.column == cell.column))
+                }
+                _ => true,
+            })
+        })),
     }
 }
 
@@ -256,17 +300,21 @@ impl<'a> Replay<'a> {
                 && changeset.version < branch.get_version()
                 && changeset.tables.iter().all(is_resolution)
         };
-        let mut changesets: Vec<_> = commit.changesets.iter().filter(is_kept).cloned().collect();
-        // The original can be merged without its retraction. Equal values count once, unlike increments.
-        if group.is_shared {
-            for changeset in &mut changesets {
-                changeset.remove_increments(&*self.history.get_schema(branch, changeset.version)?);
-            }
-            changesets.retain(|changeset| !changeset.tables.is_empty());
+        let changesets: Vec<_> = commit.changesets.iter().filter(is_kept).cloned().collect();
+        // The original can be merged without its retraction. Equal values count once, unlike
+        // increments, and a resolution is copied whole or not at all.
+        let mut has_increments = false;
+        for changeset in changesets.iter().filter(|_| group.is_shared) {
+            let mut values = changeset.clone();
+            values.remove_increments(&*self.history.get_schema(branch, changeset.version)?);
+            has_increments |= values != *changeset;
         }
         let content = self
             .describe_copy(branch, &CommitContent { changesets, ..CommitContent::clone(commit) })?;
-        if !commit.is_visible() || content.list_affected_changesets().next().is_none() {
+        if has_increments
+            || !commit.is_visible()
+            || content.list_affected_changesets().next().is_none()
+        {
             self.rewriter.remove_commit(commit, content.parents);
             return Ok(());
         }

@@ -1,5 +1,7 @@
 //! `revert`, `reset` and `migrate abort` lose no write and apply none twice.
 
+mod aborts;
+
 use anabranch_client::{ConflictPolicy, ErrorCode, ResetMode, RowDifference, Side};
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
@@ -637,12 +639,14 @@ fn abort_does_not_copy_the_increment_of_a_resolution_that_another_branch_has() {
              a resolve UPDATE t SET title = 'both', total = total + 10
              a branch other
              a abort
-             a SELECT title, total FROM t => both|0
-             a publish
+             a SELECT title, total FROM t => a|0
+             a sync => conflict
+             remote SELECT title, total FROM t => b|0
+             a apply
              a merge {first}
              a SELECT title, total FROM t => both|10
              a merge {second}
-             a sync
+             a publish
              remote SELECT title, total FROM t => both|10"
         );
         run_scenario(SCHEMA, ROW, &script);

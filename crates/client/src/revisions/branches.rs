@@ -10,6 +10,7 @@ use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::pending::list_pending_commits;
 use crate::storage::{BranchState, CloneStorage, Update, Upstream, Workspace};
+use crate::upgrade::{keep_local_writes, prepare_local_tables};
 use crate::{Error, Result};
 
 /// One local branch.
@@ -96,6 +97,11 @@ pub(crate) fn delete_branch(storage: &CloneStorage, name: &str, is_forced: bool)
         ));
     }
     update.write_saved_branches(&branches)?;
+    if !is_forced {
+        let deleted = update.stores.get_nodes().get_object(&state.head)?;
+        keep_local_writes(&mut update, name, &deleted)?;
+    }
+    update.release_unused_local_tables()?;
     update.finish()
 }
 
@@ -178,6 +184,7 @@ impl Workspace {
         if state.head != self.state.branch.head {
             self.require_clean(&format!("a switch to {name:?}, which is at another commit,"))?;
         }
+        prepare_local_tables(self, &head)?;
         let old_name = std::mem::replace(&mut self.state.branch_name, name.to_owned());
         branches.0.insert(old_name, self.state.branch.clone());
         let old_pins = if self.get_working_set().is_dirty() {

@@ -37,7 +37,8 @@ pub(crate) struct WorkingSet {
     /// The rows of local tables, for each schema that a branch of the clone has.
     pub local_tables: BTreeMap<ChainHash, LocalTables>,
     /// The local tables that the last migration from the first schema to the second produced. They
-    /// are the merge base when another branch runs that migration.
+    /// are the merge base when another branch runs that migration. If the first schema is the newer
+    /// one, a switch copied them from it. If both are equal, they are the last migration's input.
     pub local_bases: BTreeMap<[ChainHash; 2], LocalTables>,
 }
 
@@ -204,20 +205,35 @@ impl Workspace {
         if local_tables.keys().chain(local_bases.keys().flatten()).all(|hash| used.contains(hash)) {
             return Ok(());
         }
+        Self::add_branch_schemas(&self.list_heads()?, &mut used);
+        let WorkingSet { local_tables, local_bases, .. } = self.edit_working_set();
+        local_tables.retain(|chain_hash, _| used.contains(chain_hash));
+        // The input of a migration no longer counts as migrated once its output is dropped.
+        let sources = local_bases.keys().filter(|[_, target]| !used.contains(target));
+        let sources: Vec<_> = sources.map(|[source, _]| [*source; 2]).collect();
+        local_bases.retain(|schemas, _| {
+            schemas.iter().all(|hash| used.contains(hash)) && !sources.contains(schemas)
+        });
+        Ok(())
+    }
+
+    /// Adds to `schemas` those of `heads`, and those that lie between one of `schemas` and a head.
+    pub fn add_branch_schemas(heads: &[Branch], schemas: &mut Vec<ChainHash>) {
+        schemas.extend(heads.iter().map(Branch::get_chain_hash));
+        for head in heads {
+            let chain = head.get_chain().iter().map(|info| info.chain_hash);
+            let later: Vec<_> = chain.skip_while(|hash| !schemas.contains(hash)).collect();
+            schemas.extend(later);
+        }
+    }
+
+    /// Returns the heads of all branches, the current one first.
+    pub fn list_heads(&self) -> Result<Vec<Branch>> {
         let mut heads = vec![self.head.clone()];
         for branch in self.read_saved_branches()?.0.values() {
             heads.push(self.stores.get_nodes().get_object(&branch.head)?);
         }
-        used.extend(heads.iter().map(Branch::get_chain_hash));
-        for head in &heads {
-            let chain = head.get_chain().iter().map(|info| info.chain_hash);
-            let later: Vec<_> = chain.skip_while(|hash| !used.contains(hash)).collect();
-            used.extend(later);
-        }
-        let WorkingSet { local_tables, local_bases, .. } = self.edit_working_set();
-        local_tables.retain(|chain_hash, _| used.contains(chain_hash));
-        local_bases.retain(|schemas, _| schemas.iter().all(|hash| used.contains(hash)));
-        Ok(())
+        Ok(heads)
     }
 
     pub fn set_local_tables(&mut self, chain_hash: ChainHash, tables: LocalTables) {

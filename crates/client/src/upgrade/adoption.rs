@@ -77,7 +77,8 @@ pub(super) fn adopt_version(
     pull_unless_refused(&mut update, connections)?;
     let factory = CommitFactory::new(storage.get_options());
     let (history, time) = (update.get_history().clone(), factory.get_time());
-    adopt_local_tables(&mut update, &published.branch)?;
+    let input = update.get_snapshot()?;
+    adopt_local_tables(&mut update, input, &published.branch)?;
     stash_edits(&factory, &mut update)?;
     if let Some(stashed) = &mut update.edit_working_set().stashed {
         stashed.branch = history.adopt_version(&stashed.branch, &published.branch, time)?;

@@ -83,14 +83,18 @@ pub(crate) fn check_migrations(
                 Ok(plan) if is_on_remote(&plan) => plan,
                 _ => return Err(error.into()),
             },
+            Ok(plan) if plan.get_data_flow().has_strict_conversions() && is_on_remote(&plan) => {
+                Plan::compile_applied(&schema, file)?
+            }
             Ok(plan) => plan,
         };
         schema = Arc::clone(plans.push_mut(plan).schema());
     }
     let remote_chain = fetch_remote_chain(connections, &workspace)?;
     let (history, store) = (workspace.get_history(), workspace.stores.get_own_store());
+    let context = history.get_context().clone().with_space_reserve(store);
     let mut rows = history.get_head(workspace.get_head())?;
-    let mut checked = Vec::new();
+    let (mut checked, mut local_tables) = (Vec::new(), workspace.get_local_tables());
     for (file, plan) in files.iter().zip(&plans) {
         let chain_hash = plan.schema().chain_hash;
         let remote_hash = remote_chain.as_ref().map(|chain| chain.get(file.version.0 as usize - 1));
@@ -121,7 +125,8 @@ pub(crate) fn check_migrations(
         };
         if should_run {
             let (start, old_bytes) = (Instant::now(), store.get_usage()?.total_bytes);
-            let run = plan.run(history.get_context(), &rows)?;
+            let run = plan.run(&context, &rows)?;
+            local_tables = plan.migrate_local_tables(&context, &run, &local_tables)?;
             history.get_nodes().put_object(&run, &[])?;
             migration.duration = Some(start.elapsed());
             migration.disk_bytes = Some(store.get_usage()?.total_bytes.saturating_sub(old_bytes));

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_history::{BULK_ROW_COUNT, Branch, merge_rows};
 use anabranch_migrate::{MigrationRun, Plan};
-use anabranch_table::{RowChange, Schema, SchemaVersion, Snapshot, diff_rows};
+use anabranch_table::{
+    DuplicateRule, Row, RowChange, Schema, SchemaVersion, Snapshot, TableSchema, diff_rows,
+};
 use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
@@ -26,11 +28,15 @@ pub(super) fn migrate_local_tables(
     move_local_tables(workspace, plan.previous_schema(), plan.schema(), &migrate)
 }
 
-/// Like [`migrate_local_tables`], up to the version of `published`, whose synced rows are copied.
-/// The migrations are computed only if one of them writes a local table.
-pub(super) fn adopt_local_tables(workspace: &mut Workspace, published: &Branch) -> Result<()> {
-    let (history, mut input) = (workspace.get_history().clone(), workspace.get_snapshot()?);
-    let versions = (workspace.get_version().0 + 1..=published.get_version().0).map(SchemaVersion);
+/// Like [`migrate_local_tables`], from the version of `input` up to that of `published`, whose synced
+/// rows are copied. The migrations are computed only if one of them writes a local table.
+pub(super) fn adopt_local_tables(
+    workspace: &mut Workspace,
+    mut input: Snapshot,
+    published: &Branch,
+) -> Result<()> {
+    let history = workspace.get_history().clone();
+    let versions = (input.schema.version.0 + 1..=published.get_version().0).map(SchemaVersion);
     let plans: Vec<_> = versions.clone().map(|it| history.get_plan(published, it)).try_collect()?;
     for (index, version) in versions.enumerate() {
         let (previous, schema) = (input.schema.clone(), history.get_schema(published, version)?);
@@ -68,14 +74,18 @@ fn move_local_tables(
     let (nodes, schemas) =
         (workspace.stores.get_nodes().clone(), [previous.chain_hash, schema.chain_hash]);
     let working_set = workspace.edit_working_set();
-    let migrated =
-        migrate(&working_set.local_tables.get(&schemas[0]).cloned().unwrap_or_default())?;
+    let input = working_set.local_tables.get(&schemas[0]).cloned().unwrap_or_default();
+    let migrated = migrate(&input)?;
     let existing = working_set.local_tables.get(&schemas[1]).cloned();
+    let copied = working_set.local_bases.remove(&[schemas[1], schemas[0]]);
+    if previous.tables.values().any(|table| table.is_local) {
+        working_set.local_bases.insert([schemas[0]; 2], input);
+    }
     let merged = match (working_set.local_bases.remove(&schemas), existing) {
-        (None, None) => migrated.clone(),
+        (None, None) if copied.is_none() => migrated.clone(),
         (base, existing) => {
-            // Without a base, the older tables have started empty since the newer ones were made.
-            let base = base.map_or_else(|| migrate(&LocalTables::new()), Ok)?;
+            // Without a base, the older tables have started after the newer ones were made.
+            let base = base.map_or_else(|| migrate(&copied.unwrap_or_default()), Ok)?;
             let sides = [base, migrated.clone(), existing.unwrap_or_default()];
             merge_tables(&nodes, schema, sides)?
         }
@@ -96,7 +106,7 @@ fn record_base(workspace: &mut Workspace, previous: &Schema, schema: &Schema, ba
 }
 
 /// Applies the difference from `base` to `changed` to `existing`.
-fn merge_tables(
+pub(super) fn merge_tables(
     nodes: &NodeStore,
     schema: &Arc<Schema>,
     sides: [LocalTables; 3],
@@ -124,7 +134,9 @@ fn merge_tables(
                     ))
                 };
                 let current = existing.get_row(nodes, table.id, &key)?;
-                let row = merge_rows(table, before.as_ref(), [after.as_ref(), current.as_ref()])
+                let sides = [after.as_ref(), current.as_ref()];
+                let row = merge_rows(table, before.as_ref(), sides)
+                    .filter(|_| !has_indistinct_writes(table, before.as_ref(), sides))
                     .ok_or_else(|| create_row_error("has changed since"))?;
                 if let Some(Err(error)) = row.as_ref().map(|row| table.validate_row(row)) {
                     return Err(create_row_error(&format!("is invalid after the merge: {error}")));
@@ -140,6 +152,26 @@ fn merge_tables(
         Some(violation) => Err(create_error(violation.to_string())),
         None => Ok(merged.tables),
     }
+}
+
+/// Returns whether equal writes of both `sides` may have to count twice. Local writes record no
+/// reads, so two increments look like one assignment, and two rows under KEEP like one insert.
+fn has_indistinct_writes(
+    table: &TableSchema,
+    base: Option<&Row>,
+    sides: [Option<&Row>; 2],
+) -> bool {
+    let [Some(left), Some(right)] = sides else { return false };
+    let Some(base) = base else {
+        return table
+            .content_key
+            .as_ref()
+            .is_some_and(|key| key.on_duplicate == DuplicateRule::Keep);
+    };
+    let mut columns = table.columns.iter().enumerate();
+    columns.any(|(index, column)| {
+        column.merge_rule.is_none() && left[index] == right[index] && left[index] != base[index]
+    })
 }
 
 /// Prepares the return of `workspace` from the version of `plan`. The tables that the migration

@@ -7,6 +7,7 @@
 mod abort;
 mod adoption;
 mod apply;
+mod branch_local_tables;
 mod check;
 mod local_tables;
 mod replay;
@@ -23,6 +24,7 @@ use anabranch_table::SchemaVersion;
 pub use self::abort::AbortReport;
 pub(crate) use self::abort::abort_migration;
 use self::apply::apply_migration;
+pub(crate) use self::branch_local_tables::{keep_local_writes, prepare_local_tables};
 pub(crate) use self::check::check_migrations;
 pub use self::check::{CheckedMigration, RowCountChange};
 pub(crate) use self::switch::{apply_ddl, migrate_workspace};

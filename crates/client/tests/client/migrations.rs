@@ -1,5 +1,8 @@
 //! Migrations are deterministic, cost what they change, and have a way out of every failure.
 
+mod local_tables;
+mod rehearsals;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 

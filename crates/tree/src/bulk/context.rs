@@ -24,7 +24,7 @@ const MAX_TASK_COUNT: u64 = 256;
 /// A stage with fewer tasks' worth of records than this runs as one task, without files.
 const MIN_TASK_COUNT: u64 = 4;
 
-/// The disk space that a job with checkpoints leaves to other writers.
+/// The disk space that a job with a reserve leaves to other writers.
 const MIN_RESERVE_BYTES: u64 = 64 << 20;
 /// The estimate of what a running task still writes for each of its records.
 const RESERVE_BYTES_PER_RECORD: u64 = 256;
@@ -56,6 +56,8 @@ pub struct BulkContext {
     nodes: NodeStore,
     pub(super) scratch: Option<Scratch>,
     pub(super) checkpoint_store: Option<DiskStore>,
+    /// A directory on the disk that jobs must not fill.
+    reserve_directory: Option<PathBuf>,
     priority: Option<BulkPriority>,
     thread_count: Option<usize>,
     memory_limit: usize,
@@ -71,6 +73,7 @@ impl BulkContext {
             nodes: nodes.clone(),
             scratch: None,
             checkpoint_store: None,
+            reserve_directory: None,
             priority: None,
             thread_count: None,
             memory_limit: DEFAULT_MEMORY_LIMIT,
@@ -99,7 +102,12 @@ impl BulkContext {
     /// store that the node store writes to. Checkpoints pin their chunks in it until
     /// [`BulkContext::clear_checkpoints`].
     pub fn with_checkpoints(self, store: &DiskStore) -> Self {
-        Self { checkpoint_store: Some(store.clone()), ..self }
+        Self { checkpoint_store: Some(store.clone()), ..self }.with_space_reserve(store)
+    }
+
+    /// Makes a large stage fail while the disk of `store` still has room for other writers.
+    pub fn with_space_reserve(self, store: &DiskStore) -> Self {
+        Self { reserve_directory: Some(store.directory().to_owned()), ..self }
     }
 
     /// Sets the largest number of threads. Fewer run if the memory limit is below 32 MiB each.
@@ -166,14 +174,14 @@ impl BulkContext {
     /// processes' commits. A job with checkpoints keeps its files after a failure, so a disk that
     /// it fills would stay full.
     pub(super) fn check_free_space(&self, running_record_count: u64) -> Result<()> {
-        let (Some(scratch), Some(store)) = (&self.scratch, &self.checkpoint_store) else {
+        let (Some(scratch), Some(directory)) = (&self.scratch, &self.reserve_directory) else {
             return Ok(());
         };
         let reserve_bytes = MIN_RESERVE_BYTES
             + running_record_count.min(MAX_RESERVE_RECORD_COUNT) * RESERVE_BYTES_PER_RECORD;
-        match scratch.file_system.get_free_bytes(store.directory()) {
+        match scratch.file_system.get_free_bytes(directory) {
             Some(free_bytes) if free_bytes < reserve_bytes => {
-                let path = store.directory().to_owned();
+                let path = directory.clone();
                 Err(TreeError::LowDiskSpace { path, free_bytes, reserve_bytes })
             }
             _ => Ok(()),

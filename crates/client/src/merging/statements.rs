@@ -91,12 +91,13 @@ impl Merging<'_> {
             );
         }
         let (mut resolved_count, mut rejected_deletes) = (0, BTreeMap::new());
+        let mut violations = Vec::new();
         let subjects = BTreeSet::from_iter(stop.conflicts.iter().filter_map(|it| it.rows.first()));
         for conflict in &stop.conflicts {
             let is_changed = conflict.rows.iter().any(|row| changes.contains_key(row));
             let is_write_conflict = conflict.kind.is_write_conflict();
             let Some(row) = conflict.rows.first().filter(|_| is_write_conflict) else {
-                resolved_count += usize::from(is_changed);
+                violations.extend(is_changed.then_some(conflict));
                 continue;
             };
             let table = merged.schema.require_table(row.table)?;
@@ -211,7 +212,8 @@ impl Merging<'_> {
             let read = reads.get_read_columns(row);
             writes.record_reads(version, row, &read.filter | &read.assignment);
         }
-        Ok(resolved_count)
+        violations.iter().for_each(|conflict| resolution.record_decided_rows(conflict));
+        Ok(resolved_count + violations.len())
     }
 
     /// Fails if `edited`, which has the row of the `moved` conflict under its former key, also has it

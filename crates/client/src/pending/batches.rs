@@ -9,14 +9,14 @@ use itertools::Itertools;
 /// The approximate decoded size at which a batch ends.
 const BATCH_SIZE: usize = 8 << 20;
 /// The size up to which a batch grows to reach the header of a copied entry.
-const MAX_BATCH_SIZE: usize = 32 << 20;
+pub(crate) const MAX_BATCH_SIZE: usize = 32 << 20;
 /// A request with conflicts grows to this many batches, in case later commits remove the conflicts.
 const MAX_BATCH_COUNT: usize = 8;
 /// The approximate memory of a decoded commit, and of a row write, beyond its encoded length.
 const COMMIT_OVERHEAD: usize = 512;
 const WRITE_OVERHEAD: usize = 256;
 
-fn estimate_decoded_size(commit: &Commit) -> usize {
+pub(crate) fn estimate_decoded_size(commit: &Commit) -> usize {
     commit.as_bytes().len() + COMMIT_OVERHEAD + WRITE_OVERHEAD * commit.count_writes()
 }
 

@@ -9,7 +9,9 @@ use anabranch_history::{Branch, Commit, EntryKind, Parent};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, NodeStore};
 
-pub(crate) use self::batches::{RequestSize, count_batch_commits};
+pub(crate) use self::batches::{
+    MAX_BATCH_SIZE, RequestSize, count_batch_commits, estimate_decoded_size,
+};
 pub(crate) use self::claim::Claim;
 use crate::Result;
 use crate::storage::BranchState;

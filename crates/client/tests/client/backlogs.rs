@@ -158,3 +158,66 @@ fn identical_insert_at_the_start_of_a_long_backlog_stays_a_row_of_its_own() {
         assert_eq!(other.query("SELECT count(*) FROM e"), (2 * last).to_string());
     }
 }
+
+#[test]
+fn sql_resolution_of_a_constraint_is_delivered_with_the_first_request_of_a_backlog() {
+    let schema = format!(
+        "{BLOB_SCHEMA}; CREATE TABLE s (id INTEGER PRIMARY KEY, slug TEXT UNIQUE,
+           parent_id INTEGER REFERENCES s, n INTEGER MERGE SUM CHECK (n >= 0))"
+    );
+    let decrement = "UPDATE s SET n = n - 4";
+    for (theirs, ours, resolution, expected) in [
+        (
+            "DELETE FROM s",
+            "INSERT INTO s VALUES (2, 'b', 1, 0)",
+            "INSERT INTO s VALUES (1, 'restored', NULL, 3)",
+            "restored|3, b|0",
+        ),
+        (
+            "UPDATE s SET slug = 'b'",
+            "INSERT INTO s VALUES (2, 'b', 1, 0)",
+            "UPDATE s SET slug = 'c', n = n + 1 WHERE id = 1",
+            "c|6, b|0",
+        ),
+        (decrement, decrement, "UPDATE s SET n = 1", "a|1"),
+    ] {
+        let remote = start_small_remote(&schema, "INSERT INTO s VALUES (1, 'a', NULL, 5)");
+        let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+        other.commit_sql(theirs);
+        other.sync();
+        clone.commit_sql(ours);
+        commit_blobs(&clone, 7);
+        assert_fails(clone.try_sync(), ErrorCode::Conflict);
+        assert_eq!(clone.resolve_with_sql(resolution).unwrap().remaining_count, 0);
+        assert_converged(&remote, &[&clone, &other]);
+        assert_eq!(other.query("SELECT slug, n FROM s ORDER BY id"), expected);
+    }
+}
+
+#[test]
+fn superseding_writes_that_exceed_one_request_are_delivered() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB, priority INTEGER MERGE MAX)";
+    let format_insert = |length: u32, priority: u32| {
+        format!(
+            "WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 40)
+             INSERT INTO t SELECT n, zeroblob({length}), {priority} FROM s"
+        )
+    };
+    for (sql, length) in [(None, 500_001), (Some("UPDATE t SET body = zeroblob(500000)"), 500_000)]
+    {
+        let remote = start_small_remote(schema, "INSERT INTO t VALUES (0, zeroblob(500000), 0)");
+        let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+        other.commit_sql(&format_insert(500_000, 2));
+        other.sync();
+        clone.commit_sql(&format_insert(500_001, 1));
+        assert_fails(clone.try_pull(), ErrorCode::Conflict);
+        let report = match sql {
+            Some(sql) => clone.resolve_with_sql(sql),
+            None => clone.resolve(Side::Ours, None, &[]),
+        };
+        assert_eq!(report.unwrap().remaining_count, 0);
+        assert_converged(&remote, &[&clone, &other]);
+        let rows = other.query("SELECT DISTINCT length(body), priority FROM t WHERE id > 0");
+        assert_eq!(rows, format!("{length}|2"));
+    }
+}

@@ -205,6 +205,16 @@ impl Resolution {
         self.writes.contains(version, row) || self.decided_rows.contains(&(version, row.clone()))
     }
 
+    /// Records that the writes resolve `conflict`, although they may be to only some of its rows.
+    pub fn record_decided_rows(&mut self, Conflict { version, rows, .. }: &Conflict) {
+        self.decided_rows.extend(rows.iter().map(|row| (*version, row.clone())));
+    }
+
+    /// Returns the rows that the resolved conflicts have named.
+    pub fn list_decided_rows(&self) -> impl Iterator<Item = &(SchemaVersion, RowId)> {
+        self.decided_rows.iter()
+    }
+
     /// Makes `winner` win `conflicts`, which are some or all of those of `merge`. Returns `false`,
     /// and changes nothing, if that is possible for none of them. Fails with
     /// [`crate::HistoryError::RefusedChoice`] if `ours` would give a row of the loser another parent.
@@ -248,9 +258,7 @@ impl Resolution {
         if winner == Side::Theirs {
             next.restore_losers();
         }
-        for Conflict { version, rows, .. } in conflicts {
-            next.decided_rows.extend(rows.iter().map(|row| (*version, row.clone())));
-        }
+        conflicts.iter().for_each(|conflict| next.record_decided_rows(conflict));
         *self = next;
         Ok(true)
     }

@@ -8,25 +8,29 @@ mod remote;
 mod source_log;
 mod uncommitted;
 
+use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitKind, Conflict, LogTimeline, MergeOutcome, MergeRequest,
-    Parent, Resolution, SeparationOptions, Upgrade,
+    Branch, Commit, CommitContent, CommitKind, Conflict, History, LogTimeline, MergeOutcome,
+    MergeRequest, Parent, Resolution, SeparationOptions, Upgrade,
 };
+use anabranch_table::SchemaVersion;
 
 use self::branch::merge_branch;
-use self::partial_resolutions::{append_separating_commits, insert_partial_resolutions};
+use self::partial_resolutions::{
+    PartOptions, append_separating_commits, insert_partial_resolutions,
+};
 use self::remote::merge_into_mirror;
 use self::uncommitted::merge_uncommitted;
 use super::stop::Stop;
 use super::{MergeReport, MergeSource, Side};
-use crate::Result;
 use crate::commit_factory::CommitFactory;
 use crate::commit_factory::Signature;
 use crate::connections::ConnectionCache;
 use crate::merging::undeliverable::list_deliverable_commits;
-use crate::pending::{count_batch_commits, find_tips};
+use crate::pending::{MAX_BATCH_SIZE, count_batch_commits, estimate_decoded_size, find_tips};
 use crate::storage::{Update, Workspace};
 use crate::uncommitted::drop_retracted_commits;
+use crate::{Error, Result};
 
 pub(super) const STAGE_COUNT: usize = 3;
 
@@ -101,7 +105,13 @@ impl StageMerger<'_> {
     }
 
     /// Adds to `commits` their descendant that holds the resolution of `stage`, and returns it.
-    fn add_own_commit(&self, stage: &Stage, commits: &mut Vec<Commit>) -> Result<Commit> {
+    /// With `merged`, the result of such a commit, its large writes are stored as trees.
+    fn add_own_commit(
+        &self,
+        stage: &Stage,
+        commits: &mut Vec<Commit>,
+        merged: Option<&Branch>,
+    ) -> Result<Commit> {
         let head = self.update.get_head();
         let header = self.signature.describe_commit(head, stage.kind, &stage.message);
         let mut content = self.resolutions[stage.index].to_commit_content(header);
@@ -116,10 +126,23 @@ impl StageMerger<'_> {
             chain_hash: head.get_version_info(schema_version).unwrap_or_default().chain_hash,
             ..content
         };
+        let history = self.update.get_history();
+        let compact_writes = |content: &mut CommitContent| match merged {
+            Some(merged) => {
+                let branches = [merged, stage.incoming.1];
+                Ok(history.compact_resolving_writes(branches, &mut content.changesets)?)
+            }
+            None => Ok(()),
+        };
         if stage.kind == CommitKind::Regular {
-            let history = self.update.get_history();
-            insert_partial_resolutions(history, head, commits, &mut content, &stage.start_parents)?;
+            let parts = PartOptions {
+                start_parents: &stage.start_parents,
+                decided_rows: self.resolutions[stage.index].list_decided_rows().collect(),
+                compact_writes: &compact_writes,
+            };
+            insert_partial_resolutions(history, head, commits, &mut content, &parts)?;
         }
+        compact_writes(&mut content)?;
         Ok(commits.push_mut(Commit::new(content)).clone())
     }
 
@@ -184,9 +207,28 @@ impl StageMerger<'_> {
                     append_separating_commits(history, head, &mut commits, &added, parents)?;
             }
             let mut extended = commits.clone();
-            let own_commit =
-                needs_commit.then(|| self.add_own_commit(stage, &mut extended)).transpose()?;
-            let (outcome, added) = merge_commits(&extended)?;
+            let mut own_commit = needs_commit
+                .then(|| self.add_own_commit(stage, &mut extended, None))
+                .transpose()?;
+            let (mut outcome, mut added) = merge_commits(&extended)?;
+            let size = own_commit.as_ref().map_or(0, estimate_decoded_size);
+            if let (MergeOutcome::Merged(merged), true) = (&outcome, size > MAX_BATCH_SIZE) {
+                let mut compacted = commits.clone();
+                let commit = self.add_own_commit(stage, &mut compacted, Some(&merged.branch))?;
+                let (other_outcome, other_added) = merge_commits(&compacted)?;
+                let size = match &other_outcome {
+                    MergeOutcome::Merged(other)
+                        if has_equal_rows(history, &merged.branch, &other.branch)? =>
+                    {
+                        let size = estimate_decoded_size(&commit);
+                        (extended, own_commit) = (compacted, Some(commit));
+                        (outcome, added) = (other_outcome, other_added);
+                        size
+                    }
+                    _ => size,
+                };
+                require_deliverable_size(size)?;
+            }
             let is_one_batch = || count_batch_commits(&commits) == commits.len();
             if added.is_empty() || separates_first || (!needs_commit && is_one_batch()) {
                 separating_ids.extend(added.iter().map(Commit::id));
@@ -226,4 +268,31 @@ impl StageMerger<'_> {
             incoming_branch: stage.incoming.1.clone(),
         })))
     }
+}
+
+/// Returns whether two results of one merge have the same rows at every version.
+fn has_equal_rows(history: &History, left: &Branch, right: &Branch) -> Result<bool> {
+    for version in (left.get_oldest_held_version().0..=left.get_version().0).map(SchemaVersion) {
+        let rows = history.get_head_at(left, version)?;
+        if !rows.has_equal_tables(history.get_nodes(), &history.get_head_at(right, version)?)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Fails if a resolving commit of `size` bytes leaves no room in a request for the commits it resolves.
+fn require_deliverable_size(size: usize) -> Result<()> {
+    let max_size = 2 * MAX_BATCH_SIZE;
+    if size <= max_size {
+        return Ok(());
+    }
+    let message = format!(
+        "the resolution writes about {} MiB of rows, but one push can deliver only {} MiB",
+        size >> 20,
+        max_size >> 20
+    );
+    let hint =
+        "repeat the merge and resolve it with --theirs, then write the rows with `anabranch sql`";
+    Err(Error::refuse_with_hint(ErrorCode::Limit, message, hint))
 }

@@ -61,10 +61,7 @@ fn collect_stores(
     let (stores, lease_timeout) = (storage.get_stores(), storage.get_options().lease_timeout);
     require_visible_owner(&stores)?;
     if !options.dry_run {
-        release_unused_caches(
-            &Stores { shared: stores.shared.reopen()?.into(), ..stores.clone() },
-            lease_timeout,
-        )?;
+        release_unused_caches(&stores.reopen(storage.get_options())?, lease_timeout)?;
     }
     let read_roots = || storage.get_state_file().read_roots();
     let mut report = GarbageReport::default();

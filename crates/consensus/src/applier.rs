@@ -274,8 +274,16 @@ impl RaftStateMachine<RaftTypes> for Applier {
         let apply = move |state: &ApplierState| {
             let (mut entries, mut responders) = (&entries[..], responders.into_iter());
             while !entries.is_empty() {
-                let (entry_count, has_effect) =
-                    state.retry_transient(|| state.apply_prefix(entries))?;
+                let mut has_failed = false;
+                let (entry_count, has_effect) = state.retry_transient(|| {
+                    let result = state.apply_prefix(entries);
+                    if std::mem::replace(&mut has_failed, result.is_err()) {
+                        state
+                            .context
+                            .set_stall_reason(result.as_ref().err().map(ToString::to_string));
+                    }
+                    result
+                })?;
                 for responder in responders.by_ref().take(entry_count).flatten() {
                     responder.send(has_effect);
                 }

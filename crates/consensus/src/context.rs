@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use crate::leadership::LeadershipSlot;
 use crate::network::Links;
@@ -16,6 +18,9 @@ use crate::storage::Log;
 use crate::summary::LogSummary;
 use crate::types::LogId;
 use crate::{BusyPoller, Config, ConsensusError, Counters, StateMachine};
+
+/// A failure that is not repeated within this time has ended.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// How far the node has come toward taking part in the cluster.
 #[derive(Clone)]
@@ -62,6 +67,10 @@ pub(crate) struct Context {
     pub startup_lock: tokio::sync::Mutex<()>,
     /// Set by a graceful shutdown, after which the node neither campaigns nor takes proposals.
     pub is_resigning: AtomicBool,
+    /// See [`crate::Node::set_impaired`].
+    pub is_impaired: AtomicBool,
+    /// The last failure to apply or to fetch an entry, with its time.
+    last_stall: Mutex<Option<(Instant, String)>>,
     phase: Mutex<Phase>,
 }
 
@@ -87,6 +96,8 @@ impl Context {
             forced_start: Mutex::default(),
             startup_lock: tokio::sync::Mutex::new(()),
             is_resigning: AtomicBool::new(false),
+            is_impaired: AtomicBool::new(false),
+            last_stall: Mutex::default(),
             phase: Mutex::new(Phase::Closed),
         })
     }
@@ -164,6 +175,17 @@ impl Context {
 
     pub fn clear_alarm(&self) {
         *self.alarm.lock() = None;
+    }
+
+    /// Sets or clears the reason why this node cannot follow the log.
+    pub fn set_stall_reason(&self, reason: Option<String>) {
+        *self.last_stall.lock() = reason.map(|reason| (Instant::now(), reason));
+    }
+
+    /// A failed fetch is never cleared if its entry is replaced, so only a recent failure counts.
+    pub fn get_stall_reason(&self) -> Option<String> {
+        let stall = self.last_stall.lock().clone();
+        stall.filter(|(time, _)| time.elapsed() < STALL_TIMEOUT).map(|(_, reason)| reason)
     }
 
     pub fn report_damage(&self, reason: &str) {

@@ -235,6 +235,11 @@ impl Node {
         self.context.report_damage(reason);
     }
 
+    /// An impaired node goes on voting, but leads only while no other voter that is unimpaired can.
+    pub fn set_impaired(&self, is_impaired: bool) {
+        self.context.is_impaired.store(is_impaired, Ordering::Relaxed);
+    }
+
     /// If this node leads, asks another voter to take over and waits briefly for the result.
     pub async fn transfer_leadership(&self) {
         if let Ok(session) = self.context.get_session()

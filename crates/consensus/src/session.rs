@@ -14,7 +14,7 @@ use crate::applier::Applier;
 use crate::context::Context;
 use crate::network::NetworkFactory;
 use crate::read_index::{self, ReadRequest};
-use crate::recovery::{self, Decision};
+use crate::recovery::{self, Decision, NodeReport};
 use crate::storage::Log;
 use crate::supervisor::Interruption;
 use crate::types::{LeaderId, MemberRole, NodeId, Raft, RaftMetrics, is_sole_voter};
@@ -195,7 +195,7 @@ impl Session {
 
     /// Asks the first voter that proves able to lead to take over, and waits for the result.
     pub async fn transfer_leadership(&self) {
-        self.transfer_leadership_if_applied(None).await;
+        self.transfer_leadership_to(&|_| true).await;
     }
 
     /// Runs while a new leader applies earlier entries, which takes seconds after a restart. A voter
@@ -206,13 +206,16 @@ impl Session {
             let committed_index = self.get_committed_index();
             tokio::time::sleep(self.context.config.timeouts.heartbeat_interval / 2).await;
             if self.get_applied_index() < committed_index {
-                self.transfer_leadership_if_applied(committed_index).await;
+                self.transfer_leadership_to(&|report| {
+                    report.applied_index >= committed_index && !report.is_impaired
+                })
+                .await;
             }
         }
     }
 
-    /// Like [`Self::transfer_leadership`], among the voters that have applied `required_index`.
-    async fn transfer_leadership_if_applied(&self, required_index: Option<u64>) {
+    /// Like [`Self::transfer_leadership`], among the voters whose report `is_eligible`.
+    async fn transfer_leadership_to(&self, is_eligible: &(dyn Fn(&NodeReport) -> bool + Sync)) {
         let (membership, _) = self.log.get_memberships();
         let own_index = self.get_committed_index();
         let probes: Vec<_> = membership
@@ -228,7 +231,7 @@ impl Session {
                     let report = answer.await.ok().flatten();
                     report
                         .filter(|report| report.node_id == id && report.can_lead)
-                        .filter(|report| report.applied_index >= required_index)
+                        .filter(|report| is_eligible(report))
                         .map(|_| id)
                         .ok_or(())
                 }
@@ -260,7 +263,12 @@ impl Session {
             }
             if self.log.get_write_error().is_some() {
                 self.transfer_leadership().await;
-            } else if let Err(error) = membership::reconcile_voters(self).await {
+                continue;
+            }
+            if self.context.is_impaired.load(Ordering::Relaxed) {
+                self.transfer_leadership_to(&|report| !report.is_impaired).await;
+            }
+            if let Err(error) = membership::reconcile_voters(self).await {
                 tracing::debug!(%error, "a membership change failed and will be retried");
             }
         }

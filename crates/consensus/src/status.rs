@@ -39,6 +39,8 @@ pub struct Status {
     pub recovery_reason: Option<String>,
     /// The error that keeps the log from being written, such as a full disk.
     pub write_error: Option<String>,
+    /// The error with which the application keeps failing to apply or to fetch the next entry.
+    pub stall_reason: Option<String>,
     /// Set while the node holds committed entries that another node's history lacks. It keeps them
     /// and does not serve until an operator acts.
     pub alarm: Option<String>,
@@ -105,7 +107,7 @@ pub struct Counters {
 impl Status {
     pub(crate) fn collect(context: &Context) -> Self {
         let mut status = Self { counters: *context.counters.lock(), ..Self::default() };
-        status.alarm = context.get_alarm();
+        (status.alarm, status.stall_reason) = (context.get_alarm(), context.get_stall_reason());
         if let Some(log) = context.get_log() {
             let position = log.get_position();
             status.node_id = Some(log.get_node_id());

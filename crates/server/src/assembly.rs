@@ -16,6 +16,7 @@ use crate::builds::Builds;
 use crate::cluster_handle::ClusterHandle;
 use crate::collector::GarbageCollector;
 use crate::config::Config;
+use crate::disk_monitor::DiskMonitor;
 use crate::error::{Result, ServerError};
 use crate::integrity::{DamageRecovery, Scrubber};
 use crate::last_seen::LastSeenTracker;
@@ -25,6 +26,7 @@ use crate::monitoring::MonitoringServer;
 use crate::peer_service::PeerService;
 use crate::pipeline::{JobQueue, Pipeline, PushMerger, RoundRunner};
 use crate::push::PushScheduler;
+use crate::relay::RelayTarget;
 use crate::service::{
     BranchHandler, ClientService, DownloadHandler, Handlers, PageReader, SyncHandler,
     UpgradeHandler, UploadHandler,
@@ -48,6 +50,8 @@ pub(crate) struct Components {
     pub reporter: Arc<StatusReporter>,
     pub checkpointer: Arc<Checkpointer>,
     pub stop_signal: StopSignal,
+    pub relay_target: Arc<RelayTarget>,
+    disk_monitor: Arc<DiskMonitor>,
     storage: Arc<Storage>,
     states: Arc<StateStore>,
     backlog: Arc<CheckpointBacklog>,
@@ -110,10 +114,19 @@ impl Components {
             threads: create_pool("checkpoint", CHECKPOINT_THREAD_COUNT)?,
             initial_token_hash,
         };
+        let disk_monitor = DiskMonitor {
+            cluster: cluster.clone(),
+            storage: storage.clone(),
+            builds: builds.clone(),
+            data_directory: directory.clone(),
+            is_hung: Default::default(),
+        };
         let merge_thread_count = get_core_count().min(MAX_MERGE_THREAD_COUNT);
         let components = Self {
             merge_threads: Arc::new(create_pool("merge", merge_thread_count)?),
             backlog: Arc::new(CheckpointBacklog::new(states.clone(), limits.checkpoint_mib << 20)),
+            relay_target: Arc::new(RelayTarget::new()),
+            disk_monitor: Arc::new(disk_monitor),
             last_seen: Arc::new(last_seen),
             reporter: Arc::new(reporter),
             checkpointer: Arc::new(checkpointer),
@@ -145,6 +158,7 @@ impl Components {
             backlog: self.backlog.clone(),
             last_seen: self.last_seen.clone(),
             reporter: self.reporter.clone(),
+            relay_target: self.relay_target.clone(),
         };
         Machine {
             checkpointer: self.checkpointer.clone(),
@@ -165,6 +179,7 @@ impl Components {
             storage: self.storage.clone(),
             states: self.states.clone(),
             merge_threads: self.merge_threads.clone(),
+            builds: self.builds.clone(),
             runtime: Handle::current(),
             queue,
             merger,
@@ -179,6 +194,7 @@ impl Components {
             states: self.states.clone(),
             pipeline: self.pipeline.clone(),
             metrics: self.metrics.clone(),
+            disk_monitor: self.disk_monitor.clone(),
             admission,
             handlers,
         }
@@ -215,7 +231,6 @@ impl Components {
                 cluster: self.cluster.clone(),
                 storage: self.storage.clone(),
                 admission: admission.clone(),
-                data_directory: config.data_directory.clone(),
             }),
             branches: Arc::new(BranchHandler {
                 cluster: self.cluster.clone(),
@@ -289,6 +304,7 @@ impl Components {
         tokio::spawn(self.last_seen.clone().replicate_periodically());
         tokio::spawn(collector.clone().collect_periodically());
         tokio::spawn(collector.request_collections());
+        tokio::spawn(self.disk_monitor.clone().check_periodically());
         tokio::spawn(Arc::new(refresher).refresh_periodically());
         tokio::spawn(coordinator.coordinate_upgrades());
         tokio::spawn(Arc::new(scrubber).scrub_repeatedly());

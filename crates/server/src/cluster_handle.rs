@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_base::Record;
+use anabranch_base::{ErrorCode, Record};
 #[cfg(not(feature = "injected-faults"))]
 pub(crate) use anabranch_consensus::Node;
 use anabranch_consensus::{Leadership, Peer};
@@ -19,6 +19,7 @@ use crate::error::{Result, ServerError};
 #[cfg(feature = "injected-faults")]
 pub(crate) use crate::injected_fault::FaultyNode as Node;
 use crate::peer::{CopyScope, PeerRequest, ask_peer};
+use crate::response::decode_response;
 use crate::state::{Manifest, Proposal};
 
 const COPY_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -108,10 +109,10 @@ impl ClusterHandle {
         Ok(join_all(members.into_iter().map(ask)).await)
     }
 
-    /// Has the other members copy the chunks under `roots`, and waits for a quorum of them.
+    /// Has the other members copy the chunks under `roots`, and fails unless a quorum of them does.
     ///
     /// A follower fetches what it lacks anyway before it acknowledges an entry, but every later
-    /// entry then waits too. A failure here only leaves the work to that moment.
+    /// entry then waits too, and forever if those chunks do not fit its disk.
     pub async fn distribute_chunks(&self, roots: Vec<ChunkHash>, scope: CopyScope) -> Result<()> {
         if roots.is_empty() {
             return Ok(());
@@ -122,13 +123,19 @@ impl ClusterHandle {
         let request = Bytes::from(PeerRequest::CopyChunks { roots, source, scope }.to_record());
         let start_copy = |Member { peer, is_voting }| {
             let request = request.clone();
-            tokio::spawn(async move { peer.call(request, COPY_TIMEOUT).await.is_ok() && is_voting })
+            let copy =
+                async move { decode_response::<()>(&peer.call(request, COPY_TIMEOUT).await?) };
+            tokio::spawn(async move { Some(copy.await).filter(|_| is_voting) })
         };
         let mut copies: FuturesUnordered<_> = members.into_iter().map(start_copy).collect();
-        while remaining_count > 0
-            && let Some(is_counted) = copies.next().await
-        {
-            remaining_count -= usize::from(is_counted?);
+        let mut errors = Vec::new();
+        while remaining_count > 0 {
+            match copies.next().await.transpose()? {
+                Some(Some(Ok(()))) => remaining_count -= 1,
+                Some(Some(Err(error))) => errors.push(error),
+                Some(None) => {}
+                None => return Err(explain_failed_copies(&errors)),
+            }
         }
         Ok(())
     }
@@ -145,6 +152,16 @@ impl ClusterHandle {
             roots.dependencies.extend(Proposal::from_record(payload)?.list_dependencies());
         }
         Ok(roots)
+    }
+}
+
+fn explain_failed_copies(errors: &[ServerError]) -> ServerError {
+    let is_disk_full = |error: &ServerError| error.get_code() == ErrorCode::DiskFull;
+    let causes: Vec<_> = errors.iter().map(ServerError::to_string).collect();
+    let message = format!("too few voters could copy the data: {}", causes.join("; "));
+    match errors.iter().all(is_disk_full) {
+        true => ServerError::refuse(ErrorCode::DiskFull, message),
+        false => ServerError::create_unavailable(message),
     }
 }
 

@@ -24,6 +24,7 @@ pub mod cluster;
 mod cluster_handle;
 mod collector;
 mod config;
+mod disk_monitor;
 mod error;
 #[cfg(feature = "injected-faults")]
 mod injected_fault;
@@ -38,6 +39,7 @@ mod peer_service;
 mod pipeline;
 mod process;
 mod push;
+mod relay;
 mod response;
 mod service;
 mod state;

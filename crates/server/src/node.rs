@@ -65,6 +65,7 @@ impl RunningNode {
             ..ServiceLimits::default()
         };
         let service = components.create_client_service(&config);
+        components.relay_target.set_service(service.clone());
         #[cfg(feature = "injected-faults")]
         let service = crate::injected_fault::FaultyService {
             applied: service.states.watch_applied(),

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use anabranch_base::{ErrorCode, Record};
 use anabranch_consensus::Peer;
-use anabranch_protocol::MAX_CHUNK_BATCH_LENGTH;
+use anabranch_protocol::{MAX_CHUNK_BATCH_LENGTH, TokenHash};
 use anabranch_store::{Chunk, ChunkFetcher, ChunkHash, PackedChunks, StoreError};
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,8 @@ pub(crate) enum PeerRequest {
     RequestCheckpoint { index: u64 },
     /// Replies with whether large pushes should wait for the node's checkpoint.
     IsCheckpointBehind,
+    /// Replies with the encoded response to the `request` of a client that has `token`.
+    Relay { token: TokenHash, request: Bytes },
 }
 
 impl Record for PeerRequest {

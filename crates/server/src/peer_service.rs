@@ -13,6 +13,7 @@ use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
 use crate::last_seen::LastSeenTracker;
 use crate::peer::{PeerFetcher, PeerRequest};
+use crate::relay::RelayTarget;
 use crate::response::{encode_failure, encode_reply};
 use crate::state_store::StateStore;
 use crate::status::StatusReporter;
@@ -26,6 +27,17 @@ pub(crate) struct PeerService {
     pub backlog: Arc<CheckpointBacklog>,
     pub last_seen: Arc<LastSeenTracker>,
     pub reporter: Arc<StatusReporter>,
+    pub relay_target: Arc<RelayTarget>,
+}
+
+/// Stops a copy before it fills the disk.
+struct SpaceCheckingFetcher<'a>(PeerFetcher<'a>, &'a Storage);
+
+impl ChunkFetcher for SpaceCheckingFetcher<'_> {
+    fn fetch_chunks(&self, hashes: &[ChunkHash]) -> Result<Vec<Chunk>, StoreError> {
+        self.1.require_free_space().map_err(ServerError::into_store_error)?;
+        self.0.fetch_chunks(hashes)
+    }
 }
 
 impl PeerService {
@@ -43,7 +55,8 @@ impl PeerService {
             }
             PeerRequest::CopyChunks { roots, source, scope } => {
                 let peer = self.cluster.get_node()?.get_peer(&source);
-                Ok(encode_reply(&self.storage.copy_chunks(&PeerFetcher(&peer), roots, scope)?))
+                let source = SpaceCheckingFetcher(PeerFetcher(&peer), &self.storage);
+                Ok(encode_reply(&self.storage.copy_chunks(&source, roots, scope)?))
             }
             PeerRequest::TakeLastSeen => Ok(encode_reply(&self.last_seen.take_updates())),
             PeerRequest::IsBuilt(id) => Ok(encode_reply(
@@ -56,6 +69,9 @@ impl PeerService {
                     node.request_checkpoint();
                 }
                 Ok(encode_reply(&is_covered))
+            }
+            PeerRequest::Relay { token, request } => {
+                Ok(encode_reply(&self.relay_target.handle_request(token, request)?))
             }
             PeerRequest::IsCheckpointBehind => Ok(encode_reply(&self.backlog.is_behind())),
             PeerRequest::GetNodeStatus => Ok(encode_reply(&self.reporter.get_node_status())),

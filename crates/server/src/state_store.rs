@@ -51,6 +51,7 @@ struct Head {
     leadership: Leadership,
     state: Arc<State>,
     staged: StagedUpgrades,
+    has_proposed: bool,
 }
 
 /// The right to advance the speculative head.
@@ -130,7 +131,12 @@ impl StateStore {
         let create_head = || {
             let mut proposed = self.proposed.lock();
             proposed.clear();
-            Head { leadership, state: self.get_applied(), staged: HashMap::new() }
+            Head {
+                leadership,
+                state: self.get_applied(),
+                staged: HashMap::new(),
+                has_proposed: false,
+            }
         };
         let head = MutexGuard::map(self.head.lock(), |head| {
             head.take_if(|head| head.leadership != leadership);
@@ -201,9 +207,15 @@ impl HeadGuard<'_> {
         (State::clone(&self.head.state), self.head.staged.clone())
     }
 
+    /// Returns whether this leadership has made no proposal yet.
+    pub fn is_new(&self) -> bool {
+        !self.head.has_proposed
+    }
+
     /// Makes the result of the next proposal the head.
     pub fn add_proposal(&mut self, proposed: ProposedState, staged: StagedUpgrades) {
         (self.head.state, self.head.staged) = (Arc::clone(&proposed.state), staged);
+        self.head.has_proposed = true;
         self.store.proposed.lock().push_back(proposed);
     }
 }

@@ -34,15 +34,17 @@ impl StatusReporter {
             Role::Follower | Role::Candidate => NodeRole::Follower,
             Role::Learner | Role::Recovering => NodeRole::Learner,
         };
-        let Status { is_serving, term, applied_index, recovery_reason, alarm, .. } = status;
+        let Status {
+            is_serving, term, applied_index, recovery_reason, alarm, stall_reason, ..
+        } = status;
         let damage = describe_damage(&self.storage, &self.states.get_applied());
         NodeStatus {
             address,
             role,
-            is_serving,
+            is_serving: is_serving && stall_reason.is_none(),
             term,
             applied_index,
-            recovery_reason,
+            recovery_reason: recovery_reason.or(stall_reason),
             alarm,
             damage,
         }

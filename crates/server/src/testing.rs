@@ -96,6 +96,11 @@ impl TestCluster {
         guard
     }
 
+    /// Returns whether the node with `index` has a run of a pending upgrade.
+    pub fn has_built_upgrades(&self, index: usize) -> bool {
+        !self.get_node(index).components.builds.list_runs().is_empty()
+    }
+
     /// Shuts the node with `index` down gracefully.
     pub fn stop_node(&mut self, index: usize) {
         self.nodes[index] = None;

@@ -108,6 +108,12 @@ impl StoreError {
         }
     }
 
+    /// Returns whether the operating system reported `EIO`, as for an unreadable sector.
+    pub(crate) fn is_device_error(&self) -> bool {
+        let code = rustix::io::Errno::IO.raw_os_error();
+        matches!(self, Self::Io { source, .. } if source.raw_os_error() == Some(code))
+    }
+
     pub(crate) fn check_length(
         object: &'static str,
         actual: usize,

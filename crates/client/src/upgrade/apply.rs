@@ -200,6 +200,8 @@ impl Migrator<'_> {
         let unpulled = Workspace::clone(update);
         match update.pull_up_to_upgrade(self.connections).and_then(|()| self.switch(update, None)) {
             Err(Error::Conflict { .. } | Error::Migrate(MigrateError::RowsRejected { .. })) => {}
+            // After a restore, the remote may have the clone's older commits only after the upgrade.
+            Err(Error::History(HistoryError::UnknownParent { .. })) => {}
             Err(error) if error.get_code() == ErrorCode::SchemaVersion => {}
             result => return result.map(Some),
         }

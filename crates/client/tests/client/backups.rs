@@ -385,3 +385,16 @@ fn recovered_maximum_does_not_hide_a_later_write_after_a_lost_decrease() {
     assert_converged(&remote, &[&old, &recent]);
     assert_eq!(old.query("SELECT priority FROM jobs"), "6");
 }
+
+#[test]
+fn recent_clone_migrates_and_recovers_after_an_upgrade_of_the_restored_remote() {
+    let (remote, old, recent) = lose_more_than_a_new_clone_holds(false, |_| INCREMENT.to_owned());
+    remote.upgrade_to(2);
+    for clone in [&old, &recent] {
+        assert_fails(clone.push(RECOVER), ErrorCode::SchemaVersion);
+        clone.migrate_from_remote();
+        clone.push(RECOVER).unwrap();
+    }
+    assert_converged(&remote, &[&old, &recent]);
+    assert_eq!(old.query("SELECT view_count FROM issues LIMIT 1"), "301");
+}

@@ -243,7 +243,9 @@ impl NodeService {
         let context = self.context.clone();
         let task = platform::spawn_blocking(move || {
             let _guard = guard;
-            fetch(&*context.application).inspect_err(|error| match error {
+            let result = fetch(&*context.application);
+            context.set_stall_reason(result.as_ref().err().map(ToString::to_string));
+            result.inspect_err(|error| match error {
                 ApplicationError::Damaged(reason) => context.report_damage(reason),
                 ApplicationError::Transient(_) => tracing::warn!(%error, "a fetch failed"),
             })

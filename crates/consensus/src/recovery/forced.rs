@@ -59,7 +59,9 @@ pub(crate) async fn force_recovery(
     let own = &round.own;
     let reports = || round.answers.iter().filter_map(|(address, it)| Some((address, it.as_ref()?)));
     let is_leader = context.get_session().is_ok_and(|it| it.get_own_leader_id().is_some());
-    let leader = reports().find(|(_, report)| report.is_leader).map(|(address, _)| address);
+    // A new generation would also stop the nodes of a history that has diverged from this one.
+    let diverged = round.diverged.iter().map(|(address, report)| (address, report));
+    let leader = reports().chain(diverged).find(|(_, it)| it.is_leader).map(|(address, _)| address);
     if let Some(address) = leader.or(is_leader.then_some(&round.own_address)) {
         let message = format!("{address} leads a quorum, so the cluster needs no recovery");
         return Err(ConsensusError::InvalidArgument(message));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_util::future::join_all;
 use openraft::raft::VoteRequest;
@@ -34,6 +35,8 @@ pub(crate) struct NodeReport {
     pub matched_index: Option<u64>,
     /// Whether the node is running and can write its log.
     pub can_lead: bool,
+    /// See [`crate::Node::set_impaired`].
+    pub is_impaired: bool,
     /// The last index that the node has applied, if it is running.
     pub applied_index: Option<u64>,
     pub incarnations: Arc<Incarnations>,
@@ -230,6 +233,7 @@ pub(crate) async fn answer_probe(
     report.is_leader = session.get_own_leader_id().is_some() && session.log.is_verified();
     report.matched_index = session.get_matched_index(sender_id).filter(|_| report.is_leader);
     report.can_lead = session.log.get_write_error().is_none();
+    report.is_impaired = context.is_impaired.load(Ordering::Relaxed);
     report.applied_index = session.get_applied_index();
     Ok(Some(report))
 }

@@ -117,3 +117,16 @@ async fn voter_that_the_quorum_needs_cannot_leave() {
     wait_for_members(&cluster, leader, 2, 2).await;
     cluster.assert_values([leader, follower], [1, 2]).await;
 }
+
+#[tokio::test]
+async fn impaired_leader_hands_over_only_to_an_unimpaired_voter() {
+    let cluster = Cluster::start(3).await;
+    let [leader, first, second] = cluster.wait_for_roles().await;
+    for index in [first, second, leader] {
+        cluster.get_process(index).node.set_impaired(true);
+    }
+    cluster.write_values([1]).await;
+    cluster.get_process(second).node.set_impaired(false);
+    cluster.wait_for_status(second, |status| status.role == Role::Leader).await;
+    cluster.assert_values(0..3, [1]).await;
+}

@@ -154,15 +154,25 @@ impl RemoteClient {
         let mut deadline = None;
         let mut attempt_count = 0;
         let mut cause = None;
+        // A rejected connection ends the call only if no listed node answers.
+        let mut untried_addresses = Vec::from_iter(self.url.get_addresses());
+        let (mut rejection, mut has_answer) = (None, false);
         let error = loop {
             attempt_count += 1;
-            let address = self.router.lock().select_node(target);
-            let response = self.send_request(&address, &encoded, &mut has_unanswered_attempt);
+            let relay = self.router.lock().find_relay(target);
+            let relayed =
+                relay.as_ref().map(|_| Request::Relay(encoded.clone().into()).to_record());
+            let address = relay.unwrap_or_else(|| self.router.lock().select_node(target));
+            let message = relayed.as_ref().unwrap_or(&encoded);
+            let response = self.send_request(&address, message, &mut has_unanswered_attempt);
+            has_answer |= response.is_ok();
             let is_redirect =
                 matches!(response, Ok(Err(Failure::NotLeader { leader_address: Some(_) })));
             let reason = match response {
                 Ok(Ok(reply)) => {
-                    self.router.lock().record_success(&address, target);
+                    if relayed.is_none() {
+                        self.router.lock().record_success(&address, target);
+                    }
                     return Ok(Response { reply, has_unanswered_attempt });
                 }
                 // Another change has made progress, so this does not count as a failure.
@@ -176,7 +186,7 @@ impl RemoteClient {
                 },
                 Err(error) if error.get_code() == ErrorCode::Unavailable => {
                     let is_silent = matches!(error, TransportError::Silent(_));
-                    self.router.lock().record_failure(&address, is_silent);
+                    self.router.lock().record_connection_failure(&address, is_silent);
                     let is_broken = matches!(error, TransportError::Closed | TransportError::Io(_));
                     may_have_killed_node = is_long_push && is_broken && has_unanswered_attempt;
                     error.to_string()
@@ -187,14 +197,33 @@ impl RemoteClient {
                     continue;
                 }
                 Err(error) => {
-                    break RemoteError::new(error.get_code(), format!("node {address}: {error}"));
+                    let failure =
+                        RemoteError::new(error.get_code(), format!("node {address}: {error}"));
+                    // A certificate is one node's, and an unlisted address may be another cluster's now.
+                    if !matches!(error, TransportError::Tls(_))
+                        && self.url.get_addresses().contains(&address)
+                    {
+                        break failure;
+                    }
+                    self.router.lock().record_connection_failure(&address, false);
+                    rejection = Some(failure);
+                    error.to_string()
                 }
             };
+            untried_addresses.retain(|listed| **listed != address);
+            if let Some(error) = rejection.take_if(|_| untried_addresses.is_empty() && !has_answer)
+            {
+                break error;
+            }
             // A redirect must not hide why the leader has failed.
             cause.take_if(|_| !is_redirect);
             let (address, reason) = cause.get_or_insert((address, reason));
             let now = Instant::now();
-            if now >= *deadline.get_or_insert(now + self.retry_timeout) || may_have_killed_node {
+            let is_late = now >= *deadline.get_or_insert(now + self.retry_timeout);
+            if let Some(error) = rejection.take_if(|_| is_late && !has_answer) {
+                break error;
+            }
+            if is_late || may_have_killed_node {
                 let message = format!("{} is unavailable; node {address}: {reason}", self.url);
                 break RemoteError::new(ErrorCode::Unavailable, message);
             }

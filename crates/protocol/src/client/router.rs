@@ -1,11 +1,16 @@
 //! Chooses the node for the next attempt of a call.
 //!
 //! A silent node costs a whole silence timeout, and its peers go on naming it as the leader until
-//! they elect another. It is therefore avoided for a while, even when a redirect names it.
+//! they elect another. It is therefore avoided for a while, even when a redirect names it. If they go on
+//! naming it, only this client cannot reach it, and one of them relays the requests.
 
 use std::time::{Duration, Instant};
 
 const SILENT_NODE_DELAY: Duration = Duration::from_secs(1);
+/// A node stops naming a failed leader well within this time.
+const RELAY_DELAY: Duration = Duration::from_secs(1);
+/// The time after which the leader is tried directly again.
+const RELAY_DURATION: Duration = Duration::from_secs(30);
 
 /// The nodes that can answer a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,6 +26,10 @@ pub(super) struct Router {
     leader: Option<String>,
     /// Each silent node, with the time until which it is avoided.
     silent_nodes: Vec<(String, Instant)>,
+    /// The last leader to which no connection worked, with the time of the first such failure.
+    unreachable_leader: Option<(String, Instant)>,
+    /// The node that relays requests to that leader, with the time until which it does.
+    relay: Option<(String, Instant)>,
 }
 
 impl Router {
@@ -31,11 +40,19 @@ impl Router {
             current_index: leader_index.unwrap_or_else(|| rand::random_range(0..addresses.len())),
             leader,
             silent_nodes: Vec::new(),
+            unreachable_leader: None,
+            relay: None,
         }
     }
 
     pub fn get_leader(&self) -> Option<String> {
         self.leader.clone()
+    }
+
+    /// Returns the node through which the next attempt must reach its `target`, if there is one.
+    pub fn find_relay(&mut self, target: Target) -> Option<String> {
+        self.relay.take_if(|(_, until)| Instant::now() >= *until);
+        self.relay.as_ref().filter(|_| target == Target::Leader).map(|(address, _)| address.clone())
     }
 
     pub fn select_node(&mut self, target: Target) -> String {
@@ -54,7 +71,7 @@ impl Router {
 
     pub fn record_success(&mut self, address: &str, target: Target) {
         if target == Target::Leader {
-            self.leader = Some(address.to_owned());
+            (self.leader, self.unreachable_leader) = (Some(address.to_owned()), None);
             // Reads then reuse the leader's connection, unless the URL lists only other nodes.
             let index = self.addresses.iter().position(|listed| listed == address);
             self.current_index = index.unwrap_or(self.current_index);
@@ -64,10 +81,26 @@ impl Router {
     pub fn record_redirect(&mut self, address: &str, leader: Option<String>) {
         self.record_failure(address, false);
         self.leader = leader.filter(|leader| leader != address);
+        if let Some((unreachable, since)) = &self.unreachable_leader
+            && self.leader.as_ref() == Some(unreachable)
+            && since.elapsed() >= RELAY_DELAY
+        {
+            self.relay = Some((address.to_owned(), Instant::now() + RELAY_DURATION));
+        }
+    }
+
+    /// Like [`Self::record_failure`], for a node that did not answer at all.
+    pub fn record_connection_failure(&mut self, address: &str, is_silent: bool) {
+        if self.leader.as_deref() == Some(address) {
+            self.unreachable_leader.take_if(|(known, _)| known != address);
+            self.unreachable_leader.get_or_insert((address.to_owned(), Instant::now()));
+        }
+        self.record_failure(address, is_silent);
     }
 
     pub fn record_failure(&mut self, address: &str, is_silent: bool) {
         self.leader.take_if(|leader| leader == address);
+        self.relay.take_if(|(relay, _)| relay == address);
         if self.addresses[self.current_index] == address {
             self.current_index = (self.current_index + 1) % self.addresses.len();
         }
@@ -97,6 +130,20 @@ mod tests {
         }
         router.record_redirect("c:1", Some("b:1".into()));
         assert_eq!(router.select_node(Target::Leader), "b:1");
+    }
+
+    #[test]
+    fn leader_that_only_its_peers_reach_is_called_through_one_of_them() {
+        let mut router = create_router("a:1");
+        router.record_connection_failure("a:1", true);
+        router.unreachable_leader.as_mut().unwrap().1 -= RELAY_DELAY;
+        router.record_redirect("b:1", Some("c:1".into()));
+        assert_eq!(router.find_relay(Target::Leader), None);
+        router.record_redirect("b:1", Some("a:1".into()));
+        assert_eq!(router.find_relay(Target::Leader).as_deref(), Some("b:1"));
+        assert_eq!(router.find_relay(Target::AnyNode), None);
+        router.record_redirect("b:1", None);
+        assert_eq!(router.find_relay(Target::Leader), None);
     }
 
     #[test]

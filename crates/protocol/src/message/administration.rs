@@ -223,7 +223,7 @@ pub struct NodeStatus {
     pub term: u64,
     /// The index of the last Raft entry that it applied.
     pub applied_index: u64,
-    /// Why it neither votes nor serves, while it recovers.
+    /// Why it does not serve, while it recovers or cannot apply the next entry.
     pub recovery_reason: Option<String>,
     /// Set while it holds acknowledged writes that another node's history lacks.
     pub alarm: Option<String>,

@@ -13,6 +13,7 @@ use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Parent;
 use anabranch_store::{ChunkHash, PackedChunks};
 use anabranch_table::{ChainHash, SchemaVersion};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::administration::*;
@@ -70,6 +71,8 @@ pub enum Request {
     GetFence { deleted_branch: Option<BranchPath> },
     /// Executes the change unless the fence is superseded.
     Change(Fence, Change),
+    /// Passes this encoded request to the leader, and responds with the leader's response.
+    Relay(Bytes),
 }
 
 impl Request {
@@ -95,7 +98,8 @@ impl Request {
             | Self::GetBackup { .. }
             | Self::GetClusterStatus
             | Self::GetNodeStatus
-            | Self::GetFence { .. } => Role::Read,
+            | Self::GetFence { .. }
+            | Self::Relay(_) => Role::Read,
             Self::Sync(..)
             | Self::FindMissingChunks { .. }
             | Self::PutChunks { .. }

@@ -125,8 +125,7 @@ pub struct PullRequest {
     pub max_entry_count: Option<u64>,
     /// Whether the node may answer [`Pulled::is_tree_difference_cheaper`] in place of entries.
     pub accepts_tree_difference: bool,
-    /// Whether to wait, for about a second at most, until the log is longer than `after`. A reply
-    /// with entries is then not guaranteed to include everything acknowledged.
+    /// Whether to wait, for about a second at most, until the log is longer than `after`.
     pub should_wait: bool,
 }
 

@@ -30,6 +30,8 @@ pub(crate) struct BuildStatus {
     pub outdated_run: Option<MigrationRun>,
     /// The root of the last head that was tried, and why the migration fails on it.
     pub failure: Option<(RootHash, UpgradeFailure)>,
+    /// Set while the builder retries because the disk is full or fails.
+    pub disk_error: Option<String>,
 }
 
 impl Build {

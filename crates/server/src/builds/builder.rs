@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anabranch_base::Record;
+use anabranch_base::{ErrorCode, Record};
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_protocol::{BranchPath, UpgradeProgress};
@@ -98,7 +98,12 @@ impl Builder {
     pub fn run_until_cancelled(mut self) {
         let mut pause = Duration::ZERO;
         while self.build.wait_unless_cancelled(pause) {
-            pause = self.advance_run().unwrap_or_else(|error| {
+            let result = self.advance_run();
+            let disk_error = (result.as_ref().err())
+                .filter(|error| matches!(error.get_code(), ErrorCode::DiskFull | ErrorCode::Io));
+            self.build
+                .update_status(|status| status.disk_error = disk_error.map(ToString::to_string));
+            pause = result.unwrap_or_else(|error| {
                 if self.build.wait_unless_cancelled(Duration::ZERO) {
                     tracing::warn!(%error, branch = %self.path, "retrying an upgrade");
                 }

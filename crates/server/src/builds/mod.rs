@@ -66,6 +66,11 @@ impl Builds {
         }
     }
 
+    /// Returns the error of a build that this node's disk keeps from finishing.
+    pub fn find_disk_error(&self) -> Option<String> {
+        self.builds.lock().values().find_map(|build| build.get_status().disk_error)
+    }
+
     pub fn list_runs(&self) -> Vec<MigrationRun> {
         let statuses: Vec<_> =
             self.builds.lock().values().map(|build| build.get_status()).collect();
@@ -91,6 +96,9 @@ impl Builds {
             BuildStatus { failure: Some((root, failure)), .. } if Some(root) == switched_root => {
                 Err(ServerError::refuse(ErrorCode::Corrupt, failure.message))
             }
+            BuildStatus { disk_error: Some(error), .. } => Err(ServerError::create_unavailable(
+                format!("the node cannot build a schema version: {error}"),
+            )),
             _ => Err(ServerError::create_unavailable("the node is building a schema version")),
         }
     }

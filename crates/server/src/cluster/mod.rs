@@ -113,7 +113,17 @@ pub fn get_cluster_status(directory: &Path) -> Result<ClusterReport> {
 fn fetch_node_status(address: &str, credentials: &Credentials) -> Result<NodeStatus> {
     let url = RemoteUrl::from_addresses(vec![address.to_owned()])?;
     let options = ClientOptions { retry_timeout: Duration::ZERO, leader_hint: None };
-    match RemoteClient::new(url, credentials, options)?.get_node_status() {
+    let fetch_status = |credentials: &Credentials| {
+        RemoteClient::new(url.clone(), credentials, options.clone())?.get_node_status()
+    };
+    // The first admin token may have been revoked.
+    let result = fetch_status(credentials).or_else(|error| match Credentials::load(&url) {
+        Ok(Credentials { token, .. }) if error.get_code() == ErrorCode::Unauthorized => {
+            fetch_status(&Credentials { token, ..credentials.clone() })
+        }
+        _ => Err(error),
+    });
+    match result {
         Err(error) if error.get_code() == ErrorCode::Unavailable => {
             Ok(NodeStatus::create_down(address.to_owned()))
         }

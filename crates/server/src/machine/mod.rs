@@ -49,6 +49,7 @@ impl StateMachine for Machine {
 
     fn restore_checkpoint(&self, manifest: Option<&Bytes>) -> Result<(), ApplicationError> {
         let _guard = self.storage.get_disk().begin_write().map_err(ServerError::from)?;
+        self.storage.get_disk().discard_lost_puts();
         self.applier.replace_state(self.checkpointer.load_checkpoint(manifest)?);
         self.storage.repairer.damage.recheck_lost_chunks();
         Ok(())

@@ -66,7 +66,16 @@ impl Pipeline {
         &self,
         change: impl FnOnce(&mut Round) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let permit = self.admit_job()?;
+        self.submit_admitted_change(Some(self.admit_job()?), change).await
+    }
+
+    /// Like [`Self::submit_change`], but never refused as overloaded. The upgrade coordinator has no
+    /// `permit`, because the pushes that hold them all may be waiting for it.
+    pub async fn submit_admitted_change<T: Send + 'static>(
+        &self,
+        permit: Option<OwnedSemaphorePermit>,
+        change: impl FnOnce(&mut Round) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let (reply, result) = oneshot::channel();
         let job = Job::Change(Box::new(move |round| match round {
             Ok(round) => {

@@ -12,10 +12,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::merge::PushMerger;
 use super::queue::{Job, JobQueue};
 use super::round::{Completion, Round};
+use crate::builds::Builds;
 use crate::cluster_handle::{ClusterHandle, Node};
 use crate::state::{Command, Proposal};
 use crate::state_store::{HeadGuard, ProposedState, StateStore};
 use crate::storage::Storage;
+use crate::upgrade::stage_built_upgrades;
 
 /// The most uncommitted rounds. Jobs that arrive beyond it join the next round, which makes fewer
 /// and larger entries under load.
@@ -30,6 +32,7 @@ pub(crate) struct RoundRunner {
     pub storage: Arc<Storage>,
     pub states: Arc<StateStore>,
     pub merge_threads: Arc<ThreadPool>,
+    pub builds: Arc<Builds>,
     pub runtime: Handle,
 }
 
@@ -63,6 +66,9 @@ impl RoundRunner {
         let mut round = Round { history, state, staged, commands: Vec::new(), completions };
         if round.state.recovery_count != leadership.get_recovery_count() {
             mark_resumptions(&mut round, leadership.get_recovery_count());
+        }
+        if head.is_new() {
+            stage_built_upgrades(&self.builds, &mut round);
         }
         let mut pushes = Vec::new();
         for job in jobs {

@@ -73,6 +73,10 @@ impl Preparer {
         let _running = self.limits.running.acquire().await;
         self.cluster.get_leadership()?;
 
+        // The first round of a leadership stages the upgrades that the preparation must pass.
+        if self.states.get_applied().find_active_upgrade(&request.path).is_some() {
+            self.pipeline.submit_admitted_change(None, |_| Ok(())).await?;
+        }
         let _guard = self.storage.get_disk().begin_write()?;
         let mut state = self.states.read_current().await?;
         if let Some(status) = request.find_refusal(&state, &self.storage.history, &self.backlog)? {

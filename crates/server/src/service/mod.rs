@@ -1,8 +1,8 @@
 //! The handlers of clients' requests.
 //!
 //! Every request is authorized against the state after a read barrier, with three exceptions that
-//! use the applied state: the node's own status, which must work without a quorum, entries that
-//! answer a waiting pull at once, and a push, whose round checks for a later revocation.
+//! use the applied state: the node's own status, which must work without a quorum, a relayed request,
+//! which the leader authorizes again, and a push, whose round checks for a later revocation.
 
 mod administration;
 mod branches;
@@ -37,10 +37,12 @@ use crate::admission::{Admission, Reservation};
 use crate::authorization::authorize_token;
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
+use crate::disk_monitor::DiskMonitor;
 use crate::error::{Result, ServerError};
 use crate::last_seen::LastSeenTracker;
 use crate::metrics::Metrics;
 use crate::pipeline::Pipeline;
+use crate::relay::relay_request;
 use crate::response::{encode_failure, encode_reply, encode_result};
 use crate::state::State;
 use crate::state_store::StateStore;
@@ -55,15 +57,18 @@ const REVOCATION_DELAY: Duration = Duration::from_millis(100);
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Authenticates connections, and passes each request to its handler.
+#[derive(Clone)]
 pub(crate) struct ClientService {
     pub cluster: Arc<ClusterHandle>,
     pub states: Arc<StateStore>,
     pub pipeline: Arc<Pipeline>,
     pub admission: Arc<Admission>,
     pub metrics: Arc<Metrics>,
+    pub disk_monitor: Arc<DiskMonitor>,
     pub handlers: Handlers,
 }
 
+#[derive(Clone)]
 pub(crate) struct Handlers {
     pub sync: Arc<SyncHandler>,
     pub pages: Arc<PageReader>,
@@ -89,7 +94,11 @@ impl Service for ClientService {
 
     async fn handle_request(&self, token_hash: &TokenHash, request: Bytes) -> Bytes {
         self.metrics.received_bytes.add(request.len() as u64);
-        let response = self.dispatch_request(*token_hash, request).await;
+        let response = tokio::select! {
+            biased;
+            response = self.dispatch_request(*token_hash, request) => response,
+            error = self.disk_monitor.wait_until_hung() => Err(error),
+        };
         let response = response.unwrap_or_else(|error| encode_failure(&self.record_failure(error)));
         self.metrics.sent_bytes.add(response.len() as u64);
         response
@@ -142,6 +151,10 @@ impl ClientService {
             Request::Sync(path, request) => {
                 self.handlers.sync.handle_sync(token, path, *request, reservation).await
             }
+            Request::Relay(request) => {
+                self.check_token(token, role).await?;
+                relay_request(&self.cluster, token, request).await
+            }
             Request::GetNodeStatus => {
                 self.check_token(token, role).await?;
                 Ok(encode_reply(&self.handlers.reporter.get_node_status()))
@@ -172,7 +185,9 @@ impl ClientService {
         let Handlers { pages, downloads, uploads, upgrades, last_seen, reporter, .. } =
             &self.handlers;
         match request {
-            R::Sync(..) | R::GetNodeStatus => unreachable!("dispatch_request handles these"),
+            R::Sync(..) | R::Relay(_) | R::GetNodeStatus => {
+                unreachable!("dispatch_request handles these")
+            }
             R::GetEntries { path, first, last } => {
                 let request = EntryRequest::new(&state, &path, first, last)?;
                 pages.reply_with_page(request).await

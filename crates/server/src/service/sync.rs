@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, Parent, Push};
 use anabranch_protocol::{
-    BranchPath, CloneId, DatabaseId, ExpectedHistory, Failure, MAX_HASH_COUNT, PullRequest,
-    PushStatus, Role, Settlement, SyncReply, SyncRequest, TokenHash,
+    BranchPath, CloneId, CloneIdentity, DatabaseId, ExpectedHistory, Failure, MAX_HASH_COUNT,
+    PullRequest, PushStatus, Role, Settlement, SyncReply, SyncRequest, TokenHash,
 };
 use anabranch_table::SchemaVersion;
 use bytes::Bytes;
@@ -70,7 +70,9 @@ impl SyncHandler {
         if commits.is_empty() {
             let state = self.read_pull_state(&scope).await?;
             authorize_token(&state, token_hash, Role::Read)?;
-            self.check_scope(&state, &scope)?;
+            let result = self.check_scope(&state, &scope);
+            result
+                .inspect_err(|error| self.record_mismatch(&state, &scope, clone.as_ref(), error))?;
             clone.inspect(|clone| self.last_seen.record_request(&scope.path, clone, None));
             return self.create_sync_reply(state, scope, None).await;
         }
@@ -79,7 +81,10 @@ impl SyncHandler {
         let check = |state: &State| {
             Ok((authorize_token(state, token_hash, Role::Write)?, self.check_scope(state, &scope)?))
         };
-        let (state, (authorization, database_id)) = self.states.check_state(check).await?;
+        let (state, (authorization, database_id)) =
+            self.states.check_state(check).await.inspect_err(|error| {
+                self.record_mismatch(&self.states.get_applied(), &scope, clone.as_ref(), error);
+            })?;
         let clone = clone.ok_or_else(|| {
             ServerError::refuse(ErrorCode::InvalidInput, "a push must identify its clone")
         })?;
@@ -104,6 +109,25 @@ impl SyncHandler {
         reply.map_err(|error| Failure::OutcomeUnknown(error.to_string()).into())
     }
 
+    /// Records a clone of this database that is ahead of a restored backup, so that a retirement
+    /// waits for its commits.
+    fn record_mismatch(
+        &self,
+        state: &State,
+        scope: &SyncScope,
+        clone: Option<&CloneIdentity>,
+        error: &ServerError,
+    ) {
+        let code = error.get_code();
+        let id = state.find_database_id(&scope.path.database);
+        if let Some(clone) =
+            clone.filter(|_| code == ErrorCode::HistoryMismatch && id == scope.database_id)
+        {
+            // The entry of a pull is that of a store, whose clone then repeats the request without it.
+            self.last_seen.record_request(&scope.path, clone, scope.pull.is_none().then_some(code));
+        }
+    }
+
     /// Counts `status`, and returns the class of the refusal if it is one.
     fn record_push_status(&self, status: &PushStatus, start_time: Instant) -> Option<ErrorCode> {
         self.metrics.push_duration.record(start_time.elapsed());
@@ -123,7 +147,7 @@ impl SyncHandler {
         refusal
     }
 
-    /// Returns a current state, or for a waiting pull any state that has a further entry.
+    /// Returns a current state. A waiting pull first waits until this node has a further entry.
     async fn read_pull_state(&self, scope: &SyncScope) -> Result<Arc<State>> {
         if let Some(pull) = scope.pull.as_ref().filter(|pull| pull.should_wait) {
             let has_entry = |state: &Arc<State>| {
@@ -132,13 +156,10 @@ impl SyncHandler {
                 last_index.is_ok_and(|last_index| last_index > pull.after.index)
             };
             let mut states = self.states.watch_applied();
-            let wait = async { states.wait_for(has_entry).await.map(|state| Arc::clone(&state)) };
-            if let Ok(Ok(state)) = tokio::time::timeout(WAIT_TIMEOUT, wait).await
-                && self.check_scope(&state, scope).is_ok()
-            {
-                return Ok(state);
-            }
+            let wait = async { states.wait_for(has_entry).await.is_ok() };
+            drop(tokio::time::timeout(WAIT_TIMEOUT, wait).await);
         }
+        // A removed or diverged node has entries too, and tokens that have since been revoked.
         self.states.read_current().await
     }
 

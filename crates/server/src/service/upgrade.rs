@@ -27,6 +27,7 @@ use crate::upgrade::require_no_pending_work;
 /// How long a poll waits before it reports progress.
 const POLL_TIMEOUT: Duration = Duration::from_millis(250);
 
+#[derive(Clone)]
 pub(crate) struct UpgradeHandler {
     pub cluster: Arc<ClusterHandle>,
     pub storage: Arc<Storage>,

@@ -1,11 +1,10 @@
 //! Uploads of whole trees: bulk commits and restores.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_protocol::{MAX_CHUNK_BATCH_LENGTH, MAX_HASH_COUNT, validate_database_name};
-use anabranch_store::{ChunkHash, ChunkStore, IoResultExt, PackedChunks};
+use anabranch_store::{ChunkHash, ChunkStore, PackedChunks};
 
 use super::fence::FencedChange;
 use crate::admission::Admission;
@@ -17,14 +16,10 @@ use crate::state::{Command, Database};
 use crate::storage::Storage;
 use crate::task::run_blocking;
 
-/// Uploads are refused below this much free disk space, which the Raft log may need.
-const MIN_FREE_BYTES: u64 = 128 << 20;
-
 pub(crate) struct UploadHandler {
     pub cluster: Arc<ClusterHandle>,
     pub storage: Arc<Storage>,
     pub admission: Arc<Admission>,
-    pub data_directory: PathBuf,
 }
 
 impl UploadHandler {
@@ -44,10 +39,7 @@ impl UploadHandler {
 
     pub(super) fn put_chunks(&self, chunks: &PackedChunks) -> Result<()> {
         self.cluster.get_leadership()?;
-        let directory = &self.data_directory;
-        let usage =
-            rustix::fs::statvfs(directory).map_err(Into::into).with_path("query", directory)?;
-        if usage.f_bavail.saturating_mul(usage.f_frsize) < MIN_FREE_BYTES {
+        if self.storage.require_free_space().is_err() {
             let message = "the leader's disk has no space for an upload";
             return Err(ServerError::refuse(ErrorCode::DiskFull, message));
         }

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use anabranch_base::ErrorCode;
 use anabranch_history::History;
 use anabranch_protocol::{Failure, MAX_HASH_COUNT};
 use anabranch_store::{
@@ -23,6 +24,8 @@ use crate::state::{DatabaseReference, State};
 /// One merge may hold this fraction of `request_memory_mib` in rows. Five merges can run at once, and
 /// each also has its rows encoded in tree nodes.
 const MERGE_MEMORY_DIVISOR: usize = 4;
+/// Uploads and their copies stop below this much free disk space, which the Raft log may need.
+const MIN_FREE_BYTES: u64 = 128 << 20;
 
 pub(crate) struct Storage {
     pub view: SharedView,
@@ -65,6 +68,19 @@ impl Storage {
     /// Returns the store itself, whose reads are never repaired. Untrusted hashes are looked up here.
     pub fn get_disk(&self) -> DiskStore {
         self.view.get_store()
+    }
+
+    /// Fails with `disk_full` unless the disk has room for chunks that no entry needs yet.
+    pub fn require_free_space(&self) -> Result<()> {
+        if OsFileSystem
+            .get_free_bytes(self.get_disk().directory())
+            .is_some_and(|it| it < MIN_FREE_BYTES)
+        {
+            let message =
+                format!("the node's disk has less than {} MiB free", MIN_FREE_BYTES >> 20);
+            return Err(ServerError::refuse(ErrorCode::DiskFull, message));
+        }
+        Ok(())
     }
 
     pub fn get_nodes(&self) -> &NodeStore {

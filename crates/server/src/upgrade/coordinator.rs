@@ -153,6 +153,6 @@ impl UpgradeCoordinator {
             Ok(_) => change(&target, round),
             Err(_) => Ok(()),
         };
-        self.pipeline.submit_change(run_change).await
+        self.pipeline.submit_admitted_change(None, run_change).await
     }
 }

@@ -12,3 +12,4 @@ mod target;
 pub(crate) use self::coordinator::UpgradeCoordinator;
 pub(crate) use self::retirement::require_no_pending_work;
 pub(crate) use self::runs::RunRefresher;
+pub(crate) use self::target::stage_built_upgrades;

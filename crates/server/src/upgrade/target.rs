@@ -12,6 +12,7 @@ use crate::clock::get_wall_time;
 use crate::error::{Result, ServerError};
 use crate::pipeline::Round;
 use crate::state::{Command, PendingUpgrade, State, UpgradeId};
+use crate::task::catch_panic;
 
 /// One attempt of an upgrade, which may have ended by the time a change runs.
 #[derive(Clone)]
@@ -19,6 +20,27 @@ pub(super) struct UpgradeTarget {
     pub path: BranchPath,
     pub id: UpgradeId,
     pub builds: Arc<Builds>,
+}
+
+/// Has the pushes of a new leadership checked against each run that this node has, before the
+/// coordinator's first poll. A failure leaves that upgrade to the coordinator.
+pub(crate) fn stage_built_upgrades(builds: &Arc<Builds>, round: &mut Round) {
+    for (path, upgrade) in Arc::clone(&round.state.upgrades).iter() {
+        let target =
+            UpgradeTarget { path: path.clone(), id: upgrade.id, builds: Arc::clone(builds) };
+        let stage = || {
+            let branch = &round.state.get_log(path)?.branch;
+            match round.history.compile_plan(branch, &upgrade.migration)?.needs_recomputation() {
+                true => Ok(()),
+                false => target.check_pushes(round),
+            }
+        };
+        if builds.find_build(upgrade.id).is_some_and(|build| build.is_durable())
+            && let Err(error) = catch_panic(stage)
+        {
+            tracing::warn!(%error, branch = %path, "cannot check pushes against an upgrade");
+        }
+    }
 }
 
 impl UpgradeTarget {

@@ -43,6 +43,7 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
         R::GetBackup { database: database() },
         R::GetClusterStatus,
         R::GetNodeStatus,
+        R::Relay(R::GetNodeStatus.to_record().into()),
         R::GetFence { deleted_branch: Some(path()) },
     ];
     let writes = [

@@ -39,7 +39,9 @@ fn backup_under_load_restores_root_and_history_and_missing_commits_are_pushed_ag
 
     let restored = Arc::new(target.create_client(DATABASE));
     for _ in 0..2 {
-        assert_eq!(restore_database(directory.path(), &restored).unwrap(), backup);
+        let mut expected = backup.clone();
+        expected.branches[0].resumption_indexes = vec![expected.branches[0].tip.index];
+        assert_eq!(restore_database(directory.path(), &restored).unwrap(), expected);
     }
     let indexes = 1..=backup.branches[0].tip.index;
     let entries = restored.get_entries(DEFAULT_BRANCH, indexes.clone()).unwrap();

@@ -5,6 +5,7 @@ mod backup;
 mod clone;
 mod damage;
 mod delayed_changes;
+mod failover;
 mod faults;
 mod fuzzing;
 mod memory;

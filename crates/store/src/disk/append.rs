@@ -207,6 +207,27 @@ impl DiskStore {
         }
     }
 
+    /// Returns whether a failed sync has lost chunks that were put through this store. Every later
+    /// sync then fails, because it cannot tell which writer depends on them.
+    pub fn has_lost_puts(&self) -> bool {
+        // A sync that hangs must not block the caller.
+        let Some(_sync_guard) = self.shared.append.sync_mutex.try_lock() else { return false };
+        let unsynced = self.shared.append.unsynced.lock();
+        let failed = unsynced.iter().filter(|it| has_failed(&it.segment));
+        let entries: Vec<_> = failed.map(|it| (it.segment.clone(), it.slots.clone())).collect();
+        drop(unsynced);
+        entries.iter().any(|(segment, slots)| slots.iter().any(|slot| is_lost(segment, *slot)))
+    }
+
+    /// Lets syncs succeed again without those chunks. The caller has discarded every value that may
+    /// refer to a chunk that no successful sync has covered.
+    pub fn discard_lost_puts(&self) {
+        let _sync_guard = self.shared.append.sync_mutex.lock();
+        for UnsyncedRecords { segment, slots } in &mut *self.shared.append.unsynced.lock() {
+            slots.retain(|slot| !is_lost(segment, *slot));
+        }
+    }
+
     /// Syncs a segment and returns false. After a failed sync a second one would succeed without
     /// writing anything, so this instead appends the records elsewhere and returns true.
     fn sync_or_rewrite(
@@ -225,4 +246,14 @@ impl DiskStore {
         }
         Ok(true)
     }
+}
+
+fn has_failed(segment: &Segment) -> bool {
+    matches!(segment.read_state(), Ok(Some(SegmentState::Failed)))
+}
+
+/// Returns whether the record at `slot` can no longer be rewritten after a failed sync of `segment`.
+fn is_lost(segment: &Segment, slot: Slot) -> bool {
+    has_failed(segment)
+        && segment.read_record(slot).map_or_else(|error| error.is_device_error(), |it| it.is_none())
 }

@@ -330,9 +330,14 @@ impl Segment {
         Ok(Record::parse(bytes, slot.has_references()))
     }
 
-    /// Returns the record of `hash` if `slot` points to it, and `None` if it points to another.
+    /// Returns the record of `hash` if `slot` points to it, and `None` if it points to another. A record
+    /// in an unreadable sector is corrupt, so that a good copy replaces it.
     pub fn read_matching_record(&self, slot: Slot, hash: &ChunkHash) -> Result<Option<Record>> {
-        match self.read_record(slot)? {
+        let record = self.read_record(slot).map_err(|error| match error.is_device_error() {
+            true => crate::StoreError::Corrupt { hash: *hash, reason: error.to_string() },
+            false => error,
+        });
+        match record? {
             Some(record) => Ok((record.hash() == *hash).then_some(record)),
             None => {
                 let part = if slot.is_intact() { "record" } else { "index slot" };

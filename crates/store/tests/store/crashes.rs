@@ -108,6 +108,26 @@ fn retry_after_a_failed_sync_is_durable() {
 }
 
 #[test]
+fn syncs_resume_once_the_puts_that_a_failed_sync_lost_are_discarded() {
+    let (process, chunk) = (SimulatedFileSystem::new(0), create_leaf(1, 500));
+    let store = create_store(&process);
+    store.put_chunks(std::slice::from_ref(&chunk)).unwrap();
+    process.fail_next_sync();
+    store.sync().unwrap_err();
+    assert!(!store.has_lost_puts());
+    let mut files = process.list_files().into_iter();
+    let (path, length) =
+        files.find(|(path, _)| path.parent().unwrap().ends_with("segments")).unwrap();
+    process.flip_byte(&path, length - 100).unwrap();
+    store.sync().unwrap_err();
+    assert!(store.has_lost_puts());
+    store.discard_lost_puts();
+    store.put_chunks(std::slice::from_ref(&chunk)).unwrap();
+    store.sync().unwrap();
+    assert_eq!(open_store(&process.lose_all_unsynced()).get_chunk(&chunk.hash()).unwrap(), chunk);
+}
+
+#[test]
 fn sync_covers_chunks_that_another_process_left_unsynced() {
     for has_sync_failed in [false, true] {
         let (process, chunk) = (SimulatedFileSystem::new(0), create_leaf(1, 500));

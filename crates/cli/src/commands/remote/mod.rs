@@ -164,8 +164,18 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
             (json!({ "address": address, "voter": !replica }), format!("Added the node {address}"))
         }
         Action::RemoveNode { address } => {
-            connect()?.remove_node(&address)?;
-            (json!({ "address": address }), format!("Removed the node {address}"))
+            let client = connect()?;
+            let members = client.get_cluster_status()?.nodes.into_iter().map(|node| node.address);
+            let members = members.collect_vec();
+            // This also supersedes an `add-node` of that address which has yet to arrive.
+            client.remove_node(&address)?;
+            let message = match members.contains(&address) {
+                true => format!("Removed the node {address}"),
+                false => {
+                    format!("{address} is not a member; the members are {}", members.join(", "))
+                }
+            };
+            (json!({ "address": address }), message)
         }
     };
     context.output.print_json(object)?;

@@ -1,0 +1,135 @@
+//! Nodes that answer but must not be used, and the first pushes of a new leader.
+
+use std::sync::Arc;
+
+use anabranch_base::{ErrorCode, Record};
+use anabranch_protocol::{
+    BranchPath, ClientOptions, Credentials, DEFAULT_BRANCH, PushStatus, RemoteClient, RemoteUrl,
+    Request, SyncRequest, UpgradeState,
+};
+use anabranch_server::cluster::recover_cluster;
+use anabranch_server::testing::TestCluster;
+use anabranch_server::{Limits, back_up_database, restore_database};
+use anabranch_table::SchemaVersion;
+
+use crate::access::{connect, send};
+use crate::clone::TestClone;
+use crate::{DATABASE, clone_tracker, create_tracker, wait_until};
+
+fn create_sync(request: SyncRequest) -> Vec<u8> {
+    let path = BranchPath { database: DATABASE.into(), branch: DEFAULT_BRANCH.into() };
+    Request::Sync(path, Box::new(request)).to_record()
+}
+
+fn create_client_with_hint(url: RemoteUrl, credentials: &Credentials, hint: &str) -> RemoteClient {
+    let retry_timeout = std::time::Duration::from_secs(60);
+    let options = ClientOptions { retry_timeout, leader_hint: Some(hint.to_owned()) };
+    RemoteClient::new(url, credentials, options).unwrap()
+}
+
+#[test]
+fn node_without_a_leader_answers_no_waiting_pull() {
+    let mut cluster = TestCluster::start(3);
+    let (mut writer, reader) = (create_tracker(&cluster), clone_tracker(&cluster));
+    writer.write("INSERT INTO issues (id) VALUES (1)");
+    let mut request = reader.create_request(&[]);
+    request.pull.as_mut().unwrap().should_wait = true;
+    let (request, token) = (create_sync(request), cluster.get_credentials().token);
+    let mut connection = connect(&cluster, 0, &token);
+    wait_until("the node answers", || send(&mut connection, &request).unwrap().is_none());
+    (1..3).for_each(|index| cluster.stop_node(index));
+    assert_eq!(send(&mut connection, &request).unwrap(), Some(ErrorCode::Unavailable));
+}
+
+#[test]
+fn node_that_rejects_the_connection_does_not_end_the_call() {
+    for uses_tls in [true, false] {
+        let [cluster, other] =
+            [(); 2].map(|()| TestCluster::start_with(1, uses_tls, Limits::default()));
+        let [address, other_address] =
+            [&cluster, &other].map(|it| it.get_report().nodes[0].address.clone());
+        // A listed node's refusal of the token is final, but its certificate is not.
+        let listed = uses_tls.then(|| other_address.clone()).into_iter().chain([address]);
+        let url =
+            RemoteUrl::from_addresses(listed.collect()).unwrap().with_database(DATABASE).unwrap();
+        let client = create_client_with_hint(url, &cluster.get_credentials(), &other_address);
+        client.create_database().unwrap();
+    }
+}
+
+#[test]
+fn follower_relays_a_push_to_the_leader() {
+    let cluster = TestCluster::start(3);
+    let mut clone = create_tracker(&cluster);
+    let push =
+        create_sync(clone.create_request(&[clone.commit("INSERT INTO issues (id) VALUES (1)")]));
+    let (reader, _) = clone.client.create_token(anabranch_protocol::Role::Read, "", None).unwrap();
+    let relay = |token: &str| {
+        let follower = (cluster.wait_until_serving() + 1) % 3;
+        let request = Request::Relay(push.clone().into()).to_record();
+        send(&mut connect(&cluster, follower, token), &request).unwrap()
+    };
+    wait_until("the leader refuses the token", || relay(&reader) == Some(ErrorCode::Unauthorized));
+    wait_until("the leader accepts the push", || relay(&cluster.get_credentials().token).is_none());
+    clone.pull();
+    assert_eq!(clone.query_integer("SELECT count(*) FROM issues"), 1);
+}
+
+#[test]
+fn first_push_of_a_new_leader_is_checked_against_the_staged_migration() {
+    let mut cluster = TestCluster::start(3);
+    let mut clone = create_tracker(&cluster);
+    clone.write("INSERT INTO issues (id, title) VALUES (1, 'a')");
+    let migration = "CREATE UNIQUE INDEX unique_titles ON issues (title);";
+    assert_eq!(clone.request_upgrade(migration, false).unwrap(), UpgradeState::Staged);
+    let duplicate = clone.commit("INSERT INTO issues (id, title) VALUES (2, 'a')");
+    for _ in 0..4 {
+        wait_until("all nodes have built the version", || {
+            (0..3).all(|it| cluster.has_built_upgrades(it))
+        });
+        let leader = cluster.wait_until_serving();
+        cluster.stop_node(leader);
+        assert!(matches!(clone.push(&duplicate), PushStatus::Conflicted(_)));
+        cluster.start_node(leader);
+        cluster.wait_until_serving();
+    }
+}
+
+#[test]
+fn diverged_node_cannot_take_over_a_cluster_that_has_a_leader() {
+    let mut cluster = TestCluster::start(3);
+    let mut clone = create_tracker(&cluster);
+    cluster.stop_node(2);
+    clone.write("INSERT INTO issues (id) VALUES (1)");
+    (0..2).for_each(|index| cluster.stop_node(index));
+    cluster.start_node(2);
+    recover_cluster(&cluster.get_report().nodes[2].config_file, None).unwrap();
+    clone_tracker(&cluster).write("INSERT INTO issues (id) VALUES (2)");
+    cluster.start_node(0);
+    wait_until("the node raises the alarm", || cluster.get_node(0).get_status().alarm.is_some());
+    let error = recover_cluster(&cluster.get_report().nodes[0].config_file, None).unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::Usage);
+    assert_eq!(clone_tracker(&cluster).query_integer("SELECT sum(id) FROM issues"), 2);
+    let main = clone.client.get_database_status().unwrap().branches.remove(0);
+    assert_eq!(main.resumption_indexes, [1]);
+}
+
+#[test]
+fn retirement_waits_for_a_clone_that_is_ahead_of_the_restored_backup() {
+    let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let client = create_tracker(&cluster).client;
+    back_up_database(&client, directory.path(), &|_| {}).unwrap();
+    let mut ahead = clone_tracker(&cluster);
+    ahead.write("INSERT INTO issues (id) VALUES (1)");
+
+    let restored = TestCluster::start(1);
+    ahead.client = Arc::new(restored.create_client(DATABASE));
+    restore_database(directory.path(), &ahead.client).unwrap();
+    assert_eq!(ahead.sync(&[]).unwrap_err().get_code(), ErrorCode::HistoryMismatch);
+    let clones = ahead.client.list_clones().unwrap();
+    let record = clones.iter().find(|record| record.id == ahead.id).unwrap();
+    assert_eq!(record.version, SchemaVersion(1));
+    TestClone::download(ahead.client.clone(), None).upgrade("CREATE TABLE notes (body TEXT);");
+    let error = ahead.client.retire_version(DEFAULT_BRANCH, SchemaVersion(1), false).unwrap_err();
+    assert!(error.to_string().contains(&record.name), "{error}");
+}

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::HASH_LENGTH;
-use anabranch_table::{Key, RootHash, RowChange, RowId, SchemaVersion, TableId, TableSchema};
+use anabranch_table::{
+    ColumnId, Key, RootHash, RowChange, RowId, SchemaVersion, TableId, TableSchema, Value,
+};
 use anabranch_tree::Tree;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{AcceptedCommit, RowDelta, TableWrites};
 
@@ -54,7 +56,7 @@ pub(crate) struct Observer {
 }
 
 /// What one entry changed in the output of one migration.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct BaseEffect {
     /// The hash of the base trees and the lineage after the entry.
     pub hash: [u8; HASH_LENGTH],
@@ -63,7 +65,74 @@ pub(crate) struct BaseEffect {
     /// The affected rows of the previous version with their targets, for clones that lack that
     /// version's trees. In a table that keeps its keys, only rows without a target are listed.
     /// `None` if the rows are too many to list.
-    pub relocations: Option<Vec<(RowId, Vec<RowId>)>>,
+    pub relocations: Option<Relocations>,
+    pub redirects: Vec<Redirect>,
+}
+
+type Relocations = Vec<(RowId, Vec<RowId>)>;
+
+/// The last fields of a [`BaseEffect`]. Without redirects they have the encoding of the optional
+/// relocations alone, so that the entries of format versions 1 and 2 keep their IDs.
+#[derive(Serialize, Deserialize)]
+enum EncodedMoves<R, D> {
+    Unlisted,
+    Listed(R),
+    WithRedirects(Option<R>, D),
+}
+
+impl Serialize for BaseEffect {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { hash, tables, lineage, relocations, redirects } = self;
+        let moves = match (relocations.as_ref(), redirects.is_empty()) {
+            (None, true) => EncodedMoves::Unlisted,
+            (Some(relocations), true) => EncodedMoves::Listed(relocations),
+            (relocations, false) => EncodedMoves::WithRedirects(relocations, redirects),
+        };
+        (hash, tables, lineage, moves).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for BaseEffect {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (hash, tables, lineage, moves) = Deserialize::deserialize(deserializer)?;
+        let (relocations, redirects) = match moves {
+            EncodedMoves::Unlisted => (None, Vec::new()),
+            EncodedMoves::Listed(relocations) => (Some(relocations), Vec::new()),
+            EncodedMoves::WithRedirects(relocations, redirects) => (relocations, redirects),
+        };
+        Ok(Self { hash, tables, lineage, relocations, redirects })
+    }
+}
+
+/// The fact that a key of a base no longer identifies the row that it did before the entry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Redirect {
+    pub table: TableId,
+    /// `None` if the keys of the table are too many to list.
+    pub key: Option<RedirectedKey>,
+    pub scope: RedirectScope,
+    /// The rows of older versions whose writes in the entry caused it.
+    pub causes: Vec<(SchemaVersion, RowId)>,
+}
+
+/// What a redirect affects besides the references to its key. The variant order is part of the format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum RedirectScope {
+    /// No row has the key. It affects a write only once another row has taken the key.
+    #[default]
+    Removed,
+    /// Nothing else, since the origins of a write tell whether its row has moved.
+    References,
+    /// Every write to the row.
+    Writes,
+}
+
+/// A value of a primary or unique key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RedirectedKey {
+    /// The primary key of the row that had the value.
+    pub row: Key,
+    pub cells: Vec<(ColumnId, Value)>,
 }
 
 impl BaseEffect {

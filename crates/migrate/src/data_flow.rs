@@ -1,9 +1,10 @@
 //! What the steps of a migration can do with the rows of synced tables, whatever those rows are.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{ColumnId, Schema, TableId};
 
+use crate::RetainedCells;
 use crate::compile::Omission;
 use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Rewrite, Step};
 
@@ -67,11 +68,91 @@ impl<'a> DataFlow<'a> {
             || self.list_writing_steps().any(is_dropping)
     }
 
+    /// Returns the output table that succeeds the input `table`: itself, or a new one of its name.
+    pub fn find_successor_table(self, table: TableId) -> Option<TableId> {
+        let find_by_name = || self.schema.find_table(&self.previous_schema.get_table(table)?.name);
+        self.schema.get_table(table).or_else(find_by_name).map(|table| table.id)
+    }
+
+    /// Returns what the output tables retain of a row that no condition excludes, given what the
+    /// input `tables` retain. The migration drops every other column of that row on purpose.
+    pub fn trace_cells(
+        self,
+        mut tables: BTreeMap<TableId, RetainedCells>,
+    ) -> BTreeMap<TableId, RetainedCells> {
+        for step in self.list_writing_steps() {
+            if let Operation::Rewrite(Rewrite { deletes: true, is_filtered, .. }) = step.operation {
+                tables.retain(|&table, _| is_filtered || table != step.table.id);
+                continue;
+            }
+            let mut produced = RetainedCells::default();
+            for producer in step.list_producers() {
+                for reference in &producer.references {
+                    let (table, is_source) = (reference.table, reference.is_source);
+                    if let Some(cells) = tables.get(&table) {
+                        produced.add_cells(cells.pass_producer(step, producer, table, is_source));
+                    }
+                }
+            }
+            tables.entry(step.table.id).or_default().add_cells(produced);
+        }
+        tables.retain(|&table, cells| {
+            self.schema.get_table(table).map(|it| cells.remove_dropped_columns(it)).is_some()
+        });
+        tables
+    }
+
     /// Returns whether a query, such as one with a window function, inserts rows that are not
     /// groups and that the lineage cannot trace to the rows that it reads.
     pub fn has_untraced_copies(self) -> bool {
         let mut producers = self.list_writing_steps().flat_map(Step::list_producers);
         producers.any(|it| it.origin == Origin::Whole && !it.references.is_empty())
+    }
+
+    /// Returns whether an `INSERT` can make rows of the rows of the input `table`, or of their copies,
+    /// that the lineage does not trace to them.
+    pub fn has_untraced_insert_from(self, table: TableId) -> bool {
+        let mut tables = BTreeSet::from([table]);
+        self.list_writing_steps().filter(|step| step.is_insert()).any(|step| {
+            let producers = step.list_producers();
+            let is_untraced =
+                |it: &Producer| tables.iter().any(|&table| it.has_untraced_reference(table));
+            let is_untraced = producers.iter().any(is_untraced);
+            if step.list_read_tables().any(|table| tables.contains(&table)) {
+                tables.insert(step.table.id);
+            }
+            is_untraced
+        })
+    }
+
+    /// Returns whether a primary key of the output `table` may come from a position in a JSON array.
+    pub fn is_keyed_by_position(self, table: TableId) -> bool {
+        let mut positions = BTreeSet::new();
+        for step in self.list_writing_steps() {
+            for producer in step.list_producers() {
+                let source = producer.origin.get_table().map(|it| &step.input_schema.tables[&it]);
+                for (cell, column) in producer.cells.iter().zip(&step.table.columns) {
+                    let is_position = match (cell, source, &producer.query) {
+                        (Cell::Source(index), Some(source), _) => {
+                            positions.contains(&(source.id, source.columns[*index].id))
+                        }
+                        (Cell::Result(index), _, Some(query)) => {
+                            query.variations[*index].is_position
+                        }
+                        _ => false,
+                    };
+                    positions.extend(is_position.then_some((step.table.id, column.id)));
+                }
+            }
+        }
+        self.schema.get_table(table).is_some_and(|output| {
+            let inputs = output.content_key.iter().flat_map(|key| &key.source_columns);
+            output
+                .primary_key
+                .iter()
+                .chain(inputs)
+                .any(|&column| positions.contains(&(table, column)))
+        })
     }
 
     /// Returns whether anything but `column` of `table` itself can depend on that column's values.

@@ -12,7 +12,7 @@
 //! | `compile`, `step` | From statements to steps |
 //! | `execute` | One step, in bulk or by propagation |
 //! | `plan`, `run`, `lineage` | Whole migrations, their results and the origins of their rows |
-//! | `data_flow`, `passage` | What a migration can do with a table, and what a run did with a row |
+//! | `data_flow`, `passage`, `retained_cells` | What a migration can do with a table, and what a run did with a row |
 
 mod analysis;
 mod compile;
@@ -24,6 +24,7 @@ mod file;
 mod lineage;
 mod passage;
 mod plan;
+mod retained_cells;
 mod rules;
 mod run;
 mod step;
@@ -35,4 +36,5 @@ pub use file::{MigrationFile, compute_chain_hash, read_migration_directory};
 pub use lineage::{Lineage, LineageMap, Source};
 pub use passage::Passage;
 pub use plan::{DroppedRow, Plan, StepDescription};
+pub use retained_cells::RetainedCells;
 pub use run::MigrationRun;

@@ -323,13 +323,26 @@ impl LineageMap {
         };
         let copied_columns = target_rules.keys().map(|&column| (column, column)).collect();
         let start = Source { row: target.clone(), copied_columns, is_one_of_identical: false };
-        let mut sources = self.trace(nodes, lineage, self.transitions.len(), start)?;
+        let mut sources = self.trace(nodes, lineage, self.transitions.len(), start, true)?;
         for Source { row, copied_columns, .. } in &mut sources {
             let source_rules = &self.input_columns[&row.table];
             copied_columns
                 .retain(|(target, source)| source_rules.get(source) == target_rules.get(target));
         }
         Ok(sources)
+    }
+
+    /// Like [`Self::get_sources`], without the other members of a KEEP group.
+    pub fn get_exact_sources(
+        &self,
+        nodes: &NodeStore,
+        lineage: &Lineage,
+        target: &RowId,
+    ) -> Result<Vec<RowId>> {
+        let start =
+            Source { row: target.clone(), copied_columns: Vec::new(), is_one_of_identical: false };
+        let sources = self.trace(nodes, lineage, self.transitions.len(), start, false)?;
+        Ok(sources.into_iter().map(|source| source.row).collect())
     }
 
     /// Returns the input rows behind the entries that differ between two lineages.
@@ -384,7 +397,7 @@ impl LineageMap {
         let (mut traced, mut seen) = (Vec::new(), BTreeSet::new());
         for row in rows {
             let start = Source { row, copied_columns: Vec::new(), is_one_of_identical: false };
-            let sources = self.trace(nodes, lineage, transition_count, start)?.into_iter();
+            let sources = self.trace(nodes, lineage, transition_count, start, true)?.into_iter();
             traced.extend(sources.map(|source| source.row).filter(|row| seen.insert(row.clone())));
         }
         Ok(traced)
@@ -396,6 +409,7 @@ impl LineageMap {
         lineage: &Lineage,
         transition_count: usize,
         start: Source,
+        includes_identical: bool,
     ) -> Result<Vec<Source>> {
         let mut sources = vec![start];
         for (index, transition) in self.transitions[..transition_count].iter().enumerate().rev() {
@@ -415,6 +429,7 @@ impl LineageMap {
                             unmoved,
                             producers,
                             source,
+                            includes_identical,
                             &mut earlier,
                         )?;
                     }
@@ -434,9 +449,10 @@ fn trace_regroup(
     unmoved: Unmoved,
     producers: &[Option<Copying>],
     source: Source,
+    includes_identical: bool,
     earlier: &mut Vec<Source>,
 ) -> Result<()> {
-    let entries = match (reader.find_entry(&source.row.key)?, unmoved) {
+    let mut entries = match (reader.find_entry(&source.row.key)?, unmoved) {
         (Some(entry), _) => reader.list_group(&entry.get_group_key())?,
         (None, Unmoved::Produced) => {
             let key = source.row.key.clone();
@@ -451,6 +467,7 @@ fn trace_regroup(
     };
     let is_one_of_identical =
         source.is_one_of_identical || entries.iter().any(|entry| entry.annotation.ordinal > 0);
+    entries.retain(|entry| includes_identical || entry.target == source.row.key);
     for entry in &entries {
         let Some(Some(Copying { table, columns })) = producers.get(usize::from(entry.producer))
         else {

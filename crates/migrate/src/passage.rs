@@ -3,22 +3,22 @@
 //! A *copy* of a row is a row that the lineage traces to it. A *derived* row is computed from it in
 //! any other way, as a group, a `DISTINCT` result or a row that looks it up is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{CanonicalTables, RowId};
+use anabranch_table::{CanonicalTables, RowId, TableId};
 use anabranch_tree::BulkContext;
 
-use crate::Result;
 use crate::analysis::Reference;
 use crate::execute::StepExecutor;
 use crate::plan::apply_state;
-use crate::run::RunState;
-use crate::step::{Operation, Origin, Regroup, Rewrite, Step};
+use crate::run::{RunState, StepState};
+use crate::step::{Operation, Origin, Producer, Regroup, Rewrite, Step};
+use crate::{DataFlow, Result, RetainedCells};
 
 /// One run of a migration, as the path that each input row takes.
 pub struct Passage<'a> {
     pub(crate) context: &'a BulkContext,
-    pub(crate) steps: &'a [Step],
+    pub(crate) data_flow: DataFlow<'a>,
     pub(crate) run: &'a RunState,
 }
 
@@ -29,6 +29,8 @@ enum Scope {
     Lineage,
     /// Copies that have the source's values.
     Copies,
+    /// Copies, and the rows that an `INSERT` makes of the source alone.
+    UntracedCopies,
     /// Copies, and the groups that are derived from all columns of the source.
     WholeRows,
     /// Copies and all derived rows.
@@ -65,16 +67,75 @@ impl Passage<'_> {
         Ok(self.trace_row(source, Scope::DerivedRows)?.rows)
     }
 
+    /// Returns the rows that exist because of `source` alone, and that the lineage does not trace to it.
+    pub fn find_untraced_copies(&self, source: &RowId) -> Result<Vec<RowId>> {
+        let mut rows = self.trace_row(source, Scope::UntracedCopies)?.rows;
+        let traced = self.find_targets(source)?;
+        rows.retain(|row| !traced.contains(row));
+        Ok(rows)
+    }
+
+    /// Returns the rows that are made of `source`, each with what it retains of the `cells` of
+    /// `source`. Derived rows are omitted if `source` stays in its table, unless `includes_derived`.
+    pub fn trace_cells(
+        &self,
+        source: &RowId,
+        cells: &RetainedCells,
+        includes_derived: bool,
+    ) -> Result<BTreeMap<RowId, RetainedCells>> {
+        let own_table = self.data_flow.find_successor_table(source.table);
+        let mut tables = self.run.input.clone();
+        let mut rows = BTreeMap::from([(source.clone(), cells.clone())]);
+        self.remove_absent(&tables, &mut rows)?;
+        for (step, state) in self.data_flow.steps.iter().zip(&self.run.steps) {
+            if step.is_local || rows.is_empty() {
+                continue;
+            }
+            let executor = StepExecutor::new(self.context, step, &tables, &[]);
+            let mut next = BTreeMap::<_, RetainedCells>::new();
+            for (row, cells) in &rows {
+                for (target, cells) in
+                    pass_step(&executor, step, state, row, cells, includes_derived)?
+                {
+                    next.entry(target).or_default().add_cells(cells);
+                }
+            }
+            rows = next;
+            apply_state(&mut tables, step, state);
+            self.remove_absent(&tables, &mut rows)?;
+        }
+        if !includes_derived && !rows.keys().any(|row| Some(row.table) == own_table) {
+            return self.trace_cells(source, cells, true);
+        }
+        rows.retain(|row, cells| {
+            cells.is_original &= Some(row.table) == own_table;
+            let table = self.data_flow.schema.get_table(row.table);
+            table.map(|table| cells.remove_dropped_columns(table)).is_some()
+        });
+        Ok(rows)
+    }
+
+    fn remove_absent<T>(
+        &self,
+        tables: &CanonicalTables,
+        rows: &mut BTreeMap<RowId, T>,
+    ) -> Result<()> {
+        let existing = self.select_existing(tables, rows.keys().cloned().collect())?;
+        rows.retain(|row, _| existing.contains(row));
+        Ok(())
+    }
+
     fn trace_row(&self, source: &RowId, scope: Scope) -> Result<Trace> {
         let (mut tables, mut is_filtered) = (self.run.input.clone(), false);
         let mut rows = self.select_existing(&tables, [source.clone()].into())?;
-        for (step, state) in self.steps.iter().zip(&self.run.steps) {
+        for (step, state) in self.data_flow.steps.iter().zip(&self.run.steps) {
             if step.is_local || rows.is_empty() {
                 continue;
             }
             let create_executor = || StepExecutor::new(self.context, step, &tables, &[]);
             let mut derived_rows = match scope {
                 Scope::Lineage | Scope::Copies => BTreeSet::new(),
+                Scope::UntracedCopies => copy_rows(&create_executor(), step, state, &rows)?,
                 _ => derive_rows(&create_executor(), step, &rows, scope)?,
             };
             if let Operation::Regroup(regroup @ Regroup { is_traced: true, .. }) = &step.operation {
@@ -118,6 +179,76 @@ impl Passage<'_> {
             }
         }
         Ok(existing)
+    }
+}
+
+/// Returns the rows that `row` is or becomes after `step`, with what each retains of its `cells`.
+fn pass_step(
+    executor: &StepExecutor,
+    step: &Step,
+    state: &StepState,
+    row: &RowId,
+    cells: &RetainedCells,
+    includes_derived: bool,
+) -> Result<Vec<(RowId, RetainedCells)>> {
+    let (copies, is_insert) = match &step.operation {
+        Operation::Regroup(regroup @ Regroup { is_traced: true, is_insert, .. }) => {
+            (executor.follow_surviving_rows(regroup, state, [row.clone()].into())?, *is_insert)
+        }
+        Operation::Regroup(_) | Operation::Rewrite(Rewrite { deletes: false, .. }) => {
+            ([row.clone()].into(), matches!(step.operation, Operation::Regroup(_)))
+        }
+        _ => return Ok(vec![(row.clone(), cells.clone())]),
+    };
+    let mut results = Vec::new();
+    for copy in copies {
+        if copy == *row && (is_insert || row.table != step.table.id) {
+            results.push((copy, cells.clone()));
+            continue;
+        }
+        for producer in
+            step.list_producers().iter().filter(|it| it.origin == Origin::Row(row.table))
+        {
+            results.push((copy.clone(), cells.pass_producer(step, producer, row.table, true)));
+        }
+    }
+    for producer in step.list_producers().iter().filter(|_| includes_derived) {
+        if producer.has_untraced_reference(row.table) {
+            let derived = cells.pass_producer(step, producer, row.table, false);
+            let rows = executor.probe_producer(producer, row)?;
+            results.extend(rows.into_iter().map(|row| (row, derived.clone())));
+        }
+    }
+    Ok(results)
+}
+
+/// Returns the rows that `step` inserts without lineage, and that one of `rows` alone gives.
+fn copy_rows(
+    executor: &StepExecutor,
+    step: &Step,
+    state: &StepState,
+    rows: &BTreeSet<RowId>,
+) -> Result<BTreeSet<RowId>> {
+    let mut copies = BTreeSet::new();
+    for producer in step.list_producers().iter().filter(|_| step.is_insert()) {
+        for row in rows.iter().filter(|row| producer.has_untraced_reference(row.table)) {
+            copies.extend(executor.probe_copies(producer, state, row)?);
+        }
+    }
+    Ok(copies)
+}
+
+impl Step {
+    pub(crate) fn is_insert(&self) -> bool {
+        matches!(self.operation, Operation::Regroup(Regroup { is_insert: true, .. }))
+    }
+}
+
+impl Producer {
+    /// Returns whether a row of `table` can affect a produced row that is not its copy.
+    pub(crate) fn has_untraced_reference(&self, table: TableId) -> bool {
+        let is_traced = |it: &Reference| it.is_source && self.origin == Origin::Row(table);
+        self.references.iter().any(|it| it.table == table && !is_traced(it))
     }
 }
 

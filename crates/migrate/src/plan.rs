@@ -429,7 +429,7 @@ impl Plan {
         context: &'a BulkContext,
         run: &'a MigrationRun,
     ) -> Result<Passage<'a>> {
-        Ok(Passage { context, steps: &self.steps, run: self.check_run(run)? })
+        Ok(Passage { context, data_flow: self.get_data_flow(), run: self.check_run(run)? })
     }
 
     /// See [`Passage::find_targets`].

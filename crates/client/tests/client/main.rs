@@ -15,6 +15,8 @@ mod garbage;
 mod key_updates;
 mod keys;
 mod late_commits;
+mod late_losses;
+mod late_redirects;
 mod migration_shapes;
 mod migrations;
 mod model;

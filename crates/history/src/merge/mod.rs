@@ -5,6 +5,7 @@
 //! migration into that version's base, where they meet its commits as concurrent writes; and so on.
 //! The first version that has conflicts ends the merge.
 
+mod acquired_keys;
 mod amended;
 mod cell;
 mod claim;
@@ -21,6 +22,7 @@ mod pool;
 mod rebase;
 mod rebased_row;
 mod recovery;
+mod redirected_writes;
 mod reinsert;
 mod rewound;
 mod row;
@@ -39,12 +41,13 @@ use parking_lot::Mutex;
 
 pub(crate) use self::amended::{AmendedWrite, WriteStatus, list_amended_writes};
 pub(crate) use self::cell::DecodedWrite;
-use self::consequence::ConsequenceCheck;
+use self::consequence::{ConsequenceCheck, RedirectFinder, RedirectedRows, limit_redirects};
 pub(crate) use self::counter::add_difference;
 use self::head::HeadMerger;
 pub(crate) use self::key_writes::{KeyWrites, VersionedWrite};
 pub use self::pool::run_both;
 use self::rebase::{RebasedRows, Rebaser};
+use self::redirected_writes::RedirectCheck;
 use self::rewound::RewoundRows;
 use self::row::RowMerger;
 use self::separation::Collisions;
@@ -366,7 +369,7 @@ impl Merger<'_> {
         let is_late = oldest < self.reader.branch.get_version();
         let unmerged = (is_late && self.request.checks_late_commits).then(|| self.output.clone());
         let mut effects = Vec::new();
-        let mut rebased = RebasedRows::default();
+        let (mut rebased, mut redirected) = (RebasedRows::default(), RedirectedRows::default());
         for version in (oldest.0..=self.output.get_version().0).map(SchemaVersion) {
             let upgrade =
                 self.request.upgrades.iter().find(|upgrade| upgrade.file.version == version);
@@ -376,7 +379,7 @@ impl Merger<'_> {
                 None if version > oldest => {
                     match (rebaser.rebase(&mut self.output, &mut rebased)?, &unmerged) {
                         (Ok(base), Some(before)) => {
-                            self.check_consequences(before, version)?.map(|()| Some(base))
+                            self.check_base(before, version, base, &mut redirected)?.map(Some)
                         }
                         (base, _) => base.map(Some),
                     }
@@ -395,15 +398,45 @@ impl Merger<'_> {
         Ok(Ok(effects))
     }
 
-    fn check_consequences(
+    /// Returns `base` with its redirects, unless the late commits have consequences.
+    fn check_base(
         &self,
         before: &Branch,
         version: SchemaVersion,
-    ) -> Result<OrConflicts<()>> {
-        let check =
-            ConsequenceCheck { history: self.history, before, after: &self.output, version };
-        let conflicts = check.find_conflicts(self.reader, self.entry, self.request)?;
-        Ok(if conflicts.is_empty() { Ok(()) } else { Err(conflicts) })
+        base: BaseEffect,
+        found: &mut RedirectedRows,
+    ) -> Result<OrConflicts<BaseEffect>> {
+        let Self { history, reader, entry, .. } = *self;
+        let check = ConsequenceCheck { history, before, after: &self.output, version };
+        let conflicts = check.find_conflicts(reader, entry, self.request)?;
+        if !conflicts.is_empty() {
+            return Ok(Err(conflicts));
+        }
+        let oldest_version = self.get_oldest_written_version().unwrap_or(version);
+        let finder = RedirectFinder { check, reader, entry, oldest_version, found };
+        Ok(Ok(BaseEffect { redirects: finder.find_redirects()?, ..base }))
+    }
+
+    /// Checks the merged head of `version` against redirects, and prepares those of `base` for the log.
+    fn check_redirects(
+        &self,
+        version: SchemaVersion,
+        base: Option<&mut BaseEffect>,
+    ) -> Result<Vec<Conflict>> {
+        let Self { history, reader, entry, .. } = *self;
+        let writes = WriteReader { history, branch: &self.output, reader };
+        let check = RedirectCheck {
+            writes,
+            entry,
+            version,
+            head: history.get_head_at(&self.output, version)?,
+            older_write_end_position: self.get_older_write_end_position(base.is_some()),
+            max_conflict_count: self.request.get_max_conflict_count(),
+        };
+        let Some(base) = base else { return check.find_conflicts(&[]) };
+        let conflicts = check.find_conflicts(&base.redirects)?;
+        limit_redirects(history, entry, version, &mut base.redirects)?;
+        Ok(conflicts)
     }
 
     /// Since `prepared` ran, only the newest head has changed. Every other result still holds.
@@ -428,14 +461,17 @@ impl Merger<'_> {
         }))
     }
 
+    fn get_older_write_end_position(&self, has_older_writes: bool) -> u64 {
+        if has_older_writes { u64::MAX } else { self.reader.branch.late_end_position }
+    }
+
     fn merge_head(
         &mut self,
         version: SchemaVersion,
-        base: Option<BaseEffect>,
+        mut base: Option<BaseEffect>,
         rebased: &mut RebasedRows,
         prepared_head: Option<Snapshot>,
     ) -> Result<OrConflicts<VersionEffect>> {
-        let has_older_writes = base.is_some();
         let observers = Mutex::default();
         let rewound = match self.rewinds_amended_rows {
             true => RewoundRows::compute(self.history, self.reader, self.entry, version)?,
@@ -450,10 +486,7 @@ impl Merger<'_> {
             branch: &self.output,
             reader: self.reader,
             version,
-            older_write_end_position: match has_older_writes {
-                true => u64::MAX,
-                false => self.reader.branch.late_end_position,
-            },
+            older_write_end_position: self.get_older_write_end_position(base.is_some()),
         };
         if let Some(guard) =
             self.request.claim_guard.filter(|_| version == self.output.get_version())
@@ -494,6 +527,12 @@ impl Merger<'_> {
         }
         let root_hash = head.get_root_hash();
         self.output.get_state_mut(version)?.head = head.tables;
+        if effects.is_ok() && self.request.checks_late_commits {
+            let conflicts = self.check_redirects(version, base.as_mut())?;
+            if !conflicts.is_empty() {
+                return Ok(Err(conflicts));
+            }
+        }
         Ok(effects.map(|head| VersionEffect {
             version,
             root_hash,

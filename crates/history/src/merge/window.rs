@@ -122,6 +122,12 @@ impl PreparedMerge {
         };
         Ok(list_ids(prepared) == list_ids(entry)
             && !prepared.effects.is_empty()
+            && prepared
+                .effects
+                .iter()
+                .flat_map(|it| &it.base)
+                .flat_map(|it| &it.redirects)
+                .all(|it| it.key.is_some())
             && entry.upgrades.is_empty()
             && prepared_branch.chain == branch.chain
             && prepared_branch.first_live_version == branch.first_live_version

@@ -1,5 +1,7 @@
 //! Typed lookups over a timeline and the commits that are being merged into it.
 
+use std::ops::Range;
+
 use anabranch_base::{decode, decode_prefix};
 use anabranch_table::{Key, RowId, SchemaVersion, TableId};
 use anabranch_tree::NodeStore;
@@ -11,10 +13,11 @@ use super::records::{
     BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, RECOVERY_GRAFT_SUBJECT, RowAmendment,
     encode_amendment_subject, encode_bulk_subject, encode_commit_subject, encode_copy_subject,
     encode_delete_subject, encode_observer_subject, encode_omission_subject,
-    encode_relocation_subject, encode_sequence_subject, encode_unlisted_subject,
-    encode_write_subject,
+    encode_redirect_subject, encode_relocation_subject, encode_sequence_subject,
+    encode_unlisted_subject, encode_write_subject,
 };
 use super::{Layer, Lookup, SkippedCopies, Timeline, scan_layers};
+use crate::effect::Redirect;
 use crate::memory::MemoryBudget;
 use crate::omitted_write::WriteSummary;
 use crate::stamp::{Sequence, Stamp};
@@ -308,6 +311,15 @@ impl<'a> TimelineReader<'a> {
         first_position: u64,
     ) -> Result<bool> {
         Ok(!self.scan::<()>(&encode_unlisted_subject(version), first_position)?.is_empty())
+    }
+
+    /// Returns the redirects of keys of `version`, with the positions of the entry that made them.
+    pub fn list_redirects(
+        &self,
+        version: SchemaVersion,
+        first_position: u64,
+    ) -> Result<Vec<(Range<u64>, Vec<Redirect>)>> {
+        self.scan(&encode_redirect_subject(version), first_position)
     }
 
     /// Returns the rows of `version` that `source` was last relocated to.

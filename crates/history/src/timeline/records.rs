@@ -18,6 +18,7 @@
 //! | `O` version table key         | The written rows that had that row as an origin    |
 //! | `P` version table key         | The same for bulk writes, once that row is absent  |
 //! | `R` version table key         | The rows that the migration now maps that row to   |
+//! | `T` version                   | The entry's positions and the keys that it redirects |
 //! | `U` version                   | None: the entry's relocations are too many to list |
 //!
 //! No subject is a prefix of another, because primary keys of one table are prefix-free.
@@ -130,6 +131,10 @@ pub(super) fn encode_observer_subject(
 /// `source` is a row of the version before `version`.
 pub(super) fn encode_relocation_subject(version: SchemaVersion, source: &RowId) -> Vec<u8> {
     encode_subject(b'R', version, source.table, &source.key.0)
+}
+
+pub(super) fn encode_redirect_subject(version: SchemaVersion) -> Vec<u8> {
+    [&b"T"[..], &version.0.to_be_bytes()].concat()
 }
 
 pub(super) fn encode_unlisted_subject(version: SchemaVersion) -> Vec<u8> {
@@ -259,6 +264,10 @@ pub(crate) fn list_effect_records(entry: &Entry, records: &mut RecordBlock) {
             observers.entry(subject).or_default().push((effect.version, row.clone()));
         }
         let Some(base) = &effect.base else { continue };
+        if !base.redirects.is_empty() {
+            let value = (entry.first_position..entry.get_end_position(), &base.redirects);
+            records.add_record(&encode_redirect_subject(effect.version), position, &value);
+        }
         if base.relocations.is_none() {
             records.add_record(&encode_unlisted_subject(effect.version), position, &());
         }

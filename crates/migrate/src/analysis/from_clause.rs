@@ -85,11 +85,11 @@ impl Analyzer<'_> {
             is_non_null: !column.is_nullable,
             origin: Some((reference, column.id)),
             variation: Variation {
-                is_tied: false,
                 depends_on_other_rows: self
                     .stored
                     .dependent_columns
                     .contains(&(table.id, column.id)),
+                ..Variation::default()
             },
             ..RelationColumn::default()
         });
@@ -259,6 +259,10 @@ fn describe_function(name: &str, columns: &[frontend::Column]) -> Result<Relatio
     let keys = (0..columns.len()).filter(|&index| key_names.contains(&&*columns[index].name));
     let describe_column = |column: &frontend::Column| RelationColumn {
         is_unstable: matches!(&*column.name, "id" | "parent"),
+        variation: Variation {
+            is_position: matches!(&*column.name, "key" | "fullkey" | "path"),
+            ..Variation::default()
+        },
         ..RelationColumn::default()
     };
     Ok(Relation {

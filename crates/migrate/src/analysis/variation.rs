@@ -29,12 +29,15 @@ pub(crate) struct Variation {
     /// Adding a row can change it, as with a rank or an aggregate. A row that is looked up by a
     /// unique key does not count as another row.
     pub depends_on_other_rows: bool,
+    /// It comes from the position of an element in a JSON array, which other elements can shift.
+    pub is_position: bool,
 }
 
 impl BitOrAssign for Variation {
     fn bitor_assign(&mut self, other: Self) {
         self.is_tied |= other.is_tied;
         self.depends_on_other_rows |= other.depends_on_other_rows;
+        self.is_position |= other.is_position;
     }
 }
 
@@ -179,8 +182,8 @@ impl Prover<'_> {
             }
         }
         let mut variation = Variation {
-            is_tied: false,
             depends_on_other_rows: !self.fix_terms(grouping).identifies_input_rows(),
+            ..Variation::default()
         };
         let keeps_one = function.kind == FunctionKind::Extremum
             || function.kind == FunctionKind::Sum && function.is_distinct;
@@ -196,8 +199,10 @@ impl Prover<'_> {
         let RowFunction { name, kind, partition_count, .. } = function;
         let (arguments, clauses) = operands.split_at(function.argument_count);
         let partition = self.fix_terms(&clauses[..*partition_count]);
-        let mut variation =
-            Variation { is_tied: false, depends_on_other_rows: !partition.identifies_input_rows() };
+        let mut variation = Variation {
+            depends_on_other_rows: !partition.identifies_input_rows(),
+            ..Variation::default()
+        };
         if self.fix_terms(&clauses[..partition_count + function.directions.len()]).identifies_row()
         {
             return Ok(variation);

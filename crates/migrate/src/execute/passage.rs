@@ -12,6 +12,9 @@ use crate::Result;
 use crate::run::StepState;
 use crate::step::{CollisionRule, Origin, Producer, Regroup};
 
+/// The keys and values of produced rows.
+type Entries = BTreeSet<(Key, Vec<u8>)>;
+
 impl StepExecutor<'_> {
     /// Like [`Self::follow_rows`], without the keys at which `INSERT OR IGNORE` or
     /// `INSERT OR REPLACE` stored a different row.
@@ -48,6 +51,35 @@ impl StepExecutor<'_> {
     /// Returns the rows that `producer` computes from `source`: those whose result differs if the
     /// table of `source` has that one row instead of none.
     pub fn probe_producer(&self, producer: &Producer, source: &RowId) -> Result<BTreeSet<RowId>> {
+        let ([before, after], table) = (self.evaluate_probe(producer, source)?, self.step.table.id);
+        Ok(after
+            .symmetric_difference(&before)
+            .map(|(key, _)| RowId { table, key: key.clone() })
+            .collect())
+    }
+
+    /// Returns the rows that `producer` yields only with `source`, and that `state` stores as they are
+    /// without the other rows of that table. A group with several members is none of them.
+    pub fn probe_copies(
+        &self,
+        producer: &Producer,
+        state: &StepState,
+        source: &RowId,
+    ) -> Result<Vec<RowId>> {
+        let [before, after] = self.evaluate_probe(producer, source)?;
+        let old_keys: BTreeSet<_> = before.into_iter().map(|(key, _)| key).collect();
+        let (output, mut copies) = (state.trees.clone().unwrap_or_default().rows, Vec::new());
+        for (key, value) in after.into_iter().filter(|(key, _)| !old_keys.contains(key)) {
+            if output.get(self.nodes, &key)?.is_some_and(|stored| stored == value) {
+                copies.push(RowId { table: self.step.table.id, key });
+            }
+        }
+        Ok(copies)
+    }
+
+    /// Returns the keys and values that `producer` yields if the table of `source` is empty, and if it
+    /// has that one row.
+    fn evaluate_probe(&self, producer: &Producer, source: &RowId) -> Result<[Entries; 2]> {
         let after = self.input.get_row(self.nodes, source.table, &source.key)?;
         let insertion = RowChange { key: source.key.clone(), before: None, after };
         let add_source = |mut snapshot: Snapshot| -> Result<Snapshot> {
@@ -66,7 +98,7 @@ impl StepExecutor<'_> {
             // The whole query runs for each probe, which is affordable only without other rows.
             without_source.tables.clear();
         }
-        let evaluate = |input: &Snapshot| -> Result<BTreeSet<(Key, Vec<u8>)>> {
+        let evaluate = |input: &Snapshot| -> Result<Entries> {
             let mut evaluator = Evaluator::new(self.context, input, producer, &self.step.table)?;
             let mut entries = BTreeSet::new();
             let sink = &mut |_: &[u8], (key, value): Entry<'_>| {
@@ -83,11 +115,6 @@ impl StepExecutor<'_> {
             entries.extend(rejected.map(|row| (row.key, Vec::new())));
             Ok(entries)
         };
-        let (before, after) = (evaluate(&without_source)?, evaluate(&add_source(without_source)?)?);
-        let table = self.step.table.id;
-        Ok(after
-            .symmetric_difference(&before)
-            .map(|(key, _)| RowId { table, key: key.clone() })
-            .collect())
+        Ok([evaluate(&without_source)?, evaluate(&add_source(without_source)?)?])
     }
 }

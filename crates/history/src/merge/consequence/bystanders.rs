@@ -6,6 +6,7 @@ use std::ops::ControlFlow;
 use anabranch_table::{Key, RowId, SchemaVersion, Value};
 use itertools::Itertools;
 
+use super::lost_cells::LostCells;
 use super::successors::Successors;
 use super::{ConsequenceCheck, VersionedRow};
 use crate::Result;
@@ -79,7 +80,7 @@ impl Bystanders<'_> {
     }
 
     /// Returns `row` if `after` has it, and its surviving sources unless a commit deleted it.
-    fn list_survivors(self, row: VersionedRow) -> Result<Vec<VersionedRow>> {
+    pub fn list_survivors(self, row: VersionedRow) -> Result<Vec<VersionedRow>> {
         let after = self.0.create_tracer(self.0.after);
         match after.read_head_value(&row)? {
             Some(_) => Ok(vec![row]),
@@ -119,16 +120,16 @@ impl Bystanders<'_> {
     }
 
     /// Returns whether this migration is the first after which `row` has none of its former keys,
-    /// in any table.
+    /// in any table, or loses cells that it had kept.
     pub fn is_affected(self, row: &VersionedRow) -> Result<bool> {
         let keeps_key = |old: &BTreeSet<RowId>, new: &BTreeSet<RowId>| {
             let old_keys: BTreeSet<_> = old.iter().map(|row| &row.key).collect();
             new.iter().any(|row| old_keys.contains(&row.key))
         };
-        Ok(self.trace_both(row)?.is_some_and(|(old, new)| {
-            new.is_dropped()
-                || (keeps_key(&old.inputs, &new.inputs) && !keeps_key(&old.outputs, &new.outputs))
-        }))
+        let Some((old, new)) = self.trace_both(row)? else { return Ok(false) };
+        Ok(new.is_dropped()
+            || (keeps_key(&old.inputs, &new.inputs) && !keeps_key(&old.outputs, &new.outputs))
+            || LostCells(self.0).is_losing(row, &new, false)?)
     }
 
     /// Returns whether the affected `row` is only renumbered, or only follows a row that it refers to.
@@ -137,6 +138,9 @@ impl Bystanders<'_> {
         else {
             return Ok(false);
         };
+        if LostCells(self.0).is_losing(row, &successors.1, false)? {
+            return Ok(false);
+        }
         if self.has_ordinal(&successors)? {
             return Ok(true);
         }

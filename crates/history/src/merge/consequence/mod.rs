@@ -8,6 +8,8 @@
 mod acceptances;
 mod bystanders;
 mod causes;
+mod lost_cells;
+mod redirects;
 mod successors;
 mod writes;
 
@@ -20,6 +22,8 @@ use itertools::Itertools;
 use self::acceptances::Acceptances;
 use self::bystanders::Bystanders;
 use self::causes::CauseFinder;
+use self::lost_cells::LostCells;
+pub(super) use self::redirects::{RedirectFinder, RedirectedRows, is_same_key, limit_redirects};
 use self::successors::SuccessorTracer;
 use self::writes::LateWrites;
 use super::MergeRequest;
@@ -103,7 +107,7 @@ impl<'a> ConsequenceCheck<'a> {
         causes.map(|(cause, rows)| self.create_conflict(cause, rows)).collect()
     }
 
-    /// Returns the written rows that reach this migration and have no successor after it.
+    /// Returns the written rows that reach this migration and lose their successors or cells there.
     fn find_dropped_rows(
         self,
         writes: &LateWrites,
@@ -117,7 +121,9 @@ impl<'a> ConsequenceCheck<'a> {
         for row in writes.list_changed_rows() {
             let row = row?;
             if !acceptances.covers_row(&row)?
-                && tracer.trace_row(&row)?.is_some_and(|successors| successors.is_dropped())
+                && let Some(successors) = tracer.trace_row(&row)?
+                && (successors.is_dropped()
+                    || LostCells(self).is_losing(&row, &successors, true)?)
                 && !writes.changes_only_discarded_columns(&row)?
             {
                 dropped.insert(row.clone(), [row].into());
@@ -156,10 +162,15 @@ impl<'a> ConsequenceCheck<'a> {
             names.push(format!("and {count} more"));
         }
         let (version, subject, names) = (self.version, self.format_row(&cause)?, names.join(", "));
+        let successors = self.create_tracer(self.after).trace_row(&cause)?;
+        let dropped = match successors.is_some_and(|successors| !successors.outputs.is_empty()) {
+            true => format!("values of {subject}"),
+            false => subject.clone(),
+        };
         let message = match (rows.contains(&cause), names.is_empty()) {
-            (true, true) => format!("a late commit would make migration {version} drop {subject}"),
+            (true, true) => format!("a late commit would make migration {version} drop {dropped}"),
             (true, false) => format!(
-                "a late commit would make migration {version} drop {subject}, and remove or rekey \
+                "a late commit would make migration {version} drop {dropped}, and remove or rekey \
                  {names}"
             ),
             (false, _) => format!(

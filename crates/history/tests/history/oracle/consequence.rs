@@ -18,6 +18,7 @@ pub struct Consequences {
     pub rows: BTreeSet<VersionedRow>,
     /// The affected rows, if the deletes alone violate a constraint. The engine can then still trace
     /// a row to a delete, unless a step of the migration verifies that constraint.
+    /// Also the rows that leave a table without a whole copy, which depend on the retained cells.
     pub optional_rows: BTreeSet<VersionedRow>,
 }
 
@@ -60,8 +61,12 @@ impl Oracle {
         };
         let mut consequences = written.clone();
         consequences.retain(|row| {
-            self.trace_row(&after, row).is_some_and(|it| is_dropped(&it)) && !is_discarded(row)
+            self.trace_row(&after, row).is_some_and(|it| {
+                is_dropped(&it) || self.is_left_with_earlier_copies(&before, &after, row)
+            }) && !is_discarded(row)
         });
+        let mut optional_rows = written.clone();
+        optional_rows.retain(|row| self.may_lose_cells(&before, &after, row));
 
         let trace_both = |new: &Versions, row: &VersionedRow| {
             let old = self.trace_row(&before, row).filter(|old| !old[1].is_empty());
@@ -95,17 +100,24 @@ impl Oracle {
             })
         };
         let only_deletes = self.keep_only_deletes(&before, &after, &written);
-        let mut optional_rows = BTreeSet::new();
-        let affected = if only_deletes.is_some() { &mut consequences } else { &mut optional_rows };
         for (&at, rows) in &before.heads {
             for row in rows.keys().map(|name| (at, name.clone())) {
-                if is_affected(&after, &row)
-                    && has_lost_path(&before, &after, &row)
-                    && !is_written(&after, &written, &row)
-                    && !is_harmless(&row)
-                    && !only_deletes.as_ref().is_some_and(|it| is_affected(it, &row))
+                if !has_lost_path(&before, &after, &row)
+                    || is_written(&after, &written, &row)
+                    || only_deletes.as_ref().is_some_and(|it| is_affected(it, &row))
                 {
-                    affected.insert(row);
+                    continue;
+                }
+                let is_consequence = (is_affected(&after, &row) && !is_harmless(&row))
+                    || self.is_left_with_earlier_copies(&before, &after, &row);
+                if is_consequence
+                    && only_deletes
+                        .as_ref()
+                        .is_some_and(|it| !self.may_lose_cells(&before, it, &row))
+                {
+                    consequences.insert(row);
+                } else if is_consequence || self.may_lose_cells(&before, &after, &row) {
+                    optional_rows.insert(row);
                 }
             }
         }
@@ -122,6 +134,43 @@ impl Oracle {
             }
         }
         Some(Consequences { rows: consequences, optional_rows })
+    }
+
+    /// Returns whether the last migration now removes `row` from its own table, and only tables that
+    /// had a copy of it before still represent it.
+    fn is_left_with_earlier_copies(
+        &self,
+        before: &Versions,
+        after: &Versions,
+        row: &VersionedRow,
+    ) -> bool {
+        let Some((old, new)) = self.trace_row(before, row).zip(self.trace_row(after, row)) else {
+            return false;
+        };
+        let has_table = |rows: &BTreeSet<RowName>, table| rows.iter().any(|it| it.0 == table);
+        let steps = &self.migrations[after.heads.len()];
+        has_table(&old[1], row.1.0)
+            && has_table(&new[0], row.1.0)
+            && !has_table(&new[1], row.1.0)
+            && new[1].iter().all(|it| has_table(&old[1], it.0))
+            && !(new[0].iter().chain(&new[1]))
+                .any(|it| steps.iter().any(|step| step.1.is_deriving_from(it.0)))
+    }
+
+    /// Returns whether a row that represents `row` leaves its table in the last migration, other than
+    /// by a move with all of its cells.
+    fn may_lose_cells(&self, before: &Versions, after: &Versions, row: &VersionedRow) -> bool {
+        let Some([inputs, outputs]) = self.trace_row(after, row) else { return false };
+        let old_outputs = self.trace_row(before, row).unwrap_or_default()[1].clone();
+        let last = after.heads.len() as u32;
+        let is_moved = |input: &RowName| {
+            outputs.iter().any(|output| {
+                after.bases[&(last + 1)].rows.get(output) == after.heads[&last].get(input)
+                    && old_outputs.iter().all(|old| old.0 != output.0)
+            })
+        };
+        let mut leaving = inputs.iter().filter(|it| outputs.iter().all(|output| output.0 != it.0));
+        leaving.any(|input| inputs.len() > 1 || !is_moved(input))
     }
 
     /// Returns whether `other` is `row`, a source of it or a successor of it.

@@ -8,6 +8,7 @@ pub mod claim;
 pub mod consequence;
 mod existence;
 pub mod migration;
+mod redirect;
 mod reinsert;
 mod row;
 pub mod schema;

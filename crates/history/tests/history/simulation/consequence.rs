@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_history::{Commit, Conflict};
+use anabranch_history::{Commit, Conflict, ConflictKind};
 use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
@@ -66,6 +66,35 @@ impl ExpectedConsequences {
     fn list_covering(&self, rows: &BTreeSet<VersionedRow>) -> impl Iterator<Item = &Consequences> {
         self.0.iter().filter(|expected| rows.is_subset(&(&expected.rows | &expected.optional_rows)))
     }
+}
+
+/// Returns whether `conflicts` of `commits` are about redirected keys, and asserts that they can be.
+#[track_caller]
+pub fn check_redirects(checker: &Checker, commits: &CommitSet, conflicts: &[Conflict]) -> bool {
+    let is_redirect = |it: &&Conflict| {
+        it.kind == ConflictKind::UntracedMove && it.message.ends_with("because of a late commit")
+    };
+    for Conflict { version, rows, message, .. } in conflicts.iter().filter(is_redirect) {
+        let row = (version.0, checker.get_row_name(*version, &rows[0]));
+        assert!(checker.oracle.may_be_redirected(commits, &row), "unexpected conflict: {message}");
+        checker.count_event("redirected key");
+    }
+    conflicts.first().filter(is_redirect).is_some()
+}
+
+/// Asserts that the merge from `existing` to `merged` has redirected no reference at any version up
+/// to `version`.
+#[track_caller]
+pub fn check_references(
+    checker: &Checker,
+    existing: &CommitSet,
+    merged: &CommitSet,
+    version: SchemaVersion,
+) {
+    let oracle = &checker.oracle;
+    let [old, new] = [existing, merged].map(|it| oracle.list_redirected_references(it, version.0));
+    let redirected = Vec::from_iter(new.difference(&old));
+    assert!(redirected.is_empty(), "the merge of {merged:?} redirects {redirected:?}");
 }
 
 fn convert_rows<'a>(

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 
 use super::checker::Checker;
 use super::claim::Claim;
-use super::consequence::ExpectedConsequences;
+use super::consequence::{ExpectedConsequences, check_redirects, check_references};
 use crate::oracle::CommitSet;
 
 /// No clone uses this time, so an entry of a remote never equals an unpublished entry of a clone.
@@ -198,6 +198,9 @@ impl Remote {
                 self.get_version(),
             )
             .check_causes(checker, &[]);
+            let existing = &self.get_state().commits;
+            let merged = existing | &checker.list_numbers(&commits);
+            check_references(checker, existing, &merged, self.get_version());
             self.append_entry(checker, entry, branch);
         }
         self.staged = outcome.staged;
@@ -259,6 +262,11 @@ impl Remote {
                     is_expected,
                     "push {pushed:?} has {conflicts:?}, expected one of {expected:?}"
                 );
+                return false;
+            }
+            PushResult::Conflicted(conflicts)
+                if check_redirects(checker, &(&self.get_state().commits | &pushed), conflicts) =>
+            {
                 return false;
             }
             PushResult::Conflicted(conflicts) => checker.convert_conflicts(conflicts),

@@ -15,7 +15,7 @@ use rand::seq::IteratorRandom;
 
 use super::checker::{Checker, find_column};
 use super::claim::{Claim, Execution};
-use super::consequence::ExpectedConsequences;
+use super::consequence::{ExpectedConsequences, check_redirects};
 use super::remote::{Remote, replay_entries};
 use super::resolver::Resolver;
 use super::statement::{generate_query, generate_statement};
@@ -444,7 +444,8 @@ impl Replica {
                 ExpectedConsequences::new(checker, &existing, &merged.pending, start.get_version());
             let has_consequences = match &outcome {
                 MergeOutcome::Conflicted(result) => {
-                    consequences.check_causes(checker, &result.conflicts)
+                    check_redirects(checker, &merged.commits, &result.conflicts)
+                        || consequences.check_causes(checker, &result.conflicts)
                 }
                 _ => consequences.check_causes(checker, &[]),
             };

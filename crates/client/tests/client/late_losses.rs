@@ -1,0 +1,124 @@
+//! A count, a partial copy or a common table in a migration must not hide what a late commit loses.
+
+use crate::scenario::run_scenario;
+
+const SCHEMA: &str = "CREATE TABLE issues (
+    id INTEGER PRIMARY KEY, title TEXT, body TEXT, owner TEXT, state TEXT);
+    CREATE TABLE people (name TEXT PRIMARY KEY, issue_count INTEGER)";
+const ROWS: &str = "INSERT INTO issues VALUES (5, 'live', 'text', 'ann', 'open'),
+    (6, 'old', 'text', 'bob', 'closed'); INSERT INTO people VALUES ('ann', 0), ('bob', 0)";
+
+const CREATE_TASKS: &str =
+    "CREATE TABLE tasks (id INTEGER PRIMARY KEY, title TEXT, body TEXT, owner TEXT, state TEXT)";
+const CLOSE_ISSUE: &str = "UPDATE issues SET state = 'closed' WHERE id = 5";
+const INSERT_CLOSED: &str = "INSERT INTO issues VALUES (7, 'late', 'text', 'ann', 'closed')";
+
+/// Statements that keep a trace of each issue, and not the issue.
+const ADDITIONS: [&str; 8] = [
+    "CREATE TABLE unrelated (id INTEGER PRIMARY KEY)",
+    "UPDATE people SET issue_count = (SELECT count(*) FROM issues WHERE owner = name)",
+    "CREATE TABLE c (owner TEXT PRIMARY KEY, n INTEGER); \
+     INSERT INTO c SELECT owner, count(*) FROM issues GROUP BY owner",
+    "CREATE TABLE c (name TEXT PRIMARY KEY); INSERT OR IGNORE INTO c SELECT owner FROM issues",
+    "CREATE TABLE c (id INTEGER PRIMARY KEY, state TEXT); INSERT INTO c SELECT id, state FROM issues",
+    "CREATE TABLE c (id INTEGER PRIMARY KEY); \
+     INSERT INTO c SELECT id FROM issues WHERE state = 'closed'",
+    "CREATE TABLE c (id INTEGER PRIMARY KEY, owner TEXT); \
+     WITH w AS (SELECT id, owner FROM issues) INSERT INTO c SELECT id, owner FROM w",
+    "CREATE TABLE c (name TEXT PRIMARY KEY); INSERT INTO c SELECT DISTINCT owner FROM issues",
+];
+
+/// Asserts that each of `writes` conflicts with `cleanup` after each addition, in one file or two.
+fn check_cleanup(cleanup: &str, table: &str, writes: &[&str]) {
+    for addition in ADDITIONS {
+        for separator in ["; ", "\na publish "] {
+            for write in writes {
+                let script = format!(
+                    "a publish {addition}{separator}{cleanup}
+                    b commit {write}; INSERT INTO people VALUES ('cy', 0)
+                    b migrate
+                    b sync => conflict
+                    b conflicts => migration
+                    b resolve theirs issues
+                    b sync
+                    remote SELECT title, state FROM {table} WHERE id <> 6 => live|open
+                    remote SELECT count(*) FROM people => 3"
+                );
+                run_scenario(SCHEMA, ROWS, &script);
+            }
+        }
+    }
+}
+
+#[test]
+fn addition_to_a_cleanup_removes_no_conflict() {
+    check_cleanup(
+        "DELETE FROM issues WHERE state = 'closed'",
+        "issues",
+        &[CLOSE_ISSUE, INSERT_CLOSED],
+    );
+}
+
+#[test]
+fn addition_to_a_deduplication_removes_no_conflict() {
+    check_cleanup(
+        "DELETE FROM issues WHERE id NOT IN (SELECT min(id) FROM issues GROUP BY owner)",
+        "issues",
+        &["INSERT INTO issues VALUES (1, 'late', 'text', 'ann', 'open')"],
+    );
+}
+
+#[test]
+fn addition_to_a_filtered_rebuild_removes_no_conflict() {
+    let rebuild = format!(
+        "{CREATE_TASKS}; INSERT INTO tasks SELECT * FROM issues WHERE state <> 'closed'; \
+         DROP TABLE issues; ALTER TABLE tasks RENAME TO issues"
+    );
+    check_cleanup(&rebuild, "issues", &[CLOSE_ISSUE, INSERT_CLOSED]);
+}
+
+#[test]
+fn addition_to_a_copy_through_a_common_table_removes_no_conflict() {
+    let rebuild = format!(
+        "{CREATE_TASKS}; WITH w AS (SELECT * FROM issues WHERE state <> 'closed') \
+         INSERT INTO tasks SELECT * FROM w; DROP TABLE issues"
+    );
+    check_cleanup(&rebuild, "tasks", &[CLOSE_ISSUE, INSERT_CLOSED]);
+}
+
+#[test]
+fn row_that_a_migration_moves_whole_is_delivered() {
+    let copy = "INSERT INTO tasks SELECT * FROM";
+    for addition in ADDITIONS {
+        for copy in [
+            format!("{copy} issues WHERE state = 'closed'"),
+            format!("WITH w AS (SELECT * FROM issues WHERE state = 'closed') {copy} w"),
+        ] {
+            let script = format!(
+                "a publish {addition}; {CREATE_TASKS}; {copy}; DELETE FROM issues WHERE state = 'closed'
+                b commit {CLOSE_ISSUE}; {INSERT_CLOSED}
+                b migrate
+                b sync
+                remote SELECT title FROM tasks => live, old, late"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn write_to_a_column_that_a_move_omits_conflicts() {
+    run_scenario(
+        SCHEMA,
+        ROWS,
+        "a publish CREATE TABLE tasks (id INTEGER PRIMARY KEY, title TEXT, owner TEXT); \
+            INSERT INTO tasks SELECT id, title, owner FROM issues WHERE state = 'closed'; \
+            DELETE FROM issues WHERE state = 'closed'
+        b commit UPDATE issues SET body = 'lost', title = 'new' WHERE id = 6
+        b migrate
+        b sync => conflict
+        b pull ours
+        b sync
+        remote SELECT title FROM tasks => new",
+    );
+}

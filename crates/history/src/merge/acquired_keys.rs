@@ -1,0 +1,121 @@
+//! Tells whether a row has its key only because of an older-version write that an author lacked.
+//!
+//! That author then meant another row by the key. No entry records this as a redirect if the key was
+//! free in between, or if the write preceded the upgrade.
+
+use anabranch_table::{ColumnId, RowId, SchemaVersion};
+
+use super::cell::{ColumnReference, DecodedWrite};
+use super::writes::WriteReader;
+use crate::Result;
+use crate::base_view::LineageView;
+use crate::history::get_table;
+use crate::stamp::Stamp;
+
+/// Follows rows back through the migrations, for the author of one write.
+#[derive(Clone, Copy)]
+pub(super) struct KeyAcquisition<'a> {
+    pub writes: WriteReader<'a>,
+    pub author: &'a DecodedWrite,
+}
+
+impl KeyAcquisition<'_> {
+    /// Returns a commit that the author lacked and that gave the base row `row` of `version` its key.
+    /// `key_inputs` are the columns of `row` that a later migration derives a key from.
+    pub fn find_cause(
+        self,
+        version: SchemaVersion,
+        row: &RowId,
+        key_inputs: Option<&[ColumnId]>,
+    ) -> Result<Option<Stamp>> {
+        let WriteReader { history, branch, .. } = self.writes;
+        let record = history.get_record(branch, version)?;
+        if !record.traced_tables.contains(&row.table) && key_inputs.is_none() {
+            return Ok(None);
+        }
+        let (lineage_map, table) = (&record.lineage_map, get_table(&record.schema, row.table)?);
+        let mut cause = None;
+        for source in LineageView::new(history, branch).list_sources(version, row)? {
+            let find_columns = |columns: &[ColumnId]| {
+                lineage_map.find_source_columns(row.table, columns, source.row.table)
+            };
+            let mut inputs = key_inputs.map(|it| find_columns(it).unwrap_or_default());
+            if !lineage_map.is_identity(row.table) {
+                let own = find_columns(&table.primary_key)
+                    .or_else(|| find_columns(&table.content_key.as_ref()?.source_columns));
+                inputs.get_or_insert_default().extend(own.into_iter().flatten());
+            }
+            let (previous, inputs) = (SchemaVersion(version.0 - 1), inputs.as_deref());
+            cause = match inputs {
+                Some(inputs) => self.find_unseen_change(previous, &source.row, inputs)?,
+                None => None,
+            };
+            if cause.is_none() {
+                cause = self.find_cause(previous, &source.row, inputs)?;
+            }
+            // The author had another of the rows that were collapsed into this one.
+            if cause.is_none() {
+                return Ok(None);
+            }
+        }
+        if cause.is_some() {
+            let position = branch.get_first_position(version);
+            let (writes, _) =
+                self.writes.list_live(version, table, &row.key, position, |_| true)?;
+            // The author may have had the same content from an insert at this version.
+            if writes.iter().any(|it| self.has_seen(it) && it.get_inserted_row().is_some()) {
+                return Ok(None);
+            }
+        }
+        Ok(cause)
+    }
+
+    fn has_seen(self, write: &DecodedWrite) -> bool {
+        self.author.stamp.includes(&write.stamp)
+    }
+
+    /// Returns a commit because of which the author lacked `row`, or had other values in `columns`.
+    fn find_unseen_change(
+        self,
+        version: SchemaVersion,
+        row: &RowId,
+        columns: &[ColumnId],
+    ) -> Result<Option<Stamp>> {
+        let schema = self.writes.history.get_schema(self.writes.branch, version)?;
+        let (table, prefix) =
+            (get_table(&schema, row.table)?, self.author.stamp.ancestors.get_prefix());
+        let (writes, amended) =
+            self.writes.list_live(version, table, &row.key, prefix, |_| true)?;
+        let mut stale = amended.iter().filter(|it| it.is_stale_for(self.author));
+        if let Some(write) =
+            stale.find(|it| it.column.is_none_or(|column| columns.contains(&column)))
+        {
+            return Ok(write.get_newest_amendment().cloned());
+        }
+        if let Some(first) = writes.first().filter(|it| it.get_inserted_row().is_some())
+            && !writes.iter().any(|it| self.has_seen(it))
+        {
+            return Ok(Some(first.stamp.clone()));
+        }
+        for &column in columns {
+            // The migration may have added the column.
+            let Some(index) = table.get_column_index(column) else { continue };
+            let at = ColumnReference { column: &table.columns[index], index };
+            let mut cell_writes = writes.iter().filter(|it| it.is_writing(column));
+            let Some((first, last)) =
+                cell_writes.clone().next().zip(cell_writes.clone().next_back())
+            else {
+                continue;
+            };
+            let seen_value = match cell_writes.rfind(|it| self.has_seen(it)) {
+                Some(seen) => seen.get_written_value(at),
+                None => (first.find_cell_change(column).map(|cell| &cell.before))
+                    .or(first.get_deleted_row().map(|cells| &cells[index])),
+            };
+            if !self.has_seen(last) && seen_value != last.get_written_value(at) {
+                return Ok(Some(last.stamp.clone()));
+            }
+        }
+        Ok(None)
+    }
+}

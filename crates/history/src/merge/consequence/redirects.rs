@@ -1,0 +1,506 @@
+//! Finds the keys of a base that late commits give to another row, where no write's origins tell.
+//!
+//! A write records the origins of its own row only, and only as far as the lineage has them. That
+//! leaves references, rows without lineage, identical rows and rows that are keyed by a position.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_base::encode;
+use anabranch_table::{ColumnId, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value};
+use itertools::Itertools;
+
+use super::bystanders::Bystanders;
+use super::{ConsequenceCheck, VersionedRow};
+use crate::changeset::read_row;
+use crate::effect::{Redirect, RedirectScope, RedirectedKey};
+use crate::history::get_table;
+use crate::merge::key_writes::KeyWrites;
+use crate::merge::writes::WriteReader;
+use crate::record::BULK_BYTE_COUNT;
+use crate::timeline::TimelineReader;
+use crate::{Branch, Entry, History, Result, TableWrites};
+
+/// A merge lists at most this many times the rows of the largest write that is not a bulk write.
+const LISTED_ROW_FACTOR: usize = 10;
+
+/// The redirects of the versions that one merge has passed.
+#[derive(Default)]
+pub(in crate::merge) struct RedirectedRows {
+    /// The rows whose primary key is redirected, each with its causes.
+    rows: BTreeMap<VersionedRow, (RedirectScope, Vec<VersionedRow>)>,
+    /// The tables in which they are too many to list.
+    unlisted_tables: BTreeMap<(SchemaVersion, TableId), RedirectScope>,
+}
+
+/// Finds the redirects of the base of the checked version.
+pub(in crate::merge) struct RedirectFinder<'a> {
+    pub check: ConsequenceCheck<'a>,
+    pub reader: &'a TimelineReader<'a>,
+    pub entry: &'a Entry,
+    /// The oldest version that `entry` writes.
+    pub oldest_version: SchemaVersion,
+    pub found: &'a mut RedirectedRows,
+}
+
+impl RedirectFinder<'_> {
+    pub fn find_redirects(mut self) -> Result<Vec<Redirect>> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        if before.get_run(version).is_none() || after.get_run(version).is_none() {
+            return Ok(Vec::new());
+        }
+        self.add_inherited_rows()?;
+        self.add_untraced_rows()?;
+        self.add_traced_rows()?;
+
+        let (schema, mut redirects) = (history.get_schema(after, version)?, Vec::new());
+        for ((_, row), (scope, causes)) in self.found.rows.iter().filter(|it| it.0.0 == version) {
+            let table = get_table(&schema, row.table)?;
+            let Some(cells) = self.read_base_row(before, version, row)? else { continue };
+            let key = Some(create_key(table, row, &cells, &table.primary_key));
+            let (scope, causes) = (*scope, causes.clone());
+            redirects.push(Redirect { table: row.table, key, scope, causes });
+        }
+        for table in schema.tables.values() {
+            self.add_unique_values(table, &mut redirects)?;
+        }
+        for (&(_, table), &scope) in
+            self.found.unlisted_tables.iter().filter(|it| it.0.0 == version)
+        {
+            redirects.push(Redirect { table, key: None, scope, causes: Vec::new() });
+        }
+        if redirects.iter().any(|redirect| redirect.causes.is_empty()) {
+            let causes = list_first_late_rows(history, self.entry, version)?;
+            let indirect = redirects.iter_mut().filter(|redirect| redirect.causes.is_empty());
+            indirect.for_each(|redirect| redirect.causes.clone_from(&causes));
+        }
+        Ok(redirects)
+    }
+
+    fn get_previous_version(&self) -> SchemaVersion {
+        SchemaVersion(self.check.version.0 - 1)
+    }
+
+    fn get_max_row_count(&self) -> usize {
+        self.check.history.bulk_row_count.saturating_mul(LISTED_ROW_FACTOR)
+    }
+
+    fn add_row(&mut self, row: RowId, scope: RedirectScope, causes: Vec<VersionedRow>) {
+        let version = self.check.version;
+        if self.found.rows.len() >= self.get_max_row_count() {
+            self.add_unlisted_table(row.table, scope);
+            return;
+        }
+        let listed = self.found.rows.entry((version, row)).or_default();
+        listed.0 = listed.0.max(scope);
+        listed.1 = listed.1.drain(..).chain(causes).sorted().dedup().collect();
+    }
+
+    fn add_unlisted_table(&mut self, table: TableId, scope: RedirectScope) {
+        let listed = self.found.unlisted_tables.entry((self.check.version, table)).or_default();
+        *listed = scope.max(*listed);
+    }
+
+    /// Adds the copies of the previous version's redirected rows.
+    fn add_inherited_rows(&mut self) -> Result<()> {
+        let ConsequenceCheck { history, before, version, .. } = self.check;
+        let (previous, plan) = (self.get_previous_version(), history.get_plan(before, version)?);
+        for ((_, table), scope) in
+            self.found.unlisted_tables.clone().into_iter().filter(|it| it.0.0 == previous)
+        {
+            let mut tables = BTreeSet::from([table]);
+            plan.get_data_flow().add_dependent_tables(&mut tables);
+            tables.into_iter().for_each(|table| self.add_unlisted_table(table, scope));
+        }
+        let sources = self.found.rows.iter().filter(|it| it.0.0 == previous);
+        for (source, (scope, causes)) in
+            sources.map(|it| (it.0.1.clone(), it.1.clone())).collect_vec()
+        {
+            for row in self.find_targets(before, &source)? {
+                if scope != RedirectScope::References {
+                    self.add_row(row, scope, causes.clone());
+                } else {
+                    self.add_replaced_row(row)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the rows that a query without lineage made of a row which now has another key or none.
+    fn add_untraced_rows(&mut self) -> Result<()> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let (previous, plan) = (self.get_previous_version(), history.get_plan(after, version)?);
+        let (Some(old_run), Some(run)) = (before.get_run(version), after.get_run(version)) else {
+            return Ok(());
+        };
+        let context = history.get_context();
+        let (old_passage, passage) =
+            (plan.get_passage(context, old_run)?, plan.get_passage(context, run)?);
+        for (&table, trees) in &before.get_state(previous)?.head {
+            if !plan.get_data_flow().has_untraced_insert_from(table) {
+                continue;
+            }
+            let rows = after.get_state(previous)?.get_head_tree(table);
+            for difference in trees.rows.diff(history.get_nodes(), &rows) {
+                let difference = difference?;
+                let source = (previous, RowId { table, key: Key(difference.key) });
+                let mut copies = Vec::new();
+                for copy in old_passage.find_untraced_copies(&source.1)? {
+                    let new_row = self.read_base_row(after, version, &copy)?;
+                    if new_row != self.read_base_row(before, version, &copy)? {
+                        copies.push((copy, new_row.is_some()));
+                    }
+                }
+                if copies.is_empty() {
+                    continue;
+                }
+                let derived = passage.find_derived_rows(&source.1)?;
+                let is_moved = match difference.after {
+                    Some(_) => !old_passage
+                        .find_derived_rows(&source.1)
+                        .map(|old| derived.iter().all(|row| old.contains(row)))?,
+                    None => !Bystanders(self.check).list_survivors(source.clone())?.is_empty(),
+                };
+                let is_replaced = self.is_replaced(&source)?;
+                for (copy, exists) in copies {
+                    let scope = match exists {
+                        true if !is_replaced && derived.contains(&copy) => continue,
+                        false if !is_moved => RedirectScope::Removed,
+                        _ => RedirectScope::Writes,
+                    };
+                    let causes = self.list_causes(&source, &source)?;
+                    self.add_row(copy, scope, causes);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the key of `source` has passed to another row, or an incoming commit has
+    /// deleted it or the row that it is a copy of.
+    fn is_replaced(&self, source: &VersionedRow) -> Result<bool> {
+        if self.found.rows.contains_key(source) {
+            return Ok(true);
+        }
+        let (versions, position) =
+            (self.oldest_version..=source.0, self.reader.branch.end_position);
+        let writes = KeyWrites::read(self.get_writes(), &source.1, versions, source.0, position)?;
+        if writes.list_writes().any(|write| write.is_delete()) {
+            return Ok(true);
+        }
+        if source.0 <= self.oldest_version {
+            return Ok(false);
+        }
+        for older in self.list_sources(self.check.before, source)? {
+            if self.is_replaced(&older)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Adds the rows with lineage that have another source, or another element of their source.
+    fn add_traced_rows(&mut self) -> Result<()> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let (nodes, plan) = (history.get_nodes(), history.get_plan(after, version)?);
+        let (Some(old_run), Some(run)) = (before.get_run(version), after.get_run(version)) else {
+            return Ok(());
+        };
+        let mut has_referenced_table = false;
+        for (&table, old_rows) in &before.get_state(version)?.base {
+            let is_positional = plan.get_data_flow().is_keyed_by_position(table);
+            let is_referenced =
+                !plan.lineage_map().is_identity(table) && self.may_be_referenced(table)?;
+            has_referenced_table |= is_referenced;
+            if !is_positional && !is_referenced {
+                continue;
+            }
+            for difference in old_rows.diff(nodes, &after.get_state(version)?.get_base_tree(table))
+            {
+                let difference = difference?;
+                let row = RowId { table, key: Key(difference.key) };
+                if difference.before.is_none() {
+                    continue;
+                }
+                if is_positional {
+                    self.add_shifted_row(&row)?;
+                }
+                if is_referenced {
+                    self.add_replaced_row(row)?;
+                }
+            }
+        }
+        if has_referenced_table {
+            let (old_lineage, lineage) = (old_run.get_lineage(), run.get_lineage());
+            for source in plan.lineage_map().stream_remapped_sources(nodes, old_lineage, lineage) {
+                for row in self.find_targets(before, &source?)? {
+                    self.add_replaced_row(row)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the changed `row` if an array of its source has changed, so that its position may now
+    /// be that of another element.
+    fn add_shifted_row(&mut self, row: &RowId) -> Result<()> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let (previous, row) = (self.get_previous_version(), (version, row.clone()));
+        let sources = self.list_sources(before, &row)?;
+        let mut is_shifted = sources.is_empty();
+        for (_, source) in &sources {
+            let read_cells = |branch| -> Result<_> {
+                let head = history.get_head_at(branch, previous)?;
+                Ok(head.get_row(history.get_nodes(), source.table, &source.key)?)
+            };
+            let Some((old_cells, cells)) = read_cells(before)?.zip(read_cells(after)?) else {
+                continue;
+            };
+            is_shifted |= old_cells.iter().zip(&cells).any(|(old, new)| {
+                old != new
+                    && matches!(old, Value::Json(text) | Value::Text(text) if text.contains('['))
+            });
+        }
+        let exists = self.check.create_tracer(after).is_in_base(&row)?;
+        if is_shifted && (exists || !sources.is_empty()) {
+            let causes = self.list_causes(&row, &row)?;
+            self.add_row(row.1, RedirectScope::Writes, causes);
+        }
+        Ok(())
+    }
+
+    /// Adds `row` if both bases have it, as copies of different rows.
+    fn add_replaced_row(&mut self, row: RowId) -> Result<()> {
+        let ConsequenceCheck { before, after, version, .. } = self.check;
+        let row = (version, row);
+        if self.is_same_row(&row, &row)? || !self.may_be_referenced(row.1.table)? {
+            return Ok(());
+        }
+        // The origins of a write do not tell identical rows apart, but their children do.
+        let mut is_one_of_identical = false;
+        for branch in [before, after] {
+            let sources = self.check.create_tracer(branch).list_sources(&row)?;
+            is_one_of_identical |= sources.iter().any(|source| source.is_one_of_identical);
+        }
+        let causes = self.list_causes(&row, &row)?;
+        let scope =
+            if is_one_of_identical { RedirectScope::Writes } else { RedirectScope::References };
+        self.add_row(row.1, scope, causes);
+        Ok(())
+    }
+
+    /// Adds the values of unique keys of `table` that foreign keys refer to and that have left their
+    /// row, unless the late commits wrote such a value themselves.
+    fn add_unique_values(
+        &mut self,
+        table: &TableSchema,
+        redirects: &mut Vec<Redirect>,
+    ) -> Result<()> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let (nodes, plan) = (history.get_nodes(), history.get_plan(after, version)?);
+        let Some(run) = after.get_run(version) else { return Ok(()) };
+        let keys = plan.schema().list_references_to(table.id).map(|(_, key)| &key.parent_columns);
+        for columns in keys.filter(|it| !is_same_key(it, &table.primary_key)).unique() {
+            if self.is_unchanged_key(table.id, columns)? {
+                continue;
+            }
+            let (output, old_rows) =
+                (run.get_output(&plan), before.get_state(version)?.get_base_tree(table.id));
+            for difference in
+                old_rows.diff(nodes, &after.get_state(version)?.get_base_tree(table.id))
+            {
+                let difference = difference?;
+                let old = (version, RowId { table: table.id, key: Key(difference.key) });
+                let Some(encoded) = difference.before else { continue };
+                let key =
+                    create_key(table, &old.1, &table.decode_row(&old.1.key, &encoded)?, columns);
+                let values = key.cells.iter().map(|(_, value)| value.clone()).collect_vec();
+                if values.iter().any(Value::is_null) {
+                    continue;
+                }
+                let holder = output.find_keys(nodes, table, columns, &values, 1)?.pop();
+                let new = holder.map(|key| (version, RowId { table: table.id, key }));
+                let scope = match &new {
+                    Some(new) if self.is_same_row(&old, new)? => continue,
+                    Some(_) => RedirectScope::References,
+                    None => RedirectScope::Removed,
+                };
+                if redirects.len() >= self.get_max_row_count() {
+                    self.add_unlisted_table(table.id, scope);
+                    continue;
+                }
+                let causes = self.list_causes(&old, new.as_ref().unwrap_or(&old))?;
+                redirects.push(Redirect { table: table.id, key: Some(key), scope, causes });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `columns` of `table` are referenced since the oldest written version, and no
+    /// migration since then affects them. Such a key merges as it does within one version.
+    fn is_unchanged_key(&self, table: TableId, columns: &[ColumnId]) -> Result<bool> {
+        let ConsequenceCheck { history, after, version, .. } = self.check;
+        for version in (self.oldest_version.0 + 1..=version.0).map(SchemaVersion) {
+            let lineage_map = &history.get_record(after, version)?.lineage_map;
+            let previous = history.get_schema(after, SchemaVersion(version.0 - 1))?;
+            if !lineage_map.is_identity(table)
+                || columns.iter().any(|&column| lineage_map.is_computed(table, column))
+                || !previous.list_references_to(table).any(|(_, key)| key.parent_columns == columns)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns whether a foreign key of this or a later version may refer to rows of `table`.
+    fn may_be_referenced(&self, table: TableId) -> Result<bool> {
+        let ConsequenceCheck { history, after, version, .. } = self.check;
+        let mut tables = BTreeSet::from([table]);
+        for later in (version.0..=after.get_version().0).map(SchemaVersion) {
+            if later > version {
+                history.get_plan(after, later)?.get_data_flow().add_dependent_tables(&mut tables);
+            }
+            let schema = history.get_schema(after, later)?;
+            if tables.iter().any(|&table| schema.list_references_to(table).next().is_some()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether `old` before the merge and `new` after it are copies of one row. A row that
+    /// either base lacks, or that has no lineage, is identified by its key.
+    fn is_same_row(&self, old: &VersionedRow, new: &VersionedRow) -> Result<bool> {
+        if self.found.rows.get(old).is_some_and(|(scope, _)| *scope == RedirectScope::Writes) {
+            return Ok(false);
+        }
+        let old_sources = self.list_sources(self.check.before, old)?;
+        let new_sources = self.list_sources(self.check.after, new)?;
+        if old_sources.is_empty() || new_sources.is_empty() {
+            return Ok(old == new);
+        }
+        for (old, new) in old_sources.iter().cartesian_product(&new_sources) {
+            if self.is_same_row(old, new)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns those sources of `old` before the merge and of `new` after it that incoming commits write.
+    fn list_causes(&self, old: &VersionedRow, new: &VersionedRow) -> Result<Vec<VersionedRow>> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let mut causes = BTreeSet::new();
+        for (branch, row) in [(before, old), (after, new)] {
+            let mut pending = vec![row.clone()];
+            while let Some(row) = pending.pop() {
+                pending.extend(self.list_sources(branch, &row)?);
+                let schema = history.get_schema(after, row.0)?;
+                let (table, position) =
+                    (get_table(&schema, row.1.table)?, self.reader.branch.end_position);
+                let (live, amended) =
+                    self.get_writes().list_live(row.0, table, &row.1.key, position, |_| true)?;
+                if row.0 < version && !(live.is_empty() && amended.is_empty()) {
+                    causes.insert(row);
+                }
+            }
+        }
+        Ok(Vec::from_iter(causes))
+    }
+
+    /// Returns the rows that the base row `row` of `branch` is a copy of, and not its identical rows.
+    /// There are none at the oldest written version, below which both states are equal.
+    fn list_sources(&self, branch: &Branch, row: &VersionedRow) -> Result<Vec<VersionedRow>> {
+        let (history, tracer) = (self.check.history, self.check.create_tracer(branch));
+        if row.0 <= self.oldest_version || !tracer.is_in_base(row)? {
+            return Ok(Vec::new());
+        }
+        let lineage = branch.lineage.get(&row.0).cloned().unwrap_or_default();
+        let lineage_map = &history.get_record(branch, row.0)?.lineage_map;
+        let mut sources = Vec::new();
+        for source in lineage_map.get_exact_sources(history.get_nodes(), &lineage, &row.1)? {
+            let source = (SchemaVersion(row.0.0 - 1), source);
+            sources.extend(tracer.read_head_value(&source)?.map(|_| source));
+        }
+        Ok(sources)
+    }
+
+    fn find_targets(&self, branch: &Branch, source: &RowId) -> Result<Vec<RowId>> {
+        let ConsequenceCheck { history, version, .. } = self.check;
+        let Some(run) = branch.get_run(version) else { return Ok(Vec::new()) };
+        Ok(history.get_plan(branch, version)?.find_targets(history.get_nodes(), run, source)?)
+    }
+
+    fn read_base_row(
+        &self,
+        branch: &Branch,
+        version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<Option<Row>> {
+        let (history, rows) =
+            (self.check.history, branch.get_state(version)?.get_base_tree(row.table));
+        let schema = history.get_schema(branch, version)?;
+        read_row(history.get_nodes(), get_table(&schema, row.table)?, &rows, &row.key)
+    }
+
+    fn get_writes(&self) -> WriteReader<'_> {
+        WriteReader { history: self.check.history, branch: self.check.after, reader: self.reader }
+    }
+}
+
+/// Replaces `redirects` of `version` by one for each table, if they are too many for `entry` to list.
+pub(in crate::merge) fn limit_redirects(
+    history: &History,
+    entry: &Entry,
+    version: SchemaVersion,
+    redirects: &mut Vec<Redirect>,
+) -> Result<()> {
+    if redirects.len() > history.bulk_row_count || encode(redirects).len() > BULK_BYTE_COUNT {
+        let scopes = redirects.drain(..).map(|it| (it.table, it.scope)).into_grouping_map().max();
+        let causes = list_first_late_rows(history, entry, version)?;
+        for (table, scope) in scopes.into_iter().sorted() {
+            redirects.push(Redirect { table, key: None, scope, causes: causes.clone() });
+        }
+    }
+    Ok(())
+}
+
+/// Returns one row that each commit of `entry` writes before `version`. They stand for
+/// the causes of a redirect that no write to the row's own sources explains.
+fn list_first_late_rows(
+    history: &History,
+    entry: &Entry,
+    version: SchemaVersion,
+) -> Result<Vec<VersionedRow>> {
+    let mut rows = BTreeSet::new();
+    for accepted in &entry.commits {
+        let mut changesets = accepted.commit.list_affected_changesets();
+        let Some(changeset) = changesets.find(|it| it.version < version) else { continue };
+        let Some((table, writes)) = changeset.tables.first() else { continue };
+        let key = match writes {
+            TableWrites::Rows(writes) => writes.first().map(|write| write.key.clone()),
+            TableWrites::Bulk(write) => {
+                let mut differences = write.before.diff(history.get_nodes(), &write.after);
+                differences.next().transpose()?.map(|difference| Key(difference.key))
+            }
+        };
+        rows.extend(key.map(|key| (changeset.version, RowId { table: *table, key })));
+    }
+    Ok(Vec::from_iter(rows))
+}
+
+/// Returns whether two lists of columns differ at most in their order.
+pub(in crate::merge) fn is_same_key(left: &[ColumnId], right: &[ColumnId]) -> bool {
+    left.iter().sorted().eq(right.iter().sorted())
+}
+
+fn create_key(
+    table: &TableSchema,
+    row: &RowId,
+    cells: &Row,
+    columns: &[ColumnId],
+) -> RedirectedKey {
+    let values = table.get_column_indexes(columns).map(|index| cells[index].clone());
+    RedirectedKey { row: row.key.clone(), cells: columns.iter().copied().zip(values).collect() }
+}

@@ -1,0 +1,304 @@
+//! Finds the writes and references that a concurrent late commit has redirected to another row.
+//!
+//! Whichever of the two arrives second is refused. An entry records its redirects for that purpose,
+//! since a clone that lacks the older version cannot compute them. Like the check of consequences,
+//! this decides only whether commits are accepted.
+
+use std::ops::Range;
+
+use anabranch_table::{
+    ColumnId, ForeignKey, Key, RowId, SchemaVersion, Snapshot, TableId, TableSchema, Value,
+};
+use anabranch_tree::LayeredTree;
+use itertools::Itertools;
+
+use super::acquired_keys::KeyAcquisition;
+use super::cell::DecodedWrite;
+use super::consequence::is_same_key;
+use super::window::Window;
+use super::writes::WriteReader;
+use crate::base_view::BaseView;
+use crate::effect::{Redirect, RedirectScope};
+use crate::history::get_table;
+use crate::stamp::{Stamp, find_heads};
+use crate::{Conflict, ConflictKind, Entry, Result};
+
+/// Checks the writes of one version, whose head in `writes.branch` is merged.
+pub(super) struct RedirectCheck<'a> {
+    pub writes: WriteReader<'a>,
+    pub entry: &'a Entry,
+    pub version: SchemaVersion,
+    pub head: Snapshot,
+    /// No commit at this position or a later one writes to an older version.
+    pub older_write_end_position: u64,
+    pub max_conflict_count: usize,
+}
+
+/// A redirect, and the positions of the entry that made it.
+#[derive(Clone, Copy)]
+struct PlacedRedirect<'a> {
+    redirect: &'a Redirect,
+    positions: &'a Range<u64>,
+}
+
+impl RedirectCheck<'_> {
+    /// Returns the conflicts of all writes with `redirects`, which the incoming commits make, and
+    /// those of the incoming writes with the late commits in the log.
+    pub fn find_conflicts(&self, redirects: &[Redirect]) -> Result<Vec<Conflict>> {
+        let mut conflicts = Vec::new();
+        let positions = &(self.entry.first_position..self.entry.get_end_position());
+        // A write to a row that is absent has an existence conflict.
+        for redirect in redirects.iter().filter(|it| it.scope != RedirectScope::Removed) {
+            self.check_redirect(PlacedRedirect { redirect, positions }, &mut conflicts)?;
+        }
+        let writers = self.entry.commits.iter().filter(|accepted| {
+            accepted.commit.changesets.iter().any(|changeset| changeset.version == self.version)
+        });
+        let prefix = writers.map(|accepted| accepted.ancestors.get_prefix()).min();
+        if let Some(prefix) = prefix.filter(|&prefix| prefix < self.older_write_end_position) {
+            for (positions, redirects) in
+                &self.writes.reader.list_redirects(self.version, prefix)?
+            {
+                for redirect in redirects {
+                    self.check_redirect(PlacedRedirect { redirect, positions }, &mut conflicts)?;
+                }
+            }
+            self.check_incoming_references(&mut conflicts)?;
+        }
+        Ok(conflicts.into_iter().unique_by(|it| it.rows[0].clone()).collect())
+    }
+
+    fn check_redirect(&self, placed: PlacedRedirect, conflicts: &mut Vec<Conflict>) -> Result<()> {
+        let (redirect, nodes) = (placed.redirect, self.writes.reader.nodes);
+        let is_incoming = placed.positions.start >= self.entry.first_position;
+        let first_position = match is_incoming {
+            true => self.writes.branch.get_first_position(self.version),
+            false => self.entry.first_position,
+        };
+        let mut check_row = |table: &TableSchema, key: Key, reference: Option<&ForeignKey>| {
+            if conflicts.len() < self.max_conflict_count {
+                for write in self.list_heads(table, &key, reference, first_position)? {
+                    if (reference.is_some() || self.is_affected(table, &write, redirect.scope)?)
+                        && self.is_concurrent(placed, &write)?
+                    {
+                        conflicts.push(self.create_conflict(
+                            table,
+                            &write,
+                            reference,
+                            Some(redirect),
+                        )?);
+                    }
+                }
+            }
+            Ok(())
+        };
+        let parent = get_table(&self.head.schema, redirect.table)?;
+        let references = self.head.schema.list_references_to(redirect.table);
+        let Some(key) = &redirect.key else {
+            self.visit_written_keys(parent.id, is_incoming, |key| check_row(parent, key, None))?;
+            for (child, reference) in references {
+                self.visit_written_keys(child.id, is_incoming, |key| {
+                    check_row(child, key, Some(reference))
+                })?;
+            }
+            return Ok(());
+        };
+        let columns = key.cells.iter().map(|(column, _)| *column).collect_vec();
+        if redirect.scope != RedirectScope::References && is_same_key(&columns, &parent.primary_key)
+        {
+            check_row(parent, key.row.clone(), None)?;
+        }
+        for (child, reference) in
+            references.filter(|it| is_same_key(&it.1.parent_columns, &columns))
+        {
+            let find_cell = |column: &ColumnId| key.cells.iter().find(|cell| cell.0 == *column);
+            let cells = reference.parent_columns.iter().filter_map(find_cell);
+            let values = cells.map(|(_, value)| value.clone()).collect_vec();
+            for key in self.head.find_keys(nodes, child, &reference.columns, &values, usize::MAX)? {
+                check_row(child, key, Some(reference))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that each parent of an incoming write had its key for the author of that write.
+    fn check_incoming_references(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
+        let record = self.writes.history.get_record(self.writes.branch, self.version)?;
+        for &parent in &record.traced_tables {
+            let Some(parent) = self.head.schema.get_table(parent) else { continue };
+            let references = self.head.schema.list_references_to(parent.id);
+            for (child, reference) in
+                references.filter(|it| is_same_key(&it.1.parent_columns, &parent.primary_key))
+            {
+                self.visit_written_keys(child.id, false, |key| {
+                    let Some(row) = self.find_parent(child, &key, reference)? else {
+                        return Ok(());
+                    };
+                    for author in
+                        &self.list_heads(child, &key, Some(reference), self.entry.first_position)?
+                    {
+                        let acquisition = KeyAcquisition { writes: self.writes, author };
+                        if conflicts.len() < self.max_conflict_count
+                            && let Some(cause) = acquisition.find_cause(self.version, &row, None)?
+                            && !self.are_acknowledged(&cause, &author.stamp)
+                        {
+                            conflicts.push(self.create_conflict(
+                                child,
+                                author,
+                                Some(reference),
+                                None,
+                            )?);
+                        }
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Visits the keys of `table` that the incoming commits write and, with `includes_logged`, those
+    /// that the commits in the log have changed.
+    fn visit_written_keys(
+        &self,
+        table: TableId,
+        includes_logged: bool,
+        mut visit: impl FnMut(Key) -> Result<()>,
+    ) -> Result<()> {
+        let (reader, mut incoming) = (self.writes.reader, Window::default());
+        incoming.add_entry(self.entry, self.version);
+        let bulk_writes = incoming.bulk_writes.into_iter().filter(|it| it.0 == table);
+        let mut trees = bulk_writes.map(|(_, it)| (it.before, it.after.into())).collect_vec();
+        if let Some(state) = reader.branch.versions.get(&self.version).filter(|_| includes_logged) {
+            trees.push((state.get_base_tree(table), state.get_head_tree(table)));
+        }
+        for (before, after) in trees {
+            for difference in LayeredTree::from(before).diff(reader.nodes, &after) {
+                visit(Key(difference?.key))?;
+            }
+        }
+        incoming
+            .rows
+            .into_iter()
+            .filter(|row| row.table == table)
+            .try_for_each(|row| visit(row.key))
+    }
+
+    /// Returns the newest writes to a row, or those that give it its `reference`.
+    fn list_heads(
+        &self,
+        table: &TableSchema,
+        key: &Key,
+        reference: Option<&ForeignKey>,
+        first_position: u64,
+    ) -> Result<Vec<DecodedWrite>> {
+        let (mut writes, _) =
+            self.writes.list_live(self.version, table, key, first_position, |_| true)?;
+        writes.retain(|write| {
+            reference.is_none_or(|key| key.columns.iter().any(|&it| write.is_writing(it)))
+        });
+        let heads = find_heads(writes.iter(), |write| &write.stamp).into_iter();
+        Ok(heads.filter(|write| reference.is_none() || !write.is_delete()).cloned().collect())
+    }
+
+    /// Returns whether a redirect of its own row with `scope` concerns `write`.
+    fn is_affected(
+        &self,
+        table: &TableSchema,
+        write: &DecodedWrite,
+        scope: RedirectScope,
+    ) -> Result<bool> {
+        let Some(observed) = &write.write.observed_base else { return Ok(false) };
+        if scope != RedirectScope::Removed {
+            return Ok(true);
+        }
+        let base = BaseView::new(self.writes.history, self.writes.branch, self.version, table)?;
+        Ok(base.get_row(&write.write.key)?.is_some_and(|(_, digest)| digest != observed.digest))
+    }
+
+    /// Returns whether the author of `write` lacked a cause of `placed` that still stands.
+    fn is_concurrent(&self, placed: PlacedRedirect, write: &DecodedWrite) -> Result<bool> {
+        let WriteReader { history, branch, .. } = self.writes;
+        let first_position = placed.positions.start.max(write.stamp.ancestors.get_prefix());
+        for (version, row) in &placed.redirect.causes {
+            let schema = history.get_schema(branch, *version)?;
+            let table = get_table(&schema, row.table)?;
+            let (live, amended) =
+                self.writes.list_live(*version, table, &row.key, first_position, |_| true)?;
+            let unseen = live.iter().map(|it| &it.stamp).filter(|it| !write.stamp.includes(it));
+            let unseen = unseen.filter(|stamp| placed.positions.contains(&stamp.position));
+            let stale = amended.iter().filter(|it| it.is_stale_for(write));
+            let mut causes = unseen.chain(stale.filter_map(|it| it.get_newest_amendment()));
+            if causes.any(|cause| !self.are_acknowledged(cause, &write.stamp)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether a remote branch that is being merged has accepted both commits.
+    fn are_acknowledged(&self, left: &Stamp, right: &Stamp) -> bool {
+        self.entry.list_stamped_commits().any(|(stamp, commit)| {
+            commit.is_acknowledged_through(self.version)
+                && stamp.includes(left)
+                && stamp.includes(right)
+        })
+    }
+
+    /// Returns the merged row that the row of `child` with `key` refers to.
+    fn find_parent(
+        &self,
+        child: &TableSchema,
+        key: &Key,
+        reference: &ForeignKey,
+    ) -> Result<Option<RowId>> {
+        let nodes = self.writes.reader.nodes;
+        let Some(cells) = self.head.get_row(nodes, child.id, key)? else { return Ok(None) };
+        let values =
+            child.get_column_indexes(&reference.columns).map(|it| cells[it].clone()).collect_vec();
+        if values.iter().any(Value::is_null) {
+            return Ok(None);
+        }
+        let parent = get_table(&self.head.schema, reference.parent_table)?;
+        let key = self.head.find_keys(nodes, parent, &reference.parent_columns, &values, 1)?.pop();
+        Ok(key.map(|key| RowId { table: parent.id, key }))
+    }
+
+    /// Names the row of `write`, and also the parent if the incoming side has redirected that.
+    fn create_conflict(
+        &self,
+        table: &TableSchema,
+        write: &DecodedWrite,
+        reference: Option<&ForeignKey>,
+        redirect: Option<&Redirect>,
+    ) -> Result<Conflict> {
+        let key = &write.write.key;
+        let (mut rows, mut columns) =
+            (vec![RowId { table: table.id, key: key.clone() }], Vec::new());
+        let mut reason = "was written or deleted, but its key".to_owned();
+        if let Some(reference) = reference {
+            let parent = get_table(&self.head.schema, reference.parent_table)?;
+            columns = table.get_column_names(&reference.columns);
+            reason = format!(
+                "refers to a row of {} by {}, but that key",
+                parent.name,
+                columns.join(", ")
+            );
+            if write.stamp.position < self.entry.first_position {
+                rows.extend(match redirect.and_then(|redirect| redirect.key.as_ref()) {
+                    Some(former) => Some(RowId { table: parent.id, key: former.row.clone() }),
+                    None => self.find_parent(table, key, reference)?,
+                });
+                // The columns of a conflict apply to all of its rows in one table.
+                columns.retain(|_| parent.id != table.id);
+            }
+        }
+        let message = format!(
+            "row {} of {} {reason} may belong to another row because of a late commit",
+            table.format_key(key),
+            table.name
+        );
+        let (version, kind) = (self.version, ConflictKind::UntracedMove);
+        Ok(Conflict { version, kind, rows, columns, message, consequences: Vec::new() })
+    }
+}

@@ -15,7 +15,8 @@ The command looked for a leader only among the nodes whose history matched its o
 
 ## Fix
 
-It is also refused if a node of another history leads.
+It is also refused if a node of another history leads. Without a leader, a node of another history counts as a candidate
+if it has all of this node's proposals. That second rule comes from reading the code, and has no test of its own.
 
 ## Attempts that failed
 

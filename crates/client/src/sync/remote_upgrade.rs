@@ -2,13 +2,14 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::CommitKind;
-use anabranch_protocol::{ExpectedHistory, UpgradeProgress, UpgradeState};
+use anabranch_protocol::{ExpectedHistory, PushStatus, UpgradeProgress, UpgradeState};
 use anabranch_table::SchemaVersion;
 
 use super::batches::{PushPlan, push_batches};
 use super::exchange::{Exchange, Interruption, StepResult};
-use crate::Error;
+use super::pull::pull_entries;
 use crate::remote::require_common_chain;
+use crate::{ConflictPolicy, Error};
 
 /// What a push does with migrations that the remote lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -93,7 +94,8 @@ fn get_failure_hint(code: ErrorCode) -> &'static str {
 }
 
 /// Pushes the leading commits that were written at `version` or earlier, as a clone of that
-/// version would. If they are refused, they go with the later commits instead.
+/// version would. If they are refused, this fails unless a pull shows that a later commit resolves
+/// that, and they then go with the later commits.
 fn push_older_commits(exchange: &mut Exchange, version: SchemaVersion) -> StepResult<()> {
     let mut pending = exchange.update.list_unacknowledged_commits()?;
     let older = pending.iter().take_while(|it| it.commit.get_required_version() <= version);
@@ -105,5 +107,12 @@ fn push_older_commits(exchange: &mut Exchange, version: SchemaVersion) -> StepRe
     }
     let info = exchange.update.get_head().get_version_info(version).unwrap_or_default();
     let plan = PushPlan { schema: Some((version, info.chain_hash)), ..PushPlan::default() };
-    push_batches(exchange, &pending, plan, &mut false).map(drop)
+    match push_batches(exchange, &pending, plan, &mut false)?.reply.push_status {
+        Some(
+            PushStatus::Conflicted(_)
+            | PushStatus::RetiredVersion(_)
+            | PushStatus::IrreproducibleMigration(_),
+        ) => pull_entries(exchange, None, ConflictPolicy::Stop, None),
+        _ => Ok(()),
+    }
 }

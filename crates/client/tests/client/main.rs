@@ -21,6 +21,7 @@ mod migration_shapes;
 mod migrations;
 mod model;
 mod permanent_moves;
+mod refused_upgrades;
 mod reinserts;
 mod resolution_children;
 mod resolution_scope;

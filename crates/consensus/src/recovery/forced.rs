@@ -61,13 +61,17 @@ pub(crate) async fn force_recovery(
     let is_leader = context.get_session().is_ok_and(|it| it.get_own_leader_id().is_some());
     // A new generation would also stop the nodes of a history that has diverged from this one.
     let diverged = round.diverged.iter().map(|(address, report)| (address, report));
-    let leader = reports().chain(diverged).find(|(_, it)| it.is_leader).map(|(address, _)| address);
+    let leader =
+        reports().chain(diverged.clone()).find(|(_, it)| it.is_leader).map(|(address, _)| address);
     if let Some(address) = leader.or(is_leader.then_some(&round.own_address)) {
         let message = format!("{address} leads a quorum, so the cluster needs no recovery");
         return Err(ConsensusError::InvalidArgument(message));
     }
     let rank = |report: &NodeReport| (report.summary.last, report.has_voter(report.node_id));
-    if let Some((address, greatest)) = reports().max_by_key(|(_, report)| rank(report))
+    // Another history loses nothing of this one if it has all of its proposals.
+    let complete = diverged.filter(|(_, it)| log.find_proposal_absent_from(&it.summary).is_none());
+    if let Some((address, greatest)) =
+        reports().chain(complete).max_by_key(|(_, report)| rank(report))
         && rank(greatest) > rank(own)
         && may_forward
     {

@@ -7,6 +7,7 @@ mod changes;
 mod checkpoint;
 mod clones;
 mod command;
+mod stored_database;
 mod suspension;
 mod tokens;
 

@@ -1,0 +1,171 @@
+//! The stored form of a database, which is also its backup: an object that refers to one object for
+//! each branch. One object for all branches could exceed the size limit of a chunk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anabranch_base::{DecodeError, ErrorCode, Record};
+use anabranch_history::{Branch, IndexPartition, StoredWriteIndex};
+use anabranch_protocol::DatabaseId;
+use anabranch_store::{Chunk, ChunkHash};
+use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
+use serde::{Deserialize, Serialize};
+
+use super::checkpoint::FlushedIndexes;
+use super::{BranchLog, CloneRegistry, Database};
+use crate::error::{Result, ServerError};
+
+#[derive(Serialize, Deserialize)]
+struct StoredDatabase<B = ChunkHash> {
+    id: DatabaseId,
+    is_frozen: bool,
+    branches: BTreeMap<String, B>,
+    clones: CloneRegistry,
+}
+
+/// Format version 1, in which a write index is one tree.
+type DatabaseVersion1 = StoredDatabase<(Branch, IndexPartition)>;
+/// Format version 2, which holds its branches.
+type DatabaseVersion2 = StoredDatabase<(Branch, StoredWriteIndex)>;
+
+#[derive(Serialize, Deserialize)]
+struct StoredBranch {
+    branch: Branch,
+    index: StoredWriteIndex,
+    resumption_indexes: Vec<u64>,
+}
+
+impl Record for StoredDatabase {
+    const NAME: &'static str = "database";
+    const FORMAT_VERSION: u8 = 3;
+}
+
+impl Record for DatabaseVersion2 {
+    const NAME: &'static str = "database";
+    const FORMAT_VERSION: u8 = 2;
+}
+
+impl Record for DatabaseVersion1 {
+    const NAME: &'static str = "database";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl Record for StoredBranch {
+    const NAME: &'static str = "branch of a database";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl VisitTrees for StoredDatabase {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        self.clones.visit_trees(visit);
+    }
+}
+
+impl<Index: VisitTrees> VisitTrees for StoredDatabase<(Branch, Index)> {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        for (branch, index) in self.branches.values() {
+            branch.visit_trees(visit);
+            index.visit_trees(visit);
+        }
+        self.clones.visit_trees(visit);
+    }
+}
+
+impl VisitTrees for StoredBranch {
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        self.branch.visit_trees(visit);
+        self.index.visit_trees(visit);
+    }
+}
+
+impl<B> StoredDatabase<B> {
+    fn into_database(self, mut load_log: impl FnMut(B) -> Result<BranchLog>) -> Result<Database> {
+        let Self { id, is_frozen, branches, clones } = self;
+        let branches = branches.into_iter().map(|(name, it)| Ok((name, Arc::new(load_log(it)?))));
+        Ok(Database { id, is_frozen, branches: branches.collect::<Result<_>>()?, clones })
+    }
+}
+
+/// Reads the objects of one database.
+struct ObjectReader<'a> {
+    nodes: &'a NodeStore,
+    /// For an upload, which is not trusted, the memory that its remaining objects may decode to.
+    remaining_size: Option<usize>,
+}
+
+impl ObjectReader<'_> {
+    fn read_database(&mut self, root: &ChunkHash) -> Result<Database> {
+        let store = self.nodes.get_chunk_store();
+        let chunk = store.get_chunk(root)?;
+        match chunk.payload().first() {
+            Some(1) => (self.decode_object::<DatabaseVersion1>(&chunk, |_| Vec::new())?)
+                .into_database(|(branch, index)| Ok(BranchLog::new(branch, index.into()))),
+            Some(2) => (self.decode_object::<DatabaseVersion2>(&chunk, |_| Vec::new())?)
+                .into_database(|(branch, index)| Ok(BranchLog::new(branch, index))),
+            _ => self.decode_object(&chunk, list_branch_objects)?.into_database(|hash| {
+                let StoredBranch { branch, index, resumption_indexes } =
+                    self.decode_object(&store.get_chunk(&hash)?, |_| Vec::new())?;
+                Ok(BranchLog { resumption_indexes, ..BranchLog::new(branch, index) })
+            }),
+        }
+    }
+
+    /// An uploaded `chunk` must refer to every tree that it names, and to the result of `list_objects`.
+    fn decode_object<T: Record + VisitTrees>(
+        &mut self,
+        chunk: &Chunk,
+        list_objects: fn(&T) -> Vec<ChunkHash>,
+    ) -> Result<T> {
+        let Some(remaining_size) = &mut self.remaining_size else {
+            return Ok(T::from_record(chunk.payload())?);
+        };
+        match T::from_record_within(chunk.payload(), *remaining_size) {
+            Ok((object, size))
+                if self.nodes.put_object(&object, &list_objects(&object))? == chunk.hash() =>
+            {
+                *remaining_size = remaining_size.saturating_sub(size);
+                Ok(object)
+            }
+            Err(error @ DecodeError::TooLarge { .. }) => {
+                let message = format!("{error}; raise `limits.request_memory_mib` on the nodes");
+                Err(ServerError::refuse(ErrorCode::Limit, message))
+            }
+            _ => {
+                let message =
+                    format!("chunk {} is not a backup that this release reads", chunk.hash());
+                Err(ServerError::refuse(ErrorCode::InvalidInput, message))
+            }
+        }
+    }
+}
+
+fn list_branch_objects(database: &StoredDatabase) -> Vec<ChunkHash> {
+    database.branches.values().copied().collect()
+}
+
+impl Database {
+    /// Writes the database without a sync, and returns the hash of its object.
+    pub fn persist(&self, nodes: &NodeStore, flushed: &mut FlushedIndexes) -> Result<ChunkHash> {
+        let mut branches = BTreeMap::new();
+        for (name, log) in &self.branches {
+            let index = log.index.flush(nodes)?;
+            flushed.push((log.id, index.clone()));
+            let (branch, resumption_indexes) = (log.branch.clone(), log.resumption_indexes.clone());
+            let stored = StoredBranch { branch, index, resumption_indexes };
+            branches.insert(name.clone(), nodes.put_object(&stored, &[])?);
+        }
+        let (id, is_frozen, clones) = (self.id, self.is_frozen, self.clones.clone());
+        let stored = StoredDatabase { id, is_frozen, branches, clones };
+        Ok(nodes.put_object(&stored, &list_branch_objects(&stored))?)
+    }
+
+    pub fn load(nodes: &NodeStore, root: &ChunkHash) -> Result<Self> {
+        ObjectReader { nodes, remaining_size: None }.read_database(root)
+    }
+
+    /// Loads uploaded objects that decode to at most `max_size` bytes together, and checks that each
+    /// chunk refers to everything that it names.
+    pub fn load_backup(nodes: &NodeStore, root: &ChunkHash, max_size: usize) -> Result<Self> {
+        ObjectReader { nodes, remaining_size: Some(max_size) }.read_database(root)
+    }
+}

@@ -258,6 +258,20 @@ impl LineageMap {
         Some(cells.into_iter().filter(|cell| cell.0 == source).map(|cell| cell.1).collect())
     }
 
+    /// Returns the non-key column of the input table `source` that `column` of the output `table` is
+    /// a copy of, if it has the same merge rule.
+    pub fn find_copied_column(
+        &self,
+        table: TableId,
+        column: ColumnId,
+        source: TableId,
+    ) -> Option<ColumnId> {
+        let copied =
+            self.find_source_columns(table, &[column], source)?.into_iter().exactly_one().ok()?;
+        let rule = self.output_columns.get(&table)?.get(&column)?;
+        (self.input_columns.get(&source)?.get(&copied)? == rule).then_some(copied)
+    }
+
     /// Like [`Self::find_source_columns`], for columns of any tables.
     pub fn trace_columns(
         &self,

@@ -13,6 +13,9 @@
 //! `integrity` maintain that store, and `builds` and `upgrade` run migrations. `assembly` connects
 //! these components.
 
+// The layout of the future that handles a request nests deeper than the default limit of 128.
+#![recursion_limit = "256"]
+
 mod admission;
 mod assembly;
 mod authorization;

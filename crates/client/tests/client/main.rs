@@ -26,6 +26,7 @@ mod reinserts;
 mod resolution_children;
 mod resolution_scope;
 mod resolutions;
+mod retired_writes;
 mod retirement;
 mod scenario;
 mod sql_resolutions;

@@ -50,6 +50,7 @@ fn run_lines(schema: &str, rows_sql: &str, lines: &[&str]) {
                 scenario.run_command(command).unwrap_or_else(|error| match error.get_code() {
                     ErrorCode::Conflict if expected == "conflict" => expected.to_owned(),
                     ErrorCode::Usage if expected == "refused" => expected.to_owned(),
+                    ErrorCode::SchemaVersion if expected == "version" => expected.to_owned(),
                     _ => error.to_string(),
                 });
             let context = lines[..=index].join("\n");

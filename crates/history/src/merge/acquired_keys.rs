@@ -3,20 +3,59 @@
 //! That author then meant another row by the key. No entry records this as a redirect if the key was
 //! free in between, or if the write preceded the upgrade.
 
-use anabranch_table::{ColumnId, RowId, SchemaVersion};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use anabranch_table::{ColumnId, Key, RowId, SchemaVersion};
 
 use super::cell::{ColumnReference, DecodedWrite};
+use super::window::scan_window;
 use super::writes::WriteReader;
 use crate::Result;
 use crate::base_view::LineageView;
 use crate::history::get_table;
 use crate::stamp::Stamp;
+use crate::timeline::TimelineReader;
 
 /// Follows rows back through the migrations, for the author of one write.
 #[derive(Clone, Copy)]
 pub(super) struct KeyAcquisition<'a> {
     pub writes: WriteReader<'a>,
     pub author: &'a DecodedWrite,
+    pub retired_rows: &'a RetiredRows,
+}
+
+/// The rows that the commits from one position on wrote at each retired version, read on demand.
+pub(super) struct RetiredRows {
+    first_position: u64,
+    rows: RefCell<BTreeMap<SchemaVersion, Rc<BTreeSet<RowId>>>>,
+}
+
+impl RetiredRows {
+    pub fn new(first_position: u64) -> Self {
+        Self { first_position, rows: RefCell::default() }
+    }
+
+    fn list_rows(
+        &self,
+        reader: &TimelineReader,
+        version: SchemaVersion,
+    ) -> Result<Rc<BTreeSet<RowId>>> {
+        if let Some(rows) = self.rows.borrow().get(&version) {
+            return Ok(Rc::clone(rows));
+        }
+        let window = scan_window(reader, version, self.first_position)?;
+        let mut rows = BTreeSet::from_iter(window.rows);
+        for (table, write) in window.bulk_writes {
+            for difference in write.before.diff(reader.nodes, &write.after) {
+                let key = Key(difference?.key);
+                reader.budget.reserve(size_of::<RowId>() + key.len())?;
+                rows.insert(RowId { table, key });
+            }
+        }
+        Ok(Rc::clone(self.rows.borrow_mut().entry(version).or_insert(Rc::new(rows))))
+    }
 }
 
 impl KeyAcquisition<'_> {
@@ -35,6 +74,9 @@ impl KeyAcquisition<'_> {
         }
         let (lineage_map, table) = (&record.lineage_map, get_table(&record.schema, row.table)?);
         let mut cause = None;
+        if version <= branch.first_live_version && !lineage_map.is_identity(row.table) {
+            cause = self.find_retired_cause(version, row)?;
+        }
         for source in LineageView::new(history, branch).list_sources(version, row)? {
             let find_columns = |columns: &[ColumnId]| {
                 lineage_map.find_source_columns(row.table, columns, source.row.table)
@@ -68,6 +110,64 @@ impl KeyAcquisition<'_> {
             }
         }
         Ok(cause)
+    }
+
+    /// Like [`Self::find_cause`], without the lineage of `version`: any row may be the source whose
+    /// written cells equal those that the key of `row` is derived from.
+    fn find_retired_cause(self, version: SchemaVersion, row: &RowId) -> Result<Option<Stamp>> {
+        let WriteReader { history, branch, reader } = self.writes;
+        let (record, previous) =
+            (history.get_record(branch, version)?, SchemaVersion(version.0 - 1));
+        let table = get_table(&record.schema, row.table)?;
+        let columns =
+            table.content_key.as_ref().map_or(&table.primary_key, |it| &it.source_columns);
+        let rows = self.retired_rows.list_rows(reader, previous)?;
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        branch.require_held_unless_retired(version)?;
+        let cells = match branch.versions.contains_key(&version) {
+            true => history.get_base_row(branch, version, row)?,
+            false => None,
+        };
+        if cells.is_none() && branch.versions.contains_key(&version) {
+            return Ok(None);
+        }
+        let schema = history.get_schema(branch, previous)?;
+        for source in rows.iter() {
+            let inputs = record.lineage_map.find_source_columns(row.table, columns, source.table);
+            let Some(inputs) = inputs.filter(|inputs| !inputs.is_empty()) else { continue };
+            let source_table = get_table(&schema, source.table)?;
+            let prefix = self.author.stamp.ancestors.get_prefix();
+            let (writes, _) =
+                self.writes.list_live(previous, source_table, &source.key, prefix, |_| true)?;
+            let key = source_table.decode_key(&source.key)?;
+            let has_value = |(&column, index): (&ColumnId, usize)| {
+                let copied =
+                    record.lineage_map.find_source_columns(row.table, &[column], source.table);
+                let Some((&column, cells)) = copied.iter().flatten().next().zip(cells.as_ref())
+                else {
+                    return true;
+                };
+                let Some(source_index) = source_table.get_column_index(column) else { return true };
+                let at = ColumnReference {
+                    column: &source_table.columns[source_index],
+                    index: source_index,
+                };
+                let written = match source_table.primary_key.iter().position(|&it| it == column) {
+                    Some(position) => Some(&key[position]),
+                    None => writes.iter().rev().find_map(|write| write.get_written_value(at)),
+                };
+                written.is_none_or(|value| *value == cells[index])
+            };
+            if writes.last().is_some_and(|last| !last.is_delete())
+                && columns.iter().zip(table.get_column_indexes(columns)).all(has_value)
+                && let Some(cause) = self.find_unseen_change(previous, source, &inputs)?
+            {
+                return Ok(Some(cause));
+            }
+        }
+        Ok(None)
     }
 
     fn has_seen(self, write: &DecodedWrite) -> bool {

@@ -4,9 +4,9 @@ use anabranch_table::{ColumnId, RowId, SchemaVersion, TableSchema};
 
 use super::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use super::row::RowMerger;
-use crate::Result;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
+use crate::{Origin, Result};
 
 impl RowMerger<'_> {
     /// Returns the unsuperseded older-version writes, at `first_position` or later, to the cells
@@ -17,10 +17,22 @@ impl RowMerger<'_> {
         column: ColumnId,
         first_position: u64,
     ) -> Result<Inherited> {
+        self.list_inherited_by_origins(row, column, first_position, &[])
+    }
+
+    /// Like [`Self::list_inherited`], and follows the `origins` of a write where a retirement has
+    /// released the lineage. Only checks may use that: the rows must not depend on it.
+    pub fn list_inherited_by_origins(
+        &self,
+        row: &RowId,
+        column: ColumnId,
+        first_position: u64,
+        origins: &[Origin],
+    ) -> Result<Inherited> {
         if first_position >= self.older_write_end_position {
             return Ok(Inherited::default());
         }
-        self.list_inherited_at(self.version, row, column, first_position)
+        self.list_inherited_at(self.version, row, column, first_position, origins)
     }
 
     /// Returns whether the base has `row` because of an amendment that one of `heads` did not see,
@@ -49,13 +61,11 @@ impl RowMerger<'_> {
         row: &RowId,
         column: ColumnId,
         first_position: u64,
+        origins: &[Origin],
     ) -> Result<Inherited> {
         let mut result = Inherited::default();
-        for source in self.get_lineage().list_sources(version, row)? {
-            let copy = source.copied_columns.iter().find(|(target, _)| *target == column);
-            // Which of several identical rows takes which key is arbitrary, so none passes on its writes.
-            let Some(&(_, column)) = copy.filter(|_| !source.is_one_of_identical) else { continue };
-            let (version, row) = (SchemaVersion(version.0 - 1), &source.row);
+        for (source, column) in self.list_source_cells(version, row, column, origins)? {
+            let (version, row) = (SchemaVersion(version.0 - 1), &source);
             let schema = self.history.get_schema(self.branch, version)?;
             let table = get_table(&schema, row.table)?;
             let index = get_column_index(table, column)?;
@@ -63,7 +73,8 @@ impl RowMerger<'_> {
                 self.get_writes().list_live(version, table, &row.key, first_position, |_| true)?;
             writes.retain(|write| !write.is_provisional());
             let at = ColumnReference { column: &table.columns[index], index };
-            let mut inherited = self.list_inherited_at(version, row, column, first_position)?;
+            let mut inherited =
+                self.list_inherited_at(version, row, column, first_position, origins)?;
             if !inherited.is_empty() && !self.has_base_row(version, row, first_position)? {
                 inherited = Inherited::default();
             }
@@ -76,6 +87,33 @@ impl RowMerger<'_> {
             result.amended.extend(amended);
         }
         Ok(result)
+    }
+
+    /// Returns the cells of the previous version that `column` of the base row `row` is a copy of.
+    /// Which of several identical rows takes which key is arbitrary, so none of them counts.
+    fn list_source_cells(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        column: ColumnId,
+        origins: &[Origin],
+    ) -> Result<Vec<(RowId, ColumnId)>> {
+        let (sources, mut cells) = (self.get_lineage().list_sources(version, row)?, Vec::new());
+        if sources.is_empty() && version <= self.branch.first_live_version {
+            for origin in origins
+                .iter()
+                .filter(|it| it.version == version && it.target == *row && !it.is_one_of_identical)
+            {
+                let lineage_map = &self.history.get_record(self.branch, version)?.lineage_map;
+                let copied = lineage_map.find_copied_column(row.table, column, origin.source.table);
+                cells.extend(copied.map(|column| (origin.source.clone(), column)));
+            }
+        }
+        for source in sources.into_iter().filter(|source| !source.is_one_of_identical) {
+            let copy = source.copied_columns.iter().find(|(target, _)| *target == column);
+            cells.extend(copy.map(|&(_, column)| (source.row, column)));
+        }
+        Ok(cells)
     }
 
     /// Returns whether the base of `version` has `row`, one of whose sources was affected by a

@@ -24,6 +24,7 @@ mod rebased_row;
 mod recovery;
 mod redirected_writes;
 mod reinsert;
+mod retired_writes;
 mod rewound;
 mod row;
 mod separation;
@@ -32,6 +33,7 @@ mod untraced_moves;
 mod update;
 mod validate;
 mod window;
+mod write_check;
 mod writes;
 
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
@@ -47,7 +49,7 @@ use self::head::HeadMerger;
 pub(crate) use self::key_writes::{KeyWrites, VersionedWrite};
 pub use self::pool::run_both;
 use self::rebase::{RebasedRows, Rebaser};
-use self::redirected_writes::RedirectCheck;
+use self::retired_writes::restore_conflicting_cells;
 use self::rewound::RewoundRows;
 use self::row::RowMerger;
 use self::separation::Collisions;
@@ -56,6 +58,7 @@ pub use self::separation::compute_copy_identity;
 pub(crate) use self::three_way::merge_cells;
 pub use self::three_way::merge_rows;
 pub(crate) use self::window::visit_entries;
+use self::write_check::WriteCheck;
 pub(crate) use self::writes::WriteReader;
 use crate::base_view::LineageView;
 use crate::effect::{BaseEffect, VersionEffect};
@@ -417,28 +420,6 @@ impl Merger<'_> {
         Ok(Ok(BaseEffect { redirects: finder.find_redirects()?, ..base }))
     }
 
-    /// Checks the merged head of `version` against redirects, and prepares those of `base` for the log.
-    fn check_redirects(
-        &self,
-        version: SchemaVersion,
-        base: Option<&mut BaseEffect>,
-    ) -> Result<Vec<Conflict>> {
-        let Self { history, reader, entry, .. } = *self;
-        let writes = WriteReader { history, branch: &self.output, reader };
-        let check = RedirectCheck {
-            writes,
-            entry,
-            version,
-            head: history.get_head_at(&self.output, version)?,
-            older_write_end_position: self.get_older_write_end_position(base.is_some()),
-            max_conflict_count: self.request.get_max_conflict_count(),
-        };
-        let Some(base) = base else { return check.find_conflicts(&[]) };
-        let conflicts = check.find_conflicts(&base.redirects)?;
-        limit_redirects(history, entry, version, &mut base.redirects)?;
-        Ok(conflicts)
-    }
-
     /// Since `prepared` ran, only the newest head has changed. Every other result still holds.
     fn merge_prepared(&mut self, prepared: &Merged) -> Result<OrConflicts<Vec<VersionEffect>>> {
         let version = self.output.get_version();
@@ -459,10 +440,6 @@ impl Merger<'_> {
             effect.observers.extend(observers);
             effects.into_iter().chain([effect]).collect()
         }))
-    }
-
-    fn get_older_write_end_position(&self, has_older_writes: bool) -> u64 {
-        if has_older_writes { u64::MAX } else { self.reader.branch.late_end_position }
     }
 
     fn merge_head(
@@ -486,7 +463,10 @@ impl Merger<'_> {
             branch: &self.output,
             reader: self.reader,
             version,
-            older_write_end_position: self.get_older_write_end_position(base.is_some()),
+            older_write_end_position: match base.is_some() {
+                true => u64::MAX,
+                false => self.reader.branch.late_end_position,
+            },
         };
         if let Some(guard) =
             self.request.claim_guard.filter(|_| version == self.output.get_version())
@@ -504,7 +484,7 @@ impl Merger<'_> {
             keeps_conflicted_rows,
             max_conflict_count: self.request.get_max_conflict_count(),
         };
-        let (head, effects) = merger.merge(rebased, prepared_head)?;
+        let (mut head, mut effects) = merger.merge(rebased, prepared_head)?;
         let colliding_rows = collisions.as_ref().map(Collisions::take_rows).unwrap_or_default();
         if let Some(options) = self.request.separation
             && let moves = separation::plan_moves(&merger.rows, &head, options, &colliding_rows)?
@@ -525,14 +505,24 @@ impl Merger<'_> {
                 consequences: Vec::new(),
             }]));
         }
-        let root_hash = head.get_root_hash();
-        self.output.get_state_mut(version)?.head = head.tables;
         if effects.is_ok() && self.request.checks_late_commits {
-            let conflicts = self.check_redirects(version, base.as_mut())?;
+            let HeadMerger { ref rows, entry, max_conflict_count, .. } = merger;
+            let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
+            let mut conflicts =
+                check.find_redirect_conflicts(base.as_ref().map_or(&[], |it| &it.redirects))?;
+            if conflicts.is_empty() {
+                conflicts = check.find_retired_conflicts()?;
+                restore_conflicting_cells(rows, &mut head, &conflicts)?;
+            }
             if !conflicts.is_empty() {
-                return Ok(Err(conflicts));
+                effects = Err(conflicts);
             }
         }
+        if let Some(base) = &mut base {
+            limit_redirects(self.history, self.entry, version, &mut base.redirects)?;
+        }
+        let root_hash = head.get_root_hash();
+        self.output.get_state_mut(version)?.head = head.tables;
         Ok(effects.map(|head| VersionEffect {
             version,
             root_hash,

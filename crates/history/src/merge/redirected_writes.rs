@@ -6,33 +6,19 @@
 
 use std::ops::Range;
 
-use anabranch_table::{
-    ColumnId, ForeignKey, Key, RowId, SchemaVersion, Snapshot, TableId, TableSchema, Value,
-};
-use anabranch_tree::LayeredTree;
+use anabranch_table::{ColumnId, ForeignKey, Key, RowId, TableSchema, Value};
 use itertools::Itertools;
 
-use super::acquired_keys::KeyAcquisition;
+use super::acquired_keys::{KeyAcquisition, RetiredRows};
 use super::cell::DecodedWrite;
 use super::consequence::is_same_key;
-use super::window::Window;
+use super::write_check::WriteCheck;
 use super::writes::WriteReader;
 use crate::base_view::BaseView;
 use crate::effect::{Redirect, RedirectScope};
 use crate::history::get_table;
-use crate::stamp::{Stamp, find_heads};
-use crate::{Conflict, ConflictKind, Entry, Result};
-
-/// Checks the writes of one version, whose head in `writes.branch` is merged.
-pub(super) struct RedirectCheck<'a> {
-    pub writes: WriteReader<'a>,
-    pub entry: &'a Entry,
-    pub version: SchemaVersion,
-    pub head: Snapshot,
-    /// No commit at this position or a later one writes to an older version.
-    pub older_write_end_position: u64,
-    pub max_conflict_count: usize,
-}
+use crate::stamp::find_heads;
+use crate::{Conflict, ConflictKind, Result};
 
 /// A redirect, and the positions of the entry that made it.
 #[derive(Clone, Copy)]
@@ -41,38 +27,34 @@ struct PlacedRedirect<'a> {
     positions: &'a Range<u64>,
 }
 
-impl RedirectCheck<'_> {
+impl WriteCheck<'_> {
     /// Returns the conflicts of all writes with `redirects`, which the incoming commits make, and
     /// those of the incoming writes with the late commits in the log.
-    pub fn find_conflicts(&self, redirects: &[Redirect]) -> Result<Vec<Conflict>> {
+    pub fn find_redirect_conflicts(&self, redirects: &[Redirect]) -> Result<Vec<Conflict>> {
         let mut conflicts = Vec::new();
         let positions = &(self.entry.first_position..self.entry.get_end_position());
         // A write to a row that is absent has an existence conflict.
         for redirect in redirects.iter().filter(|it| it.scope != RedirectScope::Removed) {
             self.check_redirect(PlacedRedirect { redirect, positions }, &mut conflicts)?;
         }
-        let writers = self.entry.commits.iter().filter(|accepted| {
-            accepted.commit.changesets.iter().any(|changeset| changeset.version == self.version)
-        });
-        let prefix = writers.map(|accepted| accepted.ancestors.get_prefix()).min();
-        if let Some(prefix) = prefix.filter(|&prefix| prefix < self.older_write_end_position) {
+        if let Some(prefix) = self.find_unseen_position() {
             for (positions, redirects) in
-                &self.writes.reader.list_redirects(self.version, prefix)?
+                &self.rows.reader.list_redirects(self.rows.version, prefix)?
             {
                 for redirect in redirects {
                     self.check_redirect(PlacedRedirect { redirect, positions }, &mut conflicts)?;
                 }
             }
-            self.check_incoming_references(&mut conflicts)?;
+            self.check_incoming_references(prefix, &mut conflicts)?;
         }
         Ok(conflicts.into_iter().unique_by(|it| it.rows[0].clone()).collect())
     }
 
     fn check_redirect(&self, placed: PlacedRedirect, conflicts: &mut Vec<Conflict>) -> Result<()> {
-        let (redirect, nodes) = (placed.redirect, self.writes.reader.nodes);
+        let (redirect, nodes) = (placed.redirect, self.rows.reader.nodes);
         let is_incoming = placed.positions.start >= self.entry.first_position;
         let first_position = match is_incoming {
-            true => self.writes.branch.get_first_position(self.version),
+            true => self.rows.branch.get_first_position(self.rows.version),
             false => self.entry.first_position,
         };
         let mut check_row = |table: &TableSchema, key: Key, reference: Option<&ForeignKey>| {
@@ -122,32 +104,42 @@ impl RedirectCheck<'_> {
     }
 
     /// Checks that each parent of an incoming write had its key for the author of that write.
-    fn check_incoming_references(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
-        let record = self.writes.history.get_record(self.writes.branch, self.version)?;
+    fn check_incoming_references(&self, prefix: u64, conflicts: &mut Vec<Conflict>) -> Result<()> {
+        let retired_rows = &RetiredRows::new(prefix);
+        let record = self.rows.history.get_record(self.rows.branch, self.rows.version)?;
         for &parent in &record.traced_tables {
             let Some(parent) = self.head.schema.get_table(parent) else { continue };
             let references = self.head.schema.list_references_to(parent.id);
             for (child, reference) in
                 references.filter(|it| is_same_key(&it.1.parent_columns, &parent.primary_key))
             {
+                // Without the lineage, origins do not show that a key has followed another parent.
+                let is_addressed_by_parent =
+                    reference.columns.iter().all(|it| child.primary_key.contains(it))
+                        && self
+                            .rows
+                            .get_lineage()
+                            .has_retired_lineage(&RowId { table: child.id, key: Key::default() })?;
+                let written = Some(reference).filter(|_| !is_addressed_by_parent);
                 self.visit_written_keys(child.id, false, |key| {
                     let Some(row) = self.find_parent(child, &key, reference)? else {
                         return Ok(());
                     };
                     for author in
-                        &self.list_heads(child, &key, Some(reference), self.entry.first_position)?
+                        &self.list_heads(child, &key, written, self.entry.first_position)?
                     {
-                        let acquisition = KeyAcquisition { writes: self.writes, author };
+                        let acquisition =
+                            KeyAcquisition { writes: self.rows.get_writes(), author, retired_rows };
                         if conflicts.len() < self.max_conflict_count
-                            && let Some(cause) = acquisition.find_cause(self.version, &row, None)?
+                            && let Some(cause) =
+                                acquisition.find_cause(self.rows.version, &row, None)?
                             && !self.are_acknowledged(&cause, &author.stamp)
                         {
-                            conflicts.push(self.create_conflict(
-                                child,
-                                author,
-                                Some(reference),
-                                None,
-                            )?);
+                            let reference =
+                                written
+                                    .or(Some(reference)
+                                        .filter(|_| author.get_inserted_row().is_some()));
+                            conflicts.push(self.create_conflict(child, author, reference, None)?);
                         }
                     }
                     Ok(())
@@ -155,33 +147,6 @@ impl RedirectCheck<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Visits the keys of `table` that the incoming commits write and, with `includes_logged`, those
-    /// that the commits in the log have changed.
-    fn visit_written_keys(
-        &self,
-        table: TableId,
-        includes_logged: bool,
-        mut visit: impl FnMut(Key) -> Result<()>,
-    ) -> Result<()> {
-        let (reader, mut incoming) = (self.writes.reader, Window::default());
-        incoming.add_entry(self.entry, self.version);
-        let bulk_writes = incoming.bulk_writes.into_iter().filter(|it| it.0 == table);
-        let mut trees = bulk_writes.map(|(_, it)| (it.before, it.after.into())).collect_vec();
-        if let Some(state) = reader.branch.versions.get(&self.version).filter(|_| includes_logged) {
-            trees.push((state.get_base_tree(table), state.get_head_tree(table)));
-        }
-        for (before, after) in trees {
-            for difference in LayeredTree::from(before).diff(reader.nodes, &after) {
-                visit(Key(difference?.key))?;
-            }
-        }
-        incoming
-            .rows
-            .into_iter()
-            .filter(|row| row.table == table)
-            .try_for_each(|row| visit(row.key))
     }
 
     /// Returns the newest writes to a row, or those that give it its `reference`.
@@ -192,8 +157,13 @@ impl RedirectCheck<'_> {
         reference: Option<&ForeignKey>,
         first_position: u64,
     ) -> Result<Vec<DecodedWrite>> {
-        let (mut writes, _) =
-            self.writes.list_live(self.version, table, key, first_position, |_| true)?;
+        let (mut writes, _) = self.rows.get_writes().list_live(
+            self.rows.version,
+            table,
+            key,
+            first_position,
+            |_| true,
+        )?;
         writes.retain(|write| {
             reference.is_none_or(|key| key.columns.iter().any(|&it| write.is_writing(it)))
         });
@@ -212,19 +182,24 @@ impl RedirectCheck<'_> {
         if scope != RedirectScope::Removed {
             return Ok(true);
         }
-        let base = BaseView::new(self.writes.history, self.writes.branch, self.version, table)?;
+        let base = BaseView::new(self.rows.history, self.rows.branch, self.rows.version, table)?;
         Ok(base.get_row(&write.write.key)?.is_some_and(|(_, digest)| digest != observed.digest))
     }
 
     /// Returns whether the author of `write` lacked a cause of `placed` that still stands.
     fn is_concurrent(&self, placed: PlacedRedirect, write: &DecodedWrite) -> Result<bool> {
-        let WriteReader { history, branch, .. } = self.writes;
+        let WriteReader { history, branch, .. } = self.rows.get_writes();
         let first_position = placed.positions.start.max(write.stamp.ancestors.get_prefix());
         for (version, row) in &placed.redirect.causes {
             let schema = history.get_schema(branch, *version)?;
             let table = get_table(&schema, row.table)?;
-            let (live, amended) =
-                self.writes.list_live(*version, table, &row.key, first_position, |_| true)?;
+            let (live, amended) = self.rows.get_writes().list_live(
+                *version,
+                table,
+                &row.key,
+                first_position,
+                |_| true,
+            )?;
             let unseen = live.iter().map(|it| &it.stamp).filter(|it| !write.stamp.includes(it));
             let unseen = unseen.filter(|stamp| placed.positions.contains(&stamp.position));
             let stale = amended.iter().filter(|it| it.is_stale_for(write));
@@ -236,24 +211,23 @@ impl RedirectCheck<'_> {
         Ok(false)
     }
 
-    /// Returns whether a remote branch that is being merged has accepted both commits.
-    fn are_acknowledged(&self, left: &Stamp, right: &Stamp) -> bool {
-        self.entry.list_stamped_commits().any(|(stamp, commit)| {
-            commit.is_acknowledged_through(self.version)
-                && stamp.includes(left)
-                && stamp.includes(right)
-        })
-    }
-
-    /// Returns the merged row that the row of `child` with `key` refers to.
+    /// Returns the merged row that the row of `child` with `key`, or else its base row, refers to.
     fn find_parent(
         &self,
         child: &TableSchema,
         key: &Key,
         reference: &ForeignKey,
     ) -> Result<Option<RowId>> {
-        let nodes = self.writes.reader.nodes;
-        let Some(cells) = self.head.get_row(nodes, child.id, key)? else { return Ok(None) };
+        let nodes = self.rows.reader.nodes;
+        let cells = match self.head.get_row(nodes, child.id, key)? {
+            Some(cells) => Some(cells),
+            None => self.rows.history.get_base_row(
+                self.rows.branch,
+                self.rows.version,
+                &RowId { table: child.id, key: key.clone() },
+            )?,
+        };
+        let Some(cells) = cells else { return Ok(None) };
         let values =
             child.get_column_indexes(&reference.columns).map(|it| cells[it].clone()).collect_vec();
         if values.iter().any(Value::is_null) {
@@ -298,7 +272,7 @@ impl RedirectCheck<'_> {
             table.format_key(key),
             table.name
         );
-        let (version, kind) = (self.version, ConflictKind::UntracedMove);
+        let (version, kind) = (self.rows.version, ConflictKind::UntracedMove);
         Ok(Conflict { version, kind, rows, columns, message, consequences: Vec::new() })
     }
 }

@@ -107,6 +107,9 @@ fn check_row(
         let reason = "had its insert or delete undone by another commit first";
         return report_conflict(guard.is_matched, Vec::new(), reason);
     }
+    let own_writes = rows.list_writes(rows.version, table, &row.key, claim.position)?.into_iter();
+    let origins =
+        own_writes.filter_map(|it| it.write.observed_base).flat_map(|it| it.origins).collect_vec();
     let is_written = |column: ColumnId| -> Result<bool> {
         if unseen.iter().any(|write| write.is_writing(column))
             || amended.iter().any(|write| write.is_writing(column))
@@ -117,7 +120,7 @@ fn check_row(
             return Ok(false);
         };
         let digest = compute_cell_digest(&base_row[get_column_index(table, column)?]);
-        let inherited = rows.list_inherited(row, column, prefix)?;
+        let inherited = rows.list_inherited_by_origins(row, column, prefix, &origins)?;
         let mut stamps =
             inherited.candidates.iter().filter_map(|candidate| candidate.stamp.as_ref());
         Ok(observed.get(&column) != Some(&digest)

@@ -1,0 +1,141 @@
+//! A write conflicts where a retirement has removed what its merge would need.
+
+use crate::scenario::run_scenario;
+
+const SCHEMA: &str =
+    "CREATE TABLE issues (id INTEGER PRIMARY KEY, level INTEGER MERGE MAX, owner TEXT)";
+const ROWS: &str = "INSERT INTO issues VALUES (1, 9, NULL)";
+const MIGRATIONS: [&str; 2] = [
+    "ALTER TABLE issues REKEY uid FROM (id)",
+    "CREATE TABLE copy (id INTEGER PRIMARY KEY, level INTEGER MERGE MAX, owner TEXT); \
+     INSERT INTO copy SELECT * FROM issues; DROP TABLE issues; ALTER TABLE copy RENAME TO issues",
+];
+
+/// Runs `script` in clone `b`, which lacks the `late` commands of a retired version.
+fn run_after_retirement(late: &str, script: &str) {
+    for migration in MIGRATIONS {
+        let script = format!(
+            "{late}
+            a sync
+            a publish {migration}
+            b migrate
+            b sync
+            c migrate
+            c sync
+            a retire 1
+            {script}"
+        );
+        run_scenario(SCHEMA, "INSERT INTO issues VALUES (1, 0, NULL)", &script);
+    }
+}
+
+const HIDDEN_MAXIMUM: &str =
+    "c commit UPDATE issues SET level = 5\na push UPDATE issues SET level = 9";
+const RESTORED_OWNER: &str =
+    "c commit UPDATE issues SET owner = 'cy'\nc commit UPDATE issues SET owner = NULL";
+
+#[test]
+fn write_below_a_hidden_retired_maximum_conflicts() {
+    for (side, level) in [("ours", 3), ("theirs", 9)] {
+        let script = format!(
+            "b commit UPDATE issues SET level = 3
+            b sync => conflict
+            b conflicts => cell
+            b pull {side}
+            b sync
+            remote SELECT level FROM issues => {level}"
+        );
+        run_after_retirement(HIDDEN_MAXIMUM, &script);
+    }
+}
+
+#[test]
+fn sql_resolution_of_a_hidden_retired_maximum_starts_from_the_remote_value() {
+    run_after_retirement(
+        HIDDEN_MAXIMUM,
+        "b commit UPDATE issues SET level = 3, owner = 'bob'
+        b sync => conflict
+        b resolve UPDATE issues SET level = level - 1
+        b sync
+        remote SELECT level, owner FROM issues => 8|bob",
+    );
+}
+
+#[test]
+fn write_that_agrees_with_the_retired_writes_merges() {
+    run_after_retirement(
+        HIDDEN_MAXIMUM,
+        "b push UPDATE issues SET level = 7, owner = 'bob'\nremote SELECT level, owner FROM issues => 7|bob",
+    );
+}
+
+#[test]
+fn write_conflicts_with_retired_writes_that_restored_a_value() {
+    for (sql, kind, result) in [
+        ("UPDATE issues SET owner = 'bob'", "cell", "1|bob"),
+        ("DELETE FROM issues", "existence", "0|NULL"),
+    ] {
+        for (side, expected) in [("ours", result), ("theirs", "1|NULL")] {
+            let script = format!(
+                "b commit {sql}
+                b sync => conflict
+                b conflicts => {kind}
+                b pull {side}
+                b sync
+                remote SELECT count(*), max(owner) FROM issues => {expected}"
+            );
+            run_after_retirement(RESTORED_OWNER, &script);
+        }
+    }
+}
+
+#[test]
+fn write_that_lowers_an_undeliverable_maximum_conflicts() {
+    for migration in ["CREATE TABLE unrelated (id INTEGER PRIMARY KEY)", MIGRATIONS[0]] {
+        for (side, level) in [("ours", 5), ("theirs", 9)] {
+            let script = format!(
+                "b commit UPDATE issues SET level = 20
+                a publish {migration}
+                b migrate
+                b commit UPDATE issues SET level = 5
+                a retire 1
+                b sync => version
+                b sync => conflict
+                b pull {side}
+                b sync
+                remote SELECT level FROM issues => {level}"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn exchange_of_retired_parents_conflicts_with_their_children() {
+    let schema = "CREATE TABLE users (id TEXT PRIMARY KEY, login TEXT, name TEXT);
+        CREATE TABLE roles (user_id TEXT PRIMARY KEY REFERENCES users, role TEXT);
+        CREATE TABLE posts (id INTEGER PRIMARY KEY, user_id TEXT REFERENCES users)";
+    let rows =
+        "INSERT INTO users VALUES ('1', 'sam', 'Ito'), ('2', 'kim', 'Roy'), ('3', 'ann', 'Lee');
+        INSERT INTO roles SELECT id, 'guest' FROM users";
+    for sql in [
+        "UPDATE roles SET role = 'admin' WHERE user_id = (SELECT id FROM users WHERE name = ?)",
+        "DELETE FROM roles WHERE user_id = (SELECT id FROM users WHERE name = ?)",
+        "INSERT INTO posts SELECT 1, id FROM users WHERE name = ?",
+    ] {
+        for (name, outcome, count) in [("'Ito'", " => conflict", 0), ("'Lee'", "", 1)] {
+            let script = format!(
+                "b push UPDATE users SET login = iif(id = '1', 'kim', 'sam') WHERE id < '3'
+                a publish ALTER TABLE users REKEY id FROM (login)
+                a commit {}
+                a retire 1
+                a sync{outcome}
+                a pull theirs
+                a sync
+                remote SELECT 3 - count(*) + (SELECT count(*) FROM posts) FROM roles WHERE role = 'guest' => {count}",
+                sql.replace('?', name)
+            );
+            run_scenario(schema, rows, &script);
+        }
+    }
+}

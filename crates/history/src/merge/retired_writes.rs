@@ -1,0 +1,185 @@
+//! Finds the incoming writes that would merge differently if no version had been retired.
+//!
+//! A retirement releases the lineage, so a cell no longer inherits the writes of the retired version.
+//! It also leaves out undeliverable commits, on which a write may have built. The merge then judges
+//! by values alone. This check decides only whether commits are accepted.
+
+use anabranch_table::{MergeRule, Row, RowChange, RowId, SchemaVersion, Snapshot, TableSchema};
+
+use super::cell::{CellHeads, ColumnReference, DecodedWrite};
+use super::reinsert::list_observed_sources;
+use super::row::RowMerger;
+use super::write_check::WriteCheck;
+use crate::base_view::BaseView;
+use crate::history::get_table;
+use crate::{Conflict, ConflictKind, Result};
+
+impl WriteCheck<'_> {
+    /// Returns the conflicts of the incoming writes with writes that the merge cannot follow.
+    pub fn find_retired_conflicts(&self) -> Result<Vec<Conflict>> {
+        let (branch, mut conflicts) = (self.rows.branch, Vec::new());
+        if branch.first_live_version.0 <= 1
+            && branch.list_irreproducible_versions().next().is_none()
+        {
+            return Ok(conflicts);
+        }
+        let has_unseen_writes = self.find_unseen_position().is_some();
+        for table in self.head.schema.tables.values() {
+            let row = RowId { table: table.id, key: Default::default() };
+            let is_untraced =
+                has_unseen_writes && self.rows.get_lineage().has_retired_lineage(&row)?;
+            if !is_untraced && !table.columns.iter().any(|it| is_extremum(it.merge_rule)) {
+                continue;
+            }
+            let base = BaseView::new(self.rows.history, branch, self.rows.version, table)?;
+            self.visit_written_keys(table.id, false, |key| {
+                if conflicts.len() < self.max_conflict_count
+                    && let Some((base_row, _)) = base.get_row(&key)?
+                {
+                    let row = RowId { table: table.id, key };
+                    conflicts.extend(self.check_row(table, &row, &base_row, is_untraced)?);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(conflicts)
+    }
+
+    fn check_row(
+        &self,
+        table: &TableSchema,
+        row: &RowId,
+        base_row: &Row,
+        is_untraced: bool,
+    ) -> Result<Option<Conflict>> {
+        let (rows, first_position) = (self.rows, self.entry.first_position);
+        let writes = rows.list_writes(rows.version, table, &row.key, first_position)?;
+        let merged = self.head.get_row(rows.reader.nodes, table.id, &row.key)?;
+        let mut columns = Vec::new();
+        for (index, column) in table.columns.iter().enumerate() {
+            let at = ColumnReference { column, index };
+            let heads = CellHeads::find(&writes, at);
+            let Some(&head) = heads.heads.first().filter(|_| !table.is_key_column(index)) else {
+                continue;
+            };
+            let (base_cell, merged_cell) = (&base_row[index], merged.as_ref().map(|it| &it[index]));
+            let observed = head.write.observed_base.as_ref();
+            let mut is_lost = is_extremum(column.merge_rule)
+                && head.is_update()
+                && merged_cell == Some(base_cell)
+                && head.get_written_value(at) != merged_cell
+                && !heads.has_observed(base_cell)
+                && self.has_omitted_write(head, rows.version, row)?;
+            if let Some(observed) = observed.filter(|_| is_untraced && !is_lost) {
+                let prefix = heads.get_seen_prefix();
+                let mut inherited =
+                    rows.list_inherited_by_origins(row, column.id, prefix, &observed.origins)?;
+                inherited.candidates.retain(|it| {
+                    it.stamp.as_ref().is_some_and(|it| {
+                        !heads.has_seen(it) && !self.are_acknowledged(it, &head.stamp)
+                    })
+                });
+                let is_replaced =
+                    writes.iter().any(|it| !it.is_update() && !it.write.kind.is_resolution());
+                if is_replaced && inherited.candidates.iter().any(|it| it.is_update) {
+                    let (kind, reason) = (
+                        ConflictKind::Existence,
+                        "was deleted on one side and written on the other",
+                    );
+                    return Ok(Some(rows.create_conflict(
+                        table,
+                        kind,
+                        vec![row.clone()],
+                        Vec::new(),
+                        reason,
+                    )));
+                }
+                if !inherited.is_empty()
+                    && merged.is_some()
+                    && column.merge_rule != Some(MergeRule::Sum)
+                {
+                    // Writes of this version that are in the log are candidates too.
+                    let all = rows.list_writes(
+                        rows.version,
+                        table,
+                        &row.key,
+                        prefix.min(first_position),
+                    )?;
+                    is_lost = CellHeads::find(&all, at).merge(Some(base_cell), inherited).as_ref()
+                        != merged_cell;
+                }
+            }
+            if is_lost
+                && !rows.history.is_column_discarded(
+                    rows.branch,
+                    rows.version,
+                    table.id,
+                    column.id,
+                )?
+            {
+                columns.push(column.name.clone());
+            }
+        }
+        let reason = format!("has concurrent writes to {}", columns.join(", "));
+        Ok((!columns.is_empty()).then(|| {
+            rows.create_conflict(table, ConflictKind::Cell, vec![row.clone()], columns, &reason)
+        }))
+    }
+
+    /// Returns whether the author of `write` had an undeliverable write to a source of `row`.
+    fn has_omitted_write(
+        &self,
+        write: &DecodedWrite,
+        version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<bool> {
+        if version.0 <= 1 {
+            return Ok(false);
+        }
+        let (previous, position) =
+            (SchemaVersion(version.0 - 1), self.rows.branch.get_first_position(version));
+        for source in list_observed_sources(self.rows, write, version, row)? {
+            let omitted = self.rows.reader.list_omitted_writes(previous, &source, position)?;
+            if omitted.iter().any(|(graft, _)| write.stamp.descends_from(graft))
+                || self.has_omitted_write(write, previous, &source)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Gives the cells and rows of `conflicts` in `head` the values of the branch, as any conflict does.
+pub(super) fn restore_conflicting_cells(
+    rows: &RowMerger,
+    head: &mut Snapshot,
+    conflicts: &[Conflict],
+) -> Result<()> {
+    let nodes = rows.reader.nodes;
+    for Conflict { rows: conflicting, columns, .. } in conflicts {
+        let RowId { table: id, key } = conflicting[0].clone();
+        let current = rows.history.get_head_at(rows.branch, rows.version)?;
+        let (before, mut after) =
+            (head.get_row(nodes, id, &key)?, current.get_row(nodes, id, &key)?);
+        if let Some((merged, restored)) =
+            before.as_ref().zip(after.as_mut()).filter(|_| !columns.is_empty())
+        {
+            let table = get_table(&current.schema, id)?;
+            for (index, _) in
+                table.columns.iter().enumerate().filter(|it| !columns.contains(&it.1.name))
+            {
+                restored[index] = merged[index].clone();
+            }
+        }
+        if before != after {
+            head.apply_changes(nodes, &[(id, [RowChange { key, before, after }])])?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether a base cell that an author did not see can win against that author's write.
+fn is_extremum(rule: Option<MergeRule>) -> bool {
+    matches!(rule, Some(MergeRule::Max | MergeRule::Min))
+}

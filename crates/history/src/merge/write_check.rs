@@ -1,0 +1,73 @@
+//! What the checks of a merged head share. They decide whether commits are accepted, and change no row.
+
+use anabranch_table::{Key, Snapshot, TableId};
+use anabranch_tree::LayeredTree;
+use itertools::Itertools;
+
+use super::row::RowMerger;
+use super::window::Window;
+use crate::stamp::Stamp;
+use crate::{Entry, Result};
+
+/// Checks the writes of the version of `rows`.
+pub(super) struct WriteCheck<'a> {
+    pub rows: &'a RowMerger<'a>,
+    pub entry: &'a Entry,
+    /// The merged rows, which have no conflict.
+    pub head: &'a Snapshot,
+    pub max_conflict_count: usize,
+}
+
+impl WriteCheck<'_> {
+    /// If the author of an incoming write may have missed a write to an older version, returns a
+    /// position below which all those authors had every commit.
+    pub fn find_unseen_position(&self) -> Option<u64> {
+        let writers = self.entry.commits.iter().filter(|accepted| {
+            accepted
+                .commit
+                .changesets
+                .iter()
+                .any(|changeset| changeset.version == self.rows.version)
+        });
+        let prefix = writers.map(|accepted| accepted.ancestors.get_prefix()).min();
+        prefix.filter(|&prefix| prefix < self.rows.older_write_end_position)
+    }
+
+    /// Visits the keys of `table` that the incoming commits write and, with `includes_logged`, those
+    /// that the commits in the log have changed.
+    pub fn visit_written_keys(
+        &self,
+        table: TableId,
+        includes_logged: bool,
+        mut visit: impl FnMut(Key) -> Result<()>,
+    ) -> Result<()> {
+        let (reader, mut incoming) = (self.rows.reader, Window::default());
+        incoming.add_entry(self.entry, self.rows.version);
+        let bulk_writes = incoming.bulk_writes.into_iter().filter(|it| it.0 == table);
+        let mut trees = bulk_writes.map(|(_, it)| (it.before, it.after.into())).collect_vec();
+        if let Some(state) =
+            reader.branch.versions.get(&self.rows.version).filter(|_| includes_logged)
+        {
+            trees.push((state.get_base_tree(table), state.get_head_tree(table)));
+        }
+        for (before, after) in trees {
+            for difference in LayeredTree::from(before).diff(reader.nodes, &after) {
+                visit(Key(difference?.key))?;
+            }
+        }
+        incoming
+            .rows
+            .into_iter()
+            .filter(|row| row.table == table)
+            .try_for_each(|row| visit(row.key))
+    }
+
+    /// Returns whether a remote branch that is being merged has accepted both commits.
+    pub fn are_acknowledged(&self, left: &Stamp, right: &Stamp) -> bool {
+        self.entry.list_stamped_commits().any(|(stamp, commit)| {
+            commit.is_acknowledged_through(self.rows.version)
+                && stamp.includes(left)
+                && stamp.includes(right)
+        })
+    }
+}

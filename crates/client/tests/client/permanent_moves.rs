@@ -102,3 +102,23 @@ fn write_that_two_branches_have_follows_its_row_once() {
         run_after_move(MOVE_CLOSED, "UPDATE issues SET total = total + 2", &script);
     }
 }
+
+#[test]
+fn second_update_that_wins_against_a_retired_delete_keeps_the_first() {
+    let script = "
+        a publish CREATE TABLE unrelated (id TEXT PRIMARY KEY)
+        a sync
+        b migrate
+        c commit DELETE FROM issues
+        c migrate
+        c sync
+        a retire 1
+        a commit UPDATE issues SET total = total + 20, state = 'a'
+        b commit UPDATE issues SET total = total + 300, body = 'b'
+        a pull ours
+        a sync
+        b pull ours
+        b sync
+        remote SELECT state, body, total FROM issues => a|b|321";
+    run_scenario(SCHEMA, ROW, script);
+}

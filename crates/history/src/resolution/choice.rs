@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
-use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Snapshot};
+use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, Snapshot};
 use itertools::izip;
 
 use super::causes::CauseSearch;
@@ -46,6 +46,8 @@ pub(super) enum Decision {
     /// Older updates have moved the row. Those that do not affect its key stand.
     UndoMove(Vec<SideWrite>),
     Supersede,
+    /// The loser's resolution has restored the row, and this is that row with the winner's updates.
+    Reapply(Row),
     /// Some children outlive their parent, and the writes that gave it the others are undone.
     SetNull(NullReferences, Vec<SideWrite>),
     /// A late write stands, with what a migration then does to other rows.
@@ -121,6 +123,18 @@ impl Choice<'_> {
                 }
                 Decision::UndoMove(updates) => moves.push((conflict, updates)),
                 Decision::Supersede => superseded.push(conflict),
+                Decision::Reapply(row) => {
+                    let (ConflictedMerge { history, merged, .. }, id) =
+                        (*self.merge, &conflict.rows[0]);
+                    resolution.writes.set_row(
+                        history,
+                        merged,
+                        self.version,
+                        id,
+                        Some(&row),
+                        None,
+                    )?;
+                }
                 Decision::SetNull(references, writes) => {
                     null_references.push(references);
                     undone.extend(writes);
@@ -331,6 +345,9 @@ impl Choice<'_> {
             {
                 return Ok(Decision::Supersede);
             }
+        }
+        if let Some(row) = self.update_restored_row(conflict, &losing)? {
+            return Ok(Decision::Reapply(row));
         }
         let absent_parent = self.find_absent_parent(conflict)?;
         if let Some(parent) = &absent_parent {

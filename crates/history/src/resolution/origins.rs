@@ -133,7 +133,10 @@ impl OriginSearch<'_> {
         let mut byte_budget = usize::MAX;
         Ok(match self.choice.decide_conflict(conflict, &mut byte_budget)? {
             Decision::Undo(writes) | Decision::UndoMove(writes) => writes.iter().any(is_discarding),
-            Decision::Supersede | Decision::AcceptConsequences | Decision::SearchCauses => true,
+            Decision::Supersede
+            | Decision::Reapply(_)
+            | Decision::AcceptConsequences
+            | Decision::SearchCauses => true,
             Decision::SetNull(_, writes) => writes.iter().any(is_discarding),
             Decision::Unresolved => false,
         })

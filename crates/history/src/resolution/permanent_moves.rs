@@ -1,4 +1,4 @@
-//! Resolves conflicts with a change of key that cannot be undone.
+//! Resolves conflicts with a change of key or a delete that cannot be undone.
 //!
 //! Its cause is at a retired version, is undeliverable, or is an earlier choice in the same merge.
 //! The winner's writes then follow the row. Writing the row back under its old key would separate it
@@ -6,17 +6,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{MergeRule, RowId, SchemaVersion, Snapshot};
+use anabranch_table::{MergeRule, Row, RowId, SchemaVersion, Snapshot};
 use itertools::Itertools;
 
+use super::choice::Choice;
 use super::sides::{Cells, SideWrite, Sides};
 use super::successors::Successors;
 use super::{AmendedPart, ConflictedMerge, Resolution, ResolvingWrites, Side};
 use crate::base_view::LineageView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::merge::{WriteStatus, list_amended_writes};
-use crate::{AmendmentKind, CellChange, Result, RowDelta, add_difference};
+use crate::merge::{WriteStatus, list_amended_writes, merge_cells};
+use crate::{
+    AmendmentKind, CellChange, Conflict, ConflictKind, Result, RowDelta, WriteKind, add_difference,
+};
 
 pub(super) struct PermanentMoves<'a> {
     merge: &'a ConflictedMerge<'a>,
@@ -188,5 +191,52 @@ impl<'a> PermanentMoves<'a> {
         }
         let differences = old_base.diff(nodes, &base);
         Ok(differences.process_results(|mut all| all.any(|it| it.before.is_none()))?)
+    }
+}
+
+impl Choice<'_> {
+    /// Returns their row with our updates, if a resolution among `losing` has written it again after a
+    /// delete that cannot be undone. Undoing that write would expose their updates to the delete.
+    pub fn update_restored_row(
+        &self,
+        conflict: &Conflict,
+        losing: &[SideWrite],
+    ) -> Result<Option<Row>> {
+        let is_restoration = |write: &SideWrite| {
+            write.kind == WriteKind::Resolution
+                && write.undo == AmendmentKind::Retract
+                && matches!(write.delta, RowDelta::Insert(_))
+        };
+        if (conflict.kind, self.winner) != (ConflictKind::Existence, Side::Ours)
+            || !losing.iter().any(is_restoration)
+            || !losing.iter().all(|write| write.is_update() || is_restoration(write))
+        {
+            return Ok(None);
+        }
+        let (id, mut updates) =
+            (&conflict.rows[0], self.list_conflicting_writes(Side::Ours, conflict)?);
+        let is_own_update =
+            |it: &SideWrite| it.is_update() && it.is_own && it.version >= self.version;
+        let row = self.merge.find_side_row(Side::Theirs, self.version, id)?.flatten();
+        let Some(mut row) =
+            row.filter(|_| !updates.is_empty() && updates.iter().all(is_own_update))
+        else {
+            return Ok(None);
+        };
+        updates.retain(|write| write.version == self.version);
+        let table = get_table(&self.merged_rows.schema, id.table)?;
+        for write in &updates {
+            let RowDelta::Update(cells) = &write.delta else { continue };
+            for CellChange { column, before, after } in cells {
+                let index = get_column_index(table, *column)?;
+                let merged = merge_cells(
+                    table.columns[index].merge_rule,
+                    Some(before),
+                    [&row[index], after],
+                );
+                row[index] = merged.unwrap_or_else(|| after.clone());
+            }
+        }
+        Ok(Some(row))
     }
 }

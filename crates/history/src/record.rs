@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{
-    ColumnId, RowChange, RowId, SchemaVersion, Snapshot, TableSchema, diff_rows,
+    ColumnId, ForeignKeyAction, RowChange, RowId, SchemaVersion, Snapshot, TableSchema, diff_rows,
 };
 use anabranch_tree::{LayeredTree, Tree, persist_trees};
 use itertools::Itertools;
@@ -64,8 +64,15 @@ pub(crate) fn record_write(
 ) -> Result<Option<RowWrite>> {
     let (before, after) = (change.before.as_ref(), change.after.as_ref());
     let Some(delta) = RowDelta::compute(base.table, before, after) else { return Ok(None) };
-    let relative_columns = delta.select_written_columns(read_columns);
     let is_logged = |column: &ColumnId| read_columns.contains(column);
+    let relative_columns = match delta {
+        RowDelta::Delete(_) if is_logged(&ReadColumns::CASCADED_CHILD) => {
+            let keys = base.table.foreign_keys.iter();
+            let keys = keys.filter(|key| key.on_delete == ForeignKeyAction::Cascade);
+            keys.flat_map(|key| &key.columns).copied().sorted().dedup().collect()
+        }
+        _ => delta.select_written_columns(read_columns),
+    };
     let kind = match delta {
         RowDelta::Insert(_) if base.table.primary_key.iter().any(is_logged) => WriteKind::KeyUpdate,
         RowDelta::Insert(_) => WriteKind::Edit,
@@ -93,7 +100,16 @@ impl RowWrite {
             (WriteKind::Replacement, _) => Some(ReadColumns::DELETED_PARENT),
             _ => None,
         };
-        self.relative_columns.iter().copied().chain(pseudocolumn).collect()
+        match self.is_cascaded() {
+            true => pseudocolumn.into_iter().chain([ReadColumns::CASCADED_CHILD]).collect(),
+            false => self.relative_columns.iter().copied().chain(pseudocolumn).collect(),
+        }
+    }
+
+    /// Returns whether this is a delete that `ON DELETE CASCADE` made. A commit of format version 2
+    /// or older does not tell. Beside several thousand such deletes, the table's others count too.
+    pub(crate) fn is_cascaded(&self) -> bool {
+        matches!(self.delta, RowDelta::Delete(_)) && !self.relative_columns.is_empty()
     }
 }
 

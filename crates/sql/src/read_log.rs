@@ -25,10 +25,13 @@ pub struct ReadColumns {
 impl ReadColumns {
     /// Logged for a key from which an update moved a row to another key.
     pub const FORMER_KEY: ColumnId = ColumnId(u32::MAX);
-    /// Logged for a deleted row whose table is referenced with an `ON DELETE` action.
+    /// Logged for a deleted row whose `ON DELETE` action has changed a child.
     pub const DELETED_PARENT: ColumnId = ColumnId(u32::MAX - 1);
+    /// Logged for a row that `ON DELETE CASCADE` deleted.
+    pub const CASCADED_CHILD: ColumnId = ColumnId(u32::MAX - 2);
     /// IDs that no column has. They record what the net change of a row does not show.
-    pub const PSEUDOCOLUMNS: [ColumnId; 2] = [Self::FORMER_KEY, Self::DELETED_PARENT];
+    pub const PSEUDOCOLUMNS: [ColumnId; 3] =
+        [Self::FORMER_KEY, Self::DELETED_PARENT, Self::CASCADED_CHILD];
 
     /// Returns whether no column was read.
     pub fn is_empty(&self) -> bool {

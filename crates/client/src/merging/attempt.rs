@@ -1,5 +1,6 @@
 //! One attempt at a merge. It is repeated as long as it can proceed without a user's choice.
 
+use std::collections::HashSet;
 use std::mem::discriminant;
 
 use anabranch_history::HistoryError;
@@ -49,6 +50,18 @@ impl Merging<'_> {
         }
     }
 
+    /// A refusal stays open until its own rows are resolved, even if another resolution removes its
+    /// cause. So the clone's merge alone decides about those that it has reproduced.
+    fn remove_reproduced_refusals(&mut self, stop: &Stop) {
+        if let MergeSource::Remote { refusals, .. } = &mut self.source
+            && !stop.is_refusal
+        {
+            let reproduced: HashSet<_> =
+                stop.conflicts.iter().map(|it| (it.version, &it.rows)).collect();
+            refusals.retain(|it| !reproduced.contains(&(it.version, &it.rows)));
+        }
+    }
+
     /// Merges with the resolutions so far.
     pub(super) fn attempt_merge(&mut self) -> Result<Attempt> {
         loop {
@@ -82,6 +95,7 @@ impl Merging<'_> {
                 }
                 Err(stop) => stop,
             };
+            self.remove_reproduced_refusals(&stop);
             let merge = stop.to_merge(self.update.get_history());
             if !self.resolutions[stop.stage].resolve_obsolete_conflicts(&merge, &stop.conflicts)? {
                 return Ok(Attempt::Stopped(stop));

@@ -152,3 +152,50 @@ fn restored_child_outlives_a_second_parent_whose_delete_sets_null() {
         }
     }
 }
+
+#[test]
+fn child_that_moved_to_its_deleted_parent_in_the_same_commit_returns_with_it() {
+    let loser = "UPDATE comments SET issue_id = 2; DELETE FROM comments WHERE id = 3; \
+        DELETE FROM issues WHERE id = 2";
+    for side in ["ours", "theirs"] {
+        let choice = format_choice(&[loser], "UPDATE issues SET title = 'kept' WHERE id = 2", side);
+        let script = format!("{choice}\nremote SELECT id, issue_id FROM comments => 1|1, 2|1");
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn directly_deleted_child_outlives_a_rejected_update_beside_many_replacements() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
+        CREATE TABLE comments (issue_id INTEGER PRIMARY KEY REFERENCES issues ON DELETE CASCADE)";
+    for (row_count, children) in [(5000, "(1)"), (10_005, "(1)"), (10_005, "(1), (2)")] {
+        let rows = format!(
+            "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < {row_count})
+             INSERT INTO issues SELECT i, 'old' FROM s; INSERT INTO comments VALUES {children}"
+        );
+        let script = "
+            a push UPDATE issues SET title = 'a' WHERE id = 1
+            b edit DELETE FROM comments WHERE issue_id = 1; UPDATE issues SET title = 'b' WHERE id = 1
+            b commit REPLACE INTO issues SELECT id, 'replaced' FROM issues WHERE id > 1
+            b pull theirs
+            b SELECT title, (SELECT count(*) FROM comments) FROM issues WHERE id = 1 => a|0";
+        run_scenario(schema, &rows, script);
+    }
+}
+
+#[test]
+fn cascade_conflicts_with_the_undoing_of_the_move_that_it_followed() {
+    for (side, expected) in [("theirs", "3"), ("ours", "0")] {
+        let script = format!(
+            "a push UPDATE comments SET issue_id = 2
+             b commit DELETE FROM issues WHERE id = 2
+             b pull ours
+             b sync
+             a commit DELETE FROM issues WHERE id = 2
+             a sync => conflict
+             a choose {side}
+             remote SELECT count(*) FROM comments => {expected}"
+        );
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}

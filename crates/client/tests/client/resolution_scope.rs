@@ -262,3 +262,17 @@ fn only_the_cell_that_makes_a_migration_drop_its_row_loses() {
         }
     }
 }
+
+#[test]
+fn policy_resolves_a_refusal_that_names_no_row() {
+    let script = "
+        b commit UPDATE issues SET total = 60 WHERE id = 1
+        c commit UPDATE issues SET total = 70 WHERE id = 2
+        a publish CREATE TABLE budget (id INTEGER PRIMARY KEY, total INTEGER CHECK (total <= 100)); INSERT INTO budget SELECT 1, sum(total) FROM issues
+        c migrate
+        c sync
+        b migrate
+        b choose theirs
+        remote SELECT total FROM budget => 70";
+    run_scenario(SCHEMA, ROWS, script);
+}

@@ -92,10 +92,15 @@ impl AmendedWrite {
     }
 
     /// Returns whether this write's status and `head` disagree on whether the row exists. The delete
-    /// of a key update keeps the row under another key.
+    /// of a key update keeps the row under another key, and a cascade depends on the row's references.
     pub fn has_existence_conflict(&self, head: &DecodedWrite) -> bool {
-        self.column.is_none()
-            && self.is_stale_for(head)
+        if let Some(column) = &self.column {
+            let has_met = |stamp: &Stamp| head.stamp.includes(stamp) || stamp.includes(&head.stamp);
+            return head.write.is_cascaded()
+                && head.write.relative_columns.contains(column)
+                && self.is_stale_in_view(has_met);
+        }
+        self.is_stale_for(head)
             && (!head.is_delete()
                 || head.write.kind == WriteKind::KeyUpdate
                 || self.get_status() == WriteStatus::Disputed)

@@ -2,7 +2,8 @@
 //! and what the foreign key actions of a delete or an update wrote.
 //!
 //! A commit does not record which statement wrote a row. Any write of the same commit that such an
-//! action would have made is therefore taken as its effect.
+//! action would have made is therefore taken as its effect. A commit does mark the deletes that some
+//! cascade made, which settles the cases in which the net change misleads.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,9 @@ use super::{ConflictedMerge, Resolution};
 use crate::history::get_table;
 use crate::merge::visit_entries;
 use crate::{AmendmentKind, Changeset, Commit, CommitId, Result, RowDelta, TableWrites, WriteKind};
+
+/// Up to this many marked deletes of one table, no delete is marked only because the others are.
+const MAX_EXACT_MARK_COUNT: usize = 256;
 
 /// Returns the further cells that were written by the statements of `undone`, and by those that
 /// `resolution` has retracted: their effects may have waited for a parent or for a later write to be
@@ -140,7 +144,11 @@ fn list_earlier_causes(
     resolution: &Resolution,
 ) -> Result<BTreeMap<(CommitId, SchemaVersion), BTreeSet<Cells>>> {
     let mut causes = BTreeMap::<_, BTreeSet<_>>::new();
-    for ((version, id, row, column), (kind, _)) in &resolution.amendments {
+    // A merge that stops at an old version has no rows of the upgrades that follow it.
+    let is_held = |version| merge.merged.get_state(version).is_ok();
+    for ((version, id, row, column), (kind, _)) in
+        resolution.amendments.iter().filter(|it| is_held(it.0.0))
+    {
         let schema = merge.history.get_schema(merge.merged, *version)?;
         let is_cause = |key: &ForeignKey| match column {
             Some(column) => is_writing(key.on_update) && key.parent_columns.contains(column),
@@ -256,6 +264,10 @@ struct ChangeIndex<'a> {
     by_former_parent: BTreeMap<Reference<'a>, Vec<(&'a ForeignKey, usize)>>,
     /// The new values of referenced columns that were updated.
     updated_references: BTreeMap<Reference<'a>, Vec<Value>>,
+    /// The deletes that no cascade made, if the changeset marks those that one did.
+    direct_deletes: BTreeSet<RowId>,
+    /// The cascaded deletes of rows that had moved to the deleted parent, by each table it can be in.
+    moved_children: BTreeMap<TableId, Vec<usize>>,
 }
 
 impl<'a> ChangeIndex<'a> {
@@ -267,8 +279,17 @@ impl<'a> ChangeIndex<'a> {
         mut pending: Vec<TableId>,
     ) -> Result<Self> {
         let (changes, by_row, by_former_parent, updated_references) = Default::default();
-        let mut index =
-            Self { nodes, merged, changes, by_row, by_former_parent, updated_references };
+        let (direct_deletes, moved_children) = Default::default();
+        let mut index = Self {
+            nodes,
+            merged,
+            changes,
+            by_row,
+            by_former_parent,
+            updated_references,
+            direct_deletes,
+            moved_children,
+        };
         let (mut reached, mut connected) = (BTreeSet::new(), BTreeSet::new());
         while let Some(id) = pending.pop() {
             if reached.insert(id) {
@@ -289,7 +310,65 @@ impl<'a> ChangeIndex<'a> {
                 index.add_table(table, writes, key_updates)?;
             }
         }
+        index.add_cascade_marks(changeset)?;
         Ok(index)
+    }
+
+    fn add_cascade_marks(&mut self, changeset: &Changeset) -> Result<()> {
+        let deletes =
+            changeset.list_row_writes().filter(|it| matches!(it.1.delta, RowDelta::Delete(_)));
+        let (cascaded, direct): (Vec<_>, Vec<_>) = deletes.partition(|(_, it)| it.is_cascaded());
+        if cascaded.is_empty() {
+            return Ok(());
+        }
+        self.direct_deletes = direct.into_iter().map(|(row, _)| row).collect();
+        let counts = cascaded.iter().counts_by(|(row, _)| row.table);
+        for (row, _) in cascaded.iter().filter(|it| counts[&it.0.table] <= MAX_EXACT_MARK_COUNT) {
+            let Some(&index) = self.by_row.get(row) else { continue };
+            let child = &self.changes[index];
+            let keys = child.table.foreign_keys.iter();
+            let keys = Vec::from_iter(keys.filter(|it| it.on_delete == ForeignKeyAction::Cascade));
+            let mut has_deleted_parent = false;
+            for key in &keys {
+                let values = child.select_values(&key.columns).0;
+                has_deleted_parent |= self.is_parent_deleted(changeset, key, &values)?;
+            }
+            for key in keys.iter().filter(|_| !has_deleted_parent) {
+                self.moved_children.entry(key.parent_table).or_default().push(index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `changeset` deletes or replaces the row that had the `values` which `key` refers to.
+    fn is_parent_deleted(
+        &self,
+        changeset: &Changeset,
+        key: &ForeignKey,
+        values: &[Value],
+    ) -> Result<bool> {
+        let table = get_table(&self.merged.schema, key.parent_table)?;
+        let Some((_, writes)) = changeset.tables.iter().find(|(id, _)| *id == table.id) else {
+            return Ok(false);
+        };
+        // A bulk write marks no replacement, and is too long to search for each child.
+        let TableWrites::Rows(writes) = writes else { return Ok(true) };
+        for write in writes {
+            let row = match &write.delta {
+                RowDelta::Delete(row) => Some(table.decode_row(&write.key, row)?),
+                delta if write.kind == WriteKind::Replacement => {
+                    let row = self.merged.get_row(self.nodes, table.id, &write.key)?;
+                    let row = row.map_or_else(|| create_placeholder_row(table, &write.key), Ok)?;
+                    delta.clone().invert().apply(table, &write.key, Some(row))?
+                }
+                _ => None,
+            };
+            let indexes = table.get_column_indexes(&key.parent_columns);
+            if row.is_some_and(|row| indexes.zip(values).all(|(index, it)| row[index] == *it)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the primary key of `row` once the updates indexed so far have cascaded to it.
@@ -384,6 +463,15 @@ impl<'a> ChangeIndex<'a> {
             if cells.columns.is_none() {
                 pending.extend(parent.list_rows().map(|row| Cells { row, columns: None }));
             }
+            if parent.after.is_none() {
+                // The commit does not tell which of its deletes they followed.
+                for &index in self.moved_children.get(&parent.table.id).into_iter().flatten() {
+                    let child = &self.changes[index];
+                    if !child.list_rows().any(&is_orphan) {
+                        pending.extend(child.list_cells(Vec::new()));
+                    }
+                }
+            }
             let is_retracted = |id: &_| cells.columns.as_ref().is_none_or(|all| all.contains(id));
             let keys = self.merged.schema.list_references_to(parent.table.id);
             for columns in BTreeSet::from_iter(keys.map(|(_, key)| &key.parent_columns[..])) {
@@ -399,7 +487,9 @@ impl<'a> ChangeIndex<'a> {
                 for &(key, index) in self.by_former_parent.get(&reference).into_iter().flatten() {
                     let child = &self.changes[index];
                     let is_effect = (is_restored && child.is_action_of(key, after.as_deref()))
-                        || (is_deleted && child.is_action_of(key, None));
+                        || (is_deleted
+                            && child.is_action_of(key, None)
+                            && !child.list_rows().any(|row| self.direct_deletes.contains(&row)));
                     if is_effect && !child.list_rows().any(&is_orphan) {
                         let is_copied = key.on_update == ForeignKeyAction::Cascade;
                         let pairs = key.columns.iter().zip(columns);

@@ -570,6 +570,12 @@ impl Choice<'_> {
         }
         let (before, after) = if side == incoming_side {
             (branch.clone(), merged)
+        } else if let Some(incoming) = self.merge.incoming_branch.filter(|incoming| {
+            (conflicts[0].kind, side) == (ConflictKind::Migration, Side::Ours)
+                && incoming.get_oldest_held_version() <= self.version
+        }) {
+            // Our writes make the migration fail only together with theirs.
+            (incoming.clone(), merged)
         } else {
             let (mut index, position) = (branch.tip.index, self.sides.get_first_position(side));
             visit_entries(history.get_nodes(), branch, position, |it| index = it.previous.index)?;

@@ -17,13 +17,15 @@ use super::row_origins::{OriginId, RowOrigins, TrackedCell, find_revisited_table
 use super::row_writer::{RowWriter, assign_cells};
 use crate::limits::MAX_CASCADE_UPDATE_ROUNDS;
 use crate::violation::create_restrict_violation;
-use crate::{ConflictPolicy, ReadLog, SqlError};
+use crate::{ConflictPolicy, ReadColumns, ReadLog, SqlError};
 
 /// The number of changed rows that are checked at once.
 const CHECK_BATCH_SIZE: usize = 4096;
 
 /// A change of the referenced cells of a parent row.
 struct ParentChange {
+    /// The primary key before the change.
+    key: Key,
     /// The cells before the statement.
     original: Vec<Value>,
     /// `None` if the row was deleted.
@@ -95,16 +97,16 @@ impl ReferenceTracker {
         }
     }
 
-    /// Records the deletion of `row`, which is stored under `key`. Returns whether it has an action.
+    /// Records the deletion of `row`, which is stored under `key`.
     pub(super) fn record_delete(
         &mut self,
         schema: &Schema,
         table: &TableSchema,
         key: &Key,
         row: &Row,
-    ) -> bool {
+    ) {
         let id = self.origins.remove_key(table.id, key);
-        self.record_parent_change(schema, table, id, row, None)
+        self.record_parent_change(schema, table, id, row, None);
     }
 
     /// Records that the row `before` leaves `key` to become `after`. If it is tracked, the caller passes
@@ -145,7 +147,7 @@ impl ReferenceTracker {
         Some(self.origins.record_update(id, table, &columns, (before, after), is_assigned))
     }
 
-    /// Returns whether the change of the row `id` from `before` to `after` has an action.
+    /// Queues the actions of the change of the row `id` from `before` to `after`.
     fn record_parent_change(
         &mut self,
         schema: &Schema,
@@ -153,8 +155,7 @@ impl ReferenceTracker {
         id: Option<OriginId>,
         before: &Row,
         after: Option<&Row>,
-    ) -> bool {
-        let mut has_action = false;
+    ) {
         for (child, foreign_key) in schema.list_references_to(table.id) {
             let columns = &foreign_key.parent_columns;
             if !table.has_changed_cells(columns, Some(before), after) {
@@ -168,6 +169,7 @@ impl ReferenceTracker {
             let copy_cells =
                 |row| table.select_cells(columns, row).map(|cell| cell.to_value()).collect();
             let change = ParentChange {
+                key: table.encode_key(before),
                 original: cells.iter().map(|cell| cell.original.clone()).collect(),
                 after: after.map(|row| copy_cells(row)),
             };
@@ -184,9 +186,7 @@ impl ReferenceTracker {
             if changes.get(&reference).is_none_or(is_attached) {
                 changes.insert(reference, change);
             }
-            has_action = true;
         }
-        has_action
     }
 
     /// Returns whether a DELETE has the same result if it runs actions before it has deleted all its
@@ -322,12 +322,19 @@ impl RowWriter<'_> {
         change: &ParentChange,
     ) -> Result<(), SqlError> {
         let columns: Vec<_> = child.get_column_indexes(&foreign_key.columns).collect();
+        if change.after.is_none() {
+            let parent = foreign_key.parent_table;
+            self.reads.record_pseudocolumn(parent, &change.key, ReadColumns::DELETED_PARENT);
+        }
         let values = match change.get_effect(foreign_key) {
             ChildEffect::Verify => return Ok(()),
             ChildEffect::Reject => {
                 return Err(create_restrict_violation(child, foreign_key, &key).into());
             }
-            ChildEffect::Delete => return self.delete_row(child, key, before),
+            ChildEffect::Delete => {
+                self.reads.record_pseudocolumn(child.id, &key, ReadColumns::CASCADED_CHILD);
+                return self.delete_row(child, key, before);
+            }
             ChildEffect::Assign(ChildValue::Parent) => {
                 compute_cascaded_cells(child, &columns, &key, &before, change)?
             }

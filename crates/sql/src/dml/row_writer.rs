@@ -257,9 +257,7 @@ impl<'a> RowWriter<'a> {
         key: Key,
         row: Row,
     ) -> Result<(), SqlError> {
-        if self.references.record_delete(self.connection.schema(), table, &key, &row) {
-            self.reads.record_pseudocolumn(table.id, &key, ReadColumns::DELETED_PARENT);
-        }
+        self.references.record_delete(self.connection.schema(), table, &key, &row);
         self.write_row(table, key, Some(row), None)
     }
 

@@ -84,6 +84,15 @@ pub fn merge_existence(
         }) {
             return None;
         }
+        // A cascade followed references that a concurrent commit must not have undone.
+        let later = amended.commits.iter().filter(|it| it.ancestors.contains(&head.commit.number));
+        let met: CommitSet = view.iter().copied().chain(later.map(|it| it.number)).collect();
+        if amended.writes.iter().chain(&amended.older).any(|write| {
+            write.column.is_some_and(|column| head.write.cascading_columns.contains(&column))
+                && write.is_stale(amended.commits, &met)
+        }) {
+            return None;
+        }
         let mut deletes = older.iter().flatten().filter(|it| is_delete(it));
         if head.write.kind == WriteKind::Update
             && deletes.any(|it| !view.contains(&it.commit.number))

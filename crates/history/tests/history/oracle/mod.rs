@@ -51,6 +51,8 @@ pub struct RowWrite {
     pub is_provisional: bool,
     /// Whether this is the delete or the insert of an update of the primary key.
     pub is_key_update: bool,
+    /// For a delete that a cascade made, the columns of the foreign keys that cascade.
+    pub cascading_columns: BTreeSet<ColumnNumber>,
 }
 
 /// Writes by schema version.

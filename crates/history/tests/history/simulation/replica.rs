@@ -7,7 +7,7 @@ use anabranch_history::{
     MergeOutcome, MergeRequest, Parent, SeparationOptions, Side, TableWrites, Upgrade,
 };
 use anabranch_sql::{Engine, ReadColumns, Transaction};
-use anabranch_table::{ColumnId, MergeRule, SchemaVersion, Value};
+use anabranch_table::{ColumnId, ForeignKeyAction, MergeRule, SchemaVersion, Value};
 use itertools::Itertools;
 use rand::RngExt;
 use rand::rngs::StdRng;
@@ -82,6 +82,7 @@ pub fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
         relative_columns: BTreeSet::new(),
         is_provisional: false,
         is_key_update: false,
+        cascading_columns: BTreeSet::new(),
     }
 }
 
@@ -189,6 +190,11 @@ impl Replica {
                 WriteKind::Insert => definition.primary_key.iter().any(is_logged),
                 kind => kind == WriteKind::Delete && is_logged(&ReadColumns::FORMER_KEY),
             };
+            if write.kind == WriteKind::Delete && is_logged(&ReadColumns::CASCADED_CHILD) {
+                let keys = definition.foreign_keys.iter();
+                let keys = keys.filter(|it| it.on_delete == ForeignKeyAction::Cascade);
+                write.cascading_columns.extend(keys.flat_map(|it| &it.columns).map(get_number));
+            }
             writes.entry(version.0).or_default().insert(name.clone(), write);
         }
         let content = CommitContent {

@@ -316,6 +316,9 @@ impl Error {
                 "run `anabranch sync` and repeat the command; if it needs the rows of that version, \
                  as a revert does, write the change with SQL instead"
             }
+            (Self::History(HistoryError::RepeatedCommit { .. }), _) => {
+                "run `anabranch commit` and `anabranch sync`, or the `anabranch merge` that stopped"
+            }
             (Self::Serialization(_), _) => "repeat the transaction",
             (Self::Store(StoreError::StaleHandle(_)), _) => {
                 "reopen the clone: restart `anabranch serve` or the command that has it open, or \

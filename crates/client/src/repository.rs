@@ -261,7 +261,7 @@ impl Repository {
     /// Deletes a local branch. Unless `is_forced`, the remote or the current branch must have all
     /// of its commits.
     pub fn delete_branch(&self, name: &str, is_forced: bool) -> Result<()> {
-        revisions::delete_branch(&self.storage, name, is_forced)
+        revisions::delete_branch(&self.storage, &self.connections, name, is_forced)
     }
 
     /// Makes `name` the current branch. If only the remote has it, a local branch is created.

@@ -1,5 +1,7 @@
 //! Commits. A commit's ID is the hash of its content and never changes.
 
+mod replacement;
+
 use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
@@ -9,6 +11,8 @@ use anabranch_table::{ChainHash, RowId, SchemaVersion};
 use anabranch_tree::Tree;
 use serde::{Deserialize, Serialize};
 
+pub use self::replacement::ReplacedCommit;
+pub(crate) use self::replacement::Replacement;
 use crate::legacy::CanonicalCommit;
 use crate::{Amendment, Changeset, EntryReference, OmittedWrite, TableWrites};
 
@@ -97,6 +101,9 @@ pub struct CommitContent {
     /// In the graft of an undeliverable commit, what that commit wrote. [`Commit`] encodes it.
     #[serde(skip)]
     pub omitted_writes: Vec<OmittedWrite>,
+    /// The commits whose writes this one has taken over. [`Commit`] encodes them.
+    #[serde(skip)]
+    pub replaced_commits: Vec<ReplacedCommit>,
 }
 
 impl CommitContent {
@@ -239,7 +246,7 @@ impl Deref for Commit {
 
 impl Record for Commit {
     const NAME: &'static str = "commit";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
     fn decode_older_version(_version: u8, body: &[u8]) -> Result<Self, DecodeError> {
         decode(Self::NAME, body)

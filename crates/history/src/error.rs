@@ -37,6 +37,17 @@ pub enum HistoryError {
         /// The commit or entry that it names.
         parent: CommitId,
     },
+    /// The branch has a commit that `commit` replaces, or that replaces it or one of its originals.
+    #[error(
+        "commit {commit:.12} repeats writes of commit {other:.12}, because one copy of a clone has \
+         rewritten a commit that another copy has kept"
+    )]
+    RepeatedCommit {
+        /// The refused commit.
+        commit: CommitId,
+        /// The commit of the branch.
+        other: CommitId,
+    },
     /// A commit does not fit the schema.
     #[error("commit {commit:.12} is invalid: {reason}")]
     InvalidCommit {
@@ -135,6 +146,7 @@ impl HistoryError {
             Self::Migrate(error) => error.get_code(),
             Self::Decode(error) => error.get_code(),
             Self::MemoryLimit { .. } => ErrorCode::Limit,
+            Self::RepeatedCommit { .. } => ErrorCode::Conflict,
             Self::BatchFull => ErrorCode::Unavailable,
             Self::RefusedChoice(_) => ErrorCode::Conflict,
             Self::InvalidCommit { .. } => ErrorCode::InvalidInput,

@@ -13,7 +13,9 @@ use bytes::Bytes;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{BulkWrite, Changeset, Commit, CommitContent, CommitKind, OmittedWrite, Parent};
+use crate::{
+    BulkWrite, Changeset, Commit, CommitContent, CommitKind, OmittedWrite, Parent, ReplacedCommit,
+};
 
 /// The fields of a version 1 commit after its kind.
 type CommitFields =
@@ -30,11 +32,13 @@ enum EncodedCommit {
     WithOmittedWrites(CommitContent, Vec<OmittedWrite>),
     /// The length and the bytes of another variant. It occurs only in a log entry.
     Delimited(Bytes),
+    WithReplacedCommits(CommitContent, Vec<ReplacedCommit>),
 }
 
 const COMMIT_VERSION_2_TAG: u8 = 4;
 const OMITTED_WRITES_TAG: u8 = 5;
 const DELIMITED_TAG: u32 = 6;
+const REPLACED_COMMITS_TAG: u8 = 7;
 
 /// A commit is encoded in version 1 whenever that has room for it, so it has one encoding.
 pub(crate) struct CanonicalCommit<'a>(pub &'a CommitContent);
@@ -56,7 +60,11 @@ impl Serialize for CanonicalCommit<'_> {
             accepted_consequences,
             late_versions,
             omitted_writes,
+            replaced_commits,
         } = content;
+        if !replaced_commits.is_empty() {
+            return (REPLACED_COMMITS_TAG, content, replaced_commits).serialize(serializer);
+        }
         if !omitted_writes.is_empty() {
             return (OMITTED_WRITES_TAG, content, omitted_writes).serialize(serializer);
         }
@@ -140,6 +148,9 @@ impl EncodedCommit {
             Self::Version2(content) => return Ok(content),
             Self::WithOmittedWrites(content, omitted_writes) => {
                 return Ok(CommitContent { omitted_writes, ..content });
+            }
+            Self::WithReplacedCommits(content, replaced_commits) => {
+                return Ok(CommitContent { replaced_commits, ..content });
             }
             Self::Delimited(_) => return Err(E::custom("a delimited commit is not allowed here")),
         };

@@ -43,7 +43,7 @@ pub use changeset::{
     WriteKind,
 };
 pub use claim_guard::{ClaimGuard, RowGuard};
-pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent};
+pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent, ReplacedCommit};
 pub use conflict::{Conflict, ConflictKind};
 pub use entry::{AcceptedCommit, Entry, EntryKind, EntryReference};
 pub use error::{HistoryError, Result};

@@ -7,7 +7,8 @@ use anabranch_mirror::{RunCache, remove_mirrors, remove_superseded_mirrors};
 use anabranch_store::{ChunkStore, GcOptions, Pin};
 
 use crate::storage::{
-    CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_oldest_version, try_register_clone,
+    CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_oldest_version, require_own_files,
+    try_register_clone,
 };
 use crate::{Error, Result};
 
@@ -56,6 +57,7 @@ fn collect_stores(
     // An earlier release may have created this clone on the store of a node or of a backup.
     let directory = storage.get_stores().shared.directory().to_owned();
     anabranch_store::StoreKind::Clones.require(&storage.get_options().file_system, &directory)?;
+    require_own_files(&*storage.get_options().file_system, storage.get_state_file())?;
     try_register_clone(storage, MissingChunkPolicy::Postpone)?;
     // The handles are temporary, because a view would keep the removed segments open.
     let (stores, lease_timeout) = (storage.get_stores(), storage.get_options().lease_timeout);

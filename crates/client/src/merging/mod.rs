@@ -4,6 +4,7 @@
 //! to that record and repeats the merge, and the clone moves once the merge succeeds.
 
 mod attempt;
+mod repeated;
 mod report;
 mod resolve;
 mod stages;
@@ -22,6 +23,7 @@ use anabranch_store::ChunkHash;
 use serde::{Deserialize, Serialize};
 
 use self::attempt::Attempt;
+pub(crate) use self::repeated::keep_repeated_commits;
 pub use self::report::{ConflictReport, NamedRow};
 pub(crate) use self::report::{name_key, name_row};
 pub use self::resolve::ResolveReport;
@@ -244,8 +246,10 @@ pub(crate) fn merge_revision(
         require_related_database(&update, connections, upstream)?;
     }
     checkout.store(&mut update)?;
-    let source = MergeSource::Branch { name: revision.to_owned(), state: Box::new(checkout.state) };
+    let state = Box::new(checkout.state.clone());
+    let source = MergeSource::Branch { name: revision.to_owned(), state };
     let result = Merging::new(&mut update, connections, source).run(policy);
+    let result = result.map_err(|error| keep_repeated_commits(&mut update, &checkout.state, error));
     finish_merge(update, &work_versions)?;
     result
 }

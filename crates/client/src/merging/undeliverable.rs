@@ -8,6 +8,7 @@ use std::collections::HashSet;
 
 use anabranch_history::{Branch, Commit, CommitId, HistoryError, LogTimeline};
 
+use super::repeated::list_unrepeated_commits;
 use crate::commit_factory::CommitFactory;
 use crate::pending::list_pending_commits;
 use crate::revisions::keep_on_new_branch;
@@ -28,7 +29,9 @@ pub(crate) fn list_undeliverable_commits(
     if commits.iter().all(|commit| history.require_deliverable(target, commit).is_ok()) {
         return Ok(undeliverable);
     }
-    for commit in history.list_missing_commits(target, &LogTimeline::default(), commits)? {
+    for (commit, _) in
+        history.list_missing_and_repeated_commits(target, &LogTimeline::default(), commits)?
+    {
         match history.require_deliverable(target, &commit) {
             Err(
                 cause @ (HistoryError::RetiredVersion(_)
@@ -150,7 +153,7 @@ fn require_none_undeliverable(
     Err(VersionError::Undeliverable { commits, cause, branch }.into())
 }
 
-/// Returns those of `commits` that `target` lacks, with a graft for each undeliverable one. Unless
+/// Returns those of `commits` that `target` lacks, with a graft for each undeliverable or repeated one. Unless
 /// `are_kept`, it fails if [`keep_undeliverable_commits`] has not put such a commit on a branch.
 pub(crate) fn list_deliverable_commits(
     workspace: &Workspace,
@@ -159,10 +162,9 @@ pub(crate) fn list_deliverable_commits(
     commits: &[Commit],
     are_kept: bool,
 ) -> Result<Vec<Commit>> {
-    let history = workspace.get_history();
     let undeliverable = list_undeliverable_commits(workspace, target, commits)?;
     if undeliverable.is_empty() {
-        return Ok(history.list_missing_commits(target, timeline, commits)?);
+        return list_unrepeated_commits(workspace, target, timeline, commits);
     }
     let (kept_ids, mut ids) = (list_kept_commit_ids(workspace)?, HashSet::new());
     for (commit, cause) in undeliverable {
@@ -177,7 +179,7 @@ pub(crate) fn list_deliverable_commits(
         true => commit.to_graft(),
     };
     let commits: Vec<_> = commits.iter().map(substitute).collect();
-    Ok(history.list_missing_commits(target, timeline, &commits)?)
+    list_unrepeated_commits(workspace, target, timeline, &commits)
 }
 
 /// Returns the names of the saved branches that keep undeliverable commits.

@@ -11,7 +11,7 @@ use anabranch_tree::{LayeredTree, VisitTrees};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::storage::{LocalTables, Workspace};
+use crate::storage::{CloneState, LocalTables, Workspace};
 use crate::{Error, Result};
 
 /// A claim whose outcome is unknown.
@@ -98,6 +98,21 @@ impl Workspace {
             |(&left, &right)| left == right || refers_to(left, right) || refers_to(right, left);
         let is_affected = written.iter().cartesian_product(&changed).any(are_related);
         Ok((!is_affected).then_some(written))
+    }
+
+    /// Fails if the change from `saved` to this workspace leaves a claim in doubt whose writes to
+    /// local tables could not be applied any more.
+    pub(crate) fn require_applicable_claim(&self, saved: &CloneState) -> Result<()> {
+        let is_changed = (saved.working_set, saved.branch.head)
+            != (self.state.working_set, self.state.branch.head);
+        if is_changed
+            && let Some(claim) = self.read_claim()?
+            && self.find_applicable_tables(&claim)?.is_none()
+        {
+            return self
+                .require_no_claim("change the local tables that a claim writes, or their schema,");
+        }
+        Ok(())
     }
 
     /// Applies the writes to local tables of `claim`, which the remote has accepted.

@@ -4,12 +4,13 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Commit, HistoryError, LogTimeline};
 use anabranch_table::SchemaVersion;
 
-use super::{RevisionReader, validate_name};
+use super::{RevisionReader, record_pushed_commits, validate_name};
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::pending::list_pending_commits;
-use crate::storage::{BranchState, CloneStorage, Update, Upstream, Workspace};
+use crate::storage::{BranchState, CloneStorage, Update, Upstream, Workspace, is_data_loss};
+use crate::sync::record_unsettled_push;
 use crate::upgrade::{keep_local_writes, prepare_local_tables};
 use crate::{Error, Result};
 
@@ -80,7 +81,12 @@ pub(crate) fn create_branch(
 }
 
 /// Implements [`crate::Repository::delete_branch`].
-pub(crate) fn delete_branch(storage: &CloneStorage, name: &str, is_forced: bool) -> Result<()> {
+pub(crate) fn delete_branch(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    name: &str,
+    is_forced: bool,
+) -> Result<()> {
     let mut update = Update::begin(storage)?;
     if name == update.state.branch_name {
         return Err(Error::refuse(ErrorCode::Usage, format!("{name:?} is the current branch")));
@@ -95,6 +101,14 @@ pub(crate) fn delete_branch(storage: &CloneStorage, name: &str, is_forced: bool)
                 "run `anabranch merge {name}`, or `anabranch branch -D {name}` to discard them"
             ),
         ));
+    }
+    record_unsettled_push(&mut update.state, &state);
+    update.fence_unsettled_pushes(connections, name)?;
+    // Only this branch may show that a remote has commits of the others. It may be damaged.
+    let (head, current_state) = (update.get_head().clone(), update.state.branch.clone());
+    match record_pushed_commits(&mut update, &head, &current_state) {
+        Err(error) if is_data_loss(error.get_code()) => {}
+        result => result?,
     }
     update.write_saved_branches(&branches)?;
     if !is_forced {
@@ -207,7 +221,11 @@ impl Workspace {
         // This reads the log only back to the commits' parents, and a clone rarely has all of it.
         match history.list_missing_commits(self.get_head(), &LogTimeline::default(), &unpushed) {
             Ok(missing) => Ok(missing.iter().any(Commit::is_visible)),
-            Err(HistoryError::EntryNotHeld(_) | HistoryError::UnknownParent { .. }) => Ok(true),
+            Err(
+                HistoryError::EntryNotHeld(_)
+                | HistoryError::UnknownParent { .. }
+                | HistoryError::RepeatedCommit { .. },
+            ) => Ok(true),
             Err(error) => Err(error.into()),
         }
     }

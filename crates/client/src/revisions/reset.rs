@@ -268,6 +268,7 @@ fn keep_changes(
     }
     update.add_pins(old.state.branch.pins.iter().copied())?;
     let rows = old.get_snapshot()?;
+    update.edit_working_set().replaced_commits.extend(&old.get_working_set().replaced_commits);
     stash_earlier_deletes(&factory, update, &rows)?;
     update.set_snapshot(&rows, &old.get_working_set().reads)
 }

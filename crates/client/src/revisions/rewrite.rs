@@ -2,13 +2,14 @@
 //!
 //! A copy has the ancestors of its original, so it merges with every other commit as the original
 //! did. A commit that a remote or another branch has must never be copied: it would apply twice.
+//! A copy of the clone may have it too, so each copy of a commit names its original.
 
 use std::collections::HashMap;
 
 use anabranch_history::{
     Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, LogTimeline,
-    MergeOutcome, MergeRequest, Parent, RowDelta, SeparationOptions, TableWrites, WriteKind,
-    compute_copy_identity,
+    MergeOutcome, MergeRequest, Parent, ReplacedCommit, RowDelta, SeparationOptions, TableWrites,
+    WriteKind, compute_copy_identity,
 };
 use anabranch_sql::{ReadColumns, ReadLog};
 use itertools::Itertools;
@@ -61,7 +62,11 @@ impl CommitRewriter {
     }
 
     /// Makes `content` the copy of the commit `original`.
-    pub fn replace_commit(&mut self, original: CommitId, content: CommitContent) -> Commit {
+    pub fn replace_commit(&mut self, original: CommitId, mut content: CommitContent) -> Commit {
+        if content.has_writes() {
+            let writes_digest = Some(content.compute_writes_digest());
+            content.replaced_commits.push(ReplacedCommit { id: original, writes_digest });
+        }
         let copy = Commit::new(content);
         self.parents.insert(original, vec![copy.to_parent()]);
         self.targets.insert(original, Some(copy.id()));
@@ -142,6 +147,8 @@ pub(crate) fn set_uncommitted_changes(
     let (stashed, plain) = commits.split_at(count);
     workspace.set_stashed_commits(stashed.to_vec(), branch);
     plain.iter().for_each(|commit| record_reads(commit, &mut workspace.edit_working_set().reads));
+    let replaced = plain.iter().flat_map(|commit| &commit.replaced_commits);
+    workspace.edit_working_set().replaced_commits.extend(replaced);
     workspace.set_synced_rows(&history.get_head(&merged)?).map(Ok)
 }
 

@@ -409,12 +409,12 @@ fn create_branch(
 
 fn delete_branch(
     storage: &CloneStorage,
-    _: &ConnectionCache,
+    connections: &ConnectionCache,
     arguments: &Arguments,
 ) -> Result<Value> {
     let name = arguments.require_text(0)?;
     let is_forced = arguments.parse_choice(1, &[("force", ())])?.is_some();
-    revisions::delete_branch(storage, name, is_forced).map(|()| name.into())
+    revisions::delete_branch(storage, connections, name, is_forced).map(|()| name.into())
 }
 
 fn switch_branch(

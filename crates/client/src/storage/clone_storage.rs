@@ -1,7 +1,7 @@
 //! Creating and opening the files of a clone, and reading its current state.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -115,7 +115,7 @@ impl CloneStorage {
         }
         let resolve = |path: &Path| std::path::absolute(path).with_path("resolve", path);
         let metadata_directory = resolve(directory)?.join(METADATA_DIRECTORY);
-        let store_directory = store_directory.map(resolve).transpose()?;
+        let store_directory = store_directory.map(resolve_store_directory).transpose()?;
         if let Some(store_directory) = &store_directory {
             anabranch_store::StoreKind::Clones.require(file_system, store_directory)?;
         }
@@ -239,6 +239,24 @@ impl CloneStorage {
     pub fn collect_garbage_if_due(&self, stores: &Stores) {
         self.0.scheduler.start_if_due(self, stores);
     }
+}
+
+/// Returns the path under which a clone records its shared store `directory`. It does not lead through
+/// the working directory, which may be the clone and be moved later.
+fn resolve_store_directory(directory: &Path) -> Result<PathBuf> {
+    let mut path = std::path::absolute(directory).with_path("resolve", directory)?;
+    let prefix = path.ancestors().find(|prefix| prefix.ends_with(Component::ParentDir));
+    if let Some(prefix) = prefix
+        && let (Ok(resolved), Ok(suffix)) = (prefix.canonicalize(), path.strip_prefix(prefix))
+    {
+        path = resolved.join(suffix);
+    }
+    if path.to_str().is_none() {
+        let message = format!("the path of the shared store, {}, is not UTF-8", path.display());
+        let hint = "name the store by a path that is UTF-8, such as that of a symbolic link to it";
+        return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
+    }
+    Ok(path)
 }
 
 /// Returns the absolute path of `directory`, or of the nearest directory above it, that is a clone.

@@ -7,13 +7,13 @@
 
 use std::path::Path;
 
-use anabranch_base::Hasher;
+use anabranch_base::{ErrorCode, Hasher};
 use anabranch_protocol::{CloneAncestry, CloneId, FormerId, MAX_FORMER_ID_COUNT};
 use anabranch_store::{FileIdentity, FileSystem, IoResultExt, OpenMode, StateFile};
 use serde::{Deserialize, Serialize};
 
 use super::CloneState;
-use crate::Result;
+use crate::{Error, Result};
 
 /// An empty file beside the state file. Only other programs change its timestamps.
 const SENTINEL_FILE: &str = "sentinel";
@@ -70,6 +70,15 @@ impl Location {
         matches!(self, Self::Recorded { fingerprint, .. } if fingerprint == current)
     }
 
+    /// Returns whether the clone at `current` may be a copy of the one that recorded this location.
+    pub fn may_be_copied_to(&self, current: &Fingerprint) -> bool {
+        match self {
+            Self::Unrecorded => false,
+            Self::Inode(inode) => *inode != current.state_file.inode,
+            Self::Recorded { .. } => !self.matches(current),
+        }
+    }
+
     /// Returns whether the clone at `current` cannot be the one that recorded this location.
     fn excludes(&self, current: &Fingerprint, current_machine_id: Option<u64>) -> bool {
         match *self {
@@ -91,6 +100,25 @@ impl Location {
             }
         }
     }
+}
+
+/// Fails if the clone shares its files with a copy that was made with hard links. Nothing tells the
+/// two apart, and a write to one would change the other.
+pub(crate) fn require_own_files(
+    file_system: &dyn FileSystem,
+    state_file: &StateFile,
+) -> Result<()> {
+    // A store of release 0.1.0 has a link to the state file, but none to the sentinel.
+    let path = state_file.path().with_file_name(SENTINEL_FILE);
+    let find_sentinel = || file_system.find_metadata(&path).with_path("stat", &path);
+    if !state_file.had_other_links() || find_sentinel()?.is_none_or(|it| it.link_count == 1) {
+        return Ok(());
+    }
+    Err(Error::refuse_with_hint(
+        ErrorCode::Usage,
+        format!("{} is a hard link that a copy of this clone shares", state_file.path().display()),
+        "delete one of the two clones, or replace it by a copy without hard links, as `cp -a` makes",
+    ))
 }
 
 /// Records `fingerprint` in `state`, with a new ID if another clone may have the current one.

@@ -9,6 +9,7 @@ use anabranch_store::{Lease, Lock, RetainedBuffers, State, StoreError, WriteGuar
 use parking_lot::Mutex;
 
 use super::cache::{Fingerprints, load_state};
+use super::identity::require_own_files;
 use super::registration::get_leased_version;
 use super::{CloneState, CloneStorage, Stores};
 use crate::{Error, Result};
@@ -58,6 +59,7 @@ impl CloneLock {
     /// Returns `None` if the lock is still held after `timeout`.
     pub fn try_acquire(storage: &CloneStorage, timeout: Duration) -> Result<Option<Arc<Self>>> {
         let Some(lock) = storage.get_state_file().lock(timeout)? else { return Ok(None) };
+        require_own_files(&*storage.get_options().file_system, storage.get_state_file())?;
         let fingerprints = storage.get_cache().revalidate(storage.get_options())?;
         let stores = storage.get_stores();
         Ok(Some(Arc::new(Self {
@@ -116,14 +118,6 @@ impl CloneLock {
         let has_grown = lease != old_lease || written.inline_chunks.get_length() == 0;
         self.has_grown_stores.fetch_or(has_grown, Ordering::Relaxed);
         *stored = self.storage.get_cache().set_state(written);
-        Ok(())
-    }
-
-    /// Sets the annotation of the state, without a sync.
-    pub(super) fn write_annotation(&self, annotation: &[u8]) -> Result<()> {
-        let mut stored = self.stored.lock();
-        let annotated = self.storage.get_state_file().annotate(&stored, annotation)?;
-        *stored = self.storage.get_cache().set_state(annotated);
         Ok(())
     }
 }

@@ -21,7 +21,7 @@ mod workspace;
 pub(crate) use cache::{StateCache, load_state};
 pub(crate) use clone_storage::{CloneStorage, Maintenance};
 pub(crate) use collection::find_oldest_version;
-pub(crate) use identity::{Fingerprint, Location};
+pub(crate) use identity::{Fingerprint, Location, require_own_files};
 pub(crate) use lock::CloneLock;
 pub(crate) use push_progress::PushProgress;
 pub(crate) use registration::{

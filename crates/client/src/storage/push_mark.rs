@@ -1,23 +1,15 @@
-//! Records without a sync that commits are about to be pushed.
+//! The marks of commits in doubt that a clone's state itself may lack.
 //!
-//! The mark is the annotation of the state file. It survives the death of a process, and the next
-//! state includes it. A power loss can drop it, and a copy of the clone can lack it. In those cases
-//! the clone is registered again, and every unacknowledged commit is then in doubt.
+//! Clone state 2 had its newest mark in the annotation of the state file. And a copy of a clone lacks
+//! the marks that the original has made since, so every unacknowledged commit of a copy is in doubt.
 
-use anabranch_base::{Record, decode, encode};
+use anabranch_base::{Record, decode};
 use anabranch_history::Branch;
-use anabranch_store::{MAX_ANNOTATION_LENGTH, State};
+use anabranch_store::State;
 use anabranch_tree::{Direction, NodeStore};
 
 use super::{CloneState, PushProgress};
 use crate::Result;
-
-/// Returns the annotation that turns `saved` into `state`, unless they differ in more than a mark.
-pub(super) fn encode_mark(saved: &CloneState, state: &CloneState) -> Result<Option<Vec<u8>>> {
-    let (mark, mut marked) = (encode(&(&state.branch.progress, state.push_count)), saved.clone());
-    apply_mark(&mut marked, &mark)?;
-    Ok((marked == *state && mark.len() <= MAX_ANNOTATION_LENGTH).then_some(mark))
-}
 
 fn apply_mark(state: &mut CloneState, mark: &[u8]) -> Result<()> {
     let (progress, push_count): (PushProgress, u64) = decode("push mark", mark)?;

@@ -15,9 +15,9 @@ use anabranch_store::{
 use anabranch_table::SchemaVersion;
 
 use super::cache::Fingerprints;
-use super::identity::relocate_clone;
+use super::identity::{relocate_clone, require_own_files};
 use super::push_mark::restore_lost_mark;
-use super::{CloneLock, CloneState, CloneStorage, Fingerprint, Location, SavedBranches, Stores};
+use super::{CloneLock, CloneState, CloneStorage, Fingerprint, SavedBranches, Stores};
 use crate::Result;
 
 /// The ID of a clone's pin in a store of its own, which other clones can name as their shared store.
@@ -91,8 +91,7 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
     stores.shared.remove_version_1_pins(state_file)?;
     storage.get_cache().forget_fingerprints();
     let mut state = old_state.clone();
-    if matches!(state.location, Location::Recorded { .. }) && !state.location.matches(&fingerprint)
-    {
+    if state.location.may_be_copied_to(&fingerprint) {
         restore_lost_mark(stores.get_nodes(), &mut state)?;
     }
     let saved = state.saved_branches.map(|(object, _)| stores.get_nodes().get_object(&object));
@@ -121,7 +120,9 @@ pub(crate) fn try_register_clone(
             &stored,
             &fingerprints,
         )?;
-        if status == LeaseStatus::Valid {
+        if status == LeaseStatus::Valid
+            || require_own_files(&*options.file_system, storage.get_state_file()).is_err()
+        {
             return Ok(stored);
         }
         let must_wait =

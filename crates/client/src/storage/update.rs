@@ -9,7 +9,6 @@ use anabranch_store::{StoreError, WriteGuard};
 use anabranch_table::SchemaVersion;
 
 use super::collection::release_version;
-use super::push_mark::encode_mark;
 use super::{
     CloneLock, CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, register_clone,
 };
@@ -98,24 +97,6 @@ impl Update {
         Ok(())
     }
 
-    /// Like [`Update::save`] before a push. If the only change is which commits are in doubt, this
-    /// syncs nothing.
-    pub fn save_push_mark(&mut self) -> Result<()> {
-        let has_changes = self.has_unsaved_changes()?;
-        let state = &self.workspace.state;
-        // Without a boot ID, the loss of the mark cannot be detected.
-        let is_detectable = self.stores.file_system.get_boot_id().is_some();
-        if is_detectable
-            && has_changes
-            && let Some(mark) = encode_mark(&self.saved_state, state)?
-            && self.lock.as_ref().is_some_and(|lock| lock.write_annotation(&mark).is_ok())
-        {
-            self.storage.get_cache().has_written.store(true, Ordering::Relaxed);
-            self.saved_state = state.clone();
-        }
-        self.save()
-    }
-
     /// Runs `call` without the lock and the write guards, and continues from the state that the
     /// clone has afterwards. Unsaved changes are lost.
     pub fn run_unlocked<T>(&mut self, call: impl FnOnce() -> T) -> Result<T> {
@@ -147,6 +128,7 @@ impl Update {
             return Err(Error::refuse(ErrorCode::Internal, "cannot save a clone without its lock"));
         };
         self.workspace.store_objects()?;
+        self.workspace.require_applicable_claim(&self.saved_state)?;
         let Workspace { stores, state, .. } = &mut self.workspace;
         // The workspace may have been replaced by a copy from before the last save.
         state.ancestry.generation = self.saved_state.ancestry.generation;

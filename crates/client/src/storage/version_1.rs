@@ -90,7 +90,8 @@ impl From<CloneStateVersion1> for CloneState<RemoteConfigVersion1> {
             migration: old.migration,
             pushed_commits: None,
             disjoint_branches: None,
-            push_count: 0,
+            // That release did not count its pushes.
+            push_count: 1,
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_base::Record;
-use anabranch_history::{Branch, Commit, CommitContent, History, Parent};
+use anabranch_base::{DecodeError, Record, decode};
+use anabranch_history::{Branch, Commit, CommitContent, History, Parent, ReplacedCommit};
 use anabranch_mirror::{CachedRun, RunCache};
 use anabranch_sql::ReadLog;
 use anabranch_store::ChunkHash;
@@ -40,6 +40,8 @@ pub(crate) struct WorkingSet {
     /// are the merge base when another branch runs that migration. If the first schema is the newer
     /// one, a switch copied them from it. If both are equal, they are the last migration's input.
     pub local_bases: BTreeMap<[ChainHash; 2], LocalTables>,
+    /// The removed commits whose writes are in `tables`.
+    pub replaced_commits: Vec<ReplacedCommit>,
 }
 
 /// The trees of the non-empty local tables of one schema.
@@ -63,7 +65,12 @@ impl WorkingSet {
 
 impl Record for WorkingSet {
     const NAME: &'static str = "working set";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        // Version 1 ends before the replaced commits, and an empty list is one zero byte.
+        decode(Self::NAME, &[body, &[0]].concat())
+    }
 }
 
 impl VisitTrees for WorkingSet {
@@ -176,7 +183,7 @@ impl Workspace {
         working_set.tables =
             changed.iter().map(|table| (table.id, edited.get_table_trees(table.id))).collect();
         if working_set.tables.is_empty() {
-            working_set.reads = ReadLog::default();
+            (working_set.reads, working_set.replaced_commits) = Default::default();
         }
         Ok(())
     }
@@ -271,8 +278,9 @@ impl Workspace {
         let changeset =
             self.get_history().record_changeset(branch, &self.get_snapshot()?, reads)?;
         Ok(changeset.map(|changeset| {
-            let changesets = vec![changeset];
-            Commit::new(CommitContent { parents: self.list_parents(), changesets, ..content })
+            let (parents, changesets) = (self.list_parents(), vec![changeset]);
+            let replaced_commits = self.working_set.replaced_commits.clone();
+            Commit::new(CommitContent { parents, changesets, replaced_commits, ..content })
         }))
     }
 

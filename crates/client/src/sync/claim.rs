@@ -115,7 +115,10 @@ pub(super) fn push_claim(
             Some(first) if first.kind == ConflictKind::StaleRead => {
                 Error::ClaimStale(first.message)
             }
-            first => Error::ClaimLost(first.map(|first| first.message).unwrap_or_default()),
+            Some(first) => Error::ClaimLost(first.message),
+            None => {
+                Error::ClaimLost("it follows a commit whose writes the remote already has".into())
+            }
         }),
         Some(PushStatus::RetiredVersion(_) | PushStatus::IrreproducibleMigration(_)) => {
             Some(Error::refuse_with_hint(

@@ -27,11 +27,13 @@ mod sent_commits;
 mod upstream;
 
 use anabranch_base::ErrorCode;
+use anabranch_history::HistoryError;
 
 pub use self::clone::CloneRequest;
 pub(crate) use self::clone::create_clone;
 use self::exchange::{Exchange, Interruption, LockPolicy, StepResult};
 pub(crate) use self::fetch::{fetch_entries, run_fetch_daemon};
+pub(crate) use self::other_remotes::record_unsettled_push;
 use self::other_remotes::select_upstream;
 use self::pull::{pull_entries, pull_older_version};
 pub use self::push::PushOptions;
@@ -40,6 +42,7 @@ pub use self::remote_upgrade::UpgradeMode;
 pub use self::report::SyncReport;
 use self::upstream::Attachment;
 use crate::connections::ConnectionCache;
+use crate::merging::keep_repeated_commits;
 use crate::storage::{CloneStorage, Update};
 use crate::{ConflictPolicy, Error, Result, VersionError};
 
@@ -88,6 +91,10 @@ impl Update {
         }
         match exchange.run_with_restarts(|it| pull_entries(it, None, ConflictPolicy::Stop, None)) {
             Err(Error::SchemaVersion(VersionError::Older { .. })) => Ok(()),
+            // As with any other conflict, the sync after the migration reports it.
+            Err(Error::History(error @ HistoryError::RepeatedCommit { .. })) => {
+                Err(Error::Conflict { conflict_count: 1, first: error.to_string() })
+            }
             result => result,
         }
     }
@@ -107,6 +114,10 @@ fn run_command(
             if let Error::SchemaVersion(VersionError::Undeliverable { .. }) = error {
                 exchange.run_with_restarts(&steps).ok();
             }
+        });
+        let result = result.map_err(|error| {
+            let branch = exchange.update.state.branch.clone();
+            keep_repeated_commits(exchange.update, &branch, error)
         });
         result.map_err(|cause| match exchange.report.resolved_conflict_count {
             0 => cause,

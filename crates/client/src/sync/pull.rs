@@ -72,6 +72,10 @@ pub(super) fn pull_entries(
     };
     let (update, remote_version) = (&mut *exchange.update, SchemaVersion(chain.len() as u32));
     update.state.branch.progress.upstream_version = remote_version;
+    // A clone that has never pushed has doubts only as a copy, and no request of its own to fence.
+    if update.state.push_count == 0 && update.get_version() >= remote_version {
+        update.state.branch.progress.mark_settled();
+    }
     update.release_unused_local_tables()?;
     if update.get_version() < remote_version {
         require_same_version(update.get_head(), chain)?;

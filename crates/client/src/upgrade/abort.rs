@@ -351,11 +351,14 @@ fn retract_replayed_commits(
         return replace_head(old, head.clone()).map(Some);
     }
     let describe_commit = |message| factory.describe_commit(head, CommitKind::Regular, message);
-    let retraction = Commit::new(CommitContent {
-        parents: [old.state.branch.list_parents(), new.state.branch.tips.clone()].concat(),
-        amendments: retractions.to_vec(),
-        ..describe_commit("Retract the commits that were replayed")
-    });
+    let retraction = Commit::new(
+        CommitContent {
+            parents: [old.state.branch.list_parents(), new.state.branch.tips.clone()].concat(),
+            amendments: retractions.to_vec(),
+            ..describe_commit("Retract the commits that were replayed")
+        }
+        .record_retracted_originals(),
+    );
     let header = CommitContent {
         parents: vec![old.state.branch.list_parents()[0], retraction.to_parent()],
         ..describe_commit("Retract the changes to replayed rows")

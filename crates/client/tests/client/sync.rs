@@ -2,6 +2,7 @@
 
 mod claims_in_doubt;
 mod remotes;
+mod repeated_commits;
 
 use anabranch_client::{ErrorCode, PushOptions};
 use anabranch_server::{back_up_database, restore_database};

@@ -296,17 +296,21 @@ fn reset_commit_that_a_branch_with_a_shorter_log_has_merged_applies_once() {
 }
 
 #[test]
-fn fetched_commit_that_a_copy_of_the_clone_pushed_applies_once() {
-    let remote = Remote::start(&[SCHEMA], ROW);
-    let original = remote.create_clone("original");
-    original.commit_sql("UPDATE t SET total = total + 5");
-    copy_directory(original.get_directory(), &remote.get_path("copy"));
-    remote.open_clone("copy", remote.get_options()).sync();
-    original.fetch(None).unwrap();
-    original.reset("HEAD~1", ResetMode::KeepChanges).unwrap();
-    original.commit("again").unwrap();
-    original.sync();
-    assert_eq!(remote.create_clone("new").query("SELECT total FROM t"), "5");
+fn commit_that_a_copy_of_the_clone_pushed_applies_once() {
+    for should_fetch in [true, false] {
+        let remote = Remote::start(&[SCHEMA], ROW);
+        let original = remote.create_clone("original");
+        original.commit_sql("UPDATE t SET total = total + 5");
+        copy_directory(original.get_directory(), &remote.get_path("copy"));
+        remote.open_clone("copy", remote.get_options()).sync();
+        if should_fetch {
+            original.fetch(None).unwrap();
+        }
+        original.reset("HEAD~1", ResetMode::KeepChanges).unwrap();
+        original.commit("again").unwrap();
+        original.sync();
+        assert_eq!(remote.create_clone("new").query("SELECT total FROM t"), "5");
+    }
 }
 
 #[test]

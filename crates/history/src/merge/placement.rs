@@ -4,17 +4,20 @@
 //! headers form one sequence, which is also the source of those commits. One pair in a set of
 //! ancestors therefore covers the copy up to any header, however many merges it arrived in.
 
+mod repetitions;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anabranch_tree::map_batch;
 
+use self::repetitions::{Repetition, RepetitionFinder};
 use super::PARALLEL_ROW_COUNT;
 use crate::stamp::{Sequence, Stamp};
-use crate::timeline::TimelineReader;
+use crate::timeline::{Timeline, TimelineReader};
 use crate::{
-    AcceptedCommit, Ancestors, Commit, CommitId, CommitKind, EntryReference, HistoryError, Parent,
-    Result,
+    AcceptedCommit, Ancestors, Branch, Commit, CommitId, CommitKind, EntryReference, History,
+    HistoryError, Parent, Result,
 };
 
 /// Returns the commits that the branch lacks, in order, as the next commits of its log.
@@ -23,7 +26,39 @@ pub(super) fn place_commits(
     commits: &[Commit],
     token_ids: &[Option<u64>],
 ) -> Result<Vec<AcceptedCommit>> {
+    let (accepted, repetitions) = assign_positions(reader, commits, token_ids)?;
+    let mut ids = accepted.iter().map(|accepted| accepted.commit.id());
+    match ids.find_map(|id| Some((id, repetitions.get(&id)?.other))) {
+        Some((commit, other)) => Err(HistoryError::RepeatedCommit { commit, other }),
+        None => Ok(accepted),
+    }
+}
+
+impl History {
+    /// Like [`History::list_missing_commits`], but does not fail on a commit whose writes `branch` has
+    /// in another one. Each commit comes with that other one, and whether their writes are equal.
+    pub fn list_missing_and_repeated_commits(
+        &self,
+        branch: &Branch,
+        timeline: &dyn Timeline,
+        commits: &[Commit],
+    ) -> Result<Vec<(Commit, Option<Repetition>)>> {
+        let (accepted, repetitions) =
+            assign_positions(&TimelineReader::new(self, branch, timeline), commits, &[])?;
+        Ok(accepted
+            .into_iter()
+            .map(|it| (it.commit.clone(), repetitions.get(&it.commit.id()).copied()))
+            .collect())
+    }
+}
+
+fn assign_positions(
+    reader: &TimelineReader,
+    commits: &[Commit],
+    token_ids: &[Option<u64>],
+) -> Result<(Vec<AcceptedCommit>, HashMap<CommitId, Repetition>)> {
     let mut assigner = PositionAssigner::new(reader, commits);
+    let (mut finder, mut repetitions) = (RepetitionFinder::new(commits), HashMap::new());
     let ids: HashSet<_> = commits.iter().map(Commit::id).collect();
     let look_up_independent = |commit: &Commit| {
         let is_independent = !commit.parents.iter().any(|parent| ids.contains(&parent.get_id()));
@@ -41,12 +76,21 @@ pub(super) fn place_commits(
             Lookup::Present(stamp) => {
                 assigner.stamps.insert(stamp.id, stamp);
             }
-            Lookup::Absent(parents) => {
+            Lookup::Absent(parents, min_position) => {
+                let first_position = finder.find_first_position(commit, &parents, min_position);
                 assigner.append_commit(commit, parents, token_ids.get(index).copied().flatten());
+                let (stamps, id) = (&assigner.stamps, commit.id());
+                let repetition = finder.find_repetition(
+                    reader,
+                    stamps,
+                    (commit, &stamps[&id]),
+                    first_position,
+                )?;
+                repetitions.extend(repetition.map(|repetition| (id, repetition)));
             }
         }
     }
-    Ok(assigner.accepted)
+    Ok((assigner.accepted, repetitions))
 }
 
 /// What the log says about one incoming commit.
@@ -54,7 +98,8 @@ enum Lookup {
     /// The commit is an entry of the log.
     Entry,
     Present(Stamp),
-    Absent(Parents),
+    /// With the first position that the commit could have had.
+    Absent(Parents, u64),
 }
 
 /// The parents of one commit, as the log has them.
@@ -196,7 +241,8 @@ impl<'a> PositionAssigner<'a> {
             return Ok(Lookup::Entry);
         }
         let mut parents = self.find_parents(commit)?;
-        if let Some(stamp) = self.reader.find_commit(&id, self.find_min_position(&parents)?)? {
+        let min_position = self.find_min_position(&parents)?;
+        if let Some(stamp) = self.reader.find_commit(&id, min_position)? {
             self.reader.budget.reserve(stamp.ancestors.get_size())?;
             return Ok(Lookup::Present(stamp));
         }
@@ -213,7 +259,7 @@ impl<'a> PositionAssigner<'a> {
                 parents.sequence_ends.push((stamp.position, stamp.sequence));
             }
         }
-        Ok(Lookup::Absent(parents))
+        Ok(Lookup::Absent(parents, min_position))
     }
 
     /// Returns the first position that a commit with `parents` can have. It follows all of them,

@@ -13,10 +13,11 @@ use super::records::{
     BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, RECOVERY_GRAFT_SUBJECT, RowAmendment,
     encode_amendment_subject, encode_bulk_subject, encode_commit_subject, encode_copy_subject,
     encode_delete_subject, encode_observer_subject, encode_omission_subject,
-    encode_redirect_subject, encode_relocation_subject, encode_sequence_subject,
-    encode_unlisted_subject, encode_write_subject,
+    encode_redirect_subject, encode_relocation_subject, encode_replacement_subject,
+    encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
 };
 use super::{Layer, Lookup, SkippedCopies, Timeline, scan_layers};
+use crate::commit::Replacement;
 use crate::effect::Redirect;
 use crate::memory::MemoryBudget;
 use crate::omitted_write::WriteSummary;
@@ -251,6 +252,15 @@ impl<'a> TimelineReader<'a> {
     /// Returns the stamps of the commit with `id` and of the grafts that substitute for it.
     pub fn list_commit_and_grafts(&self, id: &CommitId, first_position: u64) -> Result<Vec<Stamp>> {
         self.scan(&encode_commit_subject(id), first_position)
+    }
+
+    /// Returns the commits that replace `original`, or retract it for a replacement.
+    pub fn list_replacements(
+        &self,
+        original: &CommitId,
+        first_position: u64,
+    ) -> Result<Vec<(Stamp, Replacement)>> {
+        self.scan(&encode_replacement_subject(original), first_position)
     }
 
     pub fn has_grafts(&self, first_position: u64) -> Result<bool> {

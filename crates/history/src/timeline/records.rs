@@ -7,6 +7,7 @@
 //! | `E` version table key         | None: that write is a delete, and not from 0.1.0   |
 //! | `B` version table             | The stamp and the bulk write of a commit           |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
+//! | `Z` commit ID                 | The stamp of a commit that replaces it, and how    |
 //! | `G`                           | None: the commit at this position is a graft       |
 //! | `L`                           | The stamp of that graft, if its commit is lost     |
 //! | `M` version table digest      | A graft's stamp and its omitted writes of that key |
@@ -114,6 +115,10 @@ pub(super) fn encode_commit_subject(id: &CommitId) -> Vec<u8> {
     [&b"C"[..], &id.0].concat()
 }
 
+pub(super) fn encode_replacement_subject(original: &CommitId) -> Vec<u8> {
+    [&b"Z"[..], &original.0].concat()
+}
+
 /// `sequence` identifies a sequence; its records are at the positions of its later commits.
 pub(super) fn encode_sequence_subject(sequence: u64) -> Vec<u8> {
     [&b"S"[..], &sequence.to_be_bytes()].concat()
@@ -152,6 +157,9 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
             records.add_record(RECOVERY_GRAFT_SUBJECT, position, stamp);
         }
         list_omission_records(stamp, commit, records);
+    }
+    for (original, replacement) in commit.list_replacements() {
+        records.add_record(&encode_replacement_subject(&original), position, &(stamp, replacement));
     }
     if stamp.sequence.first != position {
         records.add_record(&encode_sequence_subject(stamp.sequence.first), position, &());

@@ -77,6 +77,10 @@ pub(crate) fn convert_result(
         PushResult::Failed(HistoryError::IrreproducibleMigration { version, .. }) => {
             Ok(PushStatus::IrreproducibleMigration(version))
         }
+        // The clone's pull finds the commit again, and takes it out of its branch.
+        PushResult::Failed(HistoryError::RepeatedCommit { .. }) => {
+            Ok(PushStatus::Conflicted(Vec::new()))
+        }
         PushResult::Failed(error) => Err(error.into()),
     }
 }

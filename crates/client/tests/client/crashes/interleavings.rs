@@ -443,3 +443,17 @@ fn commit_that_is_discarded_after_the_use_of_another_remote_is_never_accepted() 
         assert_synced(host, victim, 10);
     });
 }
+
+#[test]
+fn commit_of_a_branch_that_is_deleted_during_its_push_is_never_accepted() {
+    check_points(&[PausePoint::BeforeRequest], |host, victim, point| {
+        victim.create_branch("other", Some("HEAD~1"), false).unwrap();
+        let root = host.get_remote_root();
+        let discard = |other: &TestClone| {
+            other.switch_branch("other").unwrap();
+            other.delete_branch("main", true).unwrap();
+        };
+        assert_fails(sync_with_pause(host, point, discard), ErrorCode::Cancelled);
+        assert_eq!(host.get_remote_root(), root);
+    });
+}

@@ -1,6 +1,9 @@
-//! The mark that a commit is in doubt is not synced. A commit must still never apply twice.
+//! A commit that may have been pushed never applies twice.
+
+use std::path::Path;
 
 use anabranch_client::{ErrorCode, PushOptions, ResetMode};
+use anabranch_store::StateFile;
 
 use super::checker::allocate_seed;
 use super::host::{Fault, Host, VICTIM};
@@ -55,5 +58,27 @@ fn reset_of_an_unsent_commit_contacts_the_remote_only_after_a_reboot() {
             assert_eq!(victim.get_bytes_received() > 0, is_rebooted);
             assert_eq!(victim.query("SELECT view_count FROM issues"), "0, 0");
         }
+    });
+}
+
+#[test]
+fn commits_are_durably_in_doubt_before_their_request_leaves() {
+    run_with_both_stores(|remote| {
+        let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let victim = host.create_clone(VICTIM).unwrap();
+        victim.commit_sql(INCREMENT);
+        let (client, other) =
+            (victim.get_remote_client(None).unwrap(), host.process.spawn_process());
+        let path = Path::new(VICTIM).join(".anabranch/state");
+        let state_file = StateFile::open(other.to_shared(), &path).unwrap();
+        let (generation, sent_count) =
+            (state_file.read().unwrap().generation, client.get_bytes_sent());
+        // Unlike the file's marker, a generation survives a crash of the file system.
+        host.process.set_operation_hook(move || {
+            let is_sent = client.get_bytes_sent() > sent_count;
+            assert!(!is_sent || state_file.read().unwrap().generation > generation);
+        });
+        victim.push(PushOptions::default()).unwrap();
+        host.process.set_operation_hook(|| {});
     });
 }

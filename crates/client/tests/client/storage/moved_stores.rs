@@ -42,3 +42,42 @@ fn open_handle_writes_no_reference_to_a_store_that_has_replaced_its_own() {
     store.write_reference("root", &chunk.hash()).unwrap_err();
     assert_eq!(DiskStore::open(file_system, &path).unwrap().read_reference("root").unwrap(), None);
 }
+
+#[test]
+fn moved_clone_finds_a_store_that_was_named_through_the_clone() {
+    let remote = Remote::start_tracker();
+    let (path, store_path) = (remote.get_path("old"), remote.get_path("old/../store"));
+    fs::create_dir(&path).unwrap();
+    let request = CloneRequest { store_directory: Some(&store_path), ..CloneRequest::default() };
+    Repository::clone_from(&remote.get_url(), &path, request, remote.get_options()).unwrap();
+    fs::rename(&path, remote.get_path("new")).unwrap();
+    assert_eq!(
+        remote.open_clone("new", remote.get_options()).query("SELECT id FROM issues"),
+        "a, b"
+    );
+}
+
+#[test]
+fn store_whose_path_is_not_utf_8_is_refused() {
+    use std::os::unix::ffi::OsStrExt;
+    let directory = tempfile::tempdir().unwrap();
+    let store_path = directory.path().join(std::ffi::OsStr::from_bytes(b"caf\xe9"));
+    let result =
+        Repository::init(&directory.path().join("clone"), Some(&store_path), Default::default());
+    assert_fails(result, ErrorCode::Usage);
+}
+
+#[test]
+fn copy_with_hard_links_is_readable_and_cannot_change_the_original() {
+    let remote = Remote::start_tracker();
+    remote.create_clone("original");
+    let paths = ["original", "copy"].map(|name| remote.get_path(name));
+    assert!(std::process::Command::new("cp").arg("-al").args(&paths).status().unwrap().success());
+    let copy = remote.open_clone("copy", remote.get_options());
+    assert_fails(copy.run_script("DELETE FROM issues", Default::default()), ErrorCode::Usage);
+    assert_eq!(copy.query("SELECT id FROM issues"), "a, b");
+    fs::remove_dir_all(&paths[1]).unwrap();
+    let original = remote.open_clone("original", remote.get_options());
+    original.commit_sql("DELETE FROM issues WHERE id = 'b'");
+    assert_eq!(original.query("SELECT id FROM issues"), "a");
+}

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anabranch_client::{ConflictPolicy, ErrorCode, Options, PushOptions};
+use anabranch_client::{ConflictPolicy, ErrorCode, MigrationSource, Options, PushOptions};
 
 use crate::support::{INCREMENT, Remote, TestClone, assert_fails, copy_directory};
 
@@ -50,6 +50,11 @@ fn claim_keeps_its_local_writes() {
     let sql = format!("{CLAIM}; INSERT INTO projects VALUES (1); INSERT INTO tasks VALUES (1)");
     let clone = create_claim_in_doubt(&mut remote, &sql);
     clone.run_sql("INSERT INTO notes VALUES (7)");
+    assert_fails(
+        clone.run_script("INSERT INTO projects VALUES (1)", Default::default()),
+        ErrorCode::Usage,
+    );
+    assert_fails(clone.migrate(MigrationSource::Files(&clone.migrations), None), ErrorCode::Usage);
     clone.sync();
     assert_eq!(
         clone.query("SELECT assignee, tasks.id, notes.id FROM issues, tasks, notes"),

@@ -24,7 +24,8 @@ path.
 
 ## Attempts that failed
 
-None.
+The first fix left the reads of a key update's `RETURNING` under the old key (`returning_of_key_update_loses_update`, by
+an independent tester, a model).
 
 ## Cost
 

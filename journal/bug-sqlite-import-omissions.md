@@ -21,7 +21,8 @@ only under a collation is left out with a notice. A file that ends inside one of
 
 ## Attempts that failed
 
-None.
+The first search for collated references relied on the parent's index, and was quadratic if only that index had the
+collation (`import_with_collated_key_is_quadratic`, by an independent tester, a model).
 
 ## Cost
 

@@ -24,14 +24,25 @@ them or copying conditions into them.
 A query that is still deep, or has a pattern that is no short literal, is prepared and run on a stack of at least 16
 MiB, whichever thread runs it.
 
+An expression over one row, such as a `CHECK`, first runs on the thread's own stack with patterns limited to 500 bytes.
+The search for collations behind a `FULL JOIN ... USING` had the same unbounded recursion, and is now a loop.
+
 ## Attempts that failed
 
-None. Larger threads were rejected on paper, because the library also runs on its callers' threads.
+The first fix mapped a new stack for each row of a `CHECK` with a computed pattern. An independent tester, a model,
+measured 5.85 s instead of 0.94 s for 300,000 inserts (`check_with_computed_pattern_is_slow`). The first estimate also
+multiplied the arms of joined compound views without SQLite's own bound, so a point query scanned 24 tables
+(`joined_union_view_loses_index`).
+
+Larger threads were rejected on paper, because the library also runs on its callers' threads.
 
 ## Cost
 
-Such a query maps a new stack for each execution, which for a `CHECK` is each row. No format changes.
+A deep query, or one with a computed pattern, maps a stack once for each execution. That time was not measured. No
+format changes.
 
 ## Tests
 
 `longest_pattern_needs_no_large_thread` and `chain_that_merges_into_a_deep_or_large_expression_runs` in the sql crate.
+
+So are `full_join_over_a_long_chain_is_checked_for_collations` and `join_of_compound_views_still_searches_their_tables`.

@@ -27,6 +27,10 @@ Refusing every string literal beside a BLOB failed the comparison with SQLite, w
 Doing so only in `serve` failed the same comparison over the wire. The manual now lists such a literal as a difference
 from PostgreSQL.
 
+The first fix exempted every view, also one that a new migration creates (`new_view_compares_typed_value_as_text`, by an
+independent tester, a model). Such a view is now checked as new text. `coalesce(n > 7, 'true')` as a condition, a lead
+of another tester, is refused in the same way.
+
 ## Cost
 
 Such statements need a cast. The escape format in a value that is no literal is still not decoded, which the manual

@@ -21,7 +21,10 @@ offset. Without a cast or a declared type, a date with an offset other than zero
 
 ## Attempts that failed
 
-None. Ignoring the offset was rejected on paper: a client west of UTC would read its own date back as the previous day.
+At first one `$1::date` made the parameter a date in all its uses, which dropped its time of day
+(`date_cast_truncates_other_uses_of_parameter`, by an independent tester, a model). Now every use must be such a cast.
+
+Ignoring the offset was rejected on paper: a client west of UTC would read its own date back as the previous day.
 
 ## Cost
 

@@ -23,7 +23,9 @@ number if it is compared with a computed one. Both fail with `42P18`.
 
 ## Attempts that failed
 
-None.
+The first fix followed subqueries for comparisons but not for text uses, so `007` became `7` in a `LIKE` or an
+assignment (`subquery_parameter_loses_spelling`). It also took every column of a view for one without affinity, and
+refused a search by title or ID (`view_column_refuses_parameter`). An independent tester, a model, found both.
 
 ## Cost
 

@@ -28,6 +28,9 @@ pub const NORMALIZE_FUNCTION: &str = "anabranch_normalize";
 pub const SPELLING_FUNCTION: &str = "match";
 /// The function that encodes its arguments as one blob, because a subquery yields only one value.
 pub const PACK_FUNCTION: &str = "anabranch_pack";
+/// The function of the values of a row with which a recursion starts. It returns 0, and exempts rows of
+/// their length from [`CHARGE_FUNCTION`].
+pub const EXEMPT_FUNCTION: &str = "anabranch_exempt";
 /// The function of any values that returns 0, and charges their length to the running query.
 pub const CHARGE_FUNCTION: &str = "anabranch_charge";
 

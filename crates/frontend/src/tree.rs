@@ -472,19 +472,31 @@ impl Expression {
 
     /// Returns whether this expression, or a column of `joins` that it reads, has a `COLLATE`.
     pub(crate) fn has_collation(&self, joins: &[Join]) -> bool {
-        let ExpressionKind::Column(ColumnReference { item: id, index }) = self.kind else {
-            return matches!(self.kind, ExpressionKind::Collate(_))
-                || self.operands.iter().any(|operand| operand.has_collation(joins));
-        };
-        joins.iter().any(|Join { item, .. }| {
-            match item.source.get_query().filter(|_| item.id == id).map(|query| &query.arms[0]) {
-                Some(Arm::Select(select)) => {
-                    select.results[index].expression.has_collation(&select.from)
+        // A chain of common tables can be far deeper than one expression, and reach a column many times.
+        let (mut pending, mut visited) = (vec![(self, joins)], BTreeSet::new());
+        while let Some((expression, joins)) = pending.pop() {
+            let column = match expression.kind {
+                ExpressionKind::Collate(_) => return true,
+                ExpressionKind::Column(column) => column,
+                _ => {
+                    pending.extend(expression.operands.iter().map(|operand| (operand, joins)));
+                    continue;
                 }
-                Some(Arm::Values(rows)) => rows[0][index].has_collation(&[]),
-                None => matches!(&item.source, Source::Joins(inner) if self.has_collation(inner)),
+            };
+            for Join { item, .. } in joins {
+                let query = item.source.get_query().filter(|_| item.id == column.item);
+                match (query.filter(|_| visited.insert(column)).map(|it| &it.arms[0]), &item.source)
+                {
+                    (Some(Arm::Select(select)), _) => {
+                        pending.push((&select.results[column.index].expression, &select.from))
+                    }
+                    (Some(Arm::Values(rows)), _) => pending.push((&rows[0][column.index], &[])),
+                    (None, Source::Joins(inner)) => pending.push((expression, inner)),
+                    (None, _) => {}
+                }
             }
-        })
+        }
+        false
     }
 
     /// Returns the operands, and the expressions in the clauses of a call, but not of a subquery.

@@ -133,6 +133,18 @@ impl WireError {
             .with_hint("repeat only the statements after that COMMIT")
     }
 
+    /// Returns the error for a result that cannot be kept, from a statement that `commits` by itself or not.
+    pub fn explain_spool_failure(self, commits: bool) -> Self {
+        let directory = std::env::temp_dir();
+        let message =
+            format!("cannot buffer the result in {}: {}", directory.display(), self.message);
+        if !commits {
+            return Self::new(sqlstate::IO_ERROR, message);
+        }
+        Self::new(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN, message)
+            .with_hint("the write may have been applied; check the rows before you repeat it")
+    }
+
     pub fn into_response(self) -> ErrorResponse {
         /// Clients limit the length of a message, and this text can quote any value.
         const MAX_FIELD_LENGTH: usize = 2000;

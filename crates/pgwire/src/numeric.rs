@@ -37,10 +37,18 @@ fn split_decimal(text: &str) -> Option<(String, i64)> {
     Some((digits.to_owned(), if digits.is_empty() { 0 } else { exponent }))
 }
 
+/// Returns the REAL that is nearest to `text`, even if a column would refuse to round it.
+pub(crate) fn parse_nearest_real(text: &str) -> Result<Value, TableError> {
+    match text.trim().parse() {
+        Ok(real) => ColumnType::Real.coerce(Value::Real(real)),
+        Err(_) => ColumnType::Real.parse_text(text),
+    }
+}
+
 /// Returns an INTEGER or a REAL with all the digits of `text`, or fails. A whole number is an
 /// INTEGER, unless it `may_divide`: the division of two INTEGERs truncates.
 pub(crate) fn parse_numeric(text: &str, may_divide: bool) -> Result<Value, TableError> {
-    let real = match ColumnType::Real.parse_text(text)? {
+    let real = match parse_nearest_real(text)? {
         Value::Real(real) => real,
         other => return Ok(other),
     };

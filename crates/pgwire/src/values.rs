@@ -9,7 +9,7 @@ use anabranch_table::{
 };
 
 use crate::error::{Result, WireError, sqlstate};
-use crate::numeric::format_binary_numeric;
+use crate::numeric::{format_binary_numeric, parse_nearest_real};
 
 /// 2000-01-01, from which PostgreSQL counts, in microseconds since the Unix epoch.
 const POSTGRESQL_EPOCH: i64 = 946_684_800_000_000;
@@ -144,9 +144,7 @@ impl WireType {
                 return Err(SqlError::Unsupported("the escape format of bytea".into()).into());
             }
             (ColumnType::Blob, None) => Ok(text.as_bytes().to_vec().into()),
-            _ if self.oid == NUMERIC_OID => {
-                ColumnType::Real.parse_text(text).map(|_| text.trim().into())
-            }
+            _ if self.oid == NUMERIC_OID => parse_nearest_real(text).map(|_| text.trim().into()),
             _ if let ("float4", Ok(real)) = (self.name, text.trim().parse::<f32>()) => {
                 ColumnType::Real.coerce(Value::Real(real.into()))
             }

@@ -17,7 +17,9 @@ use crate::{ResultColumn, SqlError};
 
 /// The number of connections that an engine keeps. Each step of a migration has its own schema.
 const MAX_CONNECTION_COUNT: usize = 16;
-/// The length of one row of a limited recursion, which is that of a stored row.
+/// The growth of a row of a recursion that is never charged. It covers a path of 200 UUIDs.
+const FREE_GROWTH_BYTES: u64 = 8 << 10;
+/// The further growth of one row of a limited recursion, which is the length of a stored row.
 const MAX_RECURSION_ROW_BYTES: u64 = 64 << 20;
 
 /// The rows that a query sees as [`SOURCE_TABLE`](crate::SOURCE_TABLE). The table's own name still
@@ -45,17 +47,18 @@ pub struct QueryLimits {
     /// The approximate number of SQLite instructions after which the query fails with
     /// [`SqlError::Evaluation`].
     pub instruction_limit: Option<u64>,
-    /// The total length of the texts and blobs that the recursions of a metered query may pass from
-    /// row to row, before it fails with [`SqlError::Evaluation`]. An instruction takes longer with
-    /// longer values, so the number of instructions alone bounds neither time nor space.
+    /// The total length by which the rows of a metered query's recursions may exceed the longest row
+    /// that they start with, before it fails with [`SqlError::Evaluation`]. An instruction takes longer
+    /// with longer values, so the number of instructions alone bounds neither time nor space.
     pub recursion_byte_limit: Option<u64>,
     /// Polled while the query runs. It fails with [`SqlError::Cancelled`] once this returns true.
     pub is_cancelled: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl QueryLimits {
-    /// Charges one row of a recursion.
-    pub(crate) fn consume_recursion_bytes(&mut self, byte_count: u64) -> Result<(), SqlError> {
+    /// Charges one row of a recursion, which has grown by `growth_bytes`.
+    pub(crate) fn consume_recursion_bytes(&mut self, growth_bytes: u64) -> Result<(), SqlError> {
+        let byte_count = growth_bytes.saturating_sub(FREE_GROWTH_BYTES);
         let Some(remaining) = &mut self.recursion_byte_limit else { return Ok(()) };
         if byte_count > MAX_RECURSION_ROW_BYTES.min(*remaining) {
             let message =
@@ -129,6 +132,7 @@ impl DeterministicEngine {
             data: Some((nodes.clone(), snapshot.clone())),
             source_rows: source.map(|source| Arc::new(source.selection.clone())),
             limits: limits.clone(),
+            exempt_row_bytes: 0,
             start_time: 0,
         });
         connection.run(&query, &[], |row| Ok(visit(std::mem::take(row))))

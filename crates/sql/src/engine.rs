@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_frontend::{ValueType, quote_identifier};
-use anabranch_table::{ColumnType, Schema, Snapshot, Value, View};
+use anabranch_table::{ColumnType, Schema, Snapshot, TableSchema, Value, View};
 use anabranch_tree::{BulkContext, NodeStore};
 
 use crate::dml::execute_dml;
@@ -130,6 +130,11 @@ impl Engine {
                 actual: parameters.len(),
             });
         }
+        if let (PlanAction::Query(query), false) = (&plan.action, transaction.has_local_rows) {
+            let schema = &transaction.snapshot.schema;
+            let mut tables = query.info.reads.keys().filter_map(|id| schema.get_table(*id));
+            tables.try_for_each(|table| require_synced_table(table))?;
+        }
         let mut fork_reads = None;
         if let PlanAction::Dml(_) = plan.action {
             transaction.collect_fork_reads();
@@ -198,6 +203,14 @@ impl Engine {
         let data = Some((self.context.nodes().clone(), snapshot.clone()));
         Scope { data, limits: self.limits.clone(), start_time, ..Scope::default() }
     }
+}
+
+/// Fails if `table` is local. A revision lacks its rows, which must not read as none.
+pub fn require_synced_table(table: &TableSchema) -> Result<(), SqlError> {
+    if !table.is_local {
+        return Ok(());
+    }
+    Err(SqlError::Invalid(format!("{} is a local table, so no revision has its rows", table.name)))
 }
 
 /// Refuses a value that no column can hold, for which SQLite would get another one.

@@ -36,7 +36,7 @@ pub use anabranch_frontend::{
     split_statements, tokenize,
 };
 pub use deterministic::{DeterministicEngine, QueryInfo, QueryLimits, RowSelection, SourceRows};
-pub use engine::{Engine, InterruptHandle, describe_views};
+pub use engine::{Engine, InterruptHandle, describe_views, require_synced_table};
 pub use error::SqlError;
 pub use evaluator::{
     CheckEvaluator, evaluate_constant, evaluate_expression, find_check_violations,

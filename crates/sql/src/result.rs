@@ -67,7 +67,7 @@ pub struct Description {
     /// The indexes of the parameters that take another type than text from one use, and are text in
     /// another. That use sees the canonical spelling of the value, not the one that was given.
     pub respelled_parameters: Vec<usize>,
-    /// The indexes of the parameters that take their type from a cast to `DATE`.
+    /// The indexes of the parameters that are only ever cast to `DATE`.
     pub date_parameters: Vec<usize>,
     /// The result columns. The type of a computed one is a prediction: a BOOLEAN may arrive as 0
     /// or 1, and a REAL as an INTEGER. DML without `RETURNING` has none.

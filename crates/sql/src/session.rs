@@ -114,7 +114,7 @@ impl Session {
             ambiguous_parameters: undeclared().filter(is_ambiguous).collect(),
             respelled_parameters: undeclared().filter(is_respelled).collect(),
             date_parameters: undeclared()
-                .filter(|&index| first_plan.parameters[index].is_date)
+                .filter(|&index| first_plan.parameters[index].is_date())
                 .collect(),
             columns: columns.collect(),
             parameter_types,

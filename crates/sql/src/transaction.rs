@@ -52,6 +52,8 @@ pub struct Transaction {
     pub hidden_keys: HiddenKeyGenerator,
     /// Whether a large statement, even one that failed, has written chunks to the store.
     pub has_stored_chunks: bool,
+    /// Whether `snapshot` has the rows of local tables. That of a revision lacks them.
+    pub has_local_rows: bool,
     /// Returns the logged reads of a row from the earlier transactions that one commit will share with
     /// this one.
     pub find_uncommitted_reads: Option<Arc<ReadFinder>>,
@@ -83,6 +85,7 @@ impl Transaction {
             start_time,
             hidden_keys,
             has_stored_chunks: false,
+            has_local_rows: true,
             find_uncommitted_reads: None,
             unchanged_rows: None,
             fork_reads: Arc::default(),
@@ -97,6 +100,7 @@ impl Transaction {
             fork_reads: Arc::clone(&self.fork_reads),
             is_recording_fork: self.is_recording_fork || self.read_set.is_some(),
             read_set: None,
+            has_local_rows: self.has_local_rows,
             ..Self::with_start_time(self.snapshot.clone(), self.start_time, &[])
         }
     }

@@ -210,8 +210,8 @@ impl<'a> Scanner<'a> {
             Some(_) => self.read_number(2, 2)?,
             None => self.read_number(2, 2).unwrap_or(0),
         };
-        // A zone abbreviation after the offset adds no information.
-        if self.read_any_of(b" ").is_some() {
+        // A zone abbreviation after the offset adds no information, but PostgreSQL's era does.
+        if self.read_any_of(b" ").is_some() && self.0 != b"BC" {
             self.skip_any_of(b"ABCDEFGHIJKLMNOPQRSTUVWXYZ");
         }
         let offset = hours * HOUR + minutes * MINUTE;

@@ -107,3 +107,15 @@ async fn sigterm_gives_running_statements_five_seconds() {
     assert!(result.is_err() && end_time >= signal_time + GRACE_PERIOD, "{result:?}");
     server.process.wait_for_output().expect_success();
 }
+
+#[tokio::test]
+async fn a_result_that_cannot_be_buffered_leaves_its_write_in_doubt() {
+    let mut sandbox = Sandbox::new();
+    sandbox.init_clone("db", "CREATE TABLE t (n INTEGER); INSERT INTO t VALUES (0)");
+    sandbox.set_variable("TMPDIR", sandbox.get_directory().join("absent"));
+    let server = ServeProcess::start(&sandbox.get_clone("db"));
+    let (client, _) = server.connect().await;
+    let result = client.batch_execute("UPDATE t SET n = 1 RETURNING zeroblob(700000)").await;
+    assert_eq!(result.unwrap_err().code().unwrap().code(), "08007");
+    assert_eq!(client.query_one("SELECT n FROM t", &[]).await.unwrap().get::<_, i64>(0), 1);
+}

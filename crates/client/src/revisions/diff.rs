@@ -105,6 +105,8 @@ pub(crate) fn read_diff(
     let mut before = view.get_revision_reader().check_out(from.unwrap_or("HEAD"))?;
     let mut after = view.get_revision_reader().check_out(to.unwrap_or("HEAD"))?;
     let is_working_set = to.is_none() && after.branch.get_version() >= before.branch.get_version();
+    // Only an upgrade writes chunks. A reader that pauses must not delay garbage collection without need.
+    let guards = (before.branch.get_version() != after.branch.get_version()).then_some(guards);
     if before.branch.get_version() <= after.branch.get_version() {
         before = view.get_revision_reader().upgrade_checkout(before, &after.branch)?;
     } else {
@@ -123,7 +125,7 @@ pub(crate) fn read_diff(
         if is_working_set { workspace.get_snapshot()? } else { history.get_head(&after.branch)? };
     let nodes = workspace.stores.get_nodes().clone();
     let differences = diff_snapshots(nodes, history.get_head(&before.branch)?, after, table)?;
-    // No root pins the chunks of the two states, so the iterator owns the guards.
+    // No root pins the chunks of an upgraded state, so the iterator owns the guards.
     Ok(differences.inspect(move |_| {
         let _guards = &guards;
     }))

@@ -360,6 +360,7 @@ impl Connection {
             OpenTransaction::begin(&self.storage, is_exclusive, self.get_interrupt_handle())?;
         if let Some(rows) = &self.revision_rows {
             transaction.rows = Transaction::new(rows.clone(), &[]);
+            transaction.rows.has_local_rows = false;
         }
         Ok(transaction)
     }

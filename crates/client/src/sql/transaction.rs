@@ -9,8 +9,8 @@ use anabranch_sql::{
 };
 use anabranch_store::WriteGuard;
 use anabranch_table::{
-    ChainHash, Key, RowChange, RowId, SchemaVersion, Snapshot, TableSchema, Violation,
-    find_violations,
+    ChainHash, DuplicateRule, Key, KeyDeriver, RowChange, RowId, SchemaVersion, Snapshot,
+    TableSchema, Violation, find_violations, list_ordinal_rows,
 };
 use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
@@ -378,11 +378,23 @@ fn rebase(start: &Workspace, edited: &Snapshot, current: &Workspace) -> Result<S
     let (old_nodes, nodes) = (start.stores.get_nodes(), current.stores.get_nodes());
     let mut rebased = latest.clone();
     for table in edited.schema.tables.values() {
+        let content_key = table.content_key.as_ref();
+        let content_key = content_key.filter(|it| it.on_duplicate != DuplicateRule::Keep);
+        let mut deriver = content_key.map(|content_key| KeyDeriver::new(table, content_key));
         for batch in &original.diff_table(old_nodes, table, edited).chunks(BATCH_ROW_COUNT) {
             let batch: Vec<RowChange> = batch.try_collect()?;
             for change in &batch {
                 if latest.get_row(nodes, table.id, &change.key)? != change.before {
                     return Err(create_changed_row_error(table, &change.key));
+                }
+                // The ordinal of a content key, and whether it is a duplicate, depend on its other holders.
+                if let (Some(deriver), Some(row)) = (&mut deriver, &change.after) {
+                    let uuid = deriver.derive_uuid(row, 0);
+                    if list_ordinal_rows(old_nodes, table, &original.get_rows_tree(table.id), uuid)?
+                        != list_ordinal_rows(nodes, table, &latest.get_rows_tree(table.id), uuid)?
+                    {
+                        return Err(create_changed_row_error(table, &change.key));
+                    }
                 }
             }
             rebased.apply_changes(nodes, &[(table.id, batch)])?;

@@ -81,3 +81,16 @@ fn fetch_daemon_closes_removed_segments() {
     });
     assert!(!has_removed_segment());
 }
+
+#[test]
+fn paused_reader_of_a_diff_delays_no_collection() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    clone.commit_sql("UPDATE issues SET view_count = 1");
+    let differences = clone.read_diff(Some("HEAD~1"), Some("HEAD"), None).unwrap();
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let repository = clone.repository.clone();
+    std::thread::spawn(move || sender.send(repository.collect_garbage(false).is_ok()));
+    assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(60)), Ok(true));
+    assert_eq!(differences.map(Result::unwrap).count(), 2);
+}

@@ -213,3 +213,30 @@ fn failure_after_a_revert_does_not_advise_to_repeat_it() {
     assert_eq!(error.get_code(), ErrorCode::InDoubt);
     assert!(error.to_string().starts_with("anabranch_revert took effect"), "{error}");
 }
+
+#[test]
+fn concurrent_transactions_cannot_store_one_content_under_two_ordinals() {
+    let schema = "CREATE TABLE tags (id UUID PRIMARY KEY, name TEXT, CONTENT KEY id FROM (name))";
+    let remote = Remote::start(
+        &[schema],
+        "INSERT INTO tags (name) VALUES ('a'); UPDATE tags SET name = 'b'",
+    );
+    let clone = remote.create_clone("clone");
+    let insert = "INSERT INTO tags (name) VALUES ('a')";
+    let mut connection = clone.connect_sql().unwrap();
+    ["BEGIN", insert].iter().for_each(|sql| _ = connection.query(sql, &[]).unwrap());
+    clone.run_sql(&format!("DELETE FROM tags; {insert}"));
+    assert_fails(connection.query("COMMIT", &[]), ErrorCode::Conflict);
+    assert_eq!(clone.query("SELECT name FROM tags"), "a");
+}
+
+#[test]
+fn local_table_of_a_revision_does_not_read_as_empty() {
+    let schema = "CREATE TABLE t (n INTEGER); CREATE LOCAL TABLE notes (n INTEGER)";
+    let remote = Remote::start(&[schema], "INSERT INTO t VALUES (1)");
+    let clone = remote.create_clone("clone");
+    clone.run_sql("INSERT INTO notes VALUES (1)");
+    let mut connection = clone.connect_sql_at("HEAD").unwrap();
+    assert_fails(connection.query("SELECT count(*) FROM notes", &[]), ErrorCode::Sql);
+    assert_eq!(format_rows(&connection.query("SELECT n FROM t", &[]).unwrap()), "1");
+}

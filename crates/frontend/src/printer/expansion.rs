@@ -20,6 +20,8 @@ const MAX_MERGED_DEPTH: usize = 2000;
 const MAX_MERGED_NODE_COUNT: usize = 32;
 /// Likewise for its number of arms.
 const MAX_MERGED_ARM_COUNT: usize = 4;
+/// SQLite stops multiplying the arms of joined compound queries at about this number.
+const MAX_JOINED_ARM_COUNT: usize = 500;
 /// A statement with no more levels of recursion than this runs on any thread's own stack.
 const MAX_SHALLOW_DEPTH: usize = 100;
 
@@ -29,6 +31,8 @@ pub(super) struct Expansion {
     separate_queries: HashSet<*const Query>,
     /// Whether SQLite can recurse deeply for it.
     pub is_deep: bool,
+    /// Whether it has a pattern that is no short literal.
+    pub has_long_pattern: bool,
 }
 
 impl Expansion {
@@ -42,10 +46,10 @@ impl Expansion {
             estimator.measure_query(query);
         }
         let is_deep = estimator.should_separate
-            || estimator.has_long_pattern
             || estimator.max_depth + estimator.max_nesting_depth > MAX_SHALLOW_DEPTH
             || estimator.shared_queries.len() > MAX_SHALLOW_DEPTH;
-        Self { separate_queries: estimator.separate_queries, is_deep }
+        let Estimator { separate_queries, has_long_pattern, .. } = estimator;
+        Self { separate_queries, is_deep, has_long_pattern }
     }
 
     pub fn is_separate(&self, query: &Query) -> bool {
@@ -73,7 +77,7 @@ impl Size {
 
 /// What a query contributes to a SELECT into which it is merged.
 struct QuerySize {
-    /// For each result column, its expressions in all arms.
+    /// For each result column, the size of its largest expression in any arm.
     columns: Vec<Size>,
     arm_count: usize,
     /// All its expressions.
@@ -127,7 +131,8 @@ impl Estimator {
         let (mut total, mut clauses, mut arm_count) = (Size::EMPTY, Vec::new(), 1);
         let mut add_result = |this: &mut Self, index: usize, expression| {
             let result = this.measure_expression(expression);
-            size.columns[index].add(result);
+            let Size { node_count, depth } = &mut size.columns[index];
+            (*node_count, *depth) = (result.node_count.max(*node_count), result.depth.max(*depth));
             total.add(result);
         };
         match arm {
@@ -165,7 +170,8 @@ impl Estimator {
                     source.get_query().map_or(1, |query| self.add_item(item.id, source, query))
                 }
             };
-            arm_count = arm_count.saturating_mul(item_arm_count);
+            let limit = MAX_JOINED_ARM_COUNT.max(arm_count).max(item_arm_count);
+            arm_count = arm_count.saturating_mul(item_arm_count).min(limit);
         }
         arm_count
     }

@@ -37,6 +37,8 @@ pub struct PrintedQuery {
     pub tables: BTreeSet<String>,
     /// Whether SQLite must prepare and run it inside [`crate::limits::run_with_large_stack`].
     pub is_deep: bool,
+    /// Whether it must also run there because a pattern of `LIKE` or `GLOB` can be long.
+    pub has_long_pattern: bool,
 }
 
 /// Prints `query`.
@@ -51,7 +53,7 @@ pub fn print_query_with(query: &Query, replace_select: SelectReplacer<'_>) -> Pr
 }
 
 /// As [`print_query`], but each row that a recursion produces passes the row that it comes from to
-/// [`crate::CHARGE_FUNCTION`].
+/// [`crate::CHARGE_FUNCTION`], and each row that it starts with goes to [`crate::EXEMPT_FUNCTION`].
 pub fn print_metered_query(query: &Query) -> PrintedQuery {
     print_root(query, &|_, _| None, true)
 }
@@ -72,12 +74,19 @@ fn print_root(query: &Query, replace_select: SelectReplacer<'_>, is_metered: boo
         replace_select,
     };
     query::write_query(&mut printer, query);
-    let is_deep = printer.expansion.is_deep;
+    let Expansion { is_deep, has_long_pattern, .. } = printer.expansion;
     let Printer { mut sql, common_tables, functions, tables, .. } = printer;
     if !common_tables.is_empty() {
         sql = format!("WITH {} {sql}", common_tables.join(", "));
     }
-    let mut printed = PrintedQuery { sql, functions, tables, is_deep, ..PrintedQuery::default() };
+    let mut printed = PrintedQuery {
+        sql,
+        functions,
+        tables,
+        is_deep,
+        has_long_pattern,
+        ..PrintedQuery::default()
+    };
     let results = query.get_select().map_or(&[][..], |select| &select.results);
     for (index, column) in query.list_columns().into_iter().enumerate() {
         match results.get(index).map(|result| &result.expression.kind) {

@@ -7,8 +7,8 @@ use super::pruning::Pruning;
 use crate::limits::MAX_LIST_LENGTH;
 use crate::operators::Keywords;
 use crate::{
-    Arm, CHARGE_FUNCTION, CommonTable, Item, Join, JoinKind, NodeId, Query, Select, Source,
-    get_table_name,
+    Arm, CHARGE_FUNCTION, CommonTable, EXEMPT_FUNCTION, Expression, Item, Join, JoinKind, NodeId,
+    Query, Select, Source, get_table_name,
 };
 
 pub(super) fn write_query(printer: &mut Printer<'_>, query: &Query) {
@@ -30,7 +30,10 @@ fn write_arms(printer: &mut Printer<'_>, query: &Query, metered_table: Option<No
             }
             Arm::Values(rows) => printer.write_list("VALUES ", rows, |printer, row| {
                 printer.write_list("(", row, write_expression);
-                printer.write_text(if metered_table.is_some() { ", 0)" } else { ")" });
+                if metered_table.is_some() {
+                    write_meter(printer, EXEMPT_FUNCTION, &Vec::from_iter(row));
+                }
+                printer.write_text(")");
             }),
         }
     }
@@ -68,18 +71,26 @@ fn write_select(
     printer.write_list(" HAVING ", &select.having, write_expression);
 }
 
-/// Writes the result column that charges the current row of the recursive `table`, if `select` reads it.
+/// Writes the result column that charges the current row of the recursive `table`, or that exempts the
+/// other results if `select` does not read that row.
 fn write_charge(printer: &mut Printer<'_>, select: &Select, table: NodeId) {
-    const MAX_ARGUMENT_COUNT: usize = 100;
     let mut items = select.from.iter().map(|join| &join.item);
-    let Some(item) = items.find(|item| item.source == Source::Recursion(table)) else {
-        return printer.write_text(", 0");
-    };
-    let columns: Vec<_> = (0..item.columns.len()).map(|index| item.read_column(index)).collect();
-    for (index, arguments) in columns.chunks(MAX_ARGUMENT_COUNT).enumerate() {
+    if let Some(item) = items.find(|item| item.source == Source::Recursion(table)) {
+        let columns: Vec<_> = (0..item.columns.len()).map(|it| item.read_column(it)).collect();
+        write_meter(printer, CHARGE_FUNCTION, &Vec::from_iter(&columns));
+    } else {
+        let results: Vec<_> = select.results.iter().map(|result| &result.expression).collect();
+        write_meter(printer, EXEMPT_FUNCTION, &results);
+    }
+}
+
+/// Writes a further result column, which passes `values` to `function`.
+fn write_meter(printer: &mut Printer<'_>, function: &str, values: &[&Expression]) {
+    const MAX_ARGUMENT_COUNT: usize = 100;
+    for (index, arguments) in values.chunks(MAX_ARGUMENT_COUNT).enumerate() {
         printer.write_text(if index == 0 { ", " } else { " + " });
-        printer.write_text(CHARGE_FUNCTION);
-        printer.write_list("(", arguments, write_expression);
+        printer.write_text(function);
+        printer.write_list("(", arguments.iter().copied(), write_expression);
         printer.write_text(")");
     }
 }

@@ -148,11 +148,14 @@ impl Target<'_> {
     ) -> Result<Expression> {
         let value = match value.kind {
             Syntax::Default => resolve_default(self.table, index)?,
-            Syntax::Parameter(parameter) => Expression::new(
-                ExpressionKind::Parameter(parameter),
-                Vec::new(),
-                ValueType::UNKNOWN,
-            ),
+            Syntax::Parameter(parameter) => {
+                context.inference.parameters[parameter].use_count += 1;
+                Expression::new(
+                    ExpressionKind::Parameter(parameter),
+                    Vec::new(),
+                    ValueType::UNKNOWN,
+                )
+            }
             _ => resolve_expression(context, environment, value)?,
         };
         context.inference.expect_type(&value, self.table.columns[index].column_type);

@@ -49,7 +49,7 @@ pub(super) fn resolve_condition(
 ) -> Result<Option<Expression>> {
     let Some(condition) = condition else { return Ok(None) };
     let mut condition = resolve_expression(context, environment, condition)?;
-    convert_condition(&mut context.inference, &mut condition);
+    convert_condition(&mut context.inference, &mut condition)?;
     Ok(Some(condition))
 }
 
@@ -88,6 +88,7 @@ fn create_node(
         }
         Syntax::Parameter(index) => {
             context.inference.parameters[*index].affects_tree = true;
+            context.inference.parameters[*index].use_count += 1;
             let value_type = context.parameter_types.get(*index).unwrap_or(&ValueType::UNKNOWN);
             (ExpressionKind::Parameter(*index), *value_type)
         }

@@ -149,7 +149,7 @@ fn resolve_isolated(
     let mut value =
         expression::resolve_expression(&mut context, scope.get_environment(), &parsed.tree)?;
     if table.is_some() {
-        convert_condition(&mut context.inference, &mut value);
+        convert_condition(&mut context.inference, &mut value)?;
     }
     Ok(Select::new(vec![value.into()], from.joins.into_unconditional()))
 }

@@ -2,7 +2,7 @@
 
 use anabranch_table::{ColumnType, Value};
 
-use super::parameters::can_yield_operand;
+use super::parameters::{can_yield_operand, list_result_values};
 use super::{Inference, ValueType, unite_types};
 use crate::{
     CAST_FUNCTION, Expression, ExpressionKind, Operator, Result, Select, Source, StatementError,
@@ -21,6 +21,16 @@ pub(super) fn convert_compared(
         return Err(StatementError::Invalid(format!(
             "row value misused: one side of a comparison has {column_count} values, and the other has {other_count}"
         )));
+    }
+    let is_blob = |it: &&mut Expression| {
+        it.value_type & (ValueType::BLOB | ValueType::DYNAMIC) == ValueType::BLOB
+    };
+    if column_count == 1 && operands.iter().any(is_blob) {
+        let find_escape = |it| find_literal(it, &|text| text.contains('\\'));
+        operands
+            .iter()
+            .find_map(|it| find_escape(it))
+            .map_or(Ok(()), |it| refuse_bytea_literal(inference, it))?;
     }
     // A conversion inside a query would change its DISTINCT or ORDER BY, so it gets an outer SELECT.
     for operand in &mut operands {
@@ -113,11 +123,9 @@ fn check_compared_pair(
 ) -> Result<()> {
     record_comparison(inference, left, right);
     if left.value_type == ValueType::BLOB
-        && let Some(text) = find_escaped_literal(right)
+        && let Some(text) = find_literal(right, &|text| text.contains('\\'))
     {
-        inference.refuse_new_text(format!(
-            "cannot compare the text '{text:.40}' with a BLOB; write X'...' or cast it with ::bytea"
-        ))?;
+        refuse_bytea_literal(inference, text)?;
     }
     let is_number = |value_type: ValueType| value_type.is_only(ValueType::ANY_NUMBER);
     if left.value_type == ValueType::TIMESTAMP
@@ -133,7 +141,9 @@ fn check_compared_pair(
         _ if left.value_type.intersects(ValueType::ANY_NUMBER) => return Ok(()),
         ValueType::DATE_PART => "the result of a date function that does not start with a year",
         other if is_number(other) => "a number",
-        _ if inference.find_parameters(right).into_values().any(is_number) => "a number",
+        _ if inference.find_parameters(right).values().any(|it| is_number(it.value_type)) => {
+            "a number"
+        }
         _ => return Ok(()),
     };
     inference.refuse_types(StatementError::Invalid(format!(
@@ -141,13 +151,28 @@ fn check_compared_pair(
     )))
 }
 
+fn refuse_bytea_literal(inference: &Inference, text: &str) -> Result<()> {
+    inference.refuse_new_text(format!(
+        "cannot compare the text '{text:.40}' with a BLOB; write X'...' or cast it with ::bytea"
+    ))
+}
+
 /// Records what a comparison with `right` implies about the parameters that `left` can yield.
 fn record_comparison(inference: &mut Inference, left: &Expression, right: &Expression) {
     let column_type = right.value_type.predict_column_type();
-    column_type.into_iter().for_each(|column_type| inference.require_type(left, column_type));
-    // Only the column of a table is known to have an affinity, which converts the text beside it.
-    let has_affinity = matches!(right.kind, ExpressionKind::Column(column)
-        if !inference.query_parameters.contains_key(&column.item));
+    match column_type {
+        // Any spelling differs from a literal such as '', and a date function's result compares as a time.
+        Some(ColumnType::Text)
+            if right.get_text().is_some() || right.value_type == ValueType::DATE_TEXT =>
+        {
+            for index in inference.find_parameters(left).into_keys() {
+                inference.parameters[index].inferred_type.get_or_insert(ColumnType::Text);
+            }
+        }
+        Some(column_type) => inference.require_type(left, column_type),
+        None => {}
+    }
+    let has_affinity = inference.has_affinity(right);
     let is_number = matches!(column_type, Some(ColumnType::Integer | ColumnType::Real));
     let is_normalized = matches!(column_type, Some(ColumnType::Timestamp | ColumnType::Uuid));
     for index in inference.find_parameters(left).into_keys() {
@@ -157,14 +182,15 @@ fn record_comparison(inference: &mut Inference, left: &Expression, right: &Expre
     }
 }
 
-/// Returns a string literal with a backslash, as in a `bytea`, that `value` is or yields as an alternative.
-fn find_escaped_literal(value: &Expression) -> Option<&str> {
+/// Returns a string literal that satisfies `filter`, and that `value` is or yields as an alternative.
+fn find_literal<'v>(value: &'v Expression, filter: &impl Fn(&str) -> bool) -> Option<&'v str> {
+    if let ExpressionKind::Subquery(SubqueryKind::Scalar | SubqueryKind::Set, query) = &value.kind {
+        return list_result_values(query, 0).find_map(|value| find_literal(value, filter));
+    }
     let operands = value.operands.iter().enumerate();
     let mut alternatives = operands.filter(|(index, _)| can_yield_operand(value, *index));
-    value
-        .get_text()
-        .filter(|text| text.contains('\\'))
-        .or_else(|| alternatives.find_map(|(_, operand)| find_escaped_literal(operand)))
+    let own = value.get_text().filter(|text| filter(text));
+    own.or_else(|| alternatives.find_map(|(_, operand)| find_literal(operand, filter)))
 }
 
 /// Checks the `values` of one result column of a compound query that compares its rows.
@@ -293,11 +319,21 @@ pub(crate) fn unify_alternatives(
 }
 
 /// Converts an expression whose truth is tested. SQLite would take the text `'true'` as false.
-pub(crate) fn convert_condition(inference: &mut Inference, condition: &mut Expression) {
+pub(crate) fn convert_condition(
+    inference: &mut Inference,
+    condition: &mut Expression,
+) -> Result<()> {
     inference.require_type(condition, ColumnType::Boolean);
     if is_untyped(condition) {
         normalize_value(condition, ColumnType::Boolean);
     }
+    let is_true_word = |text: &str| {
+        text.trim() != "1"
+            && matches!(normalize_text(text, ColumnType::Boolean), Value::Boolean(true))
+    };
+    find_literal(condition, &is_true_word).map_or(Ok(()), |text| {
+        inference.refuse_new_text(format!("'{text:.40}' is text in this condition; write TRUE"))
+    })
 }
 
 /// Makes `value` yield the canonical form wherever it would yield a spelling of a `target`.

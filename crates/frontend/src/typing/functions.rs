@@ -55,10 +55,16 @@ pub(crate) fn create_call(
     for (index, argument) in arguments.iter().enumerate() {
         if let Some(column_type) = get_argument_type(name, index) {
             inference.expect_type(argument, column_type);
+        } else if !can_return(name, index, argument_count) && !is_numeric_function(name) {
+            inference.record_text_use(argument);
         }
     }
     for time in arguments.get_mut(get_time_argument_indexes(name)).unwrap_or_default() {
-        if inference.find_parameters(time).values().any(|it| it.contains(ValueType::TEXT)) {
+        if inference
+            .find_parameters(time)
+            .values()
+            .any(|it| it.value_type.contains(ValueType::TEXT))
+        {
             let value_type = time.value_type;
             let arguments = vec![std::mem::take(time), Expression::from_text(TIME_ARGUMENT_CAST)];
             *time = Expression::from_call(CAST_FUNCTION, arguments, value_type);
@@ -78,9 +84,7 @@ pub(crate) fn create_call(
     if matches!(name, "max" | "min" | "nullif") && argument_count > 1 {
         convert_compared(inference, arguments.iter_mut().collect())?;
     }
-    if let ("abs" | "avg" | "round" | "sign" | "sum" | "total", [first, ..]) =
-        (name, &arguments[..])
-    {
+    if let (true, [first, ..]) = (is_numeric_function(name), &arguments[..]) {
         inference.check_arithmetic(first.value_type)?;
     }
     let is_returned = |index| can_return(name, index, argument_count);
@@ -92,6 +96,10 @@ pub(crate) fn create_call(
         _ => get_result_type(name, &arguments),
     };
     Ok(Expression::new(ExpressionKind::Call(call), arguments, value_type))
+}
+
+fn is_numeric_function(name: &str) -> bool {
+    matches!(name, "abs" | "avg" | "round" | "sign" | "sum" | "total")
 }
 
 /// Returns the indexes of the arguments that the function `name` reads as times.
@@ -174,10 +182,12 @@ fn create_strict_cast(
     column_type: ColumnType,
 ) -> Expression {
     if let ExpressionKind::Parameter(index) = arguments[0].kind {
-        let parameter = &mut inference.parameters[index];
-        parameter.is_date |=
-            parameter.inferred_type.is_none() && arguments[1].get_text() == Some(DATE_CAST);
+        let is_date = arguments[1].get_text() == Some(DATE_CAST);
+        inference.parameters[index].date_cast_count += usize::from(is_date);
         inference.suggest_type(&arguments[0], column_type);
+    }
+    if column_type == ColumnType::Text {
+        inference.record_text_use(&arguments[0]);
     }
     // At run time a BOOLEAN looks like an INTEGER, and a `numeric` like a REAL.
     let source = match arguments[0].value_type {

@@ -18,7 +18,7 @@ pub(crate) use functions::{create_call, is_aggregate};
 pub(crate) use operations::create_operation;
 pub use value_type::ValueType;
 
-use self::parameters::{ParameterSources, can_yield_operand};
+use self::parameters::{QueryColumn, can_yield_operand};
 use crate::{Catalog, Expression, ExpressionKind, NodeId, Result, StatementError};
 
 /// What a statement implies about one of its parameters.
@@ -28,8 +28,9 @@ pub struct Parameter {
     pub inferred_type: Option<ColumnType>,
     /// Whether it is compared with something, so that a number and its text give different results.
     pub is_compared: bool,
-    /// Whether that use is a cast to `DATE`.
-    pub is_date: bool,
+    /// The number of its uses, and of those among them that are a cast to `DATE`.
+    pub(crate) use_count: usize,
+    date_cast_count: usize,
     /// Whether some use calls for text, so that its spelling matters whatever its type is.
     pub has_text_use: bool,
     /// Whether it is compared with a number where SQLite would not convert its text to one.
@@ -45,11 +46,16 @@ pub(crate) struct Inference {
     pub is_lenient: bool,
     /// As [`crate::Catalog::is_new_text`]. It is false inside a view.
     pub is_new_text: bool,
-    /// For each column of an item that has a query, the parameters that it can yield.
-    query_parameters: HashMap<NodeId, Vec<ParameterSources>>,
+    /// The columns of each item that has a query, if the statement has parameters.
+    query_parameters: HashMap<NodeId, Vec<QueryColumn>>,
 }
 
 impl Parameter {
+    /// Returns whether all its uses are casts to `DATE`.
+    pub fn is_date(&self) -> bool {
+        self.use_count > 0 && self.date_cast_count == self.use_count
+    }
+
     fn expect_type(&mut self, column_type: ColumnType) {
         self.inferred_type.get_or_insert(column_type);
         self.has_text_use |= column_type == ColumnType::Text;
@@ -73,6 +79,17 @@ impl Inference {
     /// Records that `expression` should have `column_type`, for the parameters that decide its type.
     pub fn expect_type(&mut self, expression: &Expression, column_type: ColumnType) {
         self.visit_parameters(expression, column_type, Parameter::expect_type);
+        if column_type == ColumnType::Text {
+            self.record_text_use(expression);
+        }
+    }
+
+    /// Records that the spelling of `expression` matters. A parameter that reaches it through a subquery
+    /// takes no type from that, but a comparison can give it one.
+    fn record_text_use(&mut self, expression: &Expression) {
+        for (index, source) in self.find_parameters(expression) {
+            self.parameters[index].has_text_use |= source.is_indirect;
+        }
     }
 
     /// As [`Self::expect_type`], for a value that is compared or tested, which SQLite does not convert.

@@ -28,13 +28,14 @@ pub(crate) fn create_operation(
         Like | Glob | Regexp => expect_operands(ColumnType::Text, ValueType::TRUTH),
         Concatenate => {
             operands.iter().for_each(|operand| inference.suggest_type(operand, ColumnType::Text));
+            operands.iter().for_each(|operand| inference.record_text_use(operand));
             ValueType::TEXT
         }
         BitAnd | BitOr | BitNot | ShiftLeft | ShiftRight => {
             expect_operands(ColumnType::Integer, ValueType::INTEGER)
         }
         And | Or | Not => {
-            operands.iter_mut().for_each(|operand| convert_condition(inference, operand));
+            operands.iter_mut().try_for_each(|operand| convert_condition(inference, operand))?;
             ValueType::TRUTH
         }
         Equal | NotEqual | Is | IsNot | Less | LessOrEqual | Greater | GreaterOrEqual | Between
@@ -46,7 +47,12 @@ pub(crate) fn create_operation(
             infer_arithmetic(inference, &operands)?
         }
         Case { has_base } => infer_case(inference, &mut operands, has_base)?,
-        Cast(column_type) => column_type.into(),
+        Cast(column_type) => {
+            if matches!(column_type, ColumnType::Text | ColumnType::Blob) {
+                operands.iter().for_each(|operand| inference.record_text_use(operand));
+            }
+            column_type.into()
+        }
         Normalize(column_type) => unite_types(&operands) | column_type.into(),
         Plus | MergedColumn => unite_types(&operands),
         ExtractJson => ValueType::TEXT,
@@ -94,7 +100,7 @@ pub(super) fn infer_case(
     if has_base {
         convert_compared(inference, conditions)?;
     } else {
-        conditions.into_iter().for_each(|condition| convert_condition(inference, condition));
+        conditions.into_iter().try_for_each(|condition| convert_condition(inference, condition))?;
     }
     Ok(unify_alternatives(inference, select_operands(operands, is_result)))
 }

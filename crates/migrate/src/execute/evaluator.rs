@@ -28,7 +28,7 @@ const IDLE_ENGINE_COUNT: usize = 2;
 /// A recursive query fails after this many SQLite instructions, plus the second number for each
 /// row of the tables that it reads. A late commit that closes a cycle cannot make it run forever.
 const INSTRUCTION_LIMIT: (u64, u64) = (100_000_000, 5_000);
-/// It also fails once it has passed this many bytes from row to row, plus the second number for each
+/// It also fails once its rows together have grown by this many bytes, plus the second number for each
 /// row and the third for each byte of those tables. On a cycle, a path grows with every row.
 const RECURSION_BYTE_LIMIT: (u64, u64, u64) = (512 << 20, 16 << 10, 32);
 /// The most rows that the failure of a partition names.

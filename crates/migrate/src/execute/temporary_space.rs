@@ -7,7 +7,8 @@ use anabranch_base::ErrorCode;
 use anabranch_sql::SqlError;
 use anabranch_store::{FileSystem, OsFileSystem};
 
-/// The free space that a query leaves, if it has used at least [`MIN_USED_BYTES`].
+/// The free space that a query leaves, if it has used at least [`MIN_USED_BYTES`]. On a small disk it
+/// leaves only a tenth of what was free.
 const RESERVE_BYTES: u64 = 256 << 20;
 const MIN_USED_BYTES: u64 = 32 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -48,7 +49,8 @@ impl TemporarySpace {
     /// Returns whether the free space has fallen into the reserve during the query.
     fn record_free_bytes(&mut self, free_bytes: u64) -> bool {
         self.max_free_bytes = self.max_free_bytes.max(free_bytes);
-        free_bytes < RESERVE_BYTES && self.max_free_bytes - free_bytes >= MIN_USED_BYTES
+        free_bytes < RESERVE_BYTES.min(self.max_free_bytes / 10)
+            && self.max_free_bytes - free_bytes >= MIN_USED_BYTES
     }
 }
 
@@ -71,7 +73,7 @@ mod tests {
             free_mib.map(|mib| space.record_free_bytes(mib << 20))
         };
         assert_eq!(list_decisions([9000, 300, 250]), [false, false, true]);
-        assert_eq!(list_decisions([100, 90, 60]), [false, false, true]);
-        assert_eq!(list_decisions([10, 10, 9]), [false; 3]);
+        assert_eq!(list_decisions([256, 60, 20]), [false, false, true]);
+        assert_eq!(list_decisions([10, 10, 0]), [false; 3]);
     }
 }

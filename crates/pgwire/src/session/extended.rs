@@ -5,6 +5,7 @@
 //! description can wait for the first rows.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anabranch_client::{Connection, TransactionStatus, has_side_effects};
 use anabranch_sql::{Description, ResultColumn, SqlError, Statement, StatementKind, tokenize};
@@ -20,8 +21,8 @@ use pgwire::messages::extendedquery::{
 };
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 
-use super::Session;
 use super::suspended::SuspendedResult;
+use super::{PROVISIONAL_LOCK_TIMEOUT, Session};
 use crate::catalog::register_catalog;
 use crate::command::{Command, parse_commands};
 use crate::error::{Result, WireError, sqlstate};
@@ -267,6 +268,7 @@ impl Session<'_> {
 
     pub(super) fn describe_target(&mut self, describe: Describe) -> Result<()> {
         let name = describe.name.as_deref().unwrap_or_default();
+        self.wait_for_request()?;
         let shape = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
             let statement = self.executor.find_statement(name)?;
             let oids = statement.parameter_types.iter().map(|wire_type| wire_type.oid).collect();
@@ -301,7 +303,29 @@ impl Session<'_> {
         self.transport.send(&CloseComplete::new())
     }
 
+    /// Begins the implicit transaction that `command` needs unless it is alone in its request. Returns
+    /// whether that has taken the clone's lock.
+    fn begin_pipeline(&mut self, command: &Command) -> Result<bool> {
+        if self.executor.connection.get_transaction_status() != TransactionStatus::Idle
+            || matches!(self.transport.peek_past_closes()?, Request::Sync(_))
+        {
+            return Ok(false);
+        }
+        // `Sync` usually follows soon, and some drivers cannot handle a failure of its commit.
+        let is_dml = matches!(command.get_kind(), Some(StatementKind::Dml(_)));
+        Ok(self.begin_implicit_transaction(command, is_dml)? && is_dml)
+    }
+
     pub(super) fn execute_portal(&mut self, execute: Execute) -> Result<()> {
+        let mut is_lock_provisional = false;
+        let result = self.run_portal(execute, &mut is_lock_provisional);
+        if is_lock_provisional {
+            self.lock_deadline = Some(Instant::now() + PROVISIONAL_LOCK_TIMEOUT);
+        }
+        result
+    }
+
+    fn run_portal(&mut self, execute: Execute, is_lock_provisional: &mut bool) -> Result<()> {
         let name = execute.name.unwrap_or_default();
         let portal =
             self.portals.get_mut(&name).ok_or_else(|| create_unknown_portal_error(&name))?;
@@ -318,16 +342,7 @@ impl Session<'_> {
                 self.start_limited_command(command, parameters, shape, Some(*reader))?
             }
             PortalState::Bound(parameters) => {
-                let is_dml = matches!(command.get_kind(), Some(StatementKind::Dml(_)));
-                match self.transport.peek_past_closes()? {
-                    Request::Sync(_) => {}
-                    // The statement is probably alone, but `Sync` may follow only its result.
-                    Request::Flush(_) if is_dml => {
-                        self.is_lock_provisional =
-                            self.begin_implicit_transaction(command, true)?;
-                    }
-                    _ => _ = self.begin_implicit_transaction(command, false)?,
-                }
+                *is_lock_provisional = self.begin_pipeline(command)?;
                 if row_limit.is_none() || shape.columns.is_empty() {
                     let tag = self.run_command(command, &parameters, shape)?;
                     return self.finish_portal(&name, tag);

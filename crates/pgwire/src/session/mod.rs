@@ -2,7 +2,7 @@
 //!
 //! As in PostgreSQL, the statements of one `Query` message, or of the messages up to a `Sync`, are
 //! one implicit transaction. A statement that is alone there runs under the clone's lock instead, so
-//! it never fails to serialize.
+//! it never fails to serialize. So does a pipeline that starts with a write and soon ends.
 
 mod extended;
 mod suspended;
@@ -10,7 +10,7 @@ mod suspended;
 use std::collections::HashMap;
 use std::io::Write;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anabranch_client::{Connection, Repository, TransactionStatus, has_side_effects};
 use anabranch_sql::{ResultSet, RowSink, Statement, StatementKind};
@@ -32,7 +32,7 @@ use crate::transport::Transport;
 
 /// How long a client that does not read may keep other writers from the clone's lock.
 const LOCKED_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a client that has sent `Flush` after a write may take to send `Sync`.
+/// How long after a write a client may take to send `Sync`, before other writers proceed.
 const PROVISIONAL_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Session<'a> {
@@ -43,8 +43,8 @@ pub(crate) struct Session<'a> {
     portals: HashMap<String, Portal>,
     /// Whether the server, not the client, began the open transaction.
     is_transaction_implicit: bool,
-    /// Whether that transaction holds the clone's lock only in case no other statement joins it.
-    is_lock_provisional: bool,
+    /// Set while that transaction holds the clone's lock only in case `Sync` follows by this time.
+    lock_deadline: Option<Instant>,
     /// Whether a message of the extended protocol failed, so that all up to `Sync` are ignored.
     is_awaiting_sync: bool,
     /// Whether a `COMMIT` has succeeded since the client was last told that the session is ready.
@@ -98,7 +98,7 @@ impl<'a> Session<'a> {
             },
             portals: HashMap::new(),
             is_transaction_implicit: false,
-            is_lock_provisional: false,
+            lock_deadline: None,
             is_awaiting_sync: false,
             has_committed: false,
         })
@@ -109,6 +109,7 @@ impl<'a> Session<'a> {
         self.finish_request()?;
         let mut is_ready = true;
         loop {
+            self.wait_for_request()?;
             let request = self.transport.receive()?;
             if std::mem::take(&mut is_ready) {
                 self.registration.peer.begin_request();
@@ -126,7 +127,7 @@ impl<'a> Session<'a> {
                 Request::Describe(describe) => self.describe_target(describe),
                 Request::Execute(execute) => self.execute_portal(execute),
                 Request::Close(close) => self.close_target(close),
-                Request::Flush(_) => self.flush_results(),
+                Request::Flush(_) => self.transport.flush().map_err(Into::into),
                 Request::Sync(_) => Ok(()),
                 _ => Err(create_unexpected_message_error("a query")),
             };
@@ -139,22 +140,23 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn flush_results(&mut self) -> Result<()> {
-        self.transport.flush()?;
-        if std::mem::take(&mut self.is_lock_provisional)
-            && !matches!(
-                self.transport.peek_within(PROVISIONAL_LOCK_TIMEOUT)?,
-                Some(Request::Sync(_))
-            )
-        {
-            self.release_lock()?;
-        }
-        Ok(())
+    /// Must precede each wait for a message. It releases a provisional lock whose time has passed.
+    fn wait_for_request(&mut self) -> Result<()> {
+        let Some(deadline) = self.lock_deadline else { return Ok(()) };
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let keeps_lock = match self.transport.peek_within(timeout.max(Duration::from_millis(1)))? {
+            Some(Request::Sync(_)) => true,
+            request => request.is_some() && !timeout.is_zero(),
+        };
+        if keeps_lock { Ok(()) } else { self.release_provisional_lock() }
     }
 
-    fn release_lock(&mut self) -> Result<()> {
-        self.executor.connection.release_lock()?;
-        self.transport.set_write_timeout(None)
+    fn release_provisional_lock(&mut self) -> Result<()> {
+        if self.lock_deadline.take().is_some() {
+            self.executor.connection.release_lock()?;
+            self.transport.set_write_timeout(None)?;
+        }
+        Ok(())
     }
 
     /// Sends the error of `result` and fails the transaction. Only a fatal error is returned.
@@ -163,10 +165,7 @@ impl<'a> Session<'a> {
             Err(error) if !error.is_fatal => {
                 self.executor.connection.fail_transaction();
                 self.is_awaiting_sync = true;
-                // The `Flush` that would release the lock is ignored now.
-                if std::mem::take(&mut self.is_lock_provisional) {
-                    self.release_lock()?;
-                }
+                self.release_provisional_lock()?;
                 let error = if self.has_committed { error.follow_commit() } else { error };
                 self.transport.send(&error.into_response())
             }
@@ -229,6 +228,7 @@ impl<'a> Session<'a> {
 
     /// Commits the implicit transaction, or rolls it back if it has failed.
     fn end_implicit_transaction(&mut self) -> Result<()> {
+        self.lock_deadline = None;
         if !std::mem::take(&mut self.is_transaction_implicit) {
             return Ok(());
         }
@@ -305,7 +305,10 @@ impl<'a> Session<'a> {
         let row_count = row_count?;
         match command.get_kind() {
             Some(StatementKind::Commit) => self.has_committed = true,
-            Some(StatementKind::Begin { .. }) => self.is_transaction_implicit = false,
+            Some(StatementKind::Begin { .. }) => {
+                self.is_transaction_implicit = false;
+                self.release_provisional_lock()?;
+            }
             _ => {}
         }
         Ok(command.format_tag(row_count))
@@ -321,8 +324,14 @@ impl<'a> Session<'a> {
     ) -> Result<SuspendedResult> {
         let mut spool = create_spool();
         self.begin_statement(command)?;
-        let row_count = self.executor.execute(command, parameters, shape, &mut spool)?;
-        SuspendedResult::from_spool(spool, row_count)
+        let commits = self.executor.connection.get_transaction_status() == TransactionStatus::Idle;
+        let row_count = self.executor.execute(command, parameters, shape, &mut spool);
+        // Only the spool's errors are fatal here. Its last rows are written after the commit.
+        row_count.and_then(|row_count| SuspendedResult::from_spool(spool, row_count)).map_err(
+            |error| {
+                if error.is_fatal { error.explain_spool_failure(commits) } else { error }
+            },
+        )
     }
 
     fn begin_statement(&mut self, command: &Command) -> Result<()> {

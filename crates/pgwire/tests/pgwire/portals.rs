@@ -237,3 +237,30 @@ async fn failure_after_a_commit_in_the_same_message_permits_no_retry() {
     ];
     assert_steps(&server.connect().await, &steps).await;
 }
+
+#[tokio::test]
+async fn pipeline_that_starts_with_a_write_holds_the_lock_only_for_a_while() {
+    const INCREMENT: &str = "UPDATE issues SET view_count = view_count + 1 WHERE id = 'a'";
+    let server = TestServer::start();
+    let increment = frame_statement(INCREMENT, &[]);
+    let mut sockets =
+        [open_session(&server).await, open_session(&server).await, open_session(&server).await];
+    std::thread::scope(|scope| {
+        for socket in &mut sockets {
+            scope.spawn(|| {
+                for _ in 0..50 {
+                    assert_eq!(
+                        exchange_messages(socket, &[&increment, &increment, SYNC], b'Z'),
+                        None
+                    );
+                }
+            });
+        }
+    });
+    // This pipeline stalls, so another writer proceeds, and it has snapshot isolation.
+    exchange_messages(&mut sockets[0], &[&increment, &increment, FLUSH], b'C');
+    let client = server.connect().await;
+    client.batch_execute(INCREMENT).await.unwrap();
+    assert_eq!(exchange_messages(&mut sockets[0], &[SYNC], b'Z').unwrap(), "40001");
+    assert_eq!(query_text(&client, "SELECT max(view_count) FROM issues").await, "301");
+}

@@ -209,10 +209,11 @@ impl Executor<'_> {
         let Some(row) = self.writer.update_row(table, key.clone(), before, after, policy)? else {
             return Ok(());
         };
-        if is_moved {
-            self.writer.reads.log.record_read(table.id, &table.encode_key(&row), reads);
+        if !is_moved {
+            return self.report_row(key, &row, reads);
         }
-        self.report_row(key, &row, reads)
+        self.writer.reads.log.record_read(table.id, key, reads);
+        self.report_row(&table.encode_key(&row), &row, reads)
     }
 
     /// Counts a changed row, logs its reads and evaluates RETURNING on it.

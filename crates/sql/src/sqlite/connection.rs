@@ -32,6 +32,8 @@ const MAX_CACHED_QUERY_COUNT: usize = 256;
 const MAX_CACHED_SQL_BYTES: usize = 1 << 20;
 /// The number of SQLite instructions between two checks of the [`QueryLimits`](crate::QueryLimits).
 const INSTRUCTIONS_PER_CHECK: u16 = 1000;
+/// The length of a pattern of `LIKE` or `GLOB` that any thread's stack suffices for.
+const MAX_SHORT_PATTERN_BYTES: i32 = 500;
 
 /// What a connection offers besides the tables and views of its schema.
 #[derive(Clone, Default)]
@@ -222,7 +224,7 @@ impl Connection {
     /// Prepares `printed` and checks its functions. The result lists no reads.
     pub(crate) fn compile_printed(&self, printed: PrintedQuery) -> Result<Query, SqlError> {
         self.context.lock().planned_table_count = printed.tables.len();
-        run_on_stack(&printed, || self.prepare(&printed.sql).map(drop))?;
+        run_on_stack(printed.is_deep, || self.prepare(&printed.sql).map(drop))?;
         printed.functions.iter().try_for_each(|name| check_function(name, self.mode))?;
         let mut definitions = self.definitions.borrow_mut();
         if definitions.queries.insert(printed.sql.clone()) {
@@ -277,7 +279,8 @@ impl Connection {
         parameters: &[Value],
         visit: impl FnMut(&mut Row) -> Result<ControlFlow<()>, SqlError>,
     ) -> Result<(), SqlError> {
-        run_on_stack(&query.printed, || self.visit_rows(query, parameters, visit))
+        let PrintedQuery { is_deep, has_long_pattern, .. } = query.printed;
+        run_on_stack(is_deep || has_long_pattern, || self.visit_rows(query, parameters, visit))
     }
 
     fn visit_rows(
@@ -316,10 +319,22 @@ impl Connection {
     ) -> Result<Option<Row>, SqlError> {
         self.context.lock().bound_row = row;
         let mut result = None;
-        self.run(query, parameters, |values| {
+        let mut keep_row = |values: &mut Row| {
             result = Some(std::mem::take(values));
             Ok(ControlFlow::Break(()))
-        })?;
+        };
+        // Mapping a large stack takes longer than most expressions, so short patterns do without one.
+        if query.printed.has_long_pattern && !query.printed.is_deep {
+            const LIMIT: Limit = Limit::SQLITE_LIMIT_LIKE_PATTERN_LENGTH;
+            let limit = self.sqlite.set_limit(LIMIT, MAX_SHORT_PATTERN_BYTES)?;
+            let outcome = self.visit_rows(query, parameters, &mut keep_row);
+            self.sqlite.set_limit(LIMIT, limit)?;
+            if !matches!(&outcome, Err(SqlError::Evaluation(it)) if it.contains("pattern too complex"))
+            {
+                return outcome.map(|()| result);
+            }
+        }
+        self.run(query, parameters, keep_row)?;
         Ok(result)
     }
 
@@ -334,10 +349,10 @@ impl Connection {
     }
 }
 
-/// Runs `body`, in which SQLite prepares or runs `query`. SQLite never checks its stack, and what one
+/// Runs `body`, in which SQLite prepares or runs a query. SQLite never checks its stack, and what one
 /// thread has accepted must not abort a process whose threads have less.
-fn run_on_stack<T>(query: &PrintedQuery, body: impl FnOnce() -> T) -> T {
-    if query.is_deep { run_with_large_stack(body) } else { body() }
+fn run_on_stack<T>(is_deep: bool, body: impl FnOnce() -> T) -> T {
+    if is_deep { run_with_large_stack(body) } else { body() }
 }
 
 fn open_sqlite(context: &Context) -> rusqlite::Result<rusqlite::Connection> {

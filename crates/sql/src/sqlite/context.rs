@@ -25,6 +25,8 @@ pub(crate) struct Scope {
     pub(crate) data: Option<(NodeStore, Snapshot)>,
     pub(crate) source_rows: Option<Arc<RowSelection>>,
     pub(crate) limits: QueryLimits,
+    /// The length of the longest row with which a metered recursion has started.
+    pub(crate) exempt_row_bytes: u64,
     /// The result of `now()`, in microseconds since the Unix epoch.
     pub(crate) start_time: i64,
     /// What the statement has read so far, if it records that.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anabranch_frontend::{
-    CAST_FUNCTION, CHARGE_FUNCTION, NORMALIZE_FUNCTION, PACK_FUNCTION, SPELLING_FUNCTION,
+    CAST_FUNCTION, CHARGE_FUNCTION, EXEMPT_FUNCTION, NORMALIZE_FUNCTION, PACK_FUNCTION,
+    SPELLING_FUNCTION,
 };
 use anabranch_table::{TableId, Value};
 use regex::bytes::Regex;
@@ -13,7 +14,7 @@ use rusqlite::types::ValueRef as RawValue;
 use super::conversions::{cast_value, normalize_value, pack_row};
 use super::date_functions::{DATE_FUNCTIONS, DateEvaluator};
 use super::types::{FunctionResult, convert_value};
-use super::{Context, Mode};
+use super::{Context, Mode, Scope};
 use crate::{ExternalFunction, SqlError};
 
 /// The function `(table ID)` that returns the number of rows in constant time.
@@ -101,7 +102,11 @@ impl FunctionRegistry<'_> {
             Ok(Value::Integer(row_count as i64))
         })?;
         if mode == Mode::Deterministic {
-            self.register(CHARGE_FUNCTION, -1, false, charge_row)?;
+            for (name, is_first_row) in [(EXEMPT_FUNCTION, true), (CHARGE_FUNCTION, false)] {
+                self.register(name, -1, false, move |call, context| {
+                    meter_row(call, context, is_first_row)
+                })?;
+            }
             let evaluator = Arc::new(DateEvaluator::default());
             for (name, last_time_index) in DATE_FUNCTIONS {
                 let evaluator = evaluator.clone();
@@ -127,17 +132,21 @@ impl FunctionRegistry<'_> {
     }
 }
 
-/// Implements [`CHARGE_FUNCTION`].
-fn charge_row(call: &Call<'_>, context: &Context) -> Result<Value, SqlError> {
+/// Implements [`CHARGE_FUNCTION`], or [`EXEMPT_FUNCTION`] if `is_first_row`.
+fn meter_row(call: &Call<'_>, context: &Context, is_first_row: bool) -> Result<Value, SqlError> {
     let get_length = |index| match call.get_raw(index) {
         RawValue::Text(bytes) | RawValue::Blob(bytes) => bytes.len() as u64,
         _ => 0,
     };
-    let byte_count = (0..call.len()).map(get_length).sum();
-    let limits = &mut context.lock().scope.limits;
+    let byte_count: u64 = (0..call.len()).map(get_length).sum();
+    let Scope { limits, exempt_row_bytes, .. } = &mut context.lock().scope;
     // The call, its arguments and its result column do not count against the instruction limit.
     limits.instruction_limit.iter_mut().for_each(|limit| *limit += call.len() as u64 + 3);
-    limits.consume_recursion_bytes(byte_count).map(|()| Value::Integer(0))
+    if is_first_row {
+        *exempt_row_bytes = byte_count.max(*exempt_row_bytes);
+    }
+    limits.consume_recursion_bytes(byte_count.saturating_sub(*exempt_row_bytes))?;
+    Ok(Value::Integer(0))
 }
 
 /// Implements `subject REGEXP pattern`, which SQLite calls as `regexp(pattern, subject)`.

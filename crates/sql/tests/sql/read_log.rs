@@ -136,6 +136,7 @@ fn reads_move_with_their_row() {
         "UPDATE t SET n = n + 1 WHERE id = 1; UPDATE t SET id = 5 WHERE id = 1",
         "SELECT n FROM t WHERE id = 1; UPDATE t SET id = 5, n = 1 WHERE id = 1",
         "SELECT n FROM t WHERE id = 1; UPDATE t SET id = 5 WHERE id = 1; UPDATE t SET n = 1 WHERE id = 5",
+        "UPDATE t SET id = 5 WHERE id = 1 RETURNING n; UPDATE t SET n = 1 WHERE id = 5",
         "INSERT INTO t (id) VALUES (1) ON CONFLICT DO UPDATE SET id = 5, n = n + 1",
     ] {
         let mut database = create_database();

@@ -93,3 +93,44 @@ fn path_that_grows_on_a_cycle_fails_its_migration() {
         assert!(message.contains("exceeded their size limit"), "{message}");
     }
 }
+
+#[test]
+fn full_join_over_a_long_chain_is_checked_for_collations() {
+    for query in
+        [format!("SELECT n{} AS n FROM @", "+0".repeat(900)), "SELECT n + n - n AS n FROM @".into()]
+    {
+        run_on_small_stack(move || {
+            let mut database = Database::new(TABLE);
+            database.execute("INSERT INTO t VALUES (1, 1)");
+            let sql =
+                format!("{} SELECT n FROM c100 FULL JOIN t USING (n)", format_chain(100, &query));
+            assert_eq!(database.query(&sql), "1");
+        });
+    }
+}
+
+#[test]
+fn recursion_whose_rows_do_not_grow_may_pass_on_any_length() {
+    let mut database =
+        Database::new("CREATE TABLE texts (body TEXT); CREATE TABLE counts (n INTEGER)");
+    database.execute(
+        "INSERT INTO texts VALUES (replace(hex(zeroblob(4000)), '00', printf('%.99c ', 'x')))",
+    );
+    // The rests are 800 MB together.
+    let migration = "WITH RECURSIVE words (word, rest) AS (
+            SELECT '', body FROM texts
+            UNION ALL SELECT substr(rest, 1, 99), substr(rest, 101) FROM words WHERE rest <> '')
+        INSERT INTO counts SELECT count(*) FROM words WHERE word <> ''";
+    database.migrate(migration).unwrap();
+    assert_eq!(database.query("SELECT n FROM counts"), "4000");
+}
+
+#[test]
+fn join_of_compound_views_still_searches_their_tables() {
+    let arms = ["SELECT id, n FROM t"; 24].join(" UNION ALL ");
+    let mut database = Database::new(&format!("{TABLE}; CREATE VIEW v AS {arms}"));
+    database.execute(&format!("{} INSERT INTO t SELECT n, n FROM numbers", format_numbers(1000)));
+    let plan = database
+        .explain("SELECT * FROM v a JOIN v b ON b.id = a.n JOIN v c ON c.id = b.n WHERE a.id = 5");
+    assert!(plan.iter().any(|step| step.contains("search primary key")), "{plan:?}");
+}

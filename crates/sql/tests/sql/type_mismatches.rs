@@ -52,6 +52,16 @@ fn parameter_with_two_readings_is_reported() {
         ("data ->> 'n' > coalesce($1, NULL)", true, false),
         ("code = $1 OR id + 1 > $1", true, false),
         ("code = $1 OR id = $1", false, false),
+        ("code = $1 OR EXISTS (SELECT 1 FROM (SELECT id AS n FROM t) WHERE n = $1)", false, false),
+        (
+            "code = $1 OR EXISTS (SELECT 1 FROM (SELECT id + 1 AS n FROM t) WHERE n = $1)",
+            true,
+            false,
+        ),
+        ("at > $1 AND date(at) <= $1 OR $1 = ''", false, false),
+        ("EXISTS (SELECT 1 FROM (SELECT $1 AS x) WHERE id = x OR code LIKE x)", false, true),
+        ("EXISTS (SELECT 1 FROM (SELECT $1 AS x) WHERE id = x OR code = x || '')", false, true),
+        ("EXISTS (SELECT 1 FROM (SELECT $1 AS x) WHERE id = x OR instr(code, x))", false, true),
         ("id = $1 OR code = $1", false, true),
         ("at > $1 OR code LIKE $1", false, true),
         ("id = $1 OR code = $1::text OR code = 'x' || $1", false, false),
@@ -71,7 +81,10 @@ fn text_that_would_be_compared_as_another_type_is_refused() {
         r"digest NOT IN (X'00', '\x00')",
         r"digest <> coalesce(NULL, '\x610062')",
         r"digest <> 'a\000b'",
+        r"digest NOT IN (VALUES ('\x610062'))",
+        r"coalesce(digest, '') <> (SELECT '\x610062')",
         r"digest <> 'a\000b'::bytea",
+        "coalesce(id > 7, 'true')",
         "at IN (SELECT at FROM t EXCEPT SELECT code FROM t)",
         "EXISTS (SELECT code FROM t INTERSECT SELECT u FROM t)",
         "EXISTS (SELECT flag FROM t UNION SELECT code FROM t)",
@@ -79,6 +92,8 @@ fn text_that_would_be_compared_as_another_type_is_refused() {
         let sql = format!("DELETE FROM t WHERE {condition}");
         assert!(matches!(database.get_error(&sql), SqlError::Invalid(_)), "{condition}");
         assert!(database.migrate(&sql).is_err(), "{condition}");
+        let view = format!("CREATE VIEW v AS SELECT id FROM t WHERE {condition}");
+        assert!(database.migrate(&view).is_err(), "{condition}");
     }
     assert_eq!(database.query("SELECT id FROM t WHERE digest <> 'abc'"), "1");
     assert_eq!(database.query(r"SELECT id FROM t WHERE digest = '\x610062'::bytea"), "1");
@@ -113,5 +128,21 @@ fn date_function_reads_a_parameter_whose_offset_has_no_minutes() {
         ("SELECT time($1)", "10:00-02:00", "12:00:00"),
     ] {
         assert_eq!(database.query_with(sql, &[parameter.into()]), expected, "{sql}");
+    }
+}
+
+#[test]
+fn year_before_the_common_era_is_not_read_as_one_of_it() {
+    let error = create_database().get_error("UPDATE t SET at = '0044-03-15 12:00:00+00 BC'");
+    assert!(matches!(error, SqlError::Type(_)), "{error}");
+}
+
+#[test]
+fn parameter_is_a_date_only_if_each_use_casts_it_to_one() {
+    for (condition, is_date) in
+        [("at::date = $1::date", true), ("at::date = $1::date AND at > $1", false)]
+    {
+        let description = describe_query(&format!("SELECT 1 FROM t WHERE {condition}"));
+        assert_eq!(description.date_parameters == [0], is_date, "{condition}");
     }
 }

@@ -384,23 +384,23 @@ impl Translator<'_> {
             return Ok(0);
         }
         let key: Vec<String> = self.query(KEY, [parent], |row| row.get(0))?;
-        let (mut references, mut matches) = (String::new(), Vec::new());
+        let (mut conditions, mut cells, mut parent_columns) = (Vec::new(), Vec::new(), Vec::new());
         for (index, (column, parent_column)) in pairs.iter().enumerate() {
             let Some(parent_column) = parent_column.as_ref().or(key.get(index)) else {
                 return Ok(0);
             };
-            let (child, parent) = (quote_identifier(column), quote_identifier(parent_column));
-            references += &format!("c.{child} IS NOT NULL AND ");
-            // The first term uses the parent's index. As in a foreign key, the parent's affinity applies.
-            matches.push(format!(
-                "p.{parent} = +c.{child} AND p.{parent} = +c.{child} COLLATE BINARY"
-            ));
+            conditions.push(format!("{} IS NOT NULL", quote_identifier(column)));
+            // As in a foreign key, the parent's affinity applies.
+            cells.push(format!("+{} COLLATE BINARY", quote_identifier(column)));
+            parent_columns.push(parent_column.as_str());
         }
+        // `NOT IN` would scan the parents for each row value that it does not find.
+        let (table, parent) = (quote_identifier(table), quote_identifier(parent));
         let query = format!(
-            "SELECT count(*) FROM {} AS c WHERE {references}NOT EXISTS (SELECT 1 FROM {} AS p WHERE {})",
-            quote_identifier(table),
-            quote_identifier(parent),
-            matches.join(" AND ")
+            "SELECT (SELECT count(*) FROM {table} WHERE {}) - count(*) FROM {table} WHERE ({}) IN (SELECT {} FROM {parent})",
+            conditions.join(" AND "),
+            cells.join(", "),
+            format_name_list(parent_columns)
         );
         Ok(self.connection.query_row(&query, [], |row| row.get(0))?)
     }

@@ -33,8 +33,11 @@ early only where that cannot change the result.
 
 ## Attempts that failed
 
-None. Searching the statement's starting snapshot was rejected on paper: it still needs a map of moved keys, and an
-upsert would need a snapshot for each row.
+The first fix applied `SET NULL` to a child that a cascade had already moved with the same parent, which erased its
+tenant (`cascade_then_set_null_clears_tenant`, by an independent tester, a model).
+
+Searching the statement's starting snapshot was rejected on paper: it still needs a map of moved keys, and an upsert
+would need a snapshot for each row.
 
 ## Cost
 
@@ -43,4 +46,4 @@ cycle of tables. No format changes. The speed was not measured.
 
 ## Tests
 
-The last six tests of `crates/sql/tests/sql/foreign_keys.rs`.
+The tests of `crates/sql/tests/sql/foreign_keys.rs` from `column_that_two_foreign_keys_share_moves_once` on.

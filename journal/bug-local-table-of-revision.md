@@ -14,7 +14,7 @@ A revision has the table's definition but not its rows.
 
 ## Fix
 
-A query of a revision fails if it reads a local table.
+A query or an export of a revision fails if it reads a local table.
 
 ## Attempts that failed
 

@@ -175,6 +175,9 @@ impl Repository {
         format: Format,
     ) -> Result<u64> {
         let (nodes, snapshot) = self.read_snapshot(revision)?;
+        if let Some(table) = snapshot.schema.find_table(table).filter(|_| revision.is_some()) {
+            anabranch_sql::require_synced_table(table)?;
+        }
         Ok(anabranch_transfer::export_rows(&nodes, &snapshot, table, output, format)?)
     }
 

@@ -1,6 +1,6 @@
 //! Transactions of several connections on one clone.
 
-use anabranch_client::{Error, ErrorCode, Options, ScriptOptions};
+use anabranch_client::{Error, ErrorCode, Format, Options, ScriptOptions};
 
 use crate::support::{Remote, assert_fails, format_rows};
 
@@ -239,4 +239,8 @@ fn local_table_of_a_revision_does_not_read_as_empty() {
     let mut connection = clone.connect_sql_at("HEAD").unwrap();
     assert_fails(connection.query("SELECT count(*) FROM notes", &[]), ErrorCode::Sql);
     assert_eq!(format_rows(&connection.query("SELECT n FROM t", &[]).unwrap()), "1");
+    assert_fails(
+        clone.export_rows("notes", Some("HEAD"), Vec::new(), Format::JsonLines),
+        ErrorCode::Sql,
+    );
 }

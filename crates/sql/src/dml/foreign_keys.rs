@@ -50,7 +50,10 @@ impl ParentChange {
                 _ => !cell.is_assigned,
             }
         };
-        cells.iter().enumerate().all(is_still_referring)
+        // A row that another foreign key has moved with this parent needs no action.
+        let current_cells = cells.iter().map(|cell| cell.current);
+        let has_followed = self.after.as_ref().is_some_and(|after| current_cells.eq(after));
+        !has_followed && cells.iter().enumerate().all(is_still_referring)
     }
 }
 

@@ -225,3 +225,18 @@ fn large_delete_in_a_cycle_of_tables_counts_each_of_its_rows() {
     ));
     assert_eq!(database.execute("DELETE FROM a"), 100_001);
 }
+
+#[test]
+fn child_that_a_cascade_has_moved_with_its_parent_is_not_set_to_null() {
+    let mut database = Database::new(
+        "CREATE TABLE tenants (id INTEGER PRIMARY KEY);
+        CREATE TABLE users (tenant INTEGER REFERENCES tenants ON UPDATE CASCADE, id INTEGER, PRIMARY KEY (tenant, id));
+        CREATE TABLE issues (tenant INTEGER REFERENCES tenants ON UPDATE CASCADE, owner INTEGER,
+            FOREIGN KEY (tenant, owner) REFERENCES users ON UPDATE SET NULL)",
+    );
+    database.execute(
+        "INSERT INTO tenants VALUES (1); INSERT INTO users VALUES (1, 7); INSERT INTO issues VALUES (1, 7);
+        UPDATE tenants SET id = 10",
+    );
+    assert_eq!(database.query("SELECT * FROM issues"), "10|7");
+}

@@ -13,8 +13,6 @@ mod stop;
 mod undeliverable;
 mod widening;
 
-use std::collections::HashSet;
-
 pub(crate) use self::resolve::{resolve_conflicts, resolve_with_sql};
 use anabranch_base::ErrorCode;
 pub use anabranch_history::Side;
@@ -202,15 +200,6 @@ impl<'a> Merging<'a> {
     }
 
     fn record_stop(&mut self, stop: &Stop) -> Result<()> {
-        // A refusal stays open until its own rows are resolved, even if another resolution removes
-        // its cause. So the clone's merge alone decides about those that it has reproduced.
-        if let MergeSource::Remote { refusals, .. } = &mut self.source
-            && !stop.is_refusal
-        {
-            let reproduced: HashSet<_> =
-                stop.conflicts.iter().map(|it| (it.version, &it.rows)).collect();
-            refusals.retain(|it| !reproduced.contains(&(it.version, &it.rows)));
-        }
         self.update.store_objects()?;
         let (references, pins) = match &self.source {
             MergeSource::Remote { mirror, .. } => (Vec::new(), vec![*mirror]),

@@ -32,6 +32,7 @@ pub(super) struct Stop {
     pub conflicted: Branch,
     pub incoming_side: Side,
     pub incoming_branch: Branch,
+    pub has_unmerged_writes: bool,
 }
 
 impl Stop {
@@ -57,6 +58,7 @@ impl Stop {
             merged: &self.conflicted,
             incoming_side: self.incoming_side,
             incoming_branch: Some(&self.incoming_branch),
+            has_unmerged_writes: self.has_unmerged_writes,
         }
     }
 }

@@ -276,3 +276,40 @@ fn policy_resolves_a_refusal_that_names_no_row() {
         remote SELECT total FROM budget => 70";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+#[test]
+fn winning_write_does_not_conflict_with_our_own_later_one() {
+    for (later_write, merge) in [
+        (
+            "b branch topic\nb switch topic\nb commit UPDATE issues SET title = 'later'\nb switch main",
+            "b merge topic",
+        ),
+        ("b edit UPDATE issues SET title = 'later'", "b commit"),
+    ] {
+        let script = format!(
+            "a push UPDATE issues SET title = 'a'
+             b commit UPDATE issues SET title = 'b'
+             {later_write}
+             b sync => conflict
+             b resolve ours
+             {merge}
+             b sync
+             remote SELECT title FROM issues => later, later"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn winning_cell_is_not_written_over_a_key_update_that_another_conflict_undoes() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, title TEXT, peak INTEGER MERGE MAX)";
+    let script = "
+        a push UPDATE t SET id = 2
+        b commit UPDATE t SET peak = 7; INSERT INTO t VALUES (2, 'b', 1)
+        b pull ours
+        b sync
+        c sync
+        b revert HEAD~1
+        b SELECT * FROM t => 1|old|5";
+    run_scenario(schema, "INSERT INTO t VALUES (1, 'old', 5)", script);
+}

@@ -174,7 +174,16 @@ impl Choice<'_> {
             let losing = self.list_conflicting_writes(loser, conflict)?;
             replaced.extend(losing.into_iter().filter(|write| !write.is_update()));
         }
+        let cause_count = undone.len();
         let cascading_ids = self.add_effects(resolution, &mut undone, replaced, keeps_children)?;
+        // No update may outlive the row beneath it. If its conflict remains, the next round has it.
+        let effects = undone[cause_count..].iter().filter(|write| !write.is_update());
+        let mut removed_rows = BTreeSet::new();
+        for write in effects.filter(|write| !write.is_removal()) {
+            resolution.writes.take_update(write.version, &write.row);
+            removed_rows.insert(&write.row);
+        }
+        superseded.retain(|conflict| !removed_rows.contains(&conflict.rows[0]));
         // A write must not return without its foreign key actions.
         won_moves.retain(|(_, parts): &(_, Vec<AmendedPart>)| {
             parts.iter().all(|(_, id, ..)| !cascading_ids.contains(id))
@@ -338,7 +347,11 @@ impl Choice<'_> {
             // Only a retraction undoes foreign key actions.
             let prefers_write = self.is_private
                 && (can_repeat || losing.is_empty())
-                && losing.iter().all(|write| write.kind != WriteKind::Replacement);
+                && losing.iter().all(|write| write.kind != WriteKind::Replacement)
+                // A repeated write would conflict with our later writes that are not merged yet.
+                && !(self.merge.has_unmerged_writes
+                    && !losing.is_empty()
+                    && losing.iter().all(SideWrite::is_update));
             if (prefers_write || self.has_other_cells(conflict, &losing, &winning)?)
                 && winning.iter().all(|write| write.is_own)
                 && !self.has_counter(conflict)?

@@ -79,6 +79,8 @@ pub struct ConflictedMerge<'a> {
     /// The branch that they come from. Without it, they cannot win against a delete or a change of
     /// key at a retired version.
     pub incoming_branch: Option<&'a Branch>,
+    /// Whether uncommitted changes or other branches may descend from the incoming commits.
+    pub has_unmerged_writes: bool,
 }
 
 impl<'a> ConflictedMerge<'a> {
@@ -100,6 +102,7 @@ impl<'a> ConflictedMerge<'a> {
             merged: conflicted.branch.as_ref().unwrap_or(branch),
             incoming_side: Side::Ours,
             incoming_branch: None,
+            has_unmerged_writes: false,
         }
     }
 

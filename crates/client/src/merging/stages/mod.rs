@@ -266,6 +266,9 @@ impl StageMerger<'_> {
             conflicted: branch,
             incoming_side: stage.incoming.0,
             incoming_branch: stage.incoming.1.clone(),
+            has_unmerged_writes: stage.index == 0
+                && (self.update.get_working_set().is_dirty()
+                    || !self.update.read_saved_branches()?.0.is_empty()),
         })))
     }
 }

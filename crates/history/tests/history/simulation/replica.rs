@@ -475,6 +475,7 @@ impl Replica {
                         incoming_side: incoming.side,
                         // A pull is resolved with only what the remote knows of it.
                         incoming_branch: (incoming.side == Side::Theirs).then_some(incoming.branch),
+                        has_unmerged_writes: false,
                     };
                     if !resolver.resolve(checker, random, &merge, &result.conflicts)? {
                         return Ok(None);

@@ -22,6 +22,10 @@ A row that leaves its table is traced with its cells, through all migrations up 
 had kept and no other table gains most of it. Columns that no row could retain are dropped on purpose, and do not count.
 The rule only adds conflicts, and changes no row, so it also covers published migrations.
 
+The same mistake hid the loser of a deduplication that copies one row for each key, as with `row_number()` in a common table.
+Its key exists in the output, so it passed for represented. A derived row now counts only if it has the values of its source,
+apart from aggregates. A row without lineage that a late row replaces is an affected row.
+
 ## Attempts that failed
 
 None was built and removed. Two rules were rejected on paper. Requiring a copy of the whole row refuses a move that omits a

@@ -12,7 +12,7 @@ use crate::analysis::Reference;
 use crate::execute::StepExecutor;
 use crate::plan::apply_state;
 use crate::run::{RunState, StepState};
-use crate::step::{Operation, Origin, Producer, Regroup, Rewrite, Step};
+use crate::step::{Cell, Operation, Origin, Producer, Regroup, Rewrite, Step};
 use crate::{DataFlow, Result, RetainedCells};
 
 /// One run of a migration, as the path that each input row takes.
@@ -30,7 +30,7 @@ enum Scope {
     /// Copies that have the source's values.
     Copies,
     /// Copies, and the rows that an `INSERT` makes of the source alone.
-    UntracedCopies,
+    UntracedCopies { includes_groups: bool },
     /// Copies, and the groups that are derived from all columns of the source.
     WholeRows,
     /// Copies and all derived rows.
@@ -68,8 +68,13 @@ impl Passage<'_> {
     }
 
     /// Returns the rows that exist because of `source` alone, and that the lineage does not trace to it.
-    pub fn find_untraced_copies(&self, source: &RowId) -> Result<Vec<RowId>> {
-        let mut rows = self.trace_row(source, Scope::UntracedCopies)?.rows;
+    /// With `includes_groups`, an aggregate that equals that of `source` alone is among them.
+    pub fn find_untraced_copies(
+        &self,
+        source: &RowId,
+        includes_groups: bool,
+    ) -> Result<Vec<RowId>> {
+        let mut rows = self.trace_row(source, Scope::UntracedCopies { includes_groups })?.rows;
         let traced = self.find_targets(source)?;
         rows.retain(|row| !traced.contains(row));
         Ok(rows)
@@ -135,7 +140,9 @@ impl Passage<'_> {
             let create_executor = || StepExecutor::new(self.context, step, &tables, &[]);
             let mut derived_rows = match scope {
                 Scope::Lineage | Scope::Copies => BTreeSet::new(),
-                Scope::UntracedCopies => copy_rows(&create_executor(), step, state, &rows)?,
+                Scope::UntracedCopies { includes_groups } => {
+                    copy_rows(&create_executor(), step, state, &rows, includes_groups)?
+                }
                 _ => derive_rows(&create_executor(), step, &rows, scope)?,
             };
             if let Operation::Regroup(regroup @ Regroup { is_traced: true, .. }) = &step.operation {
@@ -215,7 +222,10 @@ fn pass_step(
     for producer in step.list_producers().iter().filter(|_| includes_derived) {
         if producer.has_untraced_reference(row.table) {
             let derived = cells.pass_producer(step, producer, row.table, false);
-            let rows = executor.probe_producer(producer, row)?;
+            let rows = match is_insert {
+                true => executor.probe_surviving_rows(producer, state, row)?,
+                false => executor.probe_producer(producer, row)?,
+            };
             results.extend(rows.into_iter().map(|row| (row, derived.clone())));
         }
     }
@@ -228,9 +238,12 @@ fn copy_rows(
     step: &Step,
     state: &StepState,
     rows: &BTreeSet<RowId>,
+    includes_groups: bool,
 ) -> Result<BTreeSet<RowId>> {
     let mut copies = BTreeSet::new();
-    for producer in step.list_producers().iter().filter(|_| step.is_insert()) {
+    let is_included =
+        |it: &&Producer| includes_groups || !it.cells.iter().any(|cell| it.is_aggregated(cell));
+    for producer in step.list_producers().iter().filter(|_| step.is_insert()).filter(is_included) {
         for row in rows.iter().filter(|row| producer.has_untraced_reference(row.table)) {
             copies.extend(executor.probe_copies(producer, state, row)?);
         }
@@ -245,6 +258,11 @@ impl Step {
 }
 
 impl Producer {
+    /// Returns whether `cell`, one of its cells, can combine the values of several rows.
+    pub(crate) fn is_aggregated(&self, cell: &Cell) -> bool {
+        matches!((cell, &self.query), (Cell::Result(index), Some(query)) if query.variations[*index].depends_on_other_rows)
+    }
+
     /// Returns whether a row of `table` can affect a produced row that is not its copy.
     pub(crate) fn has_untraced_reference(&self, table: TableId) -> bool {
         let is_traced = |it: &Reference| it.is_source && self.origin == Origin::Row(table);

@@ -87,6 +87,49 @@ fn addition_to_a_copy_through_a_common_table_removes_no_conflict() {
 }
 
 #[test]
+fn row_that_loses_a_deduplication_in_a_copy_conflicts() {
+    let numbered = "SELECT *, row_number() OVER (PARTITION BY owner ORDER BY id) AS n FROM issues";
+    for query in [
+        "SELECT owner, title FROM issues WHERE id IN (SELECT min(id) FROM issues GROUP BY owner)"
+            .into(),
+        format!("WITH w AS ({numbered}) SELECT owner, title FROM w WHERE n = 1"),
+        format!("SELECT owner, title FROM ({numbered}) WHERE n = 1"),
+    ] {
+        for (write, outcome, expected) in [
+            (
+                "INSERT INTO issues (id, title, owner) VALUES (9, 'late', 'ann')",
+                " => conflict",
+                "live, old",
+            ),
+            (
+                "INSERT INTO issues (id, title, owner) VALUES (1, 'late', 'ann')",
+                " => conflict",
+                "live, old",
+            ),
+            (
+                "INSERT INTO issues (id, title, owner) VALUES (1, 'late', 'cy')",
+                "",
+                "live, old, late",
+            ),
+            ("UPDATE issues SET title = 'late' WHERE id = 5", "", "late, old"),
+            ("DELETE FROM issues WHERE id = 5", "", "old"),
+        ] {
+            let script = format!(
+                "a publish CREATE TABLE tasks (owner TEXT PRIMARY KEY, title TEXT); \
+                    INSERT INTO tasks {query}; DROP TABLE issues
+                b commit {write}
+                b migrate
+                b sync{outcome}
+                b pull theirs
+                b sync
+                remote SELECT title FROM tasks => {expected}"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
 fn row_that_a_migration_moves_whole_is_delivered() {
     let copy = "INSERT INTO tasks SELECT * FROM";
     for addition in ADDITIONS {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anabranch_table::{Key, RowChange, RowId, Snapshot};
+use itertools::izip;
 
 use super::StepExecutor;
 use super::changes::Changes;
@@ -14,6 +15,22 @@ use crate::step::{CollisionRule, Origin, Producer, Regroup};
 
 /// The keys and values of produced rows.
 type Entries = BTreeSet<(Key, Vec<u8>)>;
+
+/// What a producer yields if one table is empty, and if it has one of its rows.
+struct Probe {
+    before: Entries,
+    after: Entries,
+    /// Whether the other tables had their rows.
+    is_complete: bool,
+}
+
+impl Probe {
+    /// Returns the entries whose keys exist only with that row.
+    fn list_new_entries(&self) -> impl Iterator<Item = &(Key, Vec<u8>)> {
+        let old_keys: BTreeSet<_> = self.before.iter().map(|(key, _)| key).collect();
+        self.after.iter().filter(move |(key, _)| !old_keys.contains(key))
+    }
+}
 
 impl StepExecutor<'_> {
     /// Like [`Self::follow_rows`], without the keys at which `INSERT OR IGNORE` or
@@ -51,11 +68,40 @@ impl StepExecutor<'_> {
     /// Returns the rows that `producer` computes from `source`: those whose result differs if the
     /// table of `source` has that one row instead of none.
     pub fn probe_producer(&self, producer: &Producer, source: &RowId) -> Result<BTreeSet<RowId>> {
-        let ([before, after], table) = (self.evaluate_probe(producer, source)?, self.step.table.id);
-        Ok(after
-            .symmetric_difference(&before)
-            .map(|(key, _)| RowId { table, key: key.clone() })
-            .collect())
+        Ok(self.list_changed_rows(&self.evaluate_probe(producer, source)?))
+    }
+
+    /// Like [`Self::probe_producer`] for an `INSERT`, without the keys at which `state` stores the
+    /// values of another row, as after a deduplication. Aggregates and lookups may differ.
+    pub fn probe_surviving_rows(
+        &self,
+        producer: &Producer,
+        state: &StepState,
+        source: &RowId,
+    ) -> Result<BTreeSet<RowId>> {
+        let (probe, table) = (self.evaluate_probe(producer, source)?, &self.step.table);
+        let (mut rows, output) =
+            (self.list_changed_rows(&probe), state.trees.clone().unwrap_or_default().rows);
+        for (key, value) in
+            probe.list_new_entries().filter(|it| probe.is_complete && !it.1.is_empty())
+        {
+            let Some(stored) = output.get(self.nodes, key)? else { continue };
+            let cells = izip!(
+                &producer.cells,
+                table.decode_row(key, value)?,
+                table.decode_row(key, &stored)?
+            );
+            let mut cells = cells.filter(|(cell, ..)| !producer.is_aggregated(cell));
+            if cells.any(|(_, own, stored)| !own.is_null() && own != stored) {
+                rows.remove(&RowId { table: table.id, key: key.clone() });
+            }
+        }
+        Ok(rows)
+    }
+
+    fn list_changed_rows(&self, probe: &Probe) -> BTreeSet<RowId> {
+        let entries = probe.after.symmetric_difference(&probe.before);
+        entries.map(|(key, _)| RowId { table: self.step.table.id, key: key.clone() }).collect()
     }
 
     /// Returns the rows that `producer` yields only with `source`, and that `state` stores as they are
@@ -66,20 +112,16 @@ impl StepExecutor<'_> {
         state: &StepState,
         source: &RowId,
     ) -> Result<Vec<RowId>> {
-        let [before, after] = self.evaluate_probe(producer, source)?;
-        let old_keys: BTreeSet<_> = before.into_iter().map(|(key, _)| key).collect();
         let (output, mut copies) = (state.trees.clone().unwrap_or_default().rows, Vec::new());
-        for (key, value) in after.into_iter().filter(|(key, _)| !old_keys.contains(key)) {
-            if output.get(self.nodes, &key)?.is_some_and(|stored| stored == value) {
-                copies.push(RowId { table: self.step.table.id, key });
+        for (key, value) in self.evaluate_probe(producer, source)?.list_new_entries() {
+            if output.get(self.nodes, key)?.is_some_and(|stored| stored == value) {
+                copies.push(RowId { table: self.step.table.id, key: key.clone() });
             }
         }
         Ok(copies)
     }
 
-    /// Returns the keys and values that `producer` yields if the table of `source` is empty, and if it
-    /// has that one row.
-    fn evaluate_probe(&self, producer: &Producer, source: &RowId) -> Result<[Entries; 2]> {
+    fn evaluate_probe(&self, producer: &Producer, source: &RowId) -> Result<Probe> {
         let after = self.input.get_row(self.nodes, source.table, &source.key)?;
         let insertion = RowChange { key: source.key.clone(), before: None, after };
         let add_source = |mut snapshot: Snapshot| -> Result<Snapshot> {
@@ -115,6 +157,9 @@ impl StepExecutor<'_> {
             entries.extend(rejected.map(|row| (row.key, Vec::new())));
             Ok(entries)
         };
-        Ok([evaluate(&without_source)?, evaluate(&add_source(without_source)?)?])
+        let is_complete =
+            origins.is_some() || producer.references.iter().all(|it| it.table == source.table);
+        let before = evaluate(&without_source)?;
+        Ok(Probe { before, after: evaluate(&add_source(without_source)?)?, is_complete })
     }
 }

@@ -27,10 +27,11 @@ impl Bystanders<'_> {
         };
         let (nodes, plan) = (history.get_nodes(), history.get_plan(after, version)?);
         let (data_flow, lineage_map) = (plan.get_data_flow(), plan.lineage_map());
-        let mut derived_rows = None;
+        let (mut derived_rows, mut replaced_rows) = (None, None);
         for (&table, old_rows) in &before.get_state(version)?.base {
             // A row that takes the key of another one shows as an update.
-            let includes_updates = data_flow.can_drop_rows() && !lineage_map.is_identity(table);
+            let includes_updates = data_flow.can_drop_rows()
+                && (!lineage_map.is_identity(table) || data_flow.has_untraced_copies());
             for difference in old_rows.diff(nodes, &after.get_state(version)?.get_base_tree(table))
             {
                 let difference = difference?;
@@ -40,10 +41,15 @@ impl Bystanders<'_> {
                 }
                 let row = (version, RowId { table, key: Key(difference.key) });
                 let mut candidates = self.list_surviving_sources(&row)?;
-                if is_removed
-                    && data_flow.has_untraced_copies()
-                    && self.0.create_tracer(before).list_sources(&row)?.is_empty()
-                {
+                let is_untraced = data_flow.has_untraced_copies()
+                    && self.0.create_tracer(before).list_sources(&row)?.is_empty();
+                if is_untraced && !is_removed {
+                    let replaced_rows = match &replaced_rows {
+                        Some(rows) => rows,
+                        None => replaced_rows.insert(self.list_replaced_copies()?),
+                    };
+                    candidates.extend(replaced_rows.contains(&row.1).then_some(row));
+                } else if is_untraced {
                     let derived_rows = match &derived_rows {
                         Some(rows) => rows,
                         None => derived_rows.insert(self.list_rows_derived_from_changes()?),
@@ -110,6 +116,37 @@ impl Bystanders<'_> {
         Ok(derived_rows)
     }
 
+    /// Returns the base rows without lineage that were copies of an unchanged row, and are now copies
+    /// of a changed one.
+    fn list_replaced_copies(self) -> Result<BTreeSet<RowId>> {
+        let ConsequenceCheck { history, before, after, version } = self.0;
+        let (plan, previous) = (history.get_plan(before, version)?, SchemaVersion(version.0 - 1));
+        let mut copies = [BTreeSet::new(), BTreeSet::new()];
+        for table in history.get_schema(before, previous)?.tables.keys().copied() {
+            if !plan.get_data_flow().has_untraced_insert_from(table) {
+                continue;
+            }
+            let rows = after.get_state(previous)?.get_head_tree(table);
+            for difference in
+                before.get_state(previous)?.get_head_tree(table).diff(history.get_nodes(), &rows)
+            {
+                let source = RowId { table, key: Key(difference?.key) };
+                for (branch, copies) in [before, after].into_iter().zip(&mut copies) {
+                    let Some(run) = branch.get_run(version) else { continue };
+                    for copy in plan
+                        .get_passage(history.get_context(), run)?
+                        .find_untraced_copies(&source, false)?
+                    {
+                        if self.0.create_tracer(before).is_in_base(&(version, copy.clone()))? {
+                            copies.insert(copy);
+                        }
+                    }
+                }
+            }
+        }
+        Ok(&copies[1] - &copies[0])
+    }
+
     /// Returns the successors of `row` in `before` and in `after`, if it had any in `before`.
     fn trace_both(self, row: &VersionedRow) -> Result<Option<(Successors, Successors)>> {
         let trace_row = |branch| self.0.create_tracer(branch).trace_row(row);
@@ -126,6 +163,12 @@ impl Bystanders<'_> {
             let old_keys: BTreeSet<_> = old.iter().map(|row| &row.key).collect();
             new.iter().any(|row| old_keys.contains(&row.key))
         };
+        if row.0 == self.0.version {
+            // Such a row has no lineage, and is a candidate only if it was removed or replaced.
+            let read_row = |branch| self.0.history.get_base_row(branch, row.0, &row.1);
+            let old_row = read_row(self.0.before)?;
+            return Ok(old_row.is_some() && old_row != read_row(self.0.after)?);
+        }
         let Some((old, new)) = self.trace_both(row)? else { return Ok(false) };
         Ok(new.is_dropped()
             || (keeps_key(&old.inputs, &new.inputs) && !keeps_key(&old.outputs, &new.outputs))
@@ -138,7 +181,7 @@ impl Bystanders<'_> {
         else {
             return Ok(false);
         };
-        if LostCells(self.0).is_losing(row, &successors.1, false)? {
+        if row.0 == self.0.version || LostCells(self.0).is_losing(row, &successors.1, false)? {
             return Ok(false);
         }
         if self.has_ordinal(&successors)? {

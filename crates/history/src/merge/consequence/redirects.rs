@@ -145,7 +145,7 @@ impl RedirectFinder<'_> {
                 let difference = difference?;
                 let source = (previous, RowId { table, key: Key(difference.key) });
                 let mut copies = Vec::new();
-                for copy in old_passage.find_untraced_copies(&source.1)? {
+                for copy in old_passage.find_untraced_copies(&source.1, true)? {
                     let new_row = self.read_base_row(after, version, &copy)?;
                     if new_row != self.read_base_row(before, version, &copy)? {
                         copies.push((copy, new_row.is_some()));

@@ -15,7 +15,7 @@ use crate::execute::{Failures, Previous, StepError, StepExecutor};
 use crate::lineage::LineageEntry;
 use crate::rules::Rules;
 use crate::run::{RunState, StepState, get_rows_tree};
-use crate::step::{Operation, Regroup, Step};
+use crate::step::{Operation, Regroup, Step, Validation};
 use crate::{
     DataFlow, Lineage, LineageMap, MigrateError, MigrationFile, MigrationRun, Passage, Result,
     RowFailure,
@@ -99,7 +99,7 @@ impl Plan {
         rules: Rules,
     ) -> Result<Self> {
         let compilation = compile_migration(previous, file, rules)?;
-        let mut hasher = Hasher::with_domain("anabranch migration plan 2");
+        let mut hasher = Hasher::with_domain("anabranch migration plan 3");
         hasher.update(&compilation.schema.chain_hash.0);
         for step in &compilation.steps {
             hasher
@@ -387,6 +387,13 @@ impl Plan {
             output: select_tables(&tables, &self.schema, false),
             lineage,
         })))
+    }
+
+    /// Returns whether this plan rejects rows that the one of [`Plan::compile_applied`] converts.
+    /// Where both succeed, their runs are equal.
+    pub fn has_strict_conversions(&self) -> bool {
+        let mut producers = self.steps.iter().flat_map(Step::list_producers);
+        producers.any(|producer| producer.validation == Validation::RejectLostDigits)
     }
 
     /// Returns whether a step reads or writes the rows of a local table.

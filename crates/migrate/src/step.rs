@@ -11,7 +11,6 @@ use anabranch_sql::DeterministicEngine;
 use anabranch_table::{ColumnId, ContentKey, IndexId, Schema, TableId, TableSchema, Value};
 use parking_lot::Mutex;
 
-use crate::DataFlow;
 use crate::analysis::{Reference, Variation};
 
 pub(crate) struct Step {
@@ -230,14 +229,5 @@ impl Step {
             .map(|reference| reference.table)
             .chain(foreign_keys.map(|key| key.parent_table))
             .chain([self.table.id])
-    }
-}
-
-impl DataFlow<'_> {
-    /// Returns whether the plan rejects rows that the plan of the published migration converts.
-    /// Where both succeed, their runs are equal.
-    pub fn has_strict_conversions(self) -> bool {
-        let mut producers = self.steps.iter().flat_map(Step::list_producers);
-        producers.any(|producer| producer.validation == Validation::RejectLostDigits)
     }
 }

@@ -46,7 +46,7 @@ pub(super) fn apply_migration(
             if let MigrationSource::Files(_) = source {
                 let find_remote = || find_publication(connections, &start, file);
                 match Plan::compile(plan.previous_schema(), file) {
-                    Ok(strict) if strict.get_data_flow().has_strict_conversions() => {
+                    Ok(strict) if strict.has_strict_conversions() => {
                         match compute_migration(storage, connections, file, &strict, false, report)
                         {
                             Err(error @ Error::Migrate(MigrateError::RowsRejected { .. })) => {

@@ -83,7 +83,7 @@ pub(crate) fn check_migrations(
                 Ok(plan) if is_on_remote(&plan) => plan,
                 _ => return Err(error.into()),
             },
-            Ok(plan) if plan.get_data_flow().has_strict_conversions() && is_on_remote(&plan) => {
+            Ok(plan) if plan.has_strict_conversions() && is_on_remote(&plan) => {
                 Plan::compile_applied(&schema, file)?
             }
             Ok(plan) => plan,

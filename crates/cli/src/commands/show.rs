@@ -24,9 +24,15 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let (repository, output) = (context.open_repository()?, &mut context.output);
-    let commit = repository.read_log(Some(&arguments.revision))?.next().ok_or_else(|| {
-        CommandError::new(ErrorCode::NotFound, format!("{} has no commits", arguments.revision))
-    })??;
+    let commit = match repository.read_log(Some(&arguments.revision)) {
+        // A commit has writes even if only a later one resolves the conflicts among its ancestors.
+        Err(error) if error.get_code() == ErrorCode::Conflict => {
+            repository.show(&arguments.revision, &mut |_| Ok(()))?
+        }
+        log => log?.next().ok_or_else(|| {
+            CommandError::new(ErrorCode::NotFound, format!("{} has no commits", arguments.revision))
+        })??,
+    };
     print_commit(&commit, output)?;
     output.print_line("")?;
     arguments.format.print_differences(output, convert_commit(&commit), |visit| {

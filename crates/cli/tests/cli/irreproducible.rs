@@ -254,3 +254,25 @@ fn switch_that_cannot_be_replayed_suspends_only_its_database() {
     let emails = query_csv(&fixture.verify_clone("tracker"), "SELECT email FROM issues");
     assert_eq!(emails, "ada@x\nbob@x\n");
 }
+
+#[test]
+fn a_branch_does_not_compute_an_irreproducible_migration_of_main() {
+    run_with_node(|fixture, url| {
+        let clone = connect_clone(fixture, url, "join", "old");
+        wait_until("the node has checked the migration", || {
+            let status = clone.run_json(&["remote", "status"]);
+            let mut databases = status["databases"].as_array().unwrap().iter();
+            let status = databases.find(|status| status["name"] == "join").unwrap();
+            status["branches"][0]["irreproducible_versions"] == json!([2])
+        });
+        clone.run_json(&["commit", "-m", "Continue"]);
+        clone.run_json(&["switch", "-c", "task"]);
+        clone.expect_error(&["migrate", "--from-branch", "origin/main"], "schema_version");
+        clone.run_json(&["switch", "-c", "upgraded", "origin/main"]);
+        // The commit that writes the migration's input is undeliverable.
+        clone.expect_error(&["merge", "task"], "schema_version");
+        clone.run_json(&["merge", "task"]);
+        assert_eq!(query_csv(&clone, "SELECT * FROM issues"), PUBLISHED_ISSUES[0].1.trim_end());
+        assert_eq!(query_csv(&clone, "SELECT * FROM notes"), ALL_NOTES);
+    });
+}

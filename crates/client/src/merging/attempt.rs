@@ -3,14 +3,19 @@
 use std::collections::HashSet;
 use std::mem::discriminant;
 
+use anabranch_base::ErrorCode;
 use anabranch_history::HistoryError;
-use anabranch_mirror::MissingHistory;
+use anabranch_mirror::{Mirror, MissingHistory};
+use anabranch_protocol::DEFAULT_BRANCH;
 
 use super::stages::StageMerger;
 use super::stop::Stop;
 use super::widening::{convert_to_pull, widen_merge_target};
-use super::{MergeReport, MergeSource, Merging};
-use crate::merging::undeliverable::{has_pulled_further, keep_undeliverable_source};
+use super::{ConflictPolicy, MergeReport, MergeSource, Merging};
+use crate::merging::undeliverable::{
+    has_pulled_further, keep_undeliverable_commits, keep_undeliverable_source,
+};
+use crate::revisions::RevisionReader;
 use crate::{Error, Result, VersionError};
 
 /// The outcome of an attempt.
@@ -43,6 +48,11 @@ impl Merging<'_> {
                 {
                     continue;
                 }
+                Err(Error::History(HistoryError::IrreproducibleMigration { .. }))
+                    if self.check_mirror_runs()? =>
+                {
+                    continue;
+                }
                 Err(error) if !self.fetches_history => return Err(error),
                 Err(error) => error.record_missing_history(&mut missing)?,
             }
@@ -60,6 +70,40 @@ impl Merging<'_> {
                 stop.conflicts.iter().map(|it| (it.version, &it.rows)).collect();
             refusals.retain(|it| !reproduced.contains(&(it.version, &it.rows)));
         }
+    }
+
+    /// Marks the irreproducible migrations of a mirror that was copied from a node before that had
+    /// checked them, and keeps the commits that cannot pass them. Returns whether any were unchecked.
+    fn check_mirror_runs(&mut self) -> Result<bool> {
+        let MergeSource::Remote { mirror, .. } = &mut self.source else { return Ok(false) };
+        let store = self.update.stores.mirror_store.clone();
+        let branch = store.history.get_nodes().get_object(mirror)?;
+        if !store.history.has_outdated_runs(&branch)? {
+            return Ok(false);
+        }
+        let checked = Mirror::write(&store, &store.history.refresh_runs(&branch)?)?;
+        let pending = self.update.list_unacknowledged_commits()?.into_iter().map(|it| it.commit);
+        keep_undeliverable_commits(self.update, &checked.branch, &Vec::from_iter(pending))?;
+        *mirror = checked.hash;
+        Ok(true)
+    }
+
+    /// Pulls the remote branch of a pushed branch, which can have the commits of retired versions
+    /// that the merge lacks. Returns whether there was anything to pull.
+    fn pull_own_remote_branch(&mut self) -> Result<bool> {
+        let upstream = self.update.state.branch.upstream.as_ref();
+        let Some(upstream) = upstream.filter(|it| it.branch != DEFAULT_BRANCH) else {
+            return Ok(false);
+        };
+        let name = format!("{}/{}", upstream.remote, upstream.branch);
+        let state = RevisionReader::new(self.update, self.connections).check_out(&name)?.state;
+        if state.published.index <= self.update.state.branch.published.index
+            || state.published_version > self.update.get_version()
+        {
+            return Ok(false);
+        }
+        let source = convert_to_pull(self.update, self.connections, &state)?;
+        Merging::new(self.update, self.connections, source).run(ConflictPolicy::Stop).map(|_| true)
     }
 
     /// Merges with the resolutions so far.
@@ -86,6 +130,11 @@ impl Merging<'_> {
                     continue;
                 }
                 keep_undeliverable_source(self.update, state, error)?;
+                if matches!(error, Error::Refused { code: ErrorCode::SchemaVersion, .. })
+                    && self.pull_own_remote_branch()?
+                {
+                    continue;
+                }
             }
             let stop = match result? {
                 Ok((workspace, report)) => {

@@ -27,7 +27,9 @@ pub(crate) use self::report::{name_key, name_row};
 pub use self::resolve::ResolveReport;
 use self::stages::STAGE_COUNT;
 use self::stop::{Stop, StoppedMerge};
-pub(crate) use self::undeliverable::{keep_undeliverable_commits, list_keeping_branches};
+pub(crate) use self::undeliverable::{
+    keep_undeliverable_commits, list_keeping_branches, list_kept_parts,
+};
 pub(crate) use self::widening::{merge_into_state, widen_branch};
 use crate::announcement::finish_merge;
 use crate::commit_factory::{CommitFactory, Signature};

@@ -4,9 +4,9 @@
 //! replaces it, so no other commit changes its ID. That happens only while another branch keeps the
 //! commit itself.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-use anabranch_history::{Branch, Commit, CommitId, HistoryError, LogTimeline};
+use anabranch_history::{Branch, Commit, CommitId, CommitKind, HistoryError, LogTimeline};
 
 use super::repeated::list_unrepeated_commits;
 use crate::commit_factory::CommitFactory;
@@ -60,9 +60,9 @@ pub(crate) fn keep_undeliverable_commits(
         list_pending_commits(update.stores.get_nodes(), head, state, state.progress.common_index)?;
     let stashed = update.get_working_set().get_stashed_commits().iter().cloned();
     let commits: Vec<_> = pending.into_iter().map(|it| it.commit).chain(stashed).collect();
-    let kept_ids = list_kept_commit_ids(update)?;
+    let kept = read_keeping_branches(update)?;
     let mut undeliverable = list_undeliverable_commits(update, mirror, &commits)?;
-    undeliverable.retain(|(commit, _)| !kept_ids.contains(&commit.id()));
+    undeliverable.retain(|(commit, cause)| !is_reported(&kept, commit, cause));
     let mut result = require_none_undeliverable(undeliverable, &commits);
     if let Err(Error::SchemaVersion(VersionError::Undeliverable { branch, .. })) = &mut result {
         // The edited rows stay uncommitted, so a commit of them would apply twice. Stashed commits
@@ -86,7 +86,7 @@ pub(crate) fn require_deliverable_source(
     source: &BranchState,
     commits: &[Commit],
 ) -> Result<()> {
-    let undeliverable = list_undeliverable_commits(workspace, workspace.get_head(), commits)?;
+    let mut undeliverable = list_undeliverable_commits(workspace, workspace.get_head(), commits)?;
     let published_end = commits.iter().position(|commit| commit.id() == source.published.id);
     if let (Some((first, cause)), Some(upstream)) = (undeliverable.first(), &source.upstream)
         && !source.tips.is_empty()
@@ -98,12 +98,12 @@ pub(crate) fn require_deliverable_source(
         let hint = format!("run `anabranch merge {name}`, then repeat the command");
         return Err(Error::refuse_with_hint(cause.get_code(), message, hint));
     }
-    let is_copy = |(name, state): (&String, &BranchState)| {
-        is_keeping_branch(name) && state.list_parents() == source.list_parents()
-    };
-    if undeliverable.is_empty() || workspace.read_saved_branches()?.0.iter().any(is_copy) {
+    if undeliverable.is_empty() {
         return Ok(());
     }
+    let mut copies = workspace.read_saved_branches()?.0;
+    copies.retain(|_, state| state.list_parents() == source.list_parents());
+    undeliverable.retain(|(_, cause)| !copies.keys().any(|name| covers_cause(name, cause)));
     require_none_undeliverable(undeliverable, commits)
 }
 
@@ -133,8 +133,12 @@ fn require_none_undeliverable(
     commits: &[Commit],
 ) -> Result<()> {
     let (branch, cause) = match undeliverable.first().map(|(_, cause)| cause) {
-        Some(cause @ HistoryError::RetiredVersion(version)) => {
-            (format!("{RETIRED_PREFIX}{version}"), cause.to_string())
+        Some(cause @ HistoryError::RetiredVersion(first)) => {
+            let versions = undeliverable.iter().filter_map(|(_, cause)| match cause {
+                HistoryError::RetiredVersion(version) => Some(version),
+                _ => None,
+            });
+            (format!("{RETIRED_PREFIX}{}", versions.max().unwrap_or(first)), cause.to_string())
         }
         Some(cause @ HistoryError::IrreproducibleMigration { version, .. }) => {
             (format!("{IRREPRODUCIBLE_PREFIX}{version}"), cause.to_string())
@@ -166,9 +170,9 @@ pub(crate) fn list_deliverable_commits(
     if undeliverable.is_empty() {
         return list_unrepeated_commits(workspace, target, timeline, commits);
     }
-    let (kept_ids, mut ids) = (list_kept_commit_ids(workspace)?, HashSet::new());
+    let (kept, mut ids) = (read_keeping_branches(workspace)?, HashSet::new());
     for (commit, cause) in undeliverable {
-        if !are_kept && !kept_ids.contains(&commit.id()) {
+        if !are_kept && !is_reported(&kept, &commit, &cause) {
             let hint = "run `anabranch sync`, which moves the affected commits to a branch";
             return Err(Error::refuse_with_hint(cause.get_code(), cause.to_string(), hint));
         }
@@ -192,18 +196,47 @@ fn is_keeping_branch(name: &str) -> bool {
     name.starts_with(RETIRED_PREFIX) || name.starts_with(IRREPRODUCIBLE_PREFIX)
 }
 
-fn list_kept_commit_ids(workspace: &Workspace) -> Result<HashSet<CommitId>> {
-    Ok(list_saved_commits(workspace)?.iter().map(Commit::id).collect())
+/// Returns whether the error that created the branch `name` listed its commits with `cause`. Such a
+/// branch also has the commits that were still deliverable then.
+fn covers_cause(name: &str, cause: &HistoryError) -> bool {
+    let parse_version = |prefix| name.strip_prefix(prefix)?.split('-').next()?.parse::<u32>().ok();
+    match cause {
+        HistoryError::RetiredVersion(version) => parse_version(RETIRED_PREFIX) >= Some(version.0),
+        HistoryError::IrreproducibleMigration { version, .. } => {
+            parse_version(IRREPRODUCIBLE_PREFIX) == Some(version.0)
+        }
+        _ => false,
+    }
 }
 
-/// Returns the unpublished commits of the branches that keep undeliverable ones.
-fn list_saved_commits(workspace: &Workspace) -> Result<Vec<Commit>> {
-    let (nodes, mut commits) = (workspace.stores.get_nodes(), Vec::new());
-    for (_, state) in workspace.read_saved_branches()?.0.iter().filter(|it| is_keeping_branch(it.0))
+fn is_reported(kept: &[KeepingBranch], commit: &Commit, cause: &HistoryError) -> bool {
+    kept.iter().any(|it| covers_cause(&it.name, cause) && it.commits.contains_key(&commit.id()))
+}
+
+/// A branch that keeps undeliverable commits, with its unpublished commits.
+struct KeepingBranch {
+    name: String,
+    commits: HashMap<CommitId, Commit>,
+}
+
+fn read_keeping_branches(workspace: &Workspace) -> Result<Vec<KeepingBranch>> {
+    let (nodes, mut branches) = (workspace.stores.get_nodes(), Vec::new());
+    for (name, state) in
+        workspace.read_saved_branches()?.0.into_iter().filter(|it| is_keeping_branch(&it.0))
     {
         let branch = nodes.get_object(&state.head)?;
-        let pending = list_pending_commits(nodes, &branch, state, state.progress.common_index)?;
-        commits.extend(pending.into_iter().map(|pending| pending.commit));
+        let pending = list_pending_commits(nodes, &branch, &state, state.progress.common_index)?;
+        let commits = pending.into_iter().map(|it| (it.commit.id(), it.commit)).collect();
+        branches.push(KeepingBranch { name, commits });
     }
-    Ok(commits)
+    Ok(branches)
+}
+
+/// Returns the stashed changes of `commit` that a branch keeps as undeliverable. The log of the
+/// current branch has only their grafts.
+pub(crate) fn list_kept_parts(workspace: &Workspace, commit: &Commit) -> Result<Vec<Commit>> {
+    let kept = read_keeping_branches(workspace)?;
+    let find_commit = |id| kept.iter().find_map(|branch| branch.commits.get(&id));
+    let parents = commit.parents.iter().filter_map(|parent| find_commit(parent.get_id()));
+    Ok(parents.filter(|parent| parent.kind == CommitKind::Stashed).cloned().collect())
 }

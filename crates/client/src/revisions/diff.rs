@@ -13,7 +13,7 @@ use super::{CommitInfo, ReadView};
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
-use crate::merging::{name_key, name_row};
+use crate::merging::{list_kept_parts, name_key, name_row};
 use crate::storage::Workspace;
 use crate::{NamedRow, Result};
 
@@ -142,7 +142,10 @@ pub(crate) fn show_commit(view: &ReadView, revision: &str, visit: Visitor) -> Re
         position < found.source.state.progress.pushed_position,
     );
     let branch = found.source.branch.clone();
-    for commit in list_commit_parts(&view.connections, workspace, found)? {
+    let mut kept_parts = list_kept_parts(workspace, found.get_commit())?;
+    let parts = list_commit_parts(&view.connections, workspace, found)?;
+    kept_parts.retain(|kept| parts.iter().all(|part| part.id() != kept.id()));
+    for commit in kept_parts.into_iter().chain(parts) {
         for changeset in commit.list_displayed_changesets() {
             let schema = workspace.get_history().get_schema(&branch, changeset.version)?;
             for (table, writes) in &changeset.tables {

@@ -16,6 +16,7 @@ mod switch;
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
+use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
 use anabranch_mirror::{RunCache, VersionRange};
 use anabranch_protocol::Migrations;
@@ -32,7 +33,7 @@ use crate::announcement::{announce_clone, announce_if_online};
 use crate::connections::ConnectionCache;
 use crate::remote::{RemoteBranch, require_common_chain};
 use crate::revisions::RevisionReader;
-use crate::storage::{CloneStorage, Update, Workspace};
+use crate::storage::{CloneStorage, Update, Upstream, Workspace};
 use crate::{Error, Progress, Result, VersionError};
 
 /// The lock of the clone's own store that its one migrator holds.
@@ -193,11 +194,12 @@ fn list_pending_migrations(
             Ok(PendingMigrations { files: list_unapplied_files(workspace, files)?, remote: None })
         }
         MigrationSource::Branch(name) => {
-            let (history, branch) = (
-                workspace.get_history(),
-                RevisionReader::new(workspace, connections).check_out(name)?.branch,
-            );
+            let checkout = RevisionReader::new(workspace, connections).check_out(name)?;
+            let (history, branch) = (workspace.get_history(), checkout.branch);
             require_common_chain(workspace.get_head(), branch.get_chain(), name)?;
+            let upstream = checkout.state.upstream;
+            let remote = upstream.filter(|it| name.starts_with(&format!("{}/", it.remote)));
+            require_reproducible(connections, workspace, name, &branch, remote)?;
             let versions = workspace.get_version().0 + 1..=branch.get_version().0;
             let files =
                 versions.map(|version| history.get_migration(&branch, SchemaVersion(version)));
@@ -222,6 +224,34 @@ fn list_pending_migrations(
             Ok(PendingMigrations { files, remote })
         }
     }
+}
+
+/// Fails if the clone lacks a migration of `source`, the branch `name`, whose stored result this
+/// release does not compute. `remote` is present if `name` is a branch of a remote.
+fn require_reproducible(
+    connections: &ConnectionCache,
+    workspace: &Workspace,
+    name: &str,
+    source: &Branch,
+    remote: Option<Upstream>,
+) -> Result<()> {
+    let mut versions = Vec::from_iter(source.list_irreproducible_versions());
+    if let Some(upstream) = remote.filter(|_| source.get_version() > workspace.get_version()) {
+        let remote =
+            connections.get_anonymous_branch(&workspace.stores, &workspace.state, upstream)?;
+        let migrations =
+            remote.client.get_migrations(remote.get_name(), workspace.get_version())?;
+        versions.extend(migrations.irreproducible_versions);
+    }
+    let Some(version) = versions.into_iter().find(|&it| it > workspace.get_version()) else {
+        return Ok(());
+    };
+    let current = &workspace.state.branch_name;
+    Err(Error::refuse_with_hint(
+        ErrorCode::SchemaVersion,
+        format!("this release cannot reproduce migration {version} for the branch {current:?}"),
+        format!("run `anabranch switch -c NAME {name}` and `anabranch merge {current}`"),
+    ))
 }
 
 /// A branch that was never pushed takes its migrations from the branch that it started from.

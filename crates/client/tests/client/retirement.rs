@@ -1,5 +1,8 @@
 //! Retiring a schema version while clones and branches still have work.
 
+mod late_commits;
+mod reports;
+
 use anabranch_client::{
     ConflictPolicy, Credentials, ErrorCode, MigrationSource, Options, ResetMode, SchemaVersion,
     Side,

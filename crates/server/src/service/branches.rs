@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::EntryReference;
+use anabranch_history::{Branch, EntryReference, History, HistoryError};
 use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, DatabaseId, validate_database_name};
+use anabranch_tree::Direction;
 
 use super::fence::FencedChange;
 use crate::cluster_handle::ClusterHandle;
@@ -85,8 +86,12 @@ impl BranchHandler {
         let source = Arc::clone(self.states.get_successor(&earlier)?.get_log(&source_path)?);
         source.require_entry(self.storage.get_nodes(), &source_path, &entry)?;
         let basis = (source.id, source.branch.get_first_live_version());
-        let fork = move |storage: &Storage| source.fork(&storage.history, entry.index);
+        let fork = move |storage: &Storage| {
+            let index = find_fork_index(&storage.history, &source.branch, entry.index)?;
+            source.fork(&storage.history, index)
+        };
         let log = run_blocking(&self.storage, fork).await?;
+        let entry_index = log.branch.get_tip().index;
 
         let change = move |round: &mut Round| {
             if let Ok(existing) = round.state.get_log(&path) {
@@ -105,7 +110,7 @@ impl BranchHandler {
                 return Err(ServerError::create_unavailable("the source branch has just changed"));
             }
             round.state.insert_log(&path, log)?;
-            let (source, entry_index) = (source_path.branch, entry.index);
+            let source = source_path.branch;
             round.add_applied(Command::CreateBranch { path, source, entry_index });
             Ok(())
         };
@@ -130,6 +135,31 @@ impl BranchHandler {
         };
         attempt.submit_change(change).await
     }
+}
+
+/// Returns `index`, or that of the last later entry with a commit that `source` would no longer
+/// accept, as after a retirement. A branch that started before that entry could never merge it.
+fn find_fork_index(history: &History, source: &Branch, index: u64) -> Result<u64> {
+    // No branch can start at a retired version.
+    if index == 0 || source.get_version_at(index) < source.get_first_live_version() {
+        return Ok(index);
+    }
+    for entry in
+        source.read_entries(history.get_nodes(), index + 1..=u64::MAX, Direction::Backward)?
+    {
+        let entry = entry?;
+        for accepted in &entry.commits {
+            match history.require_deliverable(source, &accepted.commit) {
+                Err(
+                    HistoryError::RetiredVersion(_) | HistoryError::IrreproducibleMigration { .. },
+                ) => {
+                    return Ok(entry.get_index());
+                }
+                result => result?,
+            }
+        }
+    }
+    Ok(index)
 }
 
 fn validate_branch_name(name: &str) -> Result<()> {

@@ -1,5 +1,7 @@
 //! The first stage of a branch merge.
 
+mod accepted_commits;
+
 use std::collections::HashSet;
 
 use anabranch_history::{Branch, CommitKind, Parent, Side};
@@ -8,6 +10,7 @@ use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
 
+use self::accepted_commits::require_no_accepted_commit;
 use super::source_log::SourceLog;
 use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::commit_factory::CommitFactory;
@@ -39,17 +42,13 @@ pub(super) fn merge_branch(
         }
         .into());
     }
-    let extend_log = |branch: &Branch, index| {
-        let remote =
-            merger.connections.find_published_branch(&old.stores, &old.state, source_state)?;
-        let downloader = Downloader { store: &old.stores.mirror_store, remote: &remote.to_log() };
-        Ok(downloader.extend_log(history, branch, index, &source_state.pins)?)
-    };
+    let extend_log = |branch: &Branch, index| download_log(merger, source_state, branch, index);
     let nodes = history.get_nodes();
     let mut log = SourceLog { nodes, branch: source, extend_log: &extend_log };
     let index = log.find_merge_base(head)?;
     let pending = log.read_log(|log| list_pending_commits(nodes, log, source_state, index))?;
     let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+    require_no_accepted_commit(merger, source_state, &commits)?;
     require_deliverable_source(old, source_state, &commits)?;
     let source = log.branch;
     let stage = Stage {
@@ -95,6 +94,19 @@ pub(super) fn merge_branch(
     }
     new.set_head(result.branch.clone());
     Ok(Ok(result))
+}
+
+/// Returns `branch`, which `state` describes, with the remote's entries from `index` on.
+fn download_log(
+    merger: &StageMerger,
+    state: &BranchState,
+    branch: &Branch,
+    index: u64,
+) -> Result<Branch> {
+    let stores = &merger.update.stores;
+    let remote = merger.connections.find_published_branch(stores, &merger.update.state, state)?;
+    let downloader = Downloader { store: &stores.mirror_store, remote: &remote.to_log() };
+    Ok(downloader.extend_log(&stores.history, branch, index, &state.pins)?)
 }
 
 /// Returns `branch`, which `state` describes, with the rows of the older `version`.

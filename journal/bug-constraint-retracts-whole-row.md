@@ -25,7 +25,10 @@ The first rule stopped whenever the winner had no write to an amended cell. It b
 that both sides have and that the resolution restores, or in which a conflict had already named the row. Both are now exempt.
 
 ## Cost
-An unattended `ours` can stop where it used to finish. A later round reads the history of each conflicting row once more; the time
+An unattended `ours` can stop where it used to finish. In 1,500 random pulls of a tracker with four issues, `ours` stopped in 3 of 731, as it
+did at f550863, and `theirs` in none of 769. Twelve pulls gave other rows, each because a write now stands that used to be lost.
+
+A later round reads the history of each conflicting row once more; the time
 was not measured. No format changed.
 
 ## Tests

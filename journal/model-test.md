@@ -53,8 +53,8 @@ run shows that a fix is complete.
 
 ## Open failures
 
-The target of 20,000 clean histories is not met. In both remaining seeds an unrelated migration changes the final rows, after a
-`moved` conflict has been resolved in opposite ways.
+The target of 20,000 clean histories was not met. In both remaining seeds an unrelated migration changed the final rows, after a
+`moved` conflict had been resolved in opposite ways. Both have [since been fixed](bug-undone-move-loses-updates.md).
 
 | Seed | Effect |
 |---|---|

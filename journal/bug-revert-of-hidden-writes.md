@@ -17,11 +17,12 @@ retracted already only from listed ones. A bulk revert therefore retracted such 
 settled cells in the amendment's tree.
 
 ## Attempts that failed
-None.
+The first fix made `revert` report a commit for an update whose row has since got another key, although the row keeps the value there. A fuzzer
+showed it. That revert is now refused until the key update is reverted. If the key update arrives only after the revert, the value still stays, as it did before.
 
 ## Cost
 A second revert of a bulk commit looks up each of its rows. The time was not measured. No format changed.
 
 ## Tests
 `revert_retracts_a_write_that_another_commit_hides` and `revert_of_a_bulk_commit_leaves_out_the_writes_that_have_lost` in
-`crates/client/tests/client/undo.rs`.
+`crates/client/tests/client/undo.rs`, and `update_cannot_be_reverted_after_its_row_has_got_another_key` in `key_updates.rs`.

@@ -2,13 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use anabranch_table::{Key, RowChange, RowId};
+use anabranch_sql::ReadColumns;
+use anabranch_table::{Key, RowChange, RowId, SchemaVersion, TableId, TableSchema};
 use anabranch_tree::persist_trees;
 use itertools::Itertools;
 
 use crate::changeset::{edit_rows, read_row};
 use crate::history::get_table;
-use crate::merge::{WriteStatus, compute_copy_identity, list_amended_writes, visit_entries};
+use crate::merge::{
+    DecodedWrite, WriteReader, WriteStatus, compute_copy_identity, list_amended_writes,
+    visit_entries,
+};
 use crate::timeline::TimelineReader;
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitKind, Conflict, ConflictKind,
@@ -26,8 +30,8 @@ impl History {
     ) -> Result<Result<Vec<Amendment>, Conflict>> {
         let reader = TimelineReader::new(self, branch, timeline);
         let mut amendments = invert_commits(commits);
-        let amending = list_amending_commits(&reader, commits)?;
-        let automatic = Vec::from_iter(amending.iter().filter(|it| is_automatic(it)).cloned());
+        let later = list_later_commits(&reader, commits)?;
+        let automatic = Vec::from_iter(later.iter().filter(|it| is_automatic(it)).cloned());
         for resolving in automatic.iter().filter(|it| !commits.contains(it)) {
             amendments.extend(retract_provisional_writes(self, branch, resolving, commits)?);
         }
@@ -36,11 +40,84 @@ impl History {
             Err(conflict) => return Ok(Err(conflict)),
         }
         for amendment in &mut amendments {
-            remove_settled_writes(self, &reader, &amending, amendment)?;
+            remove_settled_writes(self, &reader, &later, amendment)?;
         }
         amendments.retain(|amendment| !amendment.writes.tables.is_empty());
+        let others = later.iter().filter(|it| !commits.contains(it));
+        let rekeyed_tables: BTreeSet<_> = others.flat_map(list_rekeyed_tables).collect();
+        let writes = WriteReader { history: self, branch, reader: &reader };
+        for amendment in &amendments {
+            if let Some(conflict) = find_copied_update(writes, amendment, commits, &rekeyed_tables)?
+            {
+                return Ok(Err(conflict));
+            }
+        }
         Ok(Ok(amendments))
     }
+}
+
+/// Returns the tables in which `commit` updates a primary key.
+fn list_rekeyed_tables(commit: &Commit) -> impl Iterator<Item = TableId> {
+    let tables = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
+    let is_rekeying = |writes: &TableWrites| match writes {
+        TableWrites::Rows(writes) => writes.iter().any(|it| it.kind == WriteKind::KeyUpdate),
+        TableWrites::Bulk(write) => write.read_columns.contains(&ReadColumns::FORMER_KEY),
+    };
+    tables.filter(move |(_, writes)| is_rekeying(writes)).map(|(table, _)| *table)
+}
+
+/// Returns a conflict if `amendment` names an update of a row whose key a commit other than `reverted`
+/// has since updated. The new key has a copy of the row's cells, which no amendment changes.
+fn find_copied_update(
+    writes: WriteReader,
+    Amendment { target, writes: changeset, .. }: &Amendment,
+    reverted: &[Commit],
+    rekeyed_tables: &BTreeSet<TableId>,
+) -> Result<Option<Conflict>> {
+    let WriteReader { history, branch, reader } = writes;
+    let Some(target) = reader.find_commit_near(target, u64::MAX)? else { return Ok(None) };
+    let is_move = |write: &DecodedWrite| {
+        write.is_delete()
+            && write.write.kind == WriteKind::KeyUpdate
+            && write.stamp.descends_from(&target)
+            && reverted.iter().all(|commit| commit.id() != write.stamp.id)
+    };
+    let schema = history.get_schema(branch, changeset.version)?;
+    for (id, amended) in changeset.tables.iter().filter(|(id, _)| rekeyed_tables.contains(id)) {
+        for item in amended.list_deltas(history.get_nodes(), get_table(&schema, *id)?) {
+            let (key, RowDelta::Update(_)) = item? else { continue };
+            for version in (changeset.version.0..=branch.get_version().0).map(SchemaVersion) {
+                let record = history.get_record(branch, version)?;
+                let keeps_keys =
+                    version == changeset.version || record.lineage_map.is_identity(*id);
+                let Some(table) = record.schema.get_table(*id).filter(|_| keeps_keys) else {
+                    break;
+                };
+                let (live, _) =
+                    writes.list_live(version, table, &key, target.position, |_| true)?;
+                // A later insert or delete of that key concerns another row.
+                let mut replacements = live.iter().filter(|it| !it.is_update());
+                match replacements.find(|it| it.stamp.descends_from(&target)) {
+                    Some(write) if is_move(write) => {
+                        return Ok(Some(create_move_conflict(version, table, key)));
+                    }
+                    Some(_) => break,
+                    None => {}
+                }
+            }
+        }
+    }
+    Ok(None)
+}
+
+fn create_move_conflict(version: SchemaVersion, table: &TableSchema, key: Key) -> Conflict {
+    let message = format!(
+        "row {} of {} was edited and then given another key",
+        table.format_key(&key),
+        table.name
+    );
+    let (kind, rows) = (ConflictKind::Moved, vec![RowId { table: table.id, key }]);
+    Conflict { version, kind, rows, columns: Vec::new(), message, consequences: Vec::new() }
 }
 
 /// Returns the amendments with which a descendant undoes everything that `commits` did.
@@ -131,16 +208,20 @@ fn remove_settled_writes(
     Ok(())
 }
 
-/// Returns the commits since `commits` that have amendments, copies or provisional writes.
-fn list_amending_commits(reader: &TimelineReader, commits: &[Commit]) -> Result<Vec<Commit>> {
+/// Returns the commits since `commits` that have amendments, copies, provisional writes or key updates.
+fn list_later_commits(reader: &TimelineReader, commits: &[Commit]) -> Result<Vec<Commit>> {
     let first = commits.first().map(|first| reader.find_commit_near(&first.id(), u64::MAX));
     let first_position = first.transpose()?.flatten().map_or(u64::MAX, |stamp| stamp.position);
-    let is_amending = |commit: &&Commit| !commit.amendments.is_empty() || is_automatic(commit);
-    let mut amending = Vec::new();
+    let is_relevant = |commit: &&Commit| {
+        !commit.amendments.is_empty()
+            || is_automatic(commit)
+            || list_rekeyed_tables(commit).next().is_some()
+    };
+    let mut later = Vec::new();
     visit_entries(reader.nodes, reader.branch, first_position, |entry| {
-        amending.extend(entry.commits.iter().map(|it| &it.commit).filter(is_amending).cloned());
+        later.extend(entry.commits.iter().map(|it| &it.commit).filter(is_relevant).cloned());
     })?;
-    Ok(amending)
+    Ok(later)
 }
 
 fn is_automatic(commit: &Commit) -> bool {
@@ -192,20 +273,7 @@ fn retract_copies(
             let [insert] = writers[..] else {
                 let schema = history.get_schema(branch, version)?;
                 let table = get_table(&schema, row.table)?;
-                let message = format!(
-                    "row {} of {} was edited and then given another key",
-                    table.format_key(&row.key),
-                    table.name
-                );
-                let (kind, rows) = (ConflictKind::Moved, vec![row]);
-                return Ok(Err(Conflict {
-                    version,
-                    kind,
-                    rows,
-                    columns: Vec::new(),
-                    message,
-                    consequences: Vec::new(),
-                }));
+                return Ok(Err(create_move_conflict(version, table, row.key)));
             };
             identities.insert(compute_copy_identity(&row, insert));
         }

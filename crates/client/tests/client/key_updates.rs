@@ -270,3 +270,18 @@ fn one_row_of_a_bulk_replacement_is_rejected_after_an_abort() {
     );
     run_scenario(DELETE_ACTION_SCHEMA, rows, &script);
 }
+
+#[test]
+fn update_cannot_be_reverted_after_its_row_has_got_another_key() {
+    let script = format!(
+        "a commit {EDIT_NOTE}
+         a branch edit
+         a commit UPDATE users SET id = 3 WHERE id = 1
+         a branch move
+         a revert edit => conflict
+         a revert move
+         a revert edit
+         a SELECT id, note FROM users ORDER BY id => 1|NULL, 2|NULL"
+    );
+    run_scenario_with_migrations(SCHEMA, UNNAMED_ROWS, &script);
+}

@@ -19,7 +19,9 @@ redirect or delete acknowledged rows; `--theirs` and `--sql` remain. Children th
 `--sql` has written. A restored insert brings back the winner's children that were retracted with it.
 
 ## Attempts that failed
-None.
+The first version took any two inserts of one key for different rows. A tester, a model, showed that two clones which insert the same issue and later
+disagree on its owner then lost a comment under `theirs`, and stopped under `ours` (`cell_conflict_discards_children_of_equal_insert`). Inserts that are equal in
+all columns without a rule are now one row, and keep the children of both sides.
 
 ## Cost
 An unattended `ours` stops if both sides inserted one key with different cells and only the other side gave it children. Speed was not

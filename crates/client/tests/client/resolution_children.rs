@@ -199,3 +199,19 @@ fn cascade_conflicts_with_the_undoing_of_the_move_that_it_followed() {
         run_scenario_with_migrations(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn children_of_equal_inserts_outlive_a_conflict_between_later_updates() {
+    for (side, title) in [("ours", "b"), ("theirs", "a")] {
+        let script = format!(
+            "a commit {INSERT} (7, 'same', NULL); INSERT INTO comments VALUES (7, 7, NULL)
+             b commit {INSERT} (7, 'same', NULL); INSERT INTO comments VALUES (8, 7, NULL)
+             a push UPDATE issues SET title = 'a' WHERE id = 7
+             b commit UPDATE issues SET title = 'b' WHERE id = 7
+             b choose {side}
+             remote SELECT title FROM issues WHERE id = 7 => {title}
+             {COUNT_CHILDREN} => 2|0|3"
+        );
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}

@@ -1,7 +1,7 @@
 //! Finds the writes to child rows that must be undone together with a write to their parent, although
 //! no foreign key conflict would name them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
     ColumnId, ForeignKey, Row, RowId, SchemaVersion, Snapshot, TableId, TableSchema, Value,
@@ -55,6 +55,9 @@ impl Choice<'_> {
         let Some(parent_table) = winning.schema.get_table(replaced.row.table) else {
             return Ok(Vec::new());
         };
+        if self.has_equal_insert(replaced, version)? {
+            return Ok(Vec::new());
+        }
         let (_, _, _, column) = replaced.to_part();
         let is_redirected = |key: &ForeignKey, values: &[Value]| {
             let columns = &key.parent_columns;
@@ -89,6 +92,28 @@ impl Choice<'_> {
             }
         }
         Ok(redirected)
+    }
+
+    /// Returns whether `losing` is an insert, and the winner's newest insert of that row up to `version`
+    /// has equal cells in all columns without a rule. Both sides have then inserted one row.
+    fn has_equal_insert(&self, losing: &SideWrite, version: SchemaVersion) -> Result<bool> {
+        let decode_cells = |write: &SideWrite| -> Result<Option<BTreeMap<ColumnId, Value>>> {
+            let RowDelta::Insert(row) = &write.delta else { return Ok(None) };
+            let schema = self.merge.history.get_schema(self.merge.merged, write.version)?;
+            let table = get_table(&schema, write.row.table)?;
+            let cells = table.columns.iter().zip(table.decode_row(&write.row.key, row)?);
+            let cells = cells.filter(|(column, _)| column.merge_rule.is_none());
+            Ok(Some(cells.map(|(column, value)| (column.id, value)).collect()))
+        };
+        let Some(losing_cells) = decode_cells(losing)? else { return Ok(false) };
+        let cells = Cells { row: losing.row.clone(), columns: None };
+        let writes = self.sides.list_writes(self.winner, version, &cells)?;
+        let replacements = writes.iter().filter(|it| !it.is_update() && it.row == losing.row);
+        let newest = replacements.max_by_key(|it| (it.version, it.stamp.position));
+        let newest = newest.filter(|it| it.undo == AmendmentKind::Retract);
+        Ok(newest.map(decode_cells).transpose()?.flatten().is_some_and(|cells| {
+            cells.iter().all(|(id, value)| losing_cells.get(id).is_none_or(|it| it == value))
+        }))
     }
 
     /// Returns the error for a choice that would attach the row of `child` to another parent.

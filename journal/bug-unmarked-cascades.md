@@ -24,7 +24,10 @@ A delete that a cascade made lists the columns of its cascading foreign keys as 
 A parent is logged only when its action changes a child.
 
 ## Attempts that failed
-None. A new kind of write was rejected, because the list of read columns is unused in a delete and needs no new encoding.
+The first version also marked the children of a parent that was deleted and inserted again unchanged. That parent has no write, so they returned with any
+undone delete of its table (`undone_delete_restores_children_of_reinserted_row`, found by a tester, a model). Such children now get no mark.
+
+A new kind of write was rejected, because the list of read columns is unused in a delete and needs no new encoding.
 
 ## Cost
 A cascaded delete grows by one byte or two for each column. A bulk write can list the pseudocolumn 2^32 - 3, which f550863 rejects as invalid. Speed
@@ -34,4 +37,5 @@ Above about 4,096 cascaded rows of one table, all of that table's deletes are ma
 return from a commit that marks more than 256 rows of its table, and that a directly deleted child can still return with a replaced parent.
 
 ## Tests
-The last three tests of `crates/client/tests/client/resolution_children.rs`.
+`child_that_moved_to_its_deleted_parent_…`, `directly_deleted_child_…`, `cascade_conflicts_with_…` and `child_of_a_reinserted_row_…` in
+`crates/client/tests/client/resolution_children.rs`.

@@ -11,6 +11,7 @@
 mod amendment;
 mod base_view;
 mod branch;
+mod cascade_marks;
 mod changeset;
 mod claim_guard;
 mod commit;

@@ -275,8 +275,11 @@ impl Workspace {
     /// supplies the kind, the author, the time and the message.
     pub fn record_commit(&self, content: CommitContent) -> Result<Option<Commit>> {
         let (branch, reads) = (self.get_clean_branch(), &self.working_set.reads);
-        let changeset =
-            self.get_history().record_changeset(branch, &self.get_snapshot()?, reads)?;
+        let (history, edited) = (self.get_history(), self.get_snapshot()?);
+        let mut changeset = history.record_changeset(branch, &edited, reads)?;
+        if let Some(changeset) = &mut changeset {
+            history.unmark_children_of_unchanged_parents(branch, &edited, reads, changeset)?;
+        }
         Ok(changeset.map(|changeset| {
             let (parents, changesets) = (self.list_parents(), vec![changeset]);
             let replaced_commits = self.working_set.replaced_commits.clone();

@@ -215,3 +215,19 @@ fn children_of_equal_inserts_outlive_a_conflict_between_later_updates() {
         run_scenario_with_migrations(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn child_of_a_reinserted_row_stays_deleted_when_another_delete_loses() {
+    let rows = "INSERT INTO issues (id) VALUES (1), (2); INSERT INTO comments (id, issue_id) VALUES (1, 1), (2, 2)";
+    for loser in [
+        "DELETE FROM issues; INSERT INTO issues (id) VALUES (1)",
+        "REPLACE INTO issues (id) VALUES (1); DELETE FROM issues WHERE id = 2",
+    ] {
+        for side in ["ours", "theirs"] {
+            let choice =
+                format_choice(&[loser], "UPDATE issues SET title = 'kept' WHERE id = 2", side);
+            let script = format!("{choice}\nremote SELECT id FROM comments => 2");
+            run_scenario_with_migrations(SCHEMA, rows, &script);
+        }
+    }
+}

@@ -7,6 +7,7 @@ use itertools::Itertools;
 use rand::prelude::*;
 
 use crate::crashes::checker::map_in_parallel;
+use crate::scenario::run_scenario;
 use crate::support::{Remote, TestClone, assert_converged, assert_fails};
 
 const MIGRATIONS: [&str; 3] = [
@@ -331,4 +332,83 @@ fn restored_insert_of_an_older_version_does_not_fuse_with_a_newer_one() {
     assert_eq!(clone.query(COUNT_QUERY), "x|2|1");
     assert_converged(&remote, &[&clone, &other]);
     assert_eq!(other.query(COUNT_QUERY), "x|2|1");
+}
+
+const KEEP_SCHEMA: &str = "
+    CREATE TABLE events (id UUID, kind TEXT, severity INTEGER MERGE MAX, CONTENT KEY id ON DUPLICATE KEEP);
+    CREATE TABLE notes (id TEXT PRIMARY KEY, event_id UUID REFERENCES events (id))";
+const KEEP_ROWS: &str = "INSERT INTO events (kind, severity) VALUES ('first', 0)";
+const INSERT_EVENT: &str = "INSERT INTO events (kind, severity) VALUES ('x', 1)";
+const EVENT_QUERY: &str = "SELECT kind, severity FROM events WHERE kind <> 'first' ORDER BY 1, 2";
+
+#[test]
+fn write_to_a_moved_row_cannot_win_against_the_row_that_has_its_old_key() {
+    for (write, expected) in [
+        ("DELETE FROM events WHERE kind = 'x'", "edited|1"),
+        ("UPDATE events SET kind = 'ours' WHERE kind = 'x'", "edited|1, ours|1"),
+    ] {
+        let script = format!(
+            "a push {INSERT_EVENT}
+             a push UPDATE events SET kind = 'edited' WHERE kind = 'x'
+             b commit {INSERT_EVENT}
+             b push
+             b commit {write}
+             b choose ours => conflict
+             remote {EVENT_QUERY} => edited|1, x|1
+             b resolve theirs
+             b push {write}
+             remote {EVENT_QUERY} => {expected}"
+        );
+        run_scenario(KEEP_SCHEMA, KEEP_ROWS, &script);
+    }
+}
+
+#[test]
+fn edited_rows_that_cannot_be_separated_conflict() {
+    let edit = "UPDATE events SET severity = 5 WHERE kind = 'x'";
+    for (editor, side, expected, note_count) in [
+        ("b commit", "ours", "x|5", 1),
+        ("b commit", "theirs", "x|1", 0),
+        ("a push", "ours", "x|1", 1),
+        ("a push", "theirs", "x|5", 0),
+    ] {
+        let script = format!(
+            "a push {INSERT_EVENT}
+             b commit {INSERT_EVENT}
+             {editor} {edit}
+             b commit INSERT INTO notes SELECT 'note', id FROM events WHERE kind = 'x'
+             b sync => conflict
+             b conflicts => existence
+             b choose {side}
+             remote {EVENT_QUERY} => {expected}
+             remote SELECT count(*) FROM notes => {note_count}"
+        );
+        run_scenario(KEEP_SCHEMA, KEEP_ROWS, &script);
+    }
+}
+
+#[test]
+fn rows_that_cannot_be_separated_conflict_across_versions() {
+    let note = "INSERT INTO notes SELECT 'note', id FROM events WHERE kind = 'x'";
+    let edit = "UPDATE events SET severity = 5 WHERE kind = 'x'";
+    let migration = "CREATE TABLE unrelated (id INTEGER PRIMARY KEY)";
+    let late_insert = format!("b migrate\nc commit {INSERT_EVENT}\nc migrate\nc sync");
+    let commits = [late_insert, format!("a push {INSERT_EVENT}")];
+    for (commits, (side, expected)) in
+        commits.iter().cartesian_product([("ours", "x|5"), ("theirs", "x|1")])
+    {
+        let script = format!(
+            "a publish {migration}
+             {commits}
+             b commit {INSERT_EVENT}
+             b commit {edit}
+             b commit {note}
+             b migrate
+             b sync => conflict
+             b resolve {side}
+             b sync
+             remote {EVENT_QUERY} => {expected}"
+        );
+        run_scenario(KEEP_SCHEMA, KEEP_ROWS, &script);
+    }
 }

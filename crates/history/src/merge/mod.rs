@@ -486,10 +486,13 @@ impl Merger<'_> {
         };
         let (mut head, mut effects) = merger.merge(rebased, prepared_head)?;
         let colliding_rows = collisions.as_ref().map(Collisions::take_rows).unwrap_or_default();
-        if let Some(options) = self.request.separation
-            && let moves = separation::plan_moves(&merger.rows, &head, options, &colliding_rows)?
-            && !moves.is_empty()
-        {
+        let (moves, unmovable) = match self.request.separation {
+            Some(options) => {
+                separation::plan_moves(&merger.rows, self.entry, &head, options, &colliding_rows)?
+            }
+            None => Default::default(),
+        };
+        if let Some(options) = self.request.separation.filter(|_| !moves.is_empty()) {
             if colliding_rows.len() <= options.max_collision_count {
                 self.separating_commits =
                     separation::create_commits(&merger.rows, self.entry, options, moves);
@@ -504,6 +507,10 @@ impl Merger<'_> {
                 message,
                 consequences: Vec::new(),
             }]));
+        }
+        // A row that has another conflict is reported once that is resolved.
+        if effects.is_ok() && !unmovable.is_empty() {
+            effects = Err(unmovable.into_iter().take(merger.max_conflict_count).collect());
         }
         if effects.is_ok() && self.request.checks_late_commits {
             let HeadMerger { ref rows, entry, max_conflict_count, .. } = merger;

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
-    ColumnId, ForeignKey, Row, RowId, SchemaVersion, Snapshot, TableId, TableSchema, Value,
+    ColumnId, DuplicateRule, ForeignKey, Row, RowId, SchemaVersion, Snapshot, TableId, TableSchema,
+    Value,
 };
 
 use super::choice::Choice;
@@ -95,12 +96,16 @@ impl Choice<'_> {
     }
 
     /// Returns whether `losing` is an insert, and the winner's newest insert of that row up to `version`
-    /// has equal cells in all columns without a rule. Both sides have then inserted one row.
+    /// has equal cells in all columns without a rule. Both sides have then inserted one row, unless
+    /// the table keeps identical rows.
     fn has_equal_insert(&self, losing: &SideWrite, version: SchemaVersion) -> Result<bool> {
         let decode_cells = |write: &SideWrite| -> Result<Option<BTreeMap<ColumnId, Value>>> {
             let RowDelta::Insert(row) = &write.delta else { return Ok(None) };
             let schema = self.merge.history.get_schema(self.merge.merged, write.version)?;
             let table = get_table(&schema, write.row.table)?;
+            if table.content_key.as_ref().is_some_and(|it| it.on_duplicate == DuplicateRule::Keep) {
+                return Ok(None);
+            }
             let cells = table.columns.iter().zip(table.decode_row(&write.row.key, row)?);
             let cells = cells.filter(|(column, _)| column.merge_rule.is_none());
             Ok(Some(cells.map(|(column, value)| (column.id, value)).collect()))

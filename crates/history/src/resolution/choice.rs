@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
-use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, Snapshot};
+use anabranch_table::{ColumnId, DuplicateRule, MergeRule, Row, RowId, SchemaVersion, Snapshot};
 use itertools::izip;
 
 use super::causes::CauseSearch;
@@ -24,7 +24,7 @@ use crate::merge::{index_commits, visit_entries};
 use crate::record::BULK_BYTE_COUNT;
 use crate::{
     AmendmentKind, CommitKind, Conflict, ConflictKind, Entry, HistoryError, Result, RowDelta,
-    WriteKind,
+    WriteKind, compute_copy_identity,
 };
 
 pub(super) struct Choice<'a> {
@@ -331,6 +331,7 @@ impl Choice<'_> {
             return Ok(Decision::AcceptConsequences);
         }
         let mut losing = self.list_conflicting_writes(self.winner.to_opposite(), conflict)?;
+        self.check_separated_rows(conflict, &losing)?;
         // The incoming write cannot follow its row, so it stands only if the move can be undone.
         if conflict.kind == ConflictKind::UntracedMove
             && self.winner == self.merge.incoming_side
@@ -407,6 +408,41 @@ impl Choice<'_> {
             losing = self.select_newest_writes(losing)?;
         }
         Ok(Decision::Undo(losing))
+    }
+
+    /// Fails if the winner wrote a row that the loser has moved to another content key. The old key
+    /// belongs to a different row, which undoing the `losing` writes would delete or overwrite.
+    fn check_separated_rows(&self, conflict: &Conflict, losing: &[SideWrite]) -> Result<()> {
+        if !conflict.kind.is_write_conflict() {
+            return Ok(());
+        }
+        let inserts = losing.iter().filter(|it| matches!(it.delta, RowDelta::Insert(_)));
+        for insert in inserts.clone().filter(|it| it.undo == AmendmentKind::Restore) {
+            let schema = self.merge.history.get_schema(self.merge.merged, insert.version)?;
+            let table = get_table(&schema, insert.row.table)?;
+            let Some(content_key) = &table.content_key else { continue };
+            let identity = match insert.kind {
+                WriteKind::Copy(identity) => identity,
+                _ => compute_copy_identity(&insert.row, insert.stamp.id),
+            };
+            let reader = self.sides.get_reader();
+            let copies = reader.list_copies(insert.version, &identity, insert.stamp.position)?;
+            let copy = copies.iter().rfind(|(stamp, _)| stamp.descends_from(&insert.stamp));
+            // A row that was deleted before its move has no copy.
+            let has_other_row = content_key.on_duplicate == DuplicateRule::Keep
+                && inserts.clone().any(|it| it.is_own && !it.stamp.includes(&insert.stamp));
+            let location = match copy {
+                Some((_, copy)) => format!("has moved to the key {}", table.format_key(&copy.key)),
+                None if has_other_row => "no longer exists".to_owned(),
+                None => continue,
+            };
+            return Err(HistoryError::RefusedChoice(format!(
+                "the row of {} that it wrote {location}, and the key {} belongs to another row",
+                table.name,
+                table.format_key(&insert.row.key)
+            )));
+        }
+        Ok(())
     }
 
     /// Removes from `losing`, which violate a constraint, the writes whose values a later one replaced.

@@ -20,21 +20,31 @@ use crate::merge::cell::{CellHeads, ColumnReference, DecodedWrite, Inherited};
 use crate::merge::counter::merge_counter;
 use crate::merge::row::RowMerger;
 use crate::stamp::{Stamp, find_heads};
-use crate::{AmendmentKind, CommitId, ObservedBase, Result, RowDelta, RowWrite, WriteKind};
+use crate::{
+    AmendmentKind, CommitId, CommitKind, Conflict, ConflictKind, Entry, ObservedBase, Result,
+    RowDelta, RowWrite, WriteKind,
+};
 
-/// Returns the moves that end the `collisions`. `fused` has the merged rows without them.
+const REFERENCED_REASON: &str = "was inserted on both sides and then edited, and neither row can \
+    move to another key, because other rows refer to this one";
+
+/// Returns the moves that end the `collisions`, and the conflicts of the rows that must be separated
+/// but cannot move. `fused` has the rows after `entry` without the moves.
 pub(crate) fn plan_moves(
     rows: &RowMerger,
+    entry: &Entry,
     fused: &Snapshot,
     options: &SeparationOptions,
     collisions: &BTreeMap<RowId, u64>,
-) -> Result<Vec<RowMove>> {
-    let mut moves = Vec::new();
+) -> Result<(Vec<RowMove>, Vec<Conflict>)> {
+    let (mut moves, mut conflicts) = (Vec::new(), Vec::new());
     for (table_id, table_rows) in &collisions.iter().chunk_by(|(row, _)| row.table) {
         let table = get_table(&fused.schema, table_id)?;
         let content_key = table.content_key.as_ref().expect("only content keys collide");
         let mut planner = TablePlanner {
             rows,
+            entry,
+            conflicts: &mut conflicts,
             fused,
             options,
             colliding_rows: collisions,
@@ -63,7 +73,7 @@ pub(crate) fn plan_moves(
             planner.plan_row(row, first_position, &mut moves)?;
         }
     }
-    Ok(moves)
+    Ok((moves, conflicts))
 }
 
 /// Returns the identity of every copy of the row that the commit `insert` inserted as `row`.
@@ -73,6 +83,8 @@ pub fn compute_copy_identity(row: &RowId, insert: CommitId) -> [u8; 16] {
 
 struct TablePlanner<'a> {
     rows: &'a RowMerger<'a>,
+    entry: &'a Entry,
+    conflicts: &'a mut Vec<Conflict>,
     fused: &'a Snapshot,
     options: &'a SeparationOptions,
     colliding_rows: &'a BTreeMap<RowId, u64>,
@@ -158,7 +170,22 @@ impl TablePlanner<'_> {
         let moves_base = kept.is_empty() && are_only_writes && !is_incoming && !is_same_content;
         // The children of a row that moves would silently refer to other content.
         let changes_parent = !is_same_content && moved_row.is_some();
-        if !are_distinct || changes_parent && self.has_children(row, is_incoming || moves_base)? {
+        if !are_distinct {
+            return Ok(None);
+        }
+        if changes_parent && self.has_children(row, is_incoming || moves_base)? {
+            let is_reported = self.conflicts.last().is_some_and(|it| it.rows[0] == *row);
+            if !is_reported && self.is_new_collision(row, &moved[0], kept)? {
+                let (kind, rows) = (ConflictKind::Existence, vec![row.clone()]);
+                let conflict = self.rows.create_conflict(
+                    self.table,
+                    kind,
+                    rows,
+                    Vec::new(),
+                    REFERENCED_REASON,
+                );
+                self.conflicts.push(conflict);
+            }
             return Ok(None);
         }
         match (moved_row, kept_row) {
@@ -171,6 +198,33 @@ impl TablePlanner<'_> {
             }
             (moved_row, _) => self.move_side(row, moved, moved_row).map(Some),
         }
+    }
+
+    /// Returns whether this merge is the first to meet both `insert` and the other `row`, which has the
+    /// `kept` writes. Rows that a log of format version 2 or older has fused remain one row.
+    fn is_new_collision(
+        &self,
+        row: &RowId,
+        insert: &DecodedWrite,
+        kept: &[DecodedWrite],
+    ) -> Result<bool> {
+        let RowMerger { history, reader, version, .. } = *self.rows;
+        let other = kept.first().filter(|it| it.get_inserted_row().is_some());
+        let is_incoming = |it: &DecodedWrite| it.stamp.position >= reader.branch.end_position;
+        let is_other_incoming = match other {
+            Some(other) => is_incoming(other),
+            None if version > reader.branch.get_version() => true,
+            None => {
+                let base = BaseView::new(history, reader.branch, version, self.table)?;
+                base.get_row(&row.key)?.is_none()
+            }
+        };
+        let is_merged_in_source = self.entry.list_stamped_commits().any(|(stamp, commit)| {
+            matches!(commit.kind, CommitKind::Entry { .. })
+                && stamp.includes(&insert.stamp)
+                && other.is_none_or(|it| stamp.includes(&it.stamp))
+        });
+        Ok(is_incoming(insert) != is_other_incoming && !is_merged_in_source)
     }
 
     /// Returns the live writes to `key` that no move has amended.

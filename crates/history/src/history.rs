@@ -76,6 +76,7 @@ pub struct History {
     cache: Arc<VersionCache>,
     pub(crate) bulk_row_count: usize,
     pub(crate) max_merge_size: usize,
+    pub(crate) allows_repetitions: bool,
 }
 
 impl History {
@@ -86,7 +87,14 @@ impl History {
             cache: Arc::default(),
             bulk_row_count: BULK_ROW_COUNT,
             max_merge_size: usize::MAX,
+            allows_repetitions: false,
         }
+    }
+
+    /// Returns a history whose merges do not fail with `RepeatedCommit`. It is for a part of a log,
+    /// which can have a commit and its replacement without the retraction that follows them.
+    pub fn allow_repetitions(&self) -> Self {
+        Self { allows_repetitions: true, ..self.clone() }
     }
 
     /// Returns a history over another store or with other limits that shares this one's caches.

@@ -4,6 +4,8 @@
 //! replaces the commit that comes second. Unless both have the same writes, the merge first fails
 //! once, and a branch keeps that commit.
 
+use std::collections::HashSet;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{
     Branch, Commit, CommitContent, CommitId, CommitKind, HistoryError, LogTimeline, Parent,
@@ -24,9 +26,17 @@ pub(super) fn list_unrepeated_commits(
     commits: &[Commit],
 ) -> Result<Vec<Commit>> {
     let history = workspace.get_history();
-    let missing = history.list_missing_and_repeated_commits(target, timeline, commits)?;
+    let mut missing = history.list_missing_and_repeated_commits(target, timeline, commits)?;
     if missing.iter().all(|(_, repetition)| repetition.is_none()) {
         return Ok(missing.into_iter().map(|(commit, _)| commit).collect());
+    }
+    // An amendment of a graft has no effect, so a commit that is reverted must be reported too.
+    let amendments = missing.iter().flat_map(|(commit, _)| &commit.amendments);
+    let amended_ids: HashSet<_> = amendments.map(|amendment| amendment.target).collect();
+    for (commit, repetition) in &mut missing {
+        if let Some(repetition) = repetition {
+            repetition.is_exact &= !amended_ids.contains(&commit.id());
+        }
     }
     let first_inexact = missing
         .iter()

@@ -368,7 +368,8 @@ pub(crate) fn merge_selection(
         source,
         version,
     )?;
-    let merged = merge_commits(factory, workspace.get_history(), start, commits, &upgrades)?;
+    let history = workspace.get_history().allow_repetitions();
+    let merged = merge_commits(factory, &history, start, commits, &upgrades)?;
     let branch = merged.map_err(|conflict| {
         let message = format!(
             "the revision has no merged state, because a later commit resolves this: {}",

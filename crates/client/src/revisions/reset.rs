@@ -139,7 +139,7 @@ fn separate_rows(update: &mut Update) -> Result<()> {
         ..MergeRequest::default()
     };
     if let (MergeOutcome::Merged(merged), added) =
-        history.merge_and_separate(&start, &LogTimeline::default(), request)?
+        history.allow_repetitions().merge_and_separate(&start, &LogTimeline::default(), request)?
         && !added.is_empty()
     {
         update.state.branch.tips = find_tips(&[commits, added].concat());

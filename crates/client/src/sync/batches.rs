@@ -1,7 +1,9 @@
 //! Sends commits in requests of a size that the remote accepts.
 
+use std::collections::HashSet;
+
 use anabranch_base::ErrorCode;
-use anabranch_history::Commit;
+use anabranch_history::{Commit, CommitContent, CommitKind};
 use anabranch_protocol::{PushStatus, SyncRequest};
 use anabranch_table::{ChainHash, SchemaVersion};
 
@@ -34,7 +36,7 @@ pub(super) fn push_batches(
         let (batch, rest) = pending.split_at(size.commit_count);
         let plan =
             if rest.is_empty() { plan } else { PushPlan { claim: None, target: None, ..plan } };
-        let received = match push_batch(exchange, batch, plan, has_unanswered_attempt) {
+        let received = match push_batch(exchange, (batch, rest), plan, has_unanswered_attempt) {
             Err(Interruption::Failure(error)) if error.get_code() == ErrorCode::Limit => {
                 match conflicted {
                     None if size.try_shrink() => continue,
@@ -62,14 +64,15 @@ pub(super) fn push_batches(
     }
 }
 
-/// Sends one request and records its outcome.
+/// Sends `batch`, which `rest` follows, in one request and records its outcome.
 fn push_batch(
     exchange: &mut Exchange,
-    batch: &[PendingCommit],
+    (batch, rest): (&[PendingCommit], &[PendingCommit]),
     plan: PushPlan,
     has_unanswered_attempt: &mut bool,
 ) -> StepResult<ReceivedReply> {
-    let request = create_request(exchange, batch, plan);
+    let mut request = create_request(exchange, batch, plan);
+    request.commits.extend(announce_retractions(batch, rest));
     let visible = request.commits.iter().filter(|commit| commit.is_visible());
     let visible_ids: Vec<_> = visible.map(Commit::id).collect();
     let sent = SentCommits::mark_in_doubt(exchange.update, batch)?;
@@ -102,6 +105,19 @@ fn push_batch(
     };
     exchange.report.dropped_rows.extend_from_slice(&received.reply.dropped_rows);
     if must_restart { Err(Interruption::Restart) } else { Ok(received) }
+}
+
+/// Returns a commit that names the replaced commits of `batch` that `rest` retracts, without which
+/// the remote refuses them as repetitions. It has the ID of one of them, so the remote skips it.
+fn announce_retractions(batch: &[PendingCommit], rest: &[PendingCommit]) -> Option<Commit> {
+    let ids: HashSet<_> = batch.iter().map(|pending| pending.commit.id()).collect();
+    let originals = rest.iter().flat_map(|pending| &pending.commit.replaced_commits);
+    let retracted = originals.filter(|it| it.writes_digest.is_none() && ids.contains(&it.id));
+    let replaced_commits: Vec<_> = retracted.copied().collect();
+    let missing = replaced_commits.first()?.id;
+    let parents = batch.iter().find(|it| it.commit.id() == missing)?.commit.parents.clone();
+    let kind = CommitKind::Graft { missing };
+    Some(Commit::new(CommitContent { kind, parents, replaced_commits, ..CommitContent::default() }))
 }
 
 fn create_request(exchange: &Exchange, batch: &[PendingCommit], plan: PushPlan) -> SyncRequest {

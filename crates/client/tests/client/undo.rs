@@ -314,6 +314,54 @@ fn commit_that_a_copy_of_the_clone_pushed_applies_once() {
 }
 
 #[test]
+fn squash_that_equals_its_first_commit_is_reported_if_a_copy_pushed_two_originals() {
+    for is_committed in [true, false] {
+        let remote = Remote::start(&[SCHEMA], ROW);
+        let original = remote.create_clone("original");
+        original.commit_sql("UPDATE t SET total = total + 1");
+        original.commit_sql("UPDATE t SET total = total + 1");
+        copy_directory(original.get_directory(), &remote.get_path("copy"));
+        remote.open_clone("copy", remote.get_options()).sync();
+        original.run_sql("UPDATE t SET total = total - 1");
+        if is_committed {
+            original.commit("third").unwrap();
+        }
+        let revision = if is_committed { "HEAD~3" } else { "HEAD~2" };
+        original.reset(revision, ResetMode::KeepChanges).unwrap();
+        original.commit("squash").unwrap();
+        assert_fails(original.try_pull(), ErrorCode::Conflict);
+        original.sync();
+        assert_eq!(original.query("SELECT total FROM t"), "2");
+    }
+}
+
+#[test]
+fn reverted_commit_that_a_copy_pushed_with_another_message_is_reported() {
+    let remote = Remote::start(&[SCHEMA], ROW);
+    let original = remote.create_clone("original");
+    original.commit_sql("UPDATE t SET total = total + 5");
+    copy_directory(original.get_directory(), &remote.get_path("copy"));
+    remote.open_clone("copy", remote.get_options()).sync();
+    original.reset("HEAD~1", ResetMode::KeepChanges).unwrap();
+    original.commit("again").unwrap();
+    original.revert("HEAD").unwrap();
+    assert_fails(original.try_pull(), ErrorCode::Conflict);
+    original.sync();
+    assert_eq!(original.query("SELECT total FROM t"), "5");
+}
+
+#[test]
+fn revision_before_the_retraction_of_a_replayed_commit_is_readable() {
+    let remote = Remote::start(&[SCHEMA, "ALTER TABLE t ADD COLUMN remark TEXT"], ROW);
+    let clone = remote.create_clone("clone");
+    clone.migrate_to(2);
+    clone.commit_sql("UPDATE t SET title = 'replayed'");
+    clone.commit_sql("UPDATE t SET remark = 'kept'");
+    clone.abort_migration().unwrap();
+    assert_eq!(clone.query_at("aborted-migration-2~1", "SELECT remark FROM t"), "kept");
+}
+
+#[test]
 fn reset_removes_a_commit_of_a_deleted_branch_that_the_remote_refused() {
     let script = "
         a commit UPDATE t SET title = 'a'

@@ -56,9 +56,12 @@ impl CommitContent {
     /// Returns what this commit is to each of its `replaced_commits`.
     pub(crate) fn list_replacements(&self) -> BTreeMap<CommitId, Replacement> {
         let digest = (!self.replaced_commits.is_empty()).then(|| self.compute_writes_digest());
+        // The writes of a squash can equal those of one original if the others cancel out.
+        let mut digests = self.replaced_commits.iter().filter_map(|it| it.writes_digest);
+        let is_exact = digests.all(|it| Some(it) == digest);
         let classify = |original: &ReplacedCommit| match original.writes_digest {
             None => Replacement::Retraction,
-            original_digest if original_digest == digest => Replacement::Exact,
+            Some(_) if is_exact => Replacement::Exact,
             Some(_) => Replacement::Different,
         };
         self.replaced_commits.iter().map(|it| (it.id, classify(it))).collect()

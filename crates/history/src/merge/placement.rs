@@ -29,8 +29,10 @@ pub(super) fn place_commits(
     let (accepted, repetitions) = assign_positions(reader, commits, token_ids)?;
     let mut ids = accepted.iter().map(|accepted| accepted.commit.id());
     match ids.find_map(|id| Some((id, repetitions.get(&id)?.other))) {
-        Some((commit, other)) => Err(HistoryError::RepeatedCommit { commit, other }),
-        None => Ok(accepted),
+        Some((commit, other)) if !reader.allows_repetitions => {
+            Err(HistoryError::RepeatedCommit { commit, other })
+        }
+        _ => Ok(accepted),
     }
 }
 

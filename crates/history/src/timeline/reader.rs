@@ -57,6 +57,8 @@ pub(crate) struct TimelineReader<'a> {
     /// The branch before the merge.
     pub branch: &'a Branch,
     pub timeline: &'a dyn Timeline,
+    /// See [`History::allow_repetitions`].
+    pub allows_repetitions: bool,
     /// The records of the incoming commits.
     pub incoming: Layer,
     /// The grafts of lost commits that one of the incoming commits may not have seen.
@@ -74,6 +76,7 @@ impl<'a> TimelineReader<'a> {
             timeline,
             incoming: Layer::default(),
             recovery_grafts: Vec::new(),
+            allows_repetitions: history.allows_repetitions,
             budget: MemoryBudget::new(history.max_merge_size),
             copied_ranges: RwLock::new(CopiedRanges::new(branch.end_position, Vec::new())),
         }

@@ -87,11 +87,13 @@ impl RepetitionFinder {
             for (other, replacement) in others {
                 // A commit that descends from the other was written with both in view.
                 if replacement != Replacement::Retraction
-                    && repetition.is_none_or(|it| !it.is_exact)
+                    && repetition.is_none_or(|it| it.is_exact)
                     && !stamp.descends_from(&other)
                     && !self.is_retracted(reader, &other)?
                 {
-                    let is_exact = [own, replacement] == [Replacement::Exact; 2];
+                    // Two commits together never have exactly the writes of one of them.
+                    let is_exact = [own, replacement] == [Replacement::Exact; 2]
+                        && repetition.is_none_or(|it| it.other == other.id);
                     repetition = Some(Repetition { other: other.id, is_exact });
                 }
             }

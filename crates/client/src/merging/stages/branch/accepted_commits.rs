@@ -38,7 +38,12 @@ pub(super) fn require_no_accepted_commit(
         let ancestors =
             commits.split_inclusive(|it| it.id() == end.id()).next().unwrap_or_default();
         let list_missing = |log: &Branch| {
-            Ok(history.list_missing_commits(log, &LogTimeline::default(), ancestors)?)
+            // `ancestors` can end before the retraction of a replaced commit.
+            Ok(history.allow_repetitions().list_missing_commits(
+                log,
+                &LogTimeline::default(),
+                ancestors,
+            )?)
         };
         let missing = match log.read_log(list_missing) {
             Err(Error::History(HistoryError::UnknownParent { .. })) => continue,

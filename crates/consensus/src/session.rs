@@ -80,7 +80,7 @@ impl Session {
             interruption = self.monitor_isolation() => return interruption,
             () = async { while changes.changed().await.is_ok() {} } => {}
             () = self.compact_log() => {}
-            () = recovery::copy_incarnations(self).then(|()| std::future::pending()) => {}
+            () = recovery::copy_incarnations(self) => {}
             () = self.run_leader_duties() => {}
             // These two can exhaust the task's budget, so they come last.
             () = read_index::serve_reads(self, read_requests) => {}

@@ -80,6 +80,9 @@ pub(crate) fn create_branch(
     update.finish()
 }
 
+/// The branch that keeps the rows of lost commits which the clone cannot push.
+pub(crate) const RECOVERY_BRANCH: &str = "before-recovery";
+
 /// Implements [`crate::Repository::delete_branch`].
 pub(crate) fn delete_branch(
     storage: &CloneStorage,
@@ -93,6 +96,19 @@ pub(crate) fn delete_branch(
     }
     let mut branches = update.read_saved_branches()?;
     let state = branches.0.remove(name).ok_or_else(|| create_unknown_branch_error(name))?;
+    // The commits that wrote those rows are in no log, so nothing shows whether another branch has them.
+    let suffix = name.strip_prefix(RECOVERY_BRANCH);
+    if !is_forced
+        && suffix.is_some_and(|it| it.trim_start_matches('-').chars().all(|c| c.is_ascii_digit()))
+    {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            format!("the branch {name:?} may have the only copy of rows that a restore lost"),
+            format!(
+                "compare them with `anabranch diff {name}`; `anabranch branch -D {name}` discards them"
+            ),
+        ));
+    }
     if !is_forced && update.has_unmerged_commits(&state)? {
         return Err(Error::refuse_with_hint(
             ErrorCode::Usage,

@@ -21,7 +21,7 @@ use anabranch_base::ErrorCode;
 
 pub use branches::BranchInfo;
 pub(crate) use branches::{
-    create_branch, delete_branch, keep_on_new_branch, list_branches, switch_branch,
+    RECOVERY_BRANCH, create_branch, delete_branch, keep_on_new_branch, list_branches, switch_branch,
 };
 pub(crate) use checkout::{RevisionReader, merge_selection, read_snapshot};
 pub use diff::RowDifference;

@@ -9,7 +9,7 @@ mod branch_creation;
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError};
 use anabranch_mirror::MissingHistory;
-use anabranch_protocol::{PushStatus, SyncReply, SyncRequest};
+use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncReply, SyncRequest};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::Direction;
 
@@ -22,12 +22,9 @@ use super::grafts::{
 use crate::merging::widen_branch;
 use crate::pending::list_pending_commits;
 use crate::remote::create_version_error;
-use crate::revisions::record_pushed_commits;
+use crate::revisions::{RECOVERY_BRANCH, record_pushed_commits};
 use crate::storage::PushProgress;
 use crate::{Error, Result};
-
-/// The branch that keeps the rows of lost commits which the clone cannot push.
-const RECOVERY_BRANCH: &str = "before-recovery";
 
 /// Why a branch is attached.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,6 +107,11 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
     let present_ids = exchange.remote.settle_commits(&parents)?;
     parents.retain(|parent| !present_ids.contains(&parent.get_id()));
     if parents.is_empty() {
+        // The remote also reports a parent for which it has only a graft. A branch that starts after
+        // that graft never receives the older commits that are recovered to its source.
+        if exchange.remote.get_name() != DEFAULT_BRANCH {
+            save_recovery_branch(exchange)?;
+        }
         return Ok(index);
     }
     let (log, nodes, max_index) =
@@ -131,10 +133,16 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
     if !matches!(reply.push_status, Some(PushStatus::Accepted(..))) {
         return Err(create_version_error(exchange.update.get_head(), &reply.chain));
     }
+    save_recovery_branch(exchange)?;
+    Ok(index)
+}
+
+/// Copies the current branch to a local one, which keeps the rows that the remote may lack.
+fn save_recovery_branch(exchange: &mut Exchange) -> Result<()> {
     exchange.update.store_objects()?;
     let state = exchange.update.state.branch.clone();
     exchange.report.recovery_branch = Some(exchange.update.add_branch(RECOVERY_BRANCH, state)?);
-    Ok(index)
+    Ok(())
 }
 
 /// Returns the index of the last entry that the clone's log and the remote's both have, after

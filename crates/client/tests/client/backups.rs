@@ -156,6 +156,7 @@ fn clone_with_a_short_log_recovers_its_commits_and_none_applies_twice() {
             assert_converged(&remote, &[&recent, &other]);
             assert_eq!(recent.query(COUNTS), "259|256");
             assert_eq!(recent.query_at(&branch, COUNTS), "302|300");
+            assert_fails(recent.delete_branch(&branch, false), ErrorCode::Usage);
         }
         old.push(RECOVER).unwrap();
         assert_eq!(recent.push(RECOVER).unwrap().recovery_branch, None);
@@ -287,6 +288,23 @@ fn recovered_branch_keeps_the_rows_that_it_inherited() {
     clone.sync();
     assert_eq!(clone.query(COMMENT_COUNT), "271");
     assert_eq!(remote.create_clone("other").query_at("origin/task", COMMENT_COUNT), "271");
+}
+
+#[test]
+fn branch_that_is_recovered_after_a_graft_of_its_source_saves_its_rows() {
+    let mut remote = Remote::start_tracker();
+    back_up(&remote);
+    push_long_history(&remote.create_clone("author"), 1);
+    let mut recent = remote.create_clone("recent");
+    recent.create_branch("task", None, true).unwrap();
+    recent.commit_sql("INSERT INTO comments VALUES (0, 'a')");
+    recent.sync();
+    recent.switch_branch("main").unwrap();
+    restore_backup(&mut remote, &mut [&mut recent]);
+    recent.push(RECOVER).unwrap();
+    recent.switch_branch("task").unwrap();
+    let branch = recent.push(RECOVER).unwrap().recovery_branch.unwrap();
+    assert_eq!(recent.query_at(&branch, COMMENT_COUNT), "271");
 }
 
 #[test]

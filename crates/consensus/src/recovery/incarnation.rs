@@ -6,6 +6,8 @@
 //! incarnation only after a quorum, which it needs anyway, has reported no later one.
 
 use std::collections::BTreeSet;
+use std::io;
+use std::pin::pin;
 
 use super::probe::{NodeReport, ProbeRound, ProbeScope, run_probe_round};
 use super::{Decision, decide_round};
@@ -13,7 +15,7 @@ use crate::context::Context;
 use crate::session::Session;
 use crate::storage::{Incarnations, Log};
 use crate::types::NodeId;
-use crate::{ConsensusError, platform};
+use crate::{Config, ConsensusError, platform};
 
 /// A random step keeps two hosts that start from the same number apart.
 const MAX_STEP: u64 = 1 << 20;
@@ -26,6 +28,38 @@ fn draw_next_incarnation(log: &Log, known: u64) -> Incarnations {
 pub(super) async fn begin_incarnation(log: &Log) -> Result<(), ConsensusError> {
     let next = draw_next_incarnation(log, log.get_own_incarnation());
     log.raise_incarnations(&next).await.map_err(ConsensusError::unavailable)
+}
+
+/// Ensures that this node never votes or acknowledges without knowing the `number` of `node_id`.
+///
+/// If `log` cannot be written, the number stays in memory and the witness is removed. The next start
+/// then needs answers from so many voters that one of them has recorded the number.
+pub(super) async fn record_incarnation(
+    context: &Context,
+    log: &Log,
+    node_id: NodeId,
+    number: u64,
+) -> Result<(), ConsensusError> {
+    let numbers = Incarnations::from([(node_id, number)]);
+    let mut write = pin!(log.raise_incarnations(&numbers));
+    // The writer repeats a failed write until it succeeds.
+    let result = loop {
+        match tokio::time::timeout(context.config.timeouts.heartbeat_interval, &mut write).await {
+            Ok(result) => break result,
+            Err(_) if log.has_write_error() => break remove_witness(&context.config),
+            Err(_) => {}
+        }
+    };
+    result.map_err(ConsensusError::unavailable)
+}
+
+/// The running process keeps writing to the removed file, which no later start can read.
+fn remove_witness(config: &Config) -> io::Result<()> {
+    let Some(path) = config.witness.as_ref().map(|it| it.get_path()) else { return Ok(()) };
+    match config.file_system.remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => path.parent().map_or(Ok(()), |parent| config.file_system.sync_directory(parent)),
+    }
 }
 
 /// Learns the incarnations in `report`. A later one of this node returns it to recovery, under a
@@ -68,10 +102,14 @@ fn has_quorum(round: &ProbeRound) -> bool {
     !voter_sets.is_empty() && voter_sets.iter().all(|set| 2 * (set & &ids).len() > set.len())
 }
 
-/// Gives a node that has just joined the numbers that the voter which it replaces had recorded.
+/// Learns the voters' numbers at the start and after each membership change, because the nodes that
+/// recorded a number need not intersect the quorums of a later membership. It never returns.
 pub(crate) async fn copy_incarnations(session: &Session) {
-    if session.log.get_incarnations().is_empty() {
+    let get_membership_id = || *session.log.get_memberships().0.log_id();
+    loop {
         session.wait_until(|| session.get_leader_address().is_some()).await;
+        let membership_id = get_membership_id();
         run_probe_round(&session.context, &session.log, ProbeScope::Voters, 0).await;
+        session.wait_until(|| get_membership_id() != membership_id).await;
     }
 }

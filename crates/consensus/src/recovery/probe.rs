@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
 
-use super::incarnation::observe_incarnations;
+use super::incarnation::{observe_incarnations, record_incarnation};
 use super::{FENCE_NODE_ID, observe_peer};
 use crate::ConsensusError;
 use crate::context::{Context, Phase};
@@ -198,8 +198,7 @@ pub(crate) async fn answer_probe(
     let _guard = context.startup_lock.lock().await;
     let phase = context.get_phase();
     if let Some((number, log)) = new_incarnation.zip(phase.get_log()) {
-        let numbers = Incarnations::from([(sender_id, number)]);
-        log.raise_incarnations(&numbers).await.map_err(ConsensusError::unavailable)?;
+        record_incarnation(context, &log, sender_id, number).await?;
     }
     let fence = LeaderId { term: minimum_term, node_id: FENCE_NODE_ID };
     let session = match phase {

@@ -237,11 +237,16 @@ impl LogImage {
         }
     }
 
-    /// Returns the first index that is absent between the purged prefix and the last entry.
+    /// Returns the first index that is absent between the purged prefix and the last entry or the
+    /// committed one.
     pub fn find_missing_index(&self) -> Option<u64> {
         (self.metadata.last_purged.next_index()..)
             .zip(self.entries.keys())
             .find_map(|(expected, &actual)| (expected != actual).then_some(expected))
+            .or_else(|| {
+                let last = self.get_position().last_log_id;
+                (self.metadata.committed > last).then(|| last.next_index())
+            })
     }
 
     pub fn get_checkpoint_log_id(&self) -> Option<LogId> {

@@ -196,6 +196,10 @@ impl Log {
         self.lock_state().image.metadata.missing_entry
     }
 
+    pub fn has_write_error(&self) -> bool {
+        self.lock_state().write_error.is_some()
+    }
+
     pub fn get_incarnations(&self) -> Arc<Incarnations> {
         self.lock_state().image.metadata.incarnations.clone()
     }

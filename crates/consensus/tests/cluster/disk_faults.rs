@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use anabranch_consensus::{Config, Role, Status, prepare_bootstrap};
-use anabranch_store::SimulatedFileSystem;
+use anabranch_store::{FileSystem, SimulatedFileSystem};
 
 use crate::application::BLOB_FLAG;
 use crate::harness::{Cluster, DiskImage, enable_witness, lengthen_timeouts};
@@ -306,6 +306,27 @@ async fn fill_two_disks(configure: fn(&mut Config)) -> (u64, u64) {
     let ((), indexes) = tokio::join!(write_continuously, inject_faults);
     cluster.assert_values(0..3, 0..value_count.get()).await;
     indexes
+}
+
+#[tokio::test]
+async fn voter_that_cannot_write_lets_a_voter_without_a_witness_resume() {
+    let (cluster, disks) = start_simulated_cluster(enable_witness).await;
+    let [_, rebooted, full] = cluster.wait_for_roles().await;
+    let get_witness_path =
+        |index: usize| cluster.hosts[index].config.witness.as_ref().unwrap().get_path();
+    disks[full].set_capacity(Some(disks[full].get_used_bytes()));
+    let mut value_count = 0;
+    while cluster.get_status(full).write_error.is_none() {
+        cluster.write_values(value_count..value_count + 100).await;
+        value_count += 100;
+    }
+    cluster.kill_node(rebooted).await;
+    disks[rebooted].remove_file(get_witness_path(rebooted)).unwrap();
+    cluster.start_node(rebooted).await;
+    cluster.write_values([value_count]).await;
+    cluster.assert_values([rebooted], 0..=value_count).await;
+    // Its next start must learn the number that it could not record.
+    disks[full].read_file(get_witness_path(full)).unwrap_err();
 }
 
 /// B returns from a standby host to its first one, which has an old disk and a witness that matches.

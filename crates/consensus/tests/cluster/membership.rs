@@ -130,3 +130,37 @@ async fn impaired_leader_hands_over_only_to_an_unimpaired_voter() {
     cluster.wait_for_status(second, |status| status.role == Role::Leader).await;
     cluster.assert_values(0..3, [1]).await;
 }
+
+#[tokio::test]
+async fn promoted_replica_knows_that_a_voter_has_run_on_another_host() {
+    let cluster = Cluster::start_with(3, 1, crate::harness::enable_witness).await;
+    let [leader, moved, replaced] = cluster.wait_for_roles().await;
+    assign_role(&cluster, leader, 3, Some(MemberRole::Replica)).await;
+    cluster.start_node(3).await;
+    cluster.write_values([1]).await;
+    cluster.assert_values(0..4, [1]).await;
+    cluster.kill_node(moved).await;
+    let witness_path = cluster.hosts[moved].config.witness.as_ref().unwrap().get_path();
+    let (old_disk, old_witness) = (cluster.copy_disk(moved), std::fs::read(witness_path).unwrap());
+    std::fs::remove_file(witness_path).unwrap();
+    cluster.start_node(moved).await;
+    cluster.wait_until_serving(0..3).await;
+    assign_role(&cluster, leader, 3, Some(MemberRole::Voter)).await;
+    wait_for_members(&cluster, leader, 4, 4).await;
+    assign_role(&cluster, leader, replaced, None).await;
+    wait_for_members(&cluster, 3, 3, 3).await;
+    cluster.kill_node(replaced).await;
+    cluster.assert_values([3], [1]).await;
+    cluster.kill_node(3).await;
+    cluster.write_values([2]).await;
+    cluster.kill_node(leader).await;
+    cluster.kill_node(moved).await;
+
+    cluster.replace_disk(moved, &old_disk);
+    std::fs::write(witness_path, old_witness).unwrap();
+    cluster.start_node(moved).await;
+    cluster.start_node(3).await;
+    cluster.assert_unavailable(&[moved, 3]).await;
+    cluster.start_node(leader).await;
+    cluster.assert_values([leader, moved, 3], [1, 2]).await;
+}

@@ -29,6 +29,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(15);
 const MAX_REPEATED_PUSH_LENGTH: usize = 16 << 20;
 /// How often concurrent changes of the same subject may overtake a call before it fails.
 const MAX_FENCE_RENEWAL_COUNT: usize = 1000;
+/// After this many renewals, the deletion of a branch no longer names the branch's last entry.
+const MAX_TIP_RENEWAL_COUNT: usize = 3;
 
 type Result<T> = std::result::Result<T, RemoteError>;
 
@@ -176,7 +178,11 @@ impl RemoteClient {
                     return Ok(Response { reply, has_unanswered_attempt });
                 }
                 // Another change has made progress, so this does not count as a failure.
-                Ok(Err(Failure::Superseded(fence))) if renewal_count < MAX_FENCE_RENEWAL_COUNT => {
+                Ok(Err(Failure::Superseded(mut fence)))
+                    if renewal_count < MAX_FENCE_RENEWAL_COUNT =>
+                {
+                    // A branch that receives a push during each round trip must be deletable too.
+                    fence.deleted_tip.take_if(|_| renewal_count >= MAX_TIP_RENEWAL_COUNT);
                     (encoded, renewal_count) = (encode_with_fence(fence), renewal_count + 1);
                     continue;
                 }

@@ -20,7 +20,7 @@ pub struct Fence {
     pub id: [u8; 16],
     /// The number of changes that the remote had recorded.
     pub change_count: u64,
-    /// The last entry of the branch that the change deletes.
+    /// The last entry of the branch that the change deletes. `None` accepts any entry.
     pub deleted_tip: Option<EntryReference>,
 }
 

@@ -43,7 +43,7 @@ impl FencedChange {
     pub fn require_current(&self, state: &State) -> Result<()> {
         let current = create_fence(state, self.deleted_branch.as_ref());
         if state.changes.is_current(&self.fence, &self.subject)
-            && self.fence.deleted_tip == current.deleted_tip
+            && self.fence.deleted_tip.is_none_or(|tip| Some(tip) == current.deleted_tip)
         {
             return Ok(());
         }

@@ -63,6 +63,12 @@ fn deletion_removes_neither_a_later_branch_nor_a_later_push() {
     clone.write("INSERT INTO issues (id) VALUES (1)");
     assert_eq!(deliver_attempt(&cluster, &abandoned), SUPERSEDED);
     assert_eq!(client.get_database_status().unwrap().branches[1].commit_count, 1);
+
+    // After several renewals, a client omits the tip of a branch that keeps receiving pushes.
+    let Ok(Request::Change(fence, change)) = Request::from_record(&abandoned) else { panic!() };
+    let attempt = Request::Change(Fence { deleted_tip: None, ..fence }, change).to_record();
+    assert_eq!(deliver_attempt(&cluster, &attempt), None);
+    assert_eq!(client.get_database_status().unwrap().branches.len(), 1);
 }
 
 #[test]

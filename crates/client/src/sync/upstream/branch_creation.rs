@@ -86,7 +86,7 @@ fn find_fork_point(
     let present_count = other.settle_commits(&parents)?.len();
     remote.identity = other.identity;
     let entry = if present_count == parents.len() {
-        // Another clone has recovered the older history there.
+        // Another clone has recovered the older history there, or has grafted it.
         branch.tip
     } else if Some(branch.name.as_str()) == source {
         find_backup_end(&get_log(&branch.name), nodes, head, index.min(branch.tip.index))?

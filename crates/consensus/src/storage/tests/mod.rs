@@ -340,3 +340,16 @@ async fn witness_proves_only_a_log_that_holds_every_promise() {
         assert_eq!(is_verified(), expected, "floor at index {floor_index}");
     }
 }
+
+/// The segment with the last entry is lost, and the next one has only metadata.
+#[test]
+fn committed_entry_after_the_last_one_is_missing() {
+    let [last_purged, committed] = [41, 42].map(|index| Some(create_log_id(1, index)));
+    let mut image = super::image::LogImage::default();
+    for record in (Metadata { last_purged, committed, ..Metadata::default() }).to_records() {
+        image.apply_record(&record);
+    }
+    assert_eq!(image.find_missing_index(), Some(42));
+    image.apply_record(&LogRecord::Entry(create_entry(1, 42, 1)));
+    assert_eq!(image.find_missing_index(), None);
+}

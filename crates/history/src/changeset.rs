@@ -165,14 +165,22 @@ pub enum WriteKind {
     /// A resolution that no user chose, because the row's newest writes agree. Its commit confirms
     /// those writes, and whoever retracts one of them retracts this write too.
     Provisional,
-    /// A write to the former key of a row whose primary key a statement updated, or the insert of its
-    /// new key. The assigned key columns are among the [`RowWrite::relative_columns`] of the insert.
+    /// The insert of the new key of a row whose primary key a statement updated. The assigned key columns
+    /// are among its [`RowWrite::relative_columns`]. In format version 2, also the write to the former key.
     KeyUpdate,
     /// An update that is the net change of an insert and of a delete whose `ON DELETE` actions ran.
     Replacement,
+    /// The write to the former key of a row whose primary key a statement updated: a delete, or an
+    /// update if another row has taken that key. It conflicts with every concurrent write to the key.
+    FormerKey,
 }
 
 impl WriteKind {
+    /// Returns whether the write is a part of an update of a primary key.
+    pub fn is_key_update(self) -> bool {
+        matches!(self, Self::KeyUpdate | Self::FormerKey)
+    }
+
     /// Returns whether the write resolves a conflict. A resolving insert repeats earlier increments
     /// of `MERGE SUM` columns, so it is never added to a concurrent insert.
     pub fn is_resolution(self) -> bool {
@@ -226,7 +234,9 @@ impl RowWrite {
         let differs_from_base = |cell: &CellChange| {
             base.cells.iter().any(|(column, value)| *column == cell.column && *value != cell.before)
         };
-        !self.kind.is_resolution() && cells.iter().all(differs_from_base)
+        !self.kind.is_resolution()
+            && self.kind != WriteKind::FormerKey
+            && cells.iter().all(differs_from_base)
     }
 }
 

@@ -76,7 +76,8 @@ pub(crate) fn record_write(
     let kind = match delta {
         RowDelta::Insert(_) if base.table.primary_key.iter().any(is_logged) => WriteKind::KeyUpdate,
         RowDelta::Insert(_) => WriteKind::Edit,
-        _ if is_logged(&ReadColumns::FORMER_KEY) => WriteKind::KeyUpdate,
+        _ if is_logged(&ReadColumns::FORMER_KEY) => WriteKind::FormerKey,
+        _ if is_logged(&ReadColumns::LEGACY_FORMER_KEY) => WriteKind::KeyUpdate,
         RowDelta::Update(_) if is_logged(&ReadColumns::DELETED_PARENT) => WriteKind::Replacement,
         _ => WriteKind::Edit,
     };
@@ -96,7 +97,8 @@ impl RowWrite {
     pub fn list_logged_columns(&self) -> Vec<ColumnId> {
         let pseudocolumn = match (self.kind, &self.delta) {
             (_, RowDelta::Insert(_)) => None,
-            (WriteKind::KeyUpdate, _) => Some(ReadColumns::FORMER_KEY),
+            (WriteKind::FormerKey, _) => Some(ReadColumns::FORMER_KEY),
+            (WriteKind::KeyUpdate, _) => Some(ReadColumns::LEGACY_FORMER_KEY),
             (WriteKind::Replacement, _) => Some(ReadColumns::DELETED_PARENT),
             _ => None,
         };

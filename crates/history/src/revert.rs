@@ -60,8 +60,10 @@ impl History {
 fn list_rekeyed_tables(commit: &Commit) -> impl Iterator<Item = TableId> {
     let tables = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
     let is_rekeying = |writes: &TableWrites| match writes {
-        TableWrites::Rows(writes) => writes.iter().any(|it| it.kind == WriteKind::KeyUpdate),
-        TableWrites::Bulk(write) => write.read_columns.contains(&ReadColumns::FORMER_KEY),
+        TableWrites::Rows(writes) => writes.iter().any(|it| it.kind.is_key_update()),
+        TableWrites::Bulk(write) => [ReadColumns::FORMER_KEY, ReadColumns::LEGACY_FORMER_KEY]
+            .iter()
+            .any(|it| write.read_columns.contains(it)),
     };
     tables.filter(move |(_, writes)| is_rekeying(writes)).map(|(table, _)| *table)
 }
@@ -78,7 +80,7 @@ fn find_copied_update(
     let Some(target) = reader.find_commit_near(target, u64::MAX)? else { return Ok(None) };
     let is_move = |write: &DecodedWrite| {
         write.is_delete()
-            && write.write.kind == WriteKind::KeyUpdate
+            && write.write.kind.is_key_update()
             && write.stamp.descends_from(&target)
             && reverted.iter().all(|commit| commit.id() != write.stamp.id)
     };

@@ -24,14 +24,16 @@ pub struct ReadColumns {
 
 impl ReadColumns {
     /// Logged for a key from which an update moved a row to another key.
-    pub const FORMER_KEY: ColumnId = ColumnId(u32::MAX);
+    pub const FORMER_KEY: ColumnId = ColumnId(u32::MAX - 3);
+    /// What format version 2 logged in place of [`Self::FORMER_KEY`]. It merges by that version's rules.
+    pub const LEGACY_FORMER_KEY: ColumnId = ColumnId(u32::MAX);
     /// Logged for a deleted row whose `ON DELETE` action has changed a child.
     pub const DELETED_PARENT: ColumnId = ColumnId(u32::MAX - 1);
     /// Logged for a row that `ON DELETE CASCADE` deleted.
     pub const CASCADED_CHILD: ColumnId = ColumnId(u32::MAX - 2);
     /// IDs that no column has. They record what the net change of a row does not show.
-    pub const PSEUDOCOLUMNS: [ColumnId; 3] =
-        [Self::FORMER_KEY, Self::DELETED_PARENT, Self::CASCADED_CHILD];
+    pub const PSEUDOCOLUMNS: [ColumnId; 4] =
+        [Self::FORMER_KEY, Self::LEGACY_FORMER_KEY, Self::DELETED_PARENT, Self::CASCADED_CHILD];
 
     /// Returns whether no column was read.
     pub fn is_empty(&self) -> bool {

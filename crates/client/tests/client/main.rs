@@ -11,6 +11,7 @@ mod crashes;
 mod daemon;
 mod deferred_edits;
 mod duplicates;
+mod former_keys;
 mod garbage;
 mod key_updates;
 mod keys;

@@ -3,14 +3,15 @@
 //! The newest amendments decide. An author who had a write with another status than it has now
 //! built on something that has been undone: that author's view is *stale*.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_sql::ReadColumns;
 use anabranch_table::{ColumnId, Key, SchemaVersion, TableSchema};
 
 use super::cell::DecodedWrite;
 use crate::changeset::read_row;
 use crate::stamp::{Stamp, find_heads};
-use crate::timeline::{SkippedCopies, TimelineReader};
+use crate::timeline::{SkippedCopies, TimelineReader, WriteFilter};
 use crate::{AmendmentKind, CommitId, Result, RowDelta, WriteKind};
 
 /// Whether a write counts.
@@ -30,6 +31,9 @@ pub(crate) struct AmendedWrite {
     /// Whether this is an update whose row was later deleted and inserted again, so that no newer write
     /// builds on it. Only [`super::WriteReader::mark_replaced_updates`] sets it.
     pub is_replaced: bool,
+    /// Whether this is a cell of an update by which another row took the key. The key then identifies
+    /// a different row with and without the write.
+    is_key_reuse: bool,
     /// In position order.
     amendments: Vec<(Stamp, AmendmentKind)>,
 }
@@ -96,13 +100,14 @@ impl AmendedWrite {
     pub fn has_existence_conflict(&self, head: &DecodedWrite) -> bool {
         if let Some(column) = &self.column {
             let has_met = |stamp: &Stamp| head.stamp.includes(stamp) || stamp.includes(&head.stamp);
-            return head.write.is_cascaded()
-                && head.write.relative_columns.contains(column)
-                && self.is_stale_in_view(has_met);
+            return (self.is_key_reuse && self.is_stale_for(head))
+                || (head.write.is_cascaded()
+                    && head.write.relative_columns.contains(column)
+                    && self.is_stale_in_view(has_met));
         }
         self.is_stale_for(head)
             && (!head.is_delete()
-                || head.write.kind == WriteKind::KeyUpdate
+                || head.write.kind.is_key_update()
                 || self.get_status() == WriteStatus::Disputed)
     }
 }
@@ -142,7 +147,13 @@ impl AmendmentReader<'_> {
             if let Some(target) = self.reader.find_commit_near(&id, amendments[0].0.position)?
                 && target.id == id
             {
-                writes.push(AmendedWrite { target, column, is_replaced: false, amendments });
+                writes.push(AmendedWrite {
+                    target,
+                    column,
+                    is_replaced: false,
+                    is_key_reuse: false,
+                    amendments,
+                });
             }
         }
         // Earlier amendments of the same writes lie between their targets and `first_position`, or were skipped.
@@ -156,7 +167,34 @@ impl AmendmentReader<'_> {
                 debug_assert!(!write.amendments.is_empty(), "a longer scan lost an amendment");
             }
         }
+        self.mark_key_reuses(&mut writes)?;
         Ok(writes)
+    }
+
+    fn mark_key_reuses(&self, writes: &mut [AmendedWrite]) -> Result<()> {
+        let Self { reader, version, table, key } = *self;
+        let updates = writes.iter().filter(|write| write.column.is_some());
+        let targets: BTreeSet<_> = updates.map(|write| write.target.position).collect();
+        let Some(&first_position) = targets.first() else { return Ok(()) };
+        let filter = WriteFilter {
+            includes_overwrites: false,
+            is_included: &|position, _| targets.contains(&position),
+            ..WriteFilter::from_position(first_position)
+        };
+        let mut positions = BTreeSet::new();
+        for (stamp, write) in reader.list_row_writes(version, table.id, key, filter)? {
+            positions.extend((write.kind == WriteKind::FormerKey).then_some(stamp.position));
+        }
+        for (stamp, write) in
+            reader.list_bulk_writes(version, table.id, first_position, filter.skipped)?
+        {
+            let has_key_update = write.read_columns.contains(&ReadColumns::FORMER_KEY);
+            positions.extend(has_key_update.then_some(stamp.position));
+        }
+        for write in writes.iter_mut().filter(|write| write.column.is_some()) {
+            write.is_key_reuse = positions.contains(&write.target.position);
+        }
+        Ok(())
     }
 
     fn read_amendments(

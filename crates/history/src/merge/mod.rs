@@ -13,6 +13,7 @@ mod consequence;
 mod constraints;
 mod counter;
 mod existence;
+mod former_keys;
 mod head;
 mod inheritance;
 mod key_writes;

@@ -33,7 +33,9 @@ impl RowMerger<'_> {
         // An overwrite can outlive the retraction of the write that preceded it.
         let initial_writes =
             self.get_writes().select_all(self.version, table, &row_id.key, filter)?;
-        if initial_writes.iter().any(|write| write.is_bulk || !write.is_update()) {
+        if initial_writes.iter().any(|write| write.is_bulk || !write.is_update())
+            || initial_writes.iter().chain(incoming).any(DecodedWrite::is_former_key)
+        {
             return Ok(None);
         }
         let mut row = current.clone();

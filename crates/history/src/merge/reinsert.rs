@@ -61,7 +61,7 @@ pub(super) fn has_update_of_deleted_row<'a>(
     }
     for update in updates {
         let older = KeyWrites::read_older(rows, row, update.stamp.ancestors.get_prefix())?;
-        if older.list_writes().any(|it| it.is_counted_delete() && !update.stamp.includes(&it.stamp))
+        if older.list_writes().any(|it| it.is_row_removal() && !update.stamp.includes(&it.stamp))
             || older.amended.iter().any(|it| it.has_existence_conflict(update))
             || has_unseen_delete_of_sources(rows, update, rows.version, row)?
         {
@@ -172,7 +172,7 @@ fn has_unseen_delete(
     }
     let is_unseen = |stamp| updates.iter().any(|update| !update.stamp.includes(stamp));
     let writes = rows.list_writes(version, table, &row.key, prefix)?;
-    Ok(writes.iter().any(|write| write.is_counted_delete() && is_unseen(&write.stamp)))
+    Ok(writes.iter().any(|write| write.is_row_removal() && is_unseen(&write.stamp)))
 }
 
 /// Returns whether commits that `update` did not see have deleted all rows that its author saw

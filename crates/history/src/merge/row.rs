@@ -15,6 +15,7 @@ use super::amended::{AmendedWrite, AmendmentReader, list_amended_writes, remove_
 use super::cell::{CellHeads, ColumnReference, DecodedWrite};
 use super::counter::{add_increments, has_key_update_across_versions, merge_counter};
 use super::existence::RowHeads;
+use super::former_keys::has_concurrent_key_update;
 use super::key_writes::KeyWrites;
 use super::recovery::list_possibly_replaced_values;
 use super::reinsert::{
@@ -172,6 +173,9 @@ impl RowMerger<'_> {
                 && self.is_restored_under_insert(table, &row_id, &heads)?)
         {
             return report_conflict(ConflictKind::Existence, vec![row_id], EXISTENCE_REASON);
+        }
+        if has_concurrent_key_update(self, &row_id, &writes, &heads)? {
+            return report_conflict(ConflictKind::Existence, vec![row_id], KEY_UPDATE_REASON);
         }
         if !exists {
             return Ok(RowOutcome { row: None, conflict: None });
@@ -353,6 +357,8 @@ fn find_first_unseen_position(writes: &[DecodedWrite], limit: u64) -> u64 {
 }
 
 const EXISTENCE_REASON: &str = "was deleted on one side and written on the other";
+const KEY_UPDATE_REASON: &str =
+    "was given another primary key by one side, and written under this key by the other";
 const REINSERT_REASON: &str =
     "was deleted and inserted again on one side, and updated on the other";
 const MOVED_REASON: &str = "was written or deleted while an older schema version changed its key";

@@ -10,7 +10,7 @@ use anabranch_table::{MergeRule, Row, TableSchema, Value};
 
 use super::cell::DecodedWrite;
 use super::counter::add_difference;
-use crate::{CellChange, RowDelta};
+use crate::{CellChange, RowDelta, WriteKind};
 
 /// Returns `current` with the `incoming` writes merged, or `None` if that depends on earlier writes.
 /// `base` is the row's base with its digest, which the merge has not changed.
@@ -26,6 +26,7 @@ pub(super) fn merge_updates(
         let observed_digest = write.observed_base.as_ref().map(|base| &base.digest);
         if *is_bulk
             || write.kind.is_resolution()
+            || write.kind == WriteKind::FormerKey
             || observed_digest != base.map(|(_, digest)| digest)
         {
             return None;

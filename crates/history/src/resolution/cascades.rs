@@ -170,7 +170,7 @@ fn list_retracted_rows(
     merge: &ConflictedMerge,
     undone: &[SideWrite],
 ) -> BTreeMap<(CommitId, SchemaVersion), Vec<(RowId, bool)>> {
-    let key_updates = undone.iter().filter(|write| write.kind == WriteKind::KeyUpdate);
+    let key_updates = undone.iter().filter(|write| write.kind.is_key_update());
     let Some(last_version) = key_updates.clone().map(|write| write.version).max() else {
         return BTreeMap::new();
     };
@@ -195,7 +195,7 @@ fn list_retracted_rows(
     rows
 }
 
-fn is_writing(action: ForeignKeyAction) -> bool {
+pub(super) fn is_writing(action: ForeignKeyAction) -> bool {
     !matches!(action, ForeignKeyAction::NoAction | ForeignKeyAction::Restrict)
 }
 

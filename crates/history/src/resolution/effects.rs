@@ -23,6 +23,7 @@ impl Choice<'_> {
         let side_position = self.sides.get_first_position(self.winner.to_opposite());
         let (referenced_tables, mut visited) = (self.list_referenced_tables()?, BTreeSet::new());
         loop {
+            self.add_writes_of_reused_keys(undone)?;
             let cascades = list_cascaded_cells(self.merge, resolution, undone, side_position)?;
             let cascading_ids = cascades.iter().map(|(id, ..)| *id).collect();
             let effects = self.list_effects(undone, cascades)?;

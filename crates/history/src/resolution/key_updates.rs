@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_table::{ColumnId, Key, Row, TableSchema};
 use anabranch_tree::NodeStore;
 
-use crate::{Result, RowDelta, TableWrites, WriteKind};
+use crate::{Result, RowDelta, TableWrites};
 
 /// Returns the old and the new key of each row whose primary key `writes` updated.
 /// `get_cascaded_key` returns the key that `ON UPDATE CASCADE` gives to a row.
@@ -22,7 +22,7 @@ pub(super) fn find_key_updates(
         TableWrites::Bulk(write) if write.is_legacy => return Ok(Vec::new()),
         TableWrites::Bulk(write) => (write.read_columns.iter().copied().collect(), None),
         TableWrites::Rows(writes) => {
-            let updates = writes.iter().filter(|write| write.kind == WriteKind::KeyUpdate);
+            let updates = writes.iter().filter(|write| write.kind.is_key_update());
             let columns = updates.clone().flat_map(|write| &write.relative_columns);
             (columns.copied().collect(), Some(updates.map(|write| &write.key).collect()))
         }

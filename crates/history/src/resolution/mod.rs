@@ -19,6 +19,7 @@ mod obsolete;
 mod origins;
 mod parents;
 mod permanent_moves;
+mod reused_keys;
 mod sides;
 mod successors;
 mod trials;

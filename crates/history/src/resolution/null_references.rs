@@ -7,7 +7,7 @@ use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
-use crate::{Conflict, Result, RowDelta, WriteKind};
+use crate::{Conflict, Result, RowDelta};
 
 /// The children of a deleted parent whose references become NULL.
 pub(super) struct NullReferences {
@@ -73,9 +73,7 @@ impl Choice<'_> {
         removals: &[SideWrite],
     ) -> Result<Option<Vec<ColumnId>>> {
         let is_delete = |it: &SideWrite| {
-            it.is_removal()
-                && matches!(it.delta, RowDelta::Delete(_))
-                && it.kind != WriteKind::KeyUpdate
+            it.is_removal() && matches!(it.delta, RowDelta::Delete(_)) && !it.kind.is_key_update()
         };
         let table = get_table(&self.merged_rows.schema, conflict.rows[0].table)?;
         let key = table.foreign_keys.iter().find(|key| {

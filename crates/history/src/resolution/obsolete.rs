@@ -19,7 +19,7 @@ use crate::merge::{
 };
 use crate::{
     AmendmentKind, Branch, Commit, CommitContent, Conflict, ConflictKind, History, MergeOutcome,
-    MergeRequest, Result, Timeline,
+    MergeRequest, Result, Timeline, WriteKind,
 };
 
 impl History {
@@ -144,7 +144,8 @@ impl AgreementSearch<'_> {
         let kept = kept.filter(|_| conflict.kind == ConflictKind::Cell);
         let heads = writes.find_heads(|_| true).into_iter().cloned().collect_vec();
         let is_opposed = |(_, head): &VersionedWrite| {
-            head.is_delete() && writes.amended.iter().any(|it| it.has_existence_conflict(head))
+            (head.is_delete() && writes.amended.iter().any(|it| it.has_existence_conflict(head)))
+                || (head.write.kind == WriteKind::FormerKey && heads.len() > 1)
         };
         let agreement = if heads.iter().all(|it| it.0 == version) || heads.iter().any(is_opposed) {
             None

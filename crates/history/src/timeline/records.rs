@@ -4,7 +4,7 @@
 //! |-------------------------------|----------------------------------------------------|
 //! | `W` version table key         | The stamp and the write of a commit to that row    |
 //! | `X` version table key         | The same, for an overwrite; it has no `W` record   |
-//! | `E` version table key         | None: that write is a delete, and not from 0.1.0   |
+//! | `E` version table key         | None: that write removes a row, and is not 0.1.0's |
 //! | `B` version table             | The stamp and the bulk write of a commit           |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
 //! | `Z` commit ID                 | The stamp of a commit that replaces it, and how    |
@@ -181,7 +181,9 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
                 let subject =
                     encode_write_subject(version, table, &write.key, write.is_overwrite());
                 records.add_record(&subject, position, &(stamp, write));
-                if matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_legacy() {
+                if (matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_legacy())
+                    || write.kind == WriteKind::FormerKey
+                {
                     records.add_record(
                         &encode_delete_subject(version, table, &write.key),
                         position,

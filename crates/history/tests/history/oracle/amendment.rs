@@ -22,6 +22,8 @@ pub struct AmendedWrite {
     pub column: Option<ColumnNumber>,
     /// Whether this is an update of a row that a statement has since inserted again.
     pub is_replaced: bool,
+    /// Whether a statement moved the row that had this key to another key.
+    pub is_former_key: bool,
     /// Each amending commit with its decision.
     pub amendments: Vec<(usize, AmendmentKind)>,
 }

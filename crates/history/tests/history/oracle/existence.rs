@@ -60,6 +60,22 @@ impl Oracle {
     }
 }
 
+/// Returns whether a newest one of `writes` leaves a key update and another write to the key concurrent.
+pub fn has_concurrent_key_update(writes: &[ObservedWrite], older: &[Vec<ObservedWrite>]) -> bool {
+    let has_seen = |author: &ObservedWrite, write: &ObservedWrite| {
+        author.commit.list_seen().contains(&write.commit.number)
+    };
+    let is_concurrent = |a, b| !has_seen(a, b) && !has_seen(b, a);
+    let heads = find_heads(writes.iter());
+    let former_keys: Vec<_> = writes.iter().filter(|it| it.write.is_former_key).collect();
+    former_keys.iter().any(|write| heads.iter().any(|head| !has_seen(head, write)))
+        || older.iter().flatten().any(|old| {
+            (old.write.is_former_key && heads.iter().any(|head| is_concurrent(old, head)))
+                || (heads.iter().all(|head| is_concurrent(old, head))
+                    && former_keys.iter().any(|write| is_concurrent(old, write)))
+        })
+}
+
 /// Returns whether the row exists after the merge, or `None` for a conflict.
 pub fn merge_existence(
     base: Option<&Cells>,
@@ -81,6 +97,12 @@ pub fn merge_existence(
                 && (!is_delete(head)
                     || head.write.is_key_update
                     || write.is_disputed(amended.commits, None))
+        }) {
+            return None;
+        }
+        // The key identifies another row than the author had.
+        if amended.writes.iter().chain(&amended.older).any(|write| {
+            write.column.is_some() && write.is_former_key && write.is_stale(amended.commits, view)
         }) {
             return None;
         }

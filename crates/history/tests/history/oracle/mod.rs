@@ -21,7 +21,7 @@ use std::rc::Rc;
 use anabranch_history::{CommitId, ConflictKind};
 
 use self::amendment::{AmendedWrite, Amendment};
-use self::existence::merge_existence;
+use self::existence::{has_concurrent_key_update, merge_existence};
 use self::migration::{Migrated, run_migration};
 use self::row::{
     AmendedRow, CellHeads, ObservedWrite, find_heads, mark_replaced_updates, merge_cells,
@@ -51,6 +51,8 @@ pub struct RowWrite {
     pub is_provisional: bool,
     /// Whether this is the delete or the insert of an update of the primary key.
     pub is_key_update: bool,
+    /// Whether a statement moved the row that had this key to another key.
+    pub is_former_key: bool,
     /// For a delete that a cascade made, the columns of the foreign keys that cascade.
     pub cascading_columns: BTreeSet<ColumnNumber>,
 }
@@ -266,6 +268,7 @@ impl Oracle {
                 &state.base.schema[&name.0],
                 state.inherited.get(&name).unwrap_or(&CellHeads::new()),
             );
+            let exists = exists.filter(|_| !has_concurrent_key_update(&writes, &older));
             match exists.filter(|exists| {
                 !exists || !self.has_update_of_deleted_row(commits, &state, &name, &writes)
             }) {
@@ -337,7 +340,9 @@ impl Oracle {
         }
         let mut rows: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for ((row, target, column), amendments) in decisions {
+            let write = self.commits[target].writes.get(&version).and_then(|rows| rows.get(&row));
             rows.entry(row).or_default().push(AmendedWrite {
+                is_former_key: write.is_some_and(|it| it.is_former_key),
                 target,
                 column,
                 is_replaced: false,

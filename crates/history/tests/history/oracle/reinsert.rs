@@ -64,7 +64,10 @@ impl Oracle {
     ) -> bool {
         let (writes, seen) =
             (self.collect_writes(commits, version).remove(name), author.list_seen());
-        let mut deletes = writes.iter().flatten().filter(|it| it.write.kind == WriteKind::Delete);
+        let mut deletes = writes
+            .iter()
+            .flatten()
+            .filter(|it| it.write.kind == WriteKind::Delete || it.write.is_former_key);
         if deletes.any(|delete| !seen.contains(&delete.commit.number)) {
             return true;
         }

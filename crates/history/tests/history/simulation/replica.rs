@@ -82,6 +82,7 @@ pub fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
         relative_columns: BTreeSet::new(),
         is_provisional: false,
         is_key_update: false,
+        is_former_key: false,
         cascading_columns: BTreeSet::new(),
     }
 }
@@ -186,6 +187,8 @@ impl Replica {
             let columns = columns.filter(|id| !ReadColumns::PSEUDOCOLUMNS.contains(id));
             write.relative_columns.extend(columns.map(get_number));
             let is_logged = |id: &ColumnId| read.assignment.contains(id);
+            write.is_former_key =
+                write.kind != WriteKind::Insert && is_logged(&ReadColumns::FORMER_KEY);
             write.is_key_update = match write.kind {
                 WriteKind::Insert => definition.primary_key.iter().any(is_logged),
                 kind => kind == WriteKind::Delete && is_logged(&ReadColumns::FORMER_KEY),

@@ -1,0 +1,132 @@
+//! Undoes together the updates of primary keys by which rows took each other's keys.
+//!
+//! The net change of `SET position = position + 1` is an update of most keys, each with the cells of
+//! another row. Undoing some of those writes would lose one row and repeat another.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anabranch_sql::ReadColumns;
+use anabranch_table::{ColumnId, Key, RowId, Schema, TableId};
+use anabranch_tree::NodeStore;
+use itertools::Itertools;
+
+use super::cascades::is_writing;
+use super::choice::Choice;
+use super::sides::{Cells, SideWrite};
+use crate::history::get_table;
+use crate::merge::visit_entries;
+use crate::{AmendmentKind, Changeset, Result, RowDelta, TableWrites, WriteKind};
+
+impl Choice<'_> {
+    /// If `undone` has a part of a key update, and its commit reuses a key of that table, adds the
+    /// commit's other key updates there, the references that followed them, and later writes to both.
+    pub fn add_writes_of_reused_keys(&self, undone: &mut Vec<SideWrite>) -> Result<()> {
+        let (history, loser) = (self.merge.history, self.winner.to_opposite());
+        let is_key_update =
+            |it: &&SideWrite| it.kind.is_key_update() && it.undo == AmendmentKind::Retract;
+        let mut pending = BTreeMap::<_, (_, BTreeSet<_>)>::new();
+        for write in undone.iter().filter(is_key_update) {
+            let entry = pending.entry((write.stamp.id, write.version));
+            entry
+                .or_insert_with(|| (write.stamp.clone(), BTreeSet::new()))
+                .1
+                .insert(write.row.table);
+        }
+        let Some(position) = pending.values().map(|(stamp, _)| stamp.position).min() else {
+            return Ok(());
+        };
+        let mut commits = Vec::new();
+        visit_entries(history.get_nodes(), self.merge.branch, position, |entry| {
+            let all = entry.commits.iter().map(|accepted| &accepted.commit);
+            commits.extend(all.filter(|it| pending.keys().any(|(id, _)| *id == it.id())).cloned());
+        })?;
+        let mut parts: BTreeSet<_> = undone.iter().map(SideWrite::to_part).collect();
+        for commit in commits.iter().chain(self.merge.request.commits) {
+            for changeset in &commit.changesets {
+                let version = changeset.version;
+                let Some((stamp, tables)) = pending.remove(&(commit.id(), version)) else {
+                    continue;
+                };
+                let schema = history.get_schema(self.merge.merged, version)?;
+                for cells in list_renumbered_cells(history.get_nodes(), &schema, changeset, tables)?
+                {
+                    let last_version = self.sides.find_last_version(version, &cells.row)?;
+                    let mut writes = self.sides.list_writes(loser, last_version, &cells)?;
+                    writes.retain(|it| {
+                        it.is_own && it.version >= version && it.stamp.includes(&stamp)
+                    });
+                    undone.extend(writes.into_iter().filter(|it| parts.insert(it.to_part())));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the rows of the key updates in those of `tables` in which `changeset` reuses a key, and the
+/// cells that the `ON UPDATE` actions of their children may have written.
+fn list_renumbered_cells(
+    nodes: &NodeStore,
+    schema: &Schema,
+    changeset: &Changeset,
+    tables: BTreeSet<TableId>,
+) -> Result<BTreeSet<Cells>> {
+    let list_writes = |table| list_table_writes(nodes, schema, changeset, table);
+    let mut pending = Vec::new();
+    for &table in &tables {
+        let is_reused = |(_, kind, delta): &(_, _, _)| {
+            *kind == WriteKind::FormerKey && matches!(delta, RowDelta::Update(_))
+        };
+        pending.extend(list_writes(table)?.iter().any(is_reused).then_some(table));
+    }
+    let (mut found, mut visited) = (BTreeSet::new(), BTreeSet::new());
+    while let Some(table) = pending.pop() {
+        if !visited.insert(table) {
+            continue;
+        }
+        for (key, ..) in list_writes(table)?.into_iter().filter(|it| it.1.is_key_update()) {
+            found.insert(Cells { row: RowId { table, key }, columns: None });
+        }
+        let primary_key = &get_table(schema, table)?.primary_key;
+        for (child, foreign_key) in schema.list_references_to(table) {
+            let is_key_column = |column: &ColumnId| primary_key.contains(column);
+            if !is_writing(foreign_key.on_update)
+                || !foreign_key.parent_columns.iter().any(is_key_column)
+            {
+                continue;
+            }
+            if foreign_key.columns.iter().any(|column| child.primary_key.contains(column)) {
+                pending.push(child.id);
+            }
+            for (key, _, delta) in list_writes(child.id)? {
+                let RowDelta::Update(cells) = delta else { continue };
+                if cells.iter().any(|cell| foreign_key.columns.contains(&cell.column)) {
+                    let columns = Some(foreign_key.columns.clone());
+                    found.insert(Cells { row: RowId { table: child.id, key }, columns });
+                }
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// Returns the writes of `changeset` to `table`. In a bulk write with a key update, each row counts as one.
+fn list_table_writes(
+    nodes: &NodeStore,
+    schema: &Schema,
+    changeset: &Changeset,
+    table: TableId,
+) -> Result<Vec<(Key, WriteKind, RowDelta)>> {
+    match changeset.tables.iter().find(|(id, _)| *id == table).map(|(_, writes)| writes) {
+        None => Ok(Vec::new()),
+        Some(TableWrites::Rows(writes)) => {
+            Ok(writes.iter().map(|it| (it.key.clone(), it.kind, it.delta.clone())).collect())
+        }
+        Some(writes @ TableWrites::Bulk(write)) => {
+            let has_key_update = write.read_columns.contains(&ReadColumns::FORMER_KEY);
+            let kind = if has_key_update { WriteKind::FormerKey } else { WriteKind::Edit };
+            let deltas = writes.list_deltas(nodes, get_table(schema, table)?);
+            deltas.map_ok(|(key, delta)| (key, kind, delta)).collect()
+        }
+    }
+}

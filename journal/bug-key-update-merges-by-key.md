@@ -29,20 +29,31 @@ the reuse conflicts with its retraction. The kind is new, so that released histo
 
 - Undoing the loser's later writes only at the version of the key update left an increment on the wrong row when a migration lay
   between the two commits. The scenario test found it by inserting a migration at each step.
+- The first version that landed had four faults, which its tester, a model, found within five minutes. One key update in a bulk write
+  marked all of its rows, so `ours` retracted 12,000 unrelated updates (`bulk_key_update_retracts_unrelated_updates`). Only retractions
+  were expanded to the whole renumbering, not restores (`ours_restores_half_of_reverted_key_swap`, which lost a row, and
+  `ours_restores_half_of_retracted_key_shift`). The expansion was not repeated for a second renumbering (`two_key_shifts_duplicate_row`).
+  `revert` looked only for a delete of the former key (`revert_after_key_swap_changes_other_row`). All four are fixed.
 - Carrying the reads of unpushed commits to the new key was rejected on paper: each key update would scan them all, and on
   local branches an increment in a common ancestor would give a false conflict.
 - Letting two equal key updates merge needs the pairs of old and new keys, which a commit does not record. Not tried.
 
 ## Cost
 
-Two equal key updates now conflict; either side resolves it. Above about 4,096 logged rows, or in a bulk write, every updated or
+Two equal key updates now conflict; either side resolves it. If a commit updates thousands of keys, every updated or
 deleted row of the table counts as a former key. Each amended update costs one more scan of its row's writes; this was not measured.
 The kind needs protocol 3.
 
 ## Still open
 
-These were read from the code. A row that takes the key of a row with equal cells gets no write, so a concurrent update of that key
-is not detected. A child that is inserted concurrently with a renumbering, or after one that then loses, refers to the row that has the key in the end.
+- `temporary_key_retracts_unrelated_updates` is new with this fix: a row that returns to its key in the same commit stays marked, so its
+  update conflicts falsely, and `ours` undoes the renumbering. The read log would have to follow each row's original key. The fix stays,
+  because the earlier fault changed other rows without any conflict.
+- `late_update_after_key_conversion_changes_other_row` and `key_updates_across_key_conversion_duplicate_row`: the rule compares key bytes,
+  so it ends at a migration that changes them.
+- `child_of_retracted_key_shift_changes_parent`: a later or concurrent child refers to the row that has the key in the end.
+- Read from the code: a row that takes the key of a row with equal cells gets no write, and a few key updates inside a bulk write merge
+  by the earlier rules.
 
 ## Tests
 

@@ -79,7 +79,7 @@ fn find_copied_update(
     let WriteReader { history, branch, reader } = writes;
     let Some(target) = reader.find_commit_near(target, u64::MAX)? else { return Ok(None) };
     let is_move = |write: &DecodedWrite| {
-        write.is_delete()
+        write.get_inserted_row().is_none()
             && write.write.kind.is_key_update()
             && write.stamp.descends_from(&target)
             && reverted.iter().all(|commit| commit.id() != write.stamp.id)
@@ -98,7 +98,7 @@ fn find_copied_update(
                 let (live, _) =
                     writes.list_live(version, table, &key, target.position, |_| true)?;
                 // A later insert or delete of that key concerns another row.
-                let mut replacements = live.iter().filter(|it| !it.is_update());
+                let mut replacements = live.iter().filter(|it| !it.is_update() || is_move(it));
                 match replacements.find(|it| it.stamp.descends_from(&target)) {
                     Some(write) if is_move(write) => {
                         return Ok(Some(create_move_conflict(version, table, key)));

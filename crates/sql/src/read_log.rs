@@ -25,7 +25,7 @@ pub struct ReadColumns {
 impl ReadColumns {
     /// Logged for a key from which an update moved a row to another key.
     pub const FORMER_KEY: ColumnId = ColumnId(u32::MAX - 3);
-    /// What format version 2 logged in place of [`Self::FORMER_KEY`]. It merges by that version's rules.
+    /// What format version 2 logged in place of [`Self::FORMER_KEY`]. The write merges as an ordinary one.
     pub const LEGACY_FORMER_KEY: ColumnId = ColumnId(u32::MAX);
     /// Logged for a deleted row whose `ON DELETE` action has changed a child.
     pub const DELETED_PARENT: ColumnId = ColumnId(u32::MAX - 1);
@@ -129,9 +129,17 @@ impl ReadLog {
         })
     }
 
-    /// Returns the columns that were read for any row of `table`.
+    /// Returns the columns that were read for any row of `table`. A few key updates yield
+    /// [`ReadColumns::LEGACY_FORMER_KEY`], so that the table's other writes still merge.
     pub fn get_table_columns(&self, table: TableId) -> ReadColumns {
-        self.collect_columns(table, |_| true)
+        let mut columns = self.collect_columns(table, |_| true);
+        let for_all_rows = self.collect_columns(table, |_| false);
+        if !for_all_rows.assignment.contains(&ReadColumns::FORMER_KEY)
+            && columns.assignment.remove(&ReadColumns::FORMER_KEY)
+        {
+            columns.assignment.insert(ReadColumns::LEGACY_FORMER_KEY);
+        }
+        columns
     }
 
     fn collect_columns(

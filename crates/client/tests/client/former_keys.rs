@@ -1,6 +1,6 @@
 //! A write to a key from which a concurrent update moved the row never reaches another row.
 
-use crate::scenario::run_scenario_with_migrations;
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
 
 const SCHEMA: &str = "
     CREATE TABLE steps (id INTEGER PRIMARY KEY, title TEXT, state TEXT,
@@ -99,4 +99,42 @@ fn update_conflicts_with_the_undoing_of_the_renumbering_that_it_follows() {
          remote {SELECT_STEPS} => 1|build|done|10, 2|test|open|30"
     );
     run_scenario_with_migrations(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn successive_renumberings_are_undone_together() {
+    let script = format!(
+        "a push UPDATE steps SET state = 'done' WHERE id = 1
+         b commit UPDATE steps SET id = id + 1
+         b commit UPDATE steps SET id = id + 1
+         b choose theirs
+         remote {SELECT_STEPS} => 1|build|done|10, 2|test|open|30"
+    );
+    run_scenario_with_migrations(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn reverted_exchange_is_restored_whole() {
+    let script = format!(
+        "a push UPDATE steps SET id = 3 - id
+         b sync
+         a revert HEAD
+         a sync
+         b commit UPDATE steps SET state = 'done' WHERE title = 'test'
+         b choose ours
+         remote {SELECT_STEPS} => 1|test|done|30, 2|build|open|10
+         remote {SELECT_NOTES} => of build|build, of test|test"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn revert_of_an_update_conflicts_with_a_later_exchange_of_its_key() {
+    let script = format!(
+        "a commit UPDATE steps SET minutes = minutes + 5 WHERE id = 2
+         a commit UPDATE steps SET id = 3 - id
+         a revert HEAD~1 => conflict
+         a {SELECT_STEPS} => 1|test|open|35, 2|build|open|10"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
 }

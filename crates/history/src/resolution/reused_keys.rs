@@ -15,17 +15,25 @@ use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
 use crate::history::get_table;
 use crate::merge::visit_entries;
-use crate::{AmendmentKind, Changeset, Result, RowDelta, TableWrites, WriteKind};
+use crate::{Changeset, Result, RowDelta, TableWrites, WriteKind};
 
 impl Choice<'_> {
     /// If `undone` has a part of a key update, and its commit reuses a key of that table, adds the
     /// commit's other key updates there, the references that followed them, and later writes to both.
     pub fn add_writes_of_reused_keys(&self, undone: &mut Vec<SideWrite>) -> Result<()> {
+        let mut visited_count = 0;
+        // A later write that is added can be a key update itself.
+        while visited_count < undone.len() {
+            let first_index = std::mem::replace(&mut visited_count, undone.len());
+            self.add_renumbered_writes(undone, first_index)?;
+        }
+        Ok(())
+    }
+
+    fn add_renumbered_writes(&self, undone: &mut Vec<SideWrite>, first_index: usize) -> Result<()> {
         let (history, loser) = (self.merge.history, self.winner.to_opposite());
-        let is_key_update =
-            |it: &&SideWrite| it.kind.is_key_update() && it.undo == AmendmentKind::Retract;
         let mut pending = BTreeMap::<_, (_, BTreeSet<_>)>::new();
-        for write in undone.iter().filter(is_key_update) {
+        for write in undone[first_index..].iter().filter(|it| it.kind.is_key_update()) {
             let entry = pending.entry((write.stamp.id, write.version));
             entry
                 .or_insert_with(|| (write.stamp.clone(), BTreeSet::new()))
@@ -53,7 +61,9 @@ impl Choice<'_> {
                     let last_version = self.sides.find_last_version(version, &cells.row)?;
                     let mut writes = self.sides.list_writes(loser, last_version, &cells)?;
                     writes.retain(|it| {
-                        it.is_own && it.version >= version && it.stamp.includes(&stamp)
+                        (it.is_own || it.stamp.id == stamp.id)
+                            && it.version >= version
+                            && it.stamp.includes(&stamp)
                     });
                     undone.extend(writes.into_iter().filter(|it| parts.insert(it.to_part())));
                 }

@@ -191,7 +191,10 @@ impl Replica {
                 write.kind != WriteKind::Insert && is_logged(&ReadColumns::FORMER_KEY);
             write.is_key_update = match write.kind {
                 WriteKind::Insert => definition.primary_key.iter().any(is_logged),
-                kind => kind == WriteKind::Delete && is_logged(&ReadColumns::FORMER_KEY),
+                kind => {
+                    kind == WriteKind::Delete
+                        && (write.is_former_key || is_logged(&ReadColumns::LEGACY_FORMER_KEY))
+                }
             };
             if write.kind == WriteKind::Delete && is_logged(&ReadColumns::CASCADED_CHILD) {
                 let keys = definition.foreign_keys.iter();

@@ -174,7 +174,8 @@ fn undo_version(
 
 /// Returns `old` as it was at its last own commit of an older version, for older commits that merge
 /// with pulled ones only through the migration or a resolution that cannot be copied. The next pull
-/// reports their conflicts. Nothing is copied, so a branch keeps `old` as it is.
+/// reports their conflicts. Nothing is copied, so a branch keeps `old` as it is. Returns `None` if
+/// that would leave out an older commit, or an amendment of a commit that remains.
 fn rewind_to_older_commits(
     factory: &CommitFactory,
     connections: &ConnectionCache,
@@ -197,6 +198,13 @@ fn rewind_to_older_commits(
     let prefix = format!("aborted-migration-{version}");
     let remaining = list_commits_after(&new, new.state.branch.published.index)?;
     let remaining_ids: HashSet<_> = remaining.iter().map(Commit::id).collect();
+    let is_required = |commit: &Commit| {
+        let is_amending = commit.amendments.iter().any(|it| remaining_ids.contains(&it.target));
+        commit.schema_version < version || is_amending
+    };
+    if commits.iter().any(|it| !remaining_ids.contains(&it.id()) && is_required(it)) {
+        return Ok(None);
+    }
     let report = AbortReport {
         aborted_version: version,
         kept_branch: Some(keep_on_new_branch(factory, &mut new, old.clone(), &prefix)?),

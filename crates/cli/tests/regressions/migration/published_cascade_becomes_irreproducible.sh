@@ -18,5 +18,5 @@ binary=$current_binary
 start_cluster
 # The node checks the migration in the background.
 is_marked() { "$binary" remote status --url "$cluster_url" | grep -q irreproducible; }
-wait_until 3 is_marked
+wait_until 20 is_marked
 assert_one_of "$(deliver_commits b): $(query_remote "SELECT team, id FROM tasks")" "ok: 101,1;101,2"

@@ -74,6 +74,14 @@ pub enum TableWrites {
 }
 
 impl TableWrites {
+    /// Returns whether a write has the kind [`WriteKind::FormerKey`].
+    pub(crate) fn has_former_keys(&self) -> bool {
+        match self {
+            Self::Rows(writes) => writes.iter().any(|write| write.kind == WriteKind::FormerKey),
+            Self::Bulk(write) => write.read_columns.contains(&ReadColumns::FORMER_KEY),
+        }
+    }
+
     /// Returns the delta of the row with `key`, if it is written.
     pub fn find_delta(
         &self,

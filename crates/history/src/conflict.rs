@@ -29,6 +29,8 @@ pub enum ConflictKind {
     KeyCollision,
     /// Like `Moved`, but the migration can no longer tell whether or where the row has moved.
     UntracedMove,
+    /// A row refers to a primary key that belonged to another row when the reference was written.
+    ReusedKey,
 }
 
 impl ConflictKind {
@@ -44,7 +46,7 @@ impl ConflictKind {
             Self::Existence => "existence",
             Self::Moved | Self::UntracedMove => "moved",
             Self::Unique => "unique",
-            Self::ForeignKey => "foreign_key",
+            Self::ForeignKey | Self::ReusedKey => "foreign_key",
             Self::Check => "check",
             Self::Claim => "claim",
             Self::Migration => "migration",

@@ -138,3 +138,155 @@ fn revert_of_an_update_conflicts_with_a_later_exchange_of_its_key() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+const INSERT_NOTE: &str = "INSERT INTO notes SELECT 'new', id FROM steps WHERE title = 'test'";
+
+#[test]
+fn new_child_conflicts_with_a_concurrent_reuse_of_its_parents_key() {
+    let child = (INSERT_NOTE, "1|build, 2|test", "new|test, of build|build, of test|test");
+    for (sql, steps) in [
+        ("UPDATE steps SET id = 3 - id", "1|test, 2|build"),
+        ("UPDATE steps SET id = id + 1", "2|build, 3|test"),
+    ] {
+        let renumbering = (sql, steps, "of build|build, of test|test");
+        for (theirs, ours) in [(renumbering, child), (child, renumbering)] {
+            for (side, (_, steps, notes)) in [("theirs", theirs), ("ours", ours)] {
+                let script = format!(
+                    "a push {}
+                     b commit {}
+                     b choose {side}
+                     remote SELECT id, title FROM steps ORDER BY id => {steps}
+                     remote {SELECT_NOTES} => {notes}",
+                    theirs.0, ours.0
+                );
+                run_scenario_with_migrations(SCHEMA, ROWS, &script);
+            }
+        }
+    }
+}
+
+#[test]
+fn statements_give_a_child_the_new_key_of_its_parent() {
+    let script = format!(
+        "a push UPDATE steps SET id = 3 - id
+         b commit {INSERT_NOTE}
+         b sync => conflict
+         b conflicts => foreign_key
+         b resolve UPDATE notes SET step = 1 WHERE id = 'new'
+         b sync
+         remote {SELECT_NOTES} => new|test, of build|build, of test|test"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn later_child_is_retracted_with_the_renumbering_that_it_follows() {
+    let script = format!(
+        "a push UPDATE steps SET state = 'done' WHERE id = 1
+         b commit UPDATE steps SET id = 3 - id
+         b commit {INSERT_NOTE}
+         b choose theirs
+         remote {SELECT_NOTES} => of build|build, of test|test"
+    );
+    run_scenario_with_migrations(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn revert_never_gives_a_child_another_parent() {
+    for first in ["UPDATE steps SET id = 3 - id", "DELETE FROM notes"] {
+        let second =
+            if first.starts_with("UPDATE") { INSERT_NOTE } else { "UPDATE steps SET id = 3 - id" };
+        let script = format!(
+            "a commit {first}
+             a commit {second}
+             a revert HEAD~1 => conflict
+             a revert HEAD
+             a revert HEAD~2
+             a {SELECT_NOTES} => of build|build, of test|test"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_conflicts_with_the_move_of_its_parent_from_a_key_with_other_content() {
+    let schema = "CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP);
+        CREATE TABLE notes (id TEXT PRIMARY KEY, event_id UUID REFERENCES events (id))";
+    let script = "
+        a push INSERT INTO events (kind) VALUES ('failure')
+        a push UPDATE events SET kind = 'success' WHERE kind = 'failure'
+        b commit INSERT INTO events (kind) VALUES ('failure')
+        b push
+        b commit INSERT INTO notes SELECT 'note', id FROM events WHERE kind = 'failure'
+        b sync => conflict
+        b resolve UPDATE notes SET event_id = (SELECT id FROM events WHERE kind = 'failure')
+        b sync
+        remote SELECT kind FROM notes JOIN events ON event_id = events.id => failure";
+    run_scenario(schema, "INSERT INTO events (kind) VALUES ('first')", script);
+}
+
+#[test]
+fn row_that_was_deleted_under_its_new_key_returns_with_its_children() {
+    let script = format!(
+        "a push UPDATE steps SET id = 7 WHERE id = 1
+         a push DELETE FROM steps WHERE id = 7
+         b commit UPDATE steps SET state = 'done' WHERE id = 1
+         b choose ours
+         remote {SELECT_STEPS} => 1|build|done|10, 2|test|open|30
+         remote {SELECT_NOTES} => of build|build, of test|test"
+    );
+    run_scenario_with_migrations(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn key_update_conflicts_with_a_write_across_a_migration_that_computes_cells_or_keys() {
+    let schema = "CREATE TABLE steps (id INTEGER PRIMARY KEY, title TEXT, state TEXT)";
+    let rows = "INSERT INTO steps VALUES (1, 'build', 'open'), (2, 'test', 'open')";
+    let exchange = ("UPDATE steps SET id = 3 - CAST(id AS INTEGER)", "1|test|open, 2|build|open");
+    let update =
+        ("UPDATE steps SET state = 'done' WHERE title = 'test'", "1|build|open, 2|test|done");
+    let first_move = ("UPDATE steps SET id = 7 WHERE title = 'test'", "1|build|open, 7|test|open");
+    let second_move = ("UPDATE steps SET id = 8 WHERE title = 'test'", "1|build|open, 8|test|open");
+    let delete = ("DELETE FROM steps WHERE title = 'test'", "1|build|open");
+    for migration in
+        ["UPDATE steps SET state = lower(state)", "ALTER TABLE steps ALTER COLUMN id TYPE TEXT"]
+    {
+        for (late, newer) in [(update, exchange), (first_move, second_move), (first_move, delete)] {
+            for (side, expected) in [("theirs", newer.1), ("ours", late.1)] {
+                let script = format!(
+                    "b commit {}
+                     a publish {migration}
+                     a push {}
+                     b migrate
+                     b sync => conflict
+                     b resolve {side}
+                     b sync
+                     remote SELECT * FROM steps ORDER BY id => {expected}",
+                    late.0, newer.0
+                );
+                run_scenario(schema, rows, &script);
+            }
+        }
+    }
+}
+
+#[test]
+fn revert_of_an_update_conflicts_with_a_concurrent_key_update() {
+    let (revert, update) = ("revert HEAD", "commit UPDATE steps SET id = 7 WHERE id = 2");
+    let (revert, update) = ((revert, "2|test|open|30"), (update, "7|test|open|35"));
+    for (theirs, ours) in [(revert, update), (update, revert)] {
+        for (side, expected) in [("theirs", theirs.1), ("ours", ours.1)] {
+            let script = format!(
+                "a push UPDATE steps SET minutes = minutes + 5 WHERE id = 2
+                 b sync
+                 a {}
+                 a sync
+                 b {}
+                 b choose {side}
+                 remote {SELECT_STEPS} => 1|build|open|10, {expected}",
+                theirs.0, ours.0
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}

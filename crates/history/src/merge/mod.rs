@@ -24,6 +24,7 @@ mod rebase;
 mod rebased_row;
 mod recovery;
 mod redirected_writes;
+mod references;
 mod reinsert;
 mod retired_writes;
 mod rewound;
@@ -513,9 +514,15 @@ impl Merger<'_> {
         if effects.is_ok() && !unmovable.is_empty() {
             effects = Err(unmovable.into_iter().take(merger.max_conflict_count).collect());
         }
+        let HeadMerger { ref rows, entry, max_conflict_count, .. } = merger;
+        let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
+        if effects.is_ok()
+            && let conflicts = check.find_reused_key_conflicts()?
+            && !conflicts.is_empty()
+        {
+            effects = Err(conflicts);
+        }
         if effects.is_ok() && self.request.checks_late_commits {
-            let HeadMerger { ref rows, entry, max_conflict_count, .. } = merger;
-            let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
             let mut conflicts =
                 check.find_redirect_conflicts(base.as_ref().map_or(&[], |it| &it.redirects))?;
             if conflicts.is_empty() {

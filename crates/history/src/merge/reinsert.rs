@@ -56,14 +56,15 @@ pub(super) fn has_update_of_deleted_row<'a>(
     writes: impl IntoIterator<Item = &'a DecodedWrite>,
 ) -> Result<bool> {
     let updates: Vec<_> = writes.into_iter().filter(|write| write.is_update()).collect();
-    if has_unseen_delete(rows, &updates, rows.version, table, row)? {
+    let is_removal = DecodedWrite::is_row_removal;
+    if has_unseen_removal(rows, &updates, rows.version, table, row, is_removal)? {
         return Ok(true);
     }
     for update in updates {
         let older = KeyWrites::read_older(rows, row, update.stamp.ancestors.get_prefix())?;
         if older.list_writes().any(|it| it.is_row_removal() && !update.stamp.includes(&it.stamp))
             || older.amended.iter().any(|it| it.has_existence_conflict(update))
-            || has_unseen_delete_of_sources(rows, update, rows.version, row)?
+            || has_unseen_removal_of_sources(rows, update, rows.version, row, is_removal)?
         {
             return Ok(true);
         }
@@ -157,13 +158,15 @@ pub(super) fn may_delete_older_row(rows: &RowMerger, row: &RowId) -> Result<bool
     Ok(false)
 }
 
-/// Returns whether a commit that one of `updates` did not see has deleted `row` of `version`.
-fn has_unseen_delete(
+/// Returns whether a commit that one of `updates` did not see has a write to `row` of `version` that
+/// `is_removal` accepts. It may accept only deletes and former keys.
+fn has_unseen_removal(
     rows: &RowMerger,
     updates: &[&DecodedWrite],
     version: SchemaVersion,
     table: &TableSchema,
     row: &RowId,
+    is_removal: fn(&DecodedWrite) -> bool,
 ) -> Result<bool> {
     let sets = updates.iter().map(|update| &update.stamp.ancestors);
     let Some(prefix) = sets.clone().map(|set| set.get_prefix()).min() else { return Ok(false) };
@@ -172,16 +175,17 @@ fn has_unseen_delete(
     }
     let is_unseen = |stamp| updates.iter().any(|update| !update.stamp.includes(stamp));
     let writes = rows.list_writes(version, table, &row.key, prefix)?;
-    Ok(writes.iter().any(|write| write.is_row_removal() && is_unseen(&write.stamp)))
+    Ok(writes.iter().any(|write| is_removal(write) && is_unseen(&write.stamp)))
 }
 
-/// Returns whether commits that `update` did not see have deleted all rows that its author saw
+/// Returns whether commits that `update` did not see have removed all rows that its author saw
 /// migrated into `row` of `version`.
-fn has_unseen_delete_of_sources(
+pub(super) fn has_unseen_removal_of_sources(
     rows: &RowMerger,
     update: &DecodedWrite,
     version: SchemaVersion,
     row: &RowId,
+    is_removal: fn(&DecodedWrite) -> bool,
 ) -> Result<bool> {
     if update.stamp.ancestors.get_prefix() >= rows.older_write_end_position {
         return Ok(false);
@@ -191,8 +195,8 @@ fn has_unseen_delete_of_sources(
         let previous = SchemaVersion(version.0 - 1);
         let schema = rows.history.get_schema(rows.branch, previous)?;
         let table = get_table(&schema, source.table)?;
-        if !has_unseen_delete(rows, &[update], previous, table, source)?
-            && !has_unseen_delete_of_sources(rows, update, previous, source)?
+        if !has_unseen_removal(rows, &[update], previous, table, source, is_removal)?
+            && !has_unseen_removal_of_sources(rows, update, previous, source, is_removal)?
         {
             return Ok(false);
         }

@@ -15,7 +15,7 @@ use super::amended::{AmendedWrite, AmendmentReader, list_amended_writes, remove_
 use super::cell::{CellHeads, ColumnReference, DecodedWrite};
 use super::counter::{add_increments, has_key_update_across_versions, merge_counter};
 use super::existence::RowHeads;
-use super::former_keys::has_concurrent_key_update;
+use super::former_keys::{has_concurrent_key_update, has_outdated_key_update};
 use super::key_writes::KeyWrites;
 use super::recovery::list_possibly_replaced_values;
 use super::reinsert::{
@@ -174,7 +174,9 @@ impl RowMerger<'_> {
         {
             return report_conflict(ConflictKind::Existence, vec![row_id], EXISTENCE_REASON);
         }
-        if has_concurrent_key_update(self, &row_id, &writes, &heads)? {
+        if has_concurrent_key_update(self, &row_id, &writes, &heads)?
+            || has_outdated_key_update(&row_heads, &writes, &mut amended)?
+        {
             return report_conflict(ConflictKind::Existence, vec![row_id], KEY_UPDATE_REASON);
         }
         if !exists {

@@ -330,6 +330,9 @@ impl Choice<'_> {
         if !conflict.consequences.is_empty() && self.winner == self.merge.incoming_side {
             return Ok(Decision::AcceptConsequences);
         }
+        if conflict.kind == ConflictKind::ReusedKey {
+            return self.decide_reused_key(conflict);
+        }
         let mut losing = self.list_conflicting_writes(self.winner.to_opposite(), conflict)?;
         self.check_separated_rows(conflict, &losing)?;
         // The incoming write cannot follow its row, so it stands only if the move can be undone.
@@ -412,8 +415,8 @@ impl Choice<'_> {
 
     /// Fails if the winner wrote a row that the loser has moved to another content key. The old key
     /// belongs to a different row, which undoing the `losing` writes would delete or overwrite.
-    fn check_separated_rows(&self, conflict: &Conflict, losing: &[SideWrite]) -> Result<()> {
-        if !conflict.kind.is_write_conflict() {
+    pub fn check_separated_rows(&self, conflict: &Conflict, losing: &[SideWrite]) -> Result<()> {
+        if !conflict.kind.is_write_conflict() && conflict.kind != ConflictKind::ReusedKey {
             return Ok(());
         }
         let inserts = losing.iter().filter(|it| matches!(it.delta, RowDelta::Insert(_)));
@@ -447,7 +450,7 @@ impl Choice<'_> {
 
     /// Removes from `losing`, which violate a constraint, the writes whose values a later one replaced.
     /// They return in the next round if they violate it too.
-    fn select_newest_writes(&self, losing: Vec<SideWrite>) -> Result<Vec<SideWrite>> {
+    pub fn select_newest_writes(&self, losing: Vec<SideWrite>) -> Result<Vec<SideWrite>> {
         let mut updates = BTreeMap::<_, Vec<&SideWrite>>::new();
         for write in losing.iter().filter(|it| it.is_update() && it.undo == AmendmentKind::Retract)
         {
@@ -529,6 +532,9 @@ impl Choice<'_> {
         let select_cells = |row: &RowId| {
             if let Some(parent) = absent_parent.as_ref().filter(|parent| parent.row == *row) {
                 return Ok(parent.clone());
+            }
+            if conflict.kind == ConflictKind::ReusedKey && *row != conflict.rows[0] {
+                return Ok(Cells { row: row.clone(), columns: None });
             }
             let subject = get_table(schema, conflict.rows[0].table)?;
             let named = subject.columns.iter().filter(|it| conflict.columns.contains(&it.name));

@@ -35,8 +35,9 @@ impl Choice<'_> {
                 {
                     continue;
                 }
-                let restored = self.list_restored_children(write)?;
-                children.extend(restored.into_iter().filter(|it| parts.insert(it.to_part())));
+                let mut related = self.list_restored_children(write)?;
+                related.extend(self.list_deletes_of_new_key(write)?);
+                children.extend(related.into_iter().filter(|it| parts.insert(it.to_part())));
                 // A user who writes the row has made it one row of both sides.
                 if keeps_children || resolution.writes.is_updated(write.version, &write.row) {
                     continue;

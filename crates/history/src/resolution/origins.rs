@@ -84,6 +84,7 @@ impl OriginSearch<'_> {
             is_caused = true;
             is_side_effect |= match (conflict.kind, undo) {
                 (ConflictKind::Moved | ConflictKind::UntracedMove, _) => false,
+                (ConflictKind::ReusedKey, _) => true,
                 (ConflictKind::Cell, Undo::Existence | Undo::Restoration) => false,
                 (ConflictKind::Existence, Undo::KeyUpdate) => {
                     !self.decided_rows.contains(&cells.row)

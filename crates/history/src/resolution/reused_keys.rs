@@ -11,11 +11,11 @@ use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
 use super::cascades::is_writing;
-use super::choice::Choice;
+use super::choice::{Choice, Decision};
 use super::sides::{Cells, SideWrite};
 use crate::history::get_table;
 use crate::merge::visit_entries;
-use crate::{Changeset, Result, RowDelta, TableWrites, WriteKind};
+use crate::{AmendmentKind, Changeset, Conflict, Result, RowDelta, TableWrites, WriteKind};
 
 impl Choice<'_> {
     /// If `undone` has a part of a key update, and its commit reuses a key of that table, adds the
@@ -28,6 +28,48 @@ impl Choice<'_> {
             self.add_renumbered_writes(undone, first_index)?;
         }
         Ok(())
+    }
+
+    /// Decides a conflict between a child's reference and a change of the row that has its key.
+    pub fn decide_reused_key(&self, conflict: &Conflict) -> Result<Decision> {
+        let [child, parent] = &self.list_cells(conflict)?[..] else {
+            return Ok(Decision::Unresolved);
+        };
+        let (loser, parent) =
+            (self.winner.to_opposite(), Cells { columns: None, ..parent.clone() });
+        let list_key_changes = |side| -> Result<Vec<SideWrite>> {
+            let mut writes = self.sides.list_writes(side, self.version, &parent)?;
+            writes.retain(|it| {
+                it.kind == WriteKind::FormerKey
+                    || (!it.is_own && matches!(it.delta, RowDelta::Insert(_)))
+            });
+            Ok(writes)
+        };
+        let references = self.sides.list_decisive_writes(loser, self.version, child, false)?;
+        let key_changes = list_key_changes(loser)?;
+        if !references.is_empty()
+            && (key_changes.is_empty() || !list_key_changes(self.winner)?.is_empty())
+        {
+            return Ok(Decision::Undo(self.select_newest_writes(references)?));
+        }
+        self.check_separated_rows(conflict, &key_changes)?;
+        Ok(if key_changes.is_empty() { Decision::Unresolved } else { Decision::Undo(key_changes) })
+    }
+
+    /// If `undone` retracts the insert of a key update, returns the loser's later delete of that row.
+    /// The row returns to its former key, so the `ON DELETE` actions must be undone too.
+    pub fn list_deletes_of_new_key(&self, undone: &SideWrite) -> Result<Vec<SideWrite>> {
+        let (WriteKind::KeyUpdate, AmendmentKind::Retract, RowDelta::Insert(_)) =
+            (undone.kind, undone.undo, &undone.delta)
+        else {
+            return Ok(Vec::new());
+        };
+        let version = self.sides.find_last_version(undone.version, &undone.row)?;
+        let cells = Cells { row: undone.row.clone(), columns: None };
+        let mut later = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
+        later.retain(|it| it.is_own && !it.is_update() && it.stamp.descends_from(&undone.stamp));
+        let first = later.into_iter().min_by_key(|write| write.stamp.position);
+        Ok(Vec::from_iter(first.filter(|it| it.is_removal() && !it.kind.is_key_update())))
     }
 
     fn add_renumbered_writes(&self, undone: &mut Vec<SideWrite>, first_index: usize) -> Result<()> {

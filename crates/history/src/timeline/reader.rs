@@ -1,5 +1,6 @@
 //! Typed lookups over a timeline and the commits that are being merged into it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anabranch_base::{decode, decode_prefix};
@@ -10,9 +11,9 @@ use serde::de::DeserializeOwned;
 
 use super::copies::CopiedRanges;
 use super::records::{
-    BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, RECOVERY_GRAFT_SUBJECT, RowAmendment,
-    encode_amendment_subject, encode_bulk_subject, encode_commit_subject, encode_copy_subject,
-    encode_delete_subject, encode_observer_subject, encode_omission_subject,
+    BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, KEY_CHANGE_SUBJECT, RECOVERY_GRAFT_SUBJECT,
+    RowAmendment, encode_amendment_subject, encode_bulk_subject, encode_commit_subject,
+    encode_copy_subject, encode_delete_subject, encode_observer_subject, encode_omission_subject,
     encode_redirect_subject, encode_relocation_subject, encode_replacement_subject,
     encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
 };
@@ -183,6 +184,17 @@ impl<'a> TimelineReader<'a> {
         let subject = encode_delete_subject(version, row.table, &row.key);
         Ok(!self.scan_except::<()>(&subject, first_position, skipped)?.is_empty()
             || !self.list_bulk_writes(version, row.table, first_position, skipped)?.is_empty())
+    }
+
+    /// Returns the tables in which a commit updates a primary key or amends a write.
+    pub fn list_key_change_tables(
+        &self,
+        first_position: u64,
+        skipped: &SkippedCopies,
+    ) -> Result<BTreeSet<TableId>> {
+        let lists =
+            self.scan_except::<Vec<TableId>>(KEY_CHANGE_SUBJECT, first_position, skipped)?;
+        Ok(lists.into_iter().flatten().collect())
     }
 
     /// Returns the commits that make or confirm a [`crate::WriteKind::Copy`] with `identity`, each

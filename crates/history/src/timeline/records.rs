@@ -6,6 +6,7 @@
 //! | `X` version table key         | The same, for an overwrite; it has no `W` record   |
 //! | `E` version table key         | None: that write removes a row, and is not 0.1.0's |
 //! | `B` version table             | The stamp and the bulk write of a commit           |
+//! | `F`                           | The tables of a commit's key updates and amendments |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
 //! | `Z` commit ID                 | The stamp of a commit that replaces it, and how    |
 //! | `G`                           | None: the commit at this position is a graft       |
@@ -47,6 +48,7 @@ pub(super) type BulkAmendment = (CommitId, AmendmentKind, Tree, Tree);
 /// The written rows, with their versions, for each observer subject.
 type ObserverLists = BTreeMap<Vec<u8>, Vec<(SchemaVersion, RowId)>>;
 
+pub(super) const KEY_CHANGE_SUBJECT: &[u8] = b"F";
 pub(super) const GRAFT_SUBJECT: &[u8] = b"G";
 pub(super) const RECOVERY_GRAFT_SUBJECT: &[u8] = b"L";
 pub(super) const COPIED_RANGE_SUBJECT: &[u8] = b"N";
@@ -165,6 +167,13 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
         records.add_record(&encode_sequence_subject(stamp.sequence.first), position, &());
     }
     list_amendment_records(stamp, commit, records);
+    let written = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
+    let amended = commit.amendments.iter().flat_map(|amendment| &amendment.writes.tables);
+    let changed = written.filter(|(_, writes)| writes.has_former_keys()).chain(amended);
+    let tables = Vec::from_iter(changed.map(|(table, _)| *table));
+    if !tables.is_empty() {
+        records.add_record(KEY_CHANGE_SUBJECT, position, &tables);
+    }
     let (mut observers, mut copies) = (ObserverLists::new(), BTreeMap::new());
     for changeset in &commit.changesets {
         let version = changeset.version;

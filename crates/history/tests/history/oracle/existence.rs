@@ -76,6 +76,23 @@ pub fn has_concurrent_key_update(writes: &[ObservedWrite], older: &[Vec<Observed
         })
 }
 
+/// Returns whether a key update has copied a row whose base or whose earlier updates have changed.
+pub fn has_outdated_key_update(
+    base: Option<&Cells>,
+    writes: &[ObservedWrite],
+    amended: &AmendedRow,
+) -> bool {
+    let heads = find_heads(writes.iter());
+    writes.iter().filter(|it| it.write.is_former_key).any(|key_update| {
+        let mut updates = amended.writes.iter().filter(|it| it.column.is_some() && !it.is_replaced);
+        heads.iter().all(|head| head.observed_base.as_ref() != base)
+            || updates.any(|update| {
+                let mut authors = heads.iter().chain([&key_update]);
+                authors.all(|it| update.is_stale(amended.commits, &it.commit.list_seen()))
+            })
+    })
+}
+
 /// Returns whether the row exists after the merge, or `None` for a conflict.
 pub fn merge_existence(
     base: Option<&Cells>,

@@ -9,6 +9,7 @@ pub mod consequence;
 mod existence;
 pub mod migration;
 mod redirect;
+mod reference;
 mod reinsert;
 mod row;
 pub mod schema;
@@ -21,7 +22,7 @@ use std::rc::Rc;
 use anabranch_history::{CommitId, ConflictKind};
 
 use self::amendment::{AmendedWrite, Amendment};
-use self::existence::{has_concurrent_key_update, merge_existence};
+use self::existence::{has_concurrent_key_update, has_outdated_key_update, merge_existence};
 use self::migration::{Migrated, run_migration};
 use self::row::{
     AmendedRow, CellHeads, ObservedWrite, find_heads, mark_replaced_updates, merge_cells,
@@ -268,7 +269,11 @@ impl Oracle {
                 &state.base.schema[&name.0],
                 state.inherited.get(&name).unwrap_or(&CellHeads::new()),
             );
-            let exists = exists.filter(|_| !has_concurrent_key_update(&writes, &older));
+            let exists = exists.filter(|_| {
+                !has_concurrent_key_update(&writes, &older)
+                    && !has_outdated_key_update(base.as_ref(), &writes, &amended)
+                    && !self.has_delete_of_rekeyed_row(commits, version, &name, &heads)
+            });
             match exists.filter(|exists| {
                 !exists || !self.has_update_of_deleted_row(commits, &state, &name, &writes)
             }) {
@@ -302,6 +307,9 @@ impl Oracle {
         if state.conflicts.is_empty() {
             let violations = find_violations(&state.base.schema, &state.rows).into_iter();
             state.conflicts.extend(violations.map(|(kind, rows)| Conflict::new(kind, rows)));
+        }
+        if state.conflicts.is_empty() {
+            state.conflicts = self.list_reused_key_conflicts(commits, &state);
         }
         state
     }

@@ -3,7 +3,7 @@
 use super::existence::list_unseen_writes;
 use super::row::{ObservedWrite, find_heads};
 use super::schema::RowName;
-use super::{Commit, CommitSet, Oracle, State, WriteKind};
+use super::{Commit, CommitSet, Oracle, RowWrite, State, WriteKind};
 
 impl Oracle {
     /// Returns whether a newest update of the row `name` is concurrent with a delete of it. `writes`
@@ -48,9 +48,24 @@ impl Oracle {
                 return true;
             }
         }
-        updates
-            .any(|update| self.has_unseen_delete(commits, update.commit, state.version, name, true))
-            || !reinserts.is_empty() && unseen.iter().any(|it| it.is_update)
+        let is_removal = |it: &RowWrite| it.kind == WriteKind::Delete || it.is_former_key;
+        updates.any(|it| {
+            self.has_unseen_delete(commits, it.commit, state.version, name, true, is_removal)
+        }) || !reinserts.is_empty() && unseen.iter().any(|it| it.is_update)
+    }
+
+    /// Returns whether one of `heads` deletes a row whose key a commit has updated that it did not have.
+    pub(super) fn has_delete_of_rekeyed_row(
+        &self,
+        commits: &CommitSet,
+        version: u32,
+        name: &RowName,
+        heads: &[&ObservedWrite],
+    ) -> bool {
+        let mut deletes = heads.iter().filter(|head| head.write.kind == WriteKind::Delete);
+        let is_removal = |it: &RowWrite| it.is_former_key;
+        deletes
+            .any(|it| self.has_unseen_delete(commits, it.commit, version, name, true, is_removal))
     }
 
     /// Returns whether commits that `author` did not have deleted the row, or all of its sources.
@@ -61,13 +76,11 @@ impl Oracle {
         version: u32,
         name: &RowName,
         is_migrated: bool,
+        is_removal: fn(&RowWrite) -> bool,
     ) -> bool {
         let (writes, seen) =
             (self.collect_writes(commits, version).remove(name), author.list_seen());
-        let mut deletes = writes
-            .iter()
-            .flatten()
-            .filter(|it| it.write.kind == WriteKind::Delete || it.write.is_former_key);
+        let mut deletes = writes.iter().flatten().filter(|it| is_removal(&it.write));
         if deletes.any(|delete| !seen.contains(&delete.commit.number)) {
             return true;
         }
@@ -77,7 +90,14 @@ impl Oracle {
             let older = self.compute_state(&seen, version - 1);
             sources.iter().all(|source| {
                 let is_migrated = !older.independent_rows.contains(&source.row);
-                self.has_unseen_delete(commits, author, version - 1, &source.row, is_migrated)
+                self.has_unseen_delete(
+                    commits,
+                    author,
+                    version - 1,
+                    &source.row,
+                    is_migrated,
+                    is_removal,
+                )
             })
         })
     }

@@ -1,0 +1,304 @@
+//! Finds references whose primary key belongs to another row than their authors had under it.
+//!
+//! A foreign key check finds a reference to a key that has become free. It cannot find one to a key
+//! that another row has taken, through key updates, their undoing, or the move of a content key.
+
+use std::collections::BTreeSet;
+
+use anabranch_table::{ForeignKey, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value};
+use itertools::Itertools;
+
+use super::amended::AmendedWrite;
+use super::cell::{ColumnReference, DecodedWrite};
+use super::consequence::is_same_key;
+use super::key_writes::KeyWrites;
+use super::write_check::WriteCheck;
+use crate::history::get_table;
+use crate::stamp::Stamp;
+use crate::timeline::{SkippedCopies, WriteFilter};
+use crate::{AmendmentKind, Conflict, ConflictKind, Result, TableWrites};
+
+/// What may have changed which row has one key.
+#[derive(Default)]
+struct KeyChanges {
+    /// The commits with a live write that moved a row from the key.
+    key_updates: Vec<Stamp>,
+    /// Such writes that are amended.
+    amended_key_updates: Vec<AmendedWrite>,
+    /// The amended inserts of a content key, with their versions.
+    amended_inserts: Vec<(SchemaVersion, AmendedWrite)>,
+    /// The resolutions that wrote the whole row. The children of both sides refer to that row.
+    resolutions: Vec<Stamp>,
+}
+
+impl KeyChanges {
+    fn is_empty(&self) -> bool {
+        self.key_updates.is_empty()
+            && self.amended_key_updates.is_empty()
+            && self.amended_inserts.is_empty()
+    }
+}
+
+/// Checks one foreign key.
+struct ReferenceCheck<'a> {
+    check: &'a WriteCheck<'a>,
+    child: &'a TableSchema,
+    parent: &'a TableSchema,
+    reference: &'a ForeignKey,
+    /// The incoming commits descend from all commits below this position, and amend none of them.
+    first_position: u64,
+}
+
+impl WriteCheck<'_> {
+    /// Returns the [`ConflictKind::ReusedKey`] conflicts that the incoming commits take part in.
+    pub fn find_reused_key_conflicts(&self) -> Result<Vec<Conflict>> {
+        let (reader, schema, mut conflicts) = (self.rows.reader, &self.head.schema, Vec::new());
+        if schema.tables.values().all(|table| table.foreign_keys.is_empty()) {
+            return Ok(conflicts);
+        }
+        let (first_position, skipped) = self.find_unseen_commits()?;
+        let incoming_tables =
+            reader.list_key_change_tables(self.entry.first_position, &SkippedCopies::None)?;
+        for table in reader.list_key_change_tables(first_position, &skipped)? {
+            let Some(parent) = schema.get_table(table) else { continue };
+            for (child, reference) in schema.list_references_to(table) {
+                if is_same_key(&reference.parent_columns, &parent.primary_key) {
+                    let check =
+                        ReferenceCheck { check: self, child, parent, reference, first_position };
+                    check.check_incoming_children(&mut conflicts)?;
+                    if incoming_tables.contains(&table) {
+                        check.check_incoming_parents(&mut conflicts)?;
+                    }
+                }
+            }
+        }
+        let get_identity = |it: &Conflict| (it.rows.clone(), it.columns.clone());
+        Ok(conflicts.into_iter().unique_by(get_identity).collect())
+    }
+
+    /// Returns [`ReferenceCheck::first_position`], and later commits for which the same holds.
+    fn find_unseen_commits(&self) -> Result<(u64, SkippedCopies)> {
+        let reader = self.rows.reader;
+        let commits = self.entry.commits.iter();
+        let writers = commits.filter(|it| it.commit.list_affected_changesets().next().is_some());
+        let prefixes = writers.clone().map(|it| it.ancestors.get_prefix());
+        let mut position = prefixes.fold(self.entry.first_position, u64::min);
+        let mut skipped = reader.find_seen_copies(writers.clone().map(|it| &it.ancestors))?;
+        for amendment in writers.flat_map(|it| &it.commit.amendments) {
+            if let Some(target) = reader.find_commit_near(&amendment.target, u64::MAX)? {
+                skipped = SkippedCopies::None;
+                position = position.min(match amendment.kind {
+                    AmendmentKind::Restore => target.ancestors.get_prefix(),
+                    AmendmentKind::Retract | AmendmentKind::Confirm => target.position,
+                });
+            }
+        }
+        Ok((position, skipped))
+    }
+
+    /// Visits the keys of `table` that the incoming commits write or amend, up to the checked version.
+    fn visit_affected_keys(
+        &self,
+        table: TableId,
+        mut visit: impl FnMut(&Key) -> Result<()>,
+    ) -> Result<()> {
+        let commits = self.entry.commits.iter();
+        let changesets = commits.flat_map(|accepted| accepted.commit.list_affected_changesets());
+        let tables =
+            changesets.filter(|it| it.version <= self.rows.version).flat_map(|it| &it.tables);
+        let mut listed = BTreeSet::new();
+        for (_, writes) in tables.filter(|(id, _)| *id == table) {
+            match writes {
+                TableWrites::Rows(writes) => listed.extend(writes.iter().map(|write| &write.key)),
+                TableWrites::Bulk(write) => {
+                    for difference in write.before.diff(self.rows.reader.nodes, &write.after) {
+                        visit(&Key(difference?.key))?;
+                    }
+                }
+            }
+        }
+        listed.into_iter().try_for_each(visit)
+    }
+}
+
+impl ReferenceCheck<'_> {
+    fn check_incoming_children(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
+        let Self { check, child, parent, reference, .. } = *self;
+        let nodes = check.rows.reader.nodes;
+        check.visit_affected_keys(child.id, |key| {
+            let Some(row) = check.head.get_row(nodes, child.id, key)? else { return Ok(()) };
+            let indexes = child.get_column_indexes(&reference.columns);
+            let values = indexes.map(|index| row[index].clone()).collect_vec();
+            if values.iter().any(Value::is_null) {
+                return Ok(());
+            }
+            for parent_key in
+                check.head.find_keys(nodes, parent, &reference.parent_columns, &values, 1)?
+            {
+                self.check_child(key, &parent_key, &self.read_changes(&parent_key)?, conflicts)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn check_incoming_parents(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
+        let Self { check, child, parent, reference, .. } = *self;
+        let nodes = check.rows.reader.nodes;
+        check.visit_affected_keys(parent.id, |parent_key| {
+            let Some(row) = check.head.get_row(nodes, parent.id, parent_key)? else {
+                return Ok(());
+            };
+            let changes = self.read_changes(parent_key)?;
+            if changes.is_empty() {
+                return Ok(());
+            }
+            let indexes = parent.get_column_indexes(&reference.parent_columns);
+            let values = indexes.map(|index| row[index].clone()).collect_vec();
+            let keys =
+                check.head.find_keys(nodes, child, &reference.columns, &values, usize::MAX)?;
+            keys.iter().try_for_each(|key| self.check_child(key, parent_key, &changes, conflicts))
+        })
+    }
+
+    /// Reads the changes of the parent's `key`, back to the last migration that changed keys.
+    fn read_changes(&self, key: &Key) -> Result<KeyChanges> {
+        let (rows, mut changes) = (self.check.rows, KeyChanges::default());
+        for version in (1..=rows.version.0).rev().map(SchemaVersion) {
+            let record = rows.history.get_record(rows.branch, version)?;
+            let Some(table) = record.schema.get_table(self.parent.id) else { break };
+            let (live, amended) =
+                rows.get_writes().list_live(version, table, key, self.first_position, |_| true)?;
+            for write in live {
+                if write.is_former_key() {
+                    changes.key_updates.push(write.stamp);
+                } else if write.write.kind.is_resolution() && write.get_inserted_row().is_some() {
+                    changes.resolutions.extend((!write.is_provisional()).then_some(write.stamp));
+                }
+            }
+            let position = amended.iter().map(|it| it.target.position).min().unwrap_or(u64::MAX);
+            let filter = WriteFilter::from_position(position);
+            let filter = WriteFilter { includes_overwrites: false, ..filter };
+            let targets = rows.get_writes().select_all(version, table, key, filter)?;
+            for write in amended {
+                let Some(target) = targets.iter().find(|it| it.stamp.id == write.target.id) else {
+                    continue;
+                };
+                if target.is_former_key() {
+                    changes.amended_key_updates.push(write);
+                } else if table.content_key.is_some() && target.get_inserted_row().is_some() {
+                    changes.amended_inserts.push((version, write));
+                }
+            }
+            if !record.lineage_map.is_identity(table.id) {
+                break;
+            }
+        }
+        Ok(changes)
+    }
+
+    fn check_child(
+        &self,
+        key: &Key,
+        parent_key: &Key,
+        changes: &KeyChanges,
+        conflicts: &mut Vec<Conflict>,
+    ) -> Result<()> {
+        let Self { check, child, parent, reference, .. } = *self;
+        let row = RowId { table: child.id, key: key.clone() };
+        if !changes.is_empty()
+            && conflicts.len() < check.max_conflict_count
+            && self.has_other_parent(&row, parent_key, changes)?
+        {
+            let columns = child.get_column_names(&reference.columns);
+            let reason = format!(
+                "refers to the key {} of {}, which now belongs to another row",
+                parent.format_key(parent_key),
+                parent.name
+            );
+            let rows = vec![row, RowId { table: parent.id, key: parent_key.clone() }];
+            let kind = ConflictKind::ReusedKey;
+            conflicts.push(check.rows.create_conflict(child, kind, rows, columns, &reason));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the reference of the child `row` meant another row than has `parent_key` now.
+    fn has_other_parent(
+        &self,
+        row: &RowId,
+        parent_key: &Key,
+        changes: &KeyChanges,
+    ) -> Result<bool> {
+        let (rows, columns) = (self.check.rows, &self.reference.columns);
+        let versions = SchemaVersion(1)..=rows.version;
+        let writes =
+            KeyWrites::read(rows.get_writes(), row, versions, rows.version, self.first_position)?;
+        let heads = writes.find_heads(|write| columns.iter().any(|&id| write.is_writing(id)));
+        let authors = heads.iter().map(|(_, write)| &write.stamp).collect_vec();
+        // A key update could not cascade to a reference that has returned since.
+        let is_missed = |update: &Stamp| {
+            !authors.iter().any(|author| author.includes(update))
+                && writes.amended.iter().any(|write| {
+                    columns.iter().any(|&id| write.is_writing(id))
+                        && write.is_stale_in_view(|stamp| update.includes(stamp))
+                })
+        };
+        let is_resolved = |left: &Stamp, right: &Stamp| {
+            changes.resolutions.iter().any(|it| it.includes(left) && it.includes(right))
+        };
+        if changes.key_updates.iter().any(|it| is_missed(it) && !is_resolved(it, it)) {
+            return Ok(true);
+        }
+        for &author in &authors {
+            let has_met = |stamp: &Stamp| author.includes(stamp) || stamp.includes(author);
+            if changes.key_updates.iter().any(|it| !has_met(it) && !is_resolved(it, author))
+                || changes.amended_key_updates.iter().any(|write| {
+                    write.is_stale_in_view(|it| author.includes(it) || is_resolved(it, author))
+                })
+            {
+                return Ok(true);
+            }
+            for (version, insert) in &changes.amended_inserts {
+                // Whoever moves or retracts the row decides on the children that it has by then.
+                let is_known = |it: &Stamp| has_met(it) || self.check.are_acknowledged(it, author);
+                if author.includes(&insert.target)
+                    && insert.is_stale_in_view(is_known)
+                    && self.has_other_content(*version, parent_key, &insert.target, author)?
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether the row that `insert` made at `version` had, for `author`, other values in the
+    /// source columns of its content key than the merged parent with `key`.
+    fn has_other_content(
+        &self,
+        version: SchemaVersion,
+        key: &Key,
+        insert: &Stamp,
+        author: &Stamp,
+    ) -> Result<bool> {
+        let rows = self.check.rows;
+        let schema = rows.history.get_schema(rows.branch, version)?;
+        let table = get_table(&schema, self.parent.id)?;
+        let has_seen = |stamp: &Stamp| author.includes(stamp);
+        let (mut seen, _) =
+            rows.get_writes().list_live(version, table, key, insert.position, has_seen)?;
+        seen.retain(|write: &DecodedWrite| has_seen(&write.stamp));
+        let merged: Option<Row> = self.check.head.get_row(rows.reader.nodes, table.id, key)?;
+        let sources =
+            table.content_key.iter().flat_map(|it| table.get_column_indexes(&it.source_columns));
+        Ok(sources.map(|index| ColumnReference { column: &table.columns[index], index }).any(
+            |at| {
+                let seen_value = seen.iter().rev().find_map(|write| write.get_written_value(at));
+                let merged_cell = merged.as_ref().zip(self.parent.get_column_index(at.column.id));
+                seen_value
+                    .zip(merged_cell)
+                    .is_some_and(|(value, (row, index))| *value != row[index])
+            },
+        ))
+    }
+}

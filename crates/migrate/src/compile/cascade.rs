@@ -44,7 +44,7 @@ impl Compiler {
         for (child, key) in other_keys {
             let child = self.get_table(child)?;
             let clauses = format!("WHERE {}", format_orphan_condition(&child, &parent, &key));
-            self.apply_effect(&child, &key, ParentEvent::Delete, &clauses)?;
+            self.apply_effect(&child, &key, ParentEvent::Delete, &clauses, "")?;
         }
         Ok(())
     }
@@ -95,13 +95,15 @@ impl Compiler {
         self.unverified_tables.extend(children.map(|(child, _)| child.id));
     }
 
-    /// Compiles the effect of `event` on the rows of `child` that the SQL `clauses` select.
+    /// Compiles the effect of `event` on the rows of `child` that the SQL `clauses` select, but
+    /// for those that the further terms `exclusions` omit because they already have the effect.
     fn apply_effect(
         &mut self,
         child: &TableSchema,
         key: &ForeignKey,
         event: ParentEvent,
         clauses: &str,
+        exclusions: &str,
     ) -> Result<()> {
         let cascade = (child.id, key.clone());
         if self.active_cascades.contains(&cascade) {
@@ -129,12 +131,13 @@ impl Compiler {
                 };
                 let values = child.get_column_indexes(&key.columns).enumerate().map(format_value);
                 let values = values.collect::<Result<Vec<_>>>()?;
-                self.update_with_cascades(&self.create_update(
-                    child,
-                    &key.columns,
-                    &values,
-                    clauses,
-                )?)?;
+                let mut edit = self.create_update(child, &key.columns, &values, clauses)?;
+                if !exclusions.is_empty() {
+                    let clauses = format!("{clauses}{exclusions}");
+                    let narrowed = self.create_update(child, &key.columns, &values, &clauses)?;
+                    edit = RowEdit { variation_select: edit.select, ..narrowed };
+                }
+                self.update_with_cascades(&edit)?;
             }
         }
         self.active_cascades.pop();
@@ -166,9 +169,11 @@ impl Compiler {
         self.update_rows(edit, CollisionRule::Fail)?;
         for (child, key, map) in cascades {
             let cascade = UpdateCascade { child: self.get_table(child)?, key, map };
-            let clauses = cascade.format_map_join() + &self.exclude_moved_rows(&cascade)?;
+            let (clauses, exclusions) =
+                (cascade.format_map_join(), self.exclude_moved_rows(&cascade)?);
             self.finished_cascades.push(cascade.clone());
-            self.apply_effect(&cascade.child, &cascade.key, ParentEvent::Update, &clauses)?;
+            let UpdateCascade { child, key, .. } = &cascade;
+            self.apply_effect(child, key, ParentEvent::Update, &clauses, &exclusions)?;
         }
         Ok(())
     }

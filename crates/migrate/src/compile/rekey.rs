@@ -206,7 +206,7 @@ impl Compiler {
         }
         let cells = table.get_column_indexes(columns).map(Cell::Source);
         let assignments = columns.iter().copied().zip(cells).collect();
-        Ok(RowEdit { table: table.id, select: None, assignments, new_type })
+        Ok(RowEdit { table: table.id, select: None, variation_select: None, assignments, new_type })
     }
 
     /// Applies the conversion `edit`. Defaults and CHECK constraints must fit the new type.

@@ -16,6 +16,9 @@ pub(super) struct RowEdit {
     pub table: TableId,
     /// Yields the assigned values and the key of each matched row. `None` matches every row.
     pub select: Option<Select>,
+    /// The query that determines what the assigned values depend on, if `select` also omits rows
+    /// that already have those values.
+    pub variation_select: Option<Select>,
     /// Each assigned column once, with its value.
     pub assignments: Vec<(ColumnId, Cell)>,
     /// The type that the assigned columns have afterwards, if it changes.
@@ -40,7 +43,7 @@ impl RowEdit {
         }
         let select = Some(select_from_source(selection)?)
             .filter(|select| select.filter.is_some() || !assignments.is_empty());
-        Ok(Self { table: table.id, select, assignments, new_type: None })
+        Ok(Self { table: table.id, select, variation_select: None, assignments, new_type: None })
     }
 
     pub fn get_assigned_cell(&self, column: ColumnId) -> Option<&Cell> {
@@ -93,7 +96,13 @@ impl Compiler {
             return Ok(Producer::from_cells(edit.table, Vec::new()));
         };
         let table = self.get_table(edit.table)?;
-        self.compile_producer(&table, Origin::Row(table.id), Usage::OnePerSource, &select.into())
+        let (origin, usage) = (Origin::Row(table.id), Usage::OnePerSource);
+        let mut producer = self.compile_producer(&table, origin, usage, &select.into())?;
+        if let (Some(select), Some(query)) = (edit.variation_select.clone(), &mut producer.query) {
+            let analysis = self.analyze_query(&select.into(), usage)?;
+            query.variations = analysis.columns.iter().map(|column| column.variation).collect();
+        }
+        Ok(producer)
     }
 
     /// Returns the DELETE from `table` with the SQL `clauses`.

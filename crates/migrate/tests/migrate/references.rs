@@ -213,3 +213,17 @@ fn only_a_new_conversion_without_using_must_keep_every_digit() {
         assert_eq!(migration.get_output().execute("SELECT value FROM t").rows, [[expected.into()]]);
     }
 }
+
+#[test]
+fn a_primary_key_column_may_follow_two_foreign_keys() {
+    let rows = "INSERT INTO teams VALUES (1, 'red'), (2, 'green');
+        INSERT INTO projects SELECT id, 1, name FROM teams; INSERT INTO tasks SELECT name, id, 1 FROM teams";
+    for schema in list_tenant_schemas() {
+        let schema = schema
+            .replace("title TEXT PRIMARY KEY", "title TEXT")
+            .replace("project INTEGER)", "project INTEGER, PRIMARY KEY (team, title))");
+        let mut migration = Database::new(&schema, rows).migrate("UPDATE teams SET id = id - 1");
+        migration.apply_late_change("INSERT INTO tasks VALUES ('late', 2, 1)");
+        assert_eq!(migration.query("SELECT team, title FROM tasks"), "0|red; 1|green; 1|late");
+    }
+}

@@ -46,6 +46,59 @@ fn child_returns_when_a_later_choice_restores_its_other_parent() {
     }
 }
 
+#[test]
+fn restored_row_restores_no_other_parent_of_its_children() {
+    for deletes in [DELETES, [DELETES[1], DELETES[0]]] {
+        for side in ["ours", "theirs"] {
+            let script = format!(
+                "{}
+                 remote SELECT id, (SELECT count(*) FROM links) FROM issues => 1|0",
+                format_choice(&deletes, "UPDATE issues SET title = 'kept' WHERE id = 1", side)
+            );
+            run_scenario_with_migrations(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+const OWNED_ROWS: &str = "INSERT INTO users (id) VALUES ('nobody'), ('ada'), ('bob');
+    INSERT INTO issues VALUES (1, 'ada'), (2, 'ada')";
+const DELETE_OWNER: &str = "DELETE FROM users WHERE id = 'ada'";
+const REASSIGN: &str = "UPDATE issues SET owner = 'bob' WHERE id = 1";
+
+/// Checks the issues and the users after `winner` has defeated `loser` through either side.
+fn check_owners(action: &str, loser: &[&str], winner: &str, [issues, users]: [&str; 2]) {
+    let schema = format!(
+        "CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT);
+         CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT DEFAULT 'nobody' REFERENCES users ON DELETE {action})"
+    );
+    for side in ["ours", "theirs"] {
+        let script = format!(
+            "{}
+             remote SELECT * FROM issues ORDER BY id => {issues}
+             remote SELECT id FROM users ORDER BY id => {users}",
+            format_choice(loser, winner, side)
+        );
+        run_scenario_with_migrations(&schema, OWNED_ROWS, &script);
+    }
+}
+
+#[test]
+fn rejected_delete_undoes_only_the_defaults_that_it_wrote() {
+    let (loser, winner) = (format!("{REASSIGN}; {DELETE_OWNER}"), "UPDATE users SET name = 'kept'");
+    check_owners("SET DEFAULT", &[&loser], winner, ["1|bob, 2|ada", "ada, bob, nobody"]);
+}
+
+#[test]
+fn restored_child_that_has_moved_does_not_restore_its_former_parent() {
+    check_owners("CASCADE", &[DELETE_OWNER], REASSIGN, ["1|bob", "bob, nobody"]);
+}
+
+#[test]
+fn rejected_reassignment_does_not_restore_a_parent_that_sets_null() {
+    let winner = "DELETE FROM users WHERE id = 'bob'";
+    check_owners("SET NULL", &[REASSIGN, DELETE_OWNER], winner, ["1|NULL, 2|NULL", "nobody"]);
+}
+
 /// An insert of each side, and a later write of one side that refers to its own row.
 const COLLISIONS: [(&str, &str, &str); 3] = [
     ("(7, 'loser', NULL)", "(7, 'winner', NULL)", "INSERT INTO comments VALUES (7, 7, NULL)"),

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_sql::evaluate_constant;
 use anabranch_table::{
     ColumnId, ForeignKey, ForeignKeyAction, Key, Row, RowId, SchemaVersion, Snapshot, TableId,
     TableSchema, Value,
@@ -28,12 +29,14 @@ const MAX_EXACT_MARK_COUNT: usize = 256;
 
 /// Returns the further cells that were written by the statements of `undone`, and by those that
 /// `resolution` has retracted: their effects may have waited for a parent or for a later write to be
-/// undone. No commit below `side_position` belongs to the losing side alone.
+/// undone. No commit below `side_position` belongs to the losing side alone. `is_removed_later`
+/// selects the rows of a version that stay deleted at a newer one.
 pub(super) fn list_cascaded_cells(
     merge: &ConflictedMerge,
     resolution: &Resolution,
     undone: &[SideWrite],
     side_position: u64,
+    is_removed_later: impl Fn(SchemaVersion, RowId) -> Result<bool>,
 ) -> Result<Vec<(CommitId, SchemaVersion, Cells)>> {
     let ConflictedMerge { history, branch, merged, request, .. } = *merge;
     let (mut amended, mut first_position) = (BTreeMap::<_, BTreeSet<_>>::new(), u64::MAX);
@@ -125,7 +128,8 @@ pub(super) fn list_cascaded_cells(
         let orphan_count = orphans.len();
         for (id, version, index, cells) in &cascaded {
             let change = &index.changes[index.by_row[&cells.row]];
-            if change.after.is_none() && !index.has_parents(change, &restored)? {
+            let is_removed = |row| is_removed_later(*version, row);
+            if change.after.is_none() && !index.has_parents(change, &restored, is_removed)? {
                 orphans.insert((*id, *version, cells.row.clone()));
             }
         }
@@ -241,16 +245,29 @@ impl Change<'_> {
 
     /// Returns whether an action of `key` makes this change of a child. `parent_values` are the new
     /// values of the referenced columns, or `None` if the parent was deleted.
-    fn is_action_of(&self, key: &ForeignKey, parent_values: Option<&[Value]>) -> bool {
+    fn is_action_of(
+        &self,
+        key: &ForeignKey,
+        parent_values: Option<&[Value]>,
+        defaults: &Defaults,
+    ) -> bool {
         let (before, after) = self.select_values(&key.columns);
         match if parent_values.is_some() { key.on_update } else { key.on_delete } {
             ForeignKeyAction::NoAction | ForeignKeyAction::Restrict => false,
             ForeignKeyAction::Cascade => after.as_deref() == parent_values,
             ForeignKeyAction::SetNull => after.is_some_and(|it| it.iter().all(Value::is_null)),
-            ForeignKeyAction::SetDefault => after.is_some_and(|after| after != before),
+            ForeignKeyAction::SetDefault => after.is_some_and(|after| {
+                let is_default = |(&column, value)| {
+                    defaults.get(&(self.table.id, column)).is_none_or(|default| default == value)
+                };
+                after != before && key.columns.iter().zip(&after).all(is_default)
+            }),
         }
     }
 }
+
+/// The values that `SET DEFAULT` writes. A default that is not deterministic is absent.
+type Defaults = BTreeMap<(TableId, ColumnId), Value>;
 
 /// A parent table, its referenced columns and their values.
 type Reference<'a> = (TableId, &'a [ColumnId], Vec<Value>);
@@ -268,6 +285,7 @@ struct ChangeIndex<'a> {
     direct_deletes: BTreeSet<RowId>,
     /// The cascaded deletes of rows that had moved to the deleted parent, by each table it can be in.
     moved_children: BTreeMap<TableId, Vec<usize>>,
+    defaults: Defaults,
 }
 
 impl<'a> ChangeIndex<'a> {
@@ -289,6 +307,7 @@ impl<'a> ChangeIndex<'a> {
             updated_references,
             direct_deletes,
             moved_children,
+            defaults: Defaults::new(),
         };
         let (mut reached, mut connected) = (BTreeSet::new(), BTreeSet::new());
         while let Some(id) = pending.pop() {
@@ -308,10 +327,26 @@ impl<'a> ChangeIndex<'a> {
                 find_key_updates(nodes, table, writes, |row| index.get_cascaded_key(table, row))?;
             if connected.contains(id) || !key_updates.is_empty() {
                 index.add_table(table, writes, key_updates)?;
+                index.add_defaults(table);
             }
         }
         index.add_cascade_marks(changeset)?;
         Ok(index)
+    }
+
+    fn add_defaults(&mut self, table: &TableSchema) {
+        let sets_default = |key: &&ForeignKey| {
+            [key.on_delete, key.on_update].contains(&ForeignKeyAction::SetDefault)
+        };
+        let keys = table.foreign_keys.iter().filter(sets_default);
+        for index in keys.flat_map(|key| table.get_column_indexes(&key.columns)) {
+            let column = &table.columns[index];
+            if let Ok(value) = column.default.as_deref().map_or(Ok(Value::Null), evaluate_constant)
+                && let Ok(value) = table.coerce_cell(index, value)
+            {
+                self.defaults.insert((table.id, column.id), value);
+            }
+        }
     }
 
     fn add_cascade_marks(&mut self, changeset: &Changeset) -> Result<()> {
@@ -486,9 +521,10 @@ impl<'a> ChangeIndex<'a> {
                 restored.insert(reference.clone());
                 for &(key, index) in self.by_former_parent.get(&reference).into_iter().flatten() {
                     let child = &self.changes[index];
-                    let is_effect = (is_restored && child.is_action_of(key, after.as_deref()))
+                    let is_effect = (is_restored
+                        && child.is_action_of(key, after.as_deref(), &self.defaults))
                         || (is_deleted
-                            && child.is_action_of(key, None)
+                            && child.is_action_of(key, None, &self.defaults)
                             && !child.list_rows().any(|row| self.direct_deletes.contains(&row)));
                     if is_effect && !child.list_rows().any(&is_orphan) {
                         let is_copied = key.on_update == ForeignKeyAction::Cascade;
@@ -504,17 +540,25 @@ impl<'a> ChangeIndex<'a> {
 
     /// Returns whether each parent of the deleted `child` is in the merged rows or in `restored`. A
     /// reference that the delete of its parent sets to NULL needs none.
-    fn has_parents(&self, child: &Change<'a>, restored: &BTreeSet<Reference<'a>>) -> Result<bool> {
+    fn has_parents(
+        &self,
+        child: &Change<'a>,
+        restored: &BTreeSet<Reference<'a>>,
+        is_removed_later: impl Fn(RowId) -> Result<bool>,
+    ) -> Result<bool> {
         for key in
             child.table.foreign_keys.iter().filter(|it| !sets_null_on_delete(child.table, it))
         {
             let parent = get_table(&self.merged.schema, key.parent_table)?;
             let (columns, (values, _)) =
                 (&key.parent_columns[..], child.select_values(&key.columns));
-            if !values.iter().any(Value::is_null)
-                && self.merged.find_keys(self.nodes, parent, columns, &values, 1)?.is_empty()
-                && !restored.contains(&(parent.id, columns, values))
+            if values.iter().any(Value::is_null)
+                || restored.contains(&(parent.id, columns, values.clone()))
             {
+                continue;
+            }
+            let key = self.merged.find_keys(self.nodes, parent, columns, &values, 1)?.pop();
+            if key.map_or(Ok(true), |key| is_removed_later(RowId { table: parent.id, key }))? {
                 return Ok(false);
             }
         }

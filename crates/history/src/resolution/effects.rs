@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_table::SchemaVersion;
+use anabranch_table::{RowId, SchemaVersion};
 
 use super::cascades::list_cascaded_cells;
 use super::choice::Choice;
@@ -24,7 +24,14 @@ impl Choice<'_> {
         let (referenced_tables, mut visited) = (self.list_referenced_tables()?, BTreeSet::new());
         loop {
             self.add_writes_of_reused_keys(undone)?;
-            let cascades = list_cascaded_cells(self.merge, resolution, undone, side_position)?;
+            let is_removed_later = |version, row| self.is_removed_later(undone, version, row);
+            let cascades = list_cascaded_cells(
+                self.merge,
+                resolution,
+                undone,
+                side_position,
+                is_removed_later,
+            )?;
             let cascading_ids = cascades.iter().map(|(id, ..)| *id).collect();
             let effects = self.list_effects(undone, cascades)?;
             let mut parts =
@@ -58,6 +65,28 @@ impl Choice<'_> {
             }
             undone.extend(children);
         }
+    }
+
+    /// Returns whether the loser's last write to `row` removes it after `version`, and is not `undone`.
+    fn is_removed_later(
+        &self,
+        undone: &[SideWrite],
+        version: SchemaVersion,
+        row: RowId,
+    ) -> Result<bool> {
+        let last_version = self.sides.find_last_version(version, &row)?;
+        if last_version == version {
+            return Ok(false);
+        }
+        let cells = Cells { row, columns: None };
+        let writes = self.sides.list_writes(self.winner.to_opposite(), last_version, &cells)?;
+        let last_write = writes.iter().max_by_key(|it| (it.version, it.stamp.position));
+        Ok(last_write.is_some_and(|last| {
+            last.version > version
+                && last.is_removal()
+                && !last.kind.is_key_update()
+                && undone.iter().all(|it| it.row != last.row || it.stamp.id != last.stamp.id)
+        }))
     }
 
     /// Returns the loser's writes to `cascades`, the cells of the foreign key actions of `undone`. An

@@ -81,6 +81,15 @@ impl OriginSearch<'_> {
             let is_about_existence =
                 conflict.kind == ConflictKind::Existence || absent_parent.as_ref() == Some(&cells);
             let Some(undo) = self.find_undo(&cells, is_about_existence)? else { continue };
+            if absent_parent.is_some()
+                && !is_about_existence
+                && !self.choice.list_newer_updates(&cells)?.is_empty()
+                && let Decision::Undo(writes) = self.choice.decide_conflict(conflict, &mut 0)?
+                && writes.iter().any(SideWrite::is_removal)
+            {
+                // The winner's child has left the parent that would return.
+                return Ok(ConflictOrigin::SideEffect);
+            }
             is_caused = true;
             is_side_effect |= match (conflict.kind, undo) {
                 (ConflictKind::Moved | ConflictKind::UntracedMove, _) => false,

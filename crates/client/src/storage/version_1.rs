@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anabranch_protocol::{CloneAncestry, CloneId, DatabaseId};
+use anabranch_protocol::{CloneAncestry, CloneId, DEFAULT_BRANCH, DatabaseId};
 use anabranch_store::ChunkHash;
 use serde::Deserialize;
 
@@ -35,7 +35,8 @@ pub(super) struct RemoteConfigVersion1 {
 
 impl From<CloneState<RemoteConfigVersion1>> for CloneState {
     fn from(old: CloneState<RemoteConfigVersion1>) -> Self {
-        let used_remote = old.branch.upstream.as_ref().map(|upstream| &upstream.remote);
+        let upstream = old.branch.upstream.as_ref().filter(|_| old.branch_name == DEFAULT_BRANCH);
+        let used_remote = upstream.map(|upstream| &upstream.remote);
         let convert_remote = |(name, old): (String, RemoteConfigVersion1)| {
             let RemoteConfigVersion1 { url, database_id, leader_hint, push_epoch } = old;
             let (is_first, unsettled_branches) = (used_remote == Some(&name), Default::default());

@@ -101,14 +101,29 @@ impl Workspace {
         let head = nodes.get_object(&state.branch.head)?;
         let working_set = state.working_set.map(|hash| nodes.get_object(&hash)).transpose()?;
         let working_set = working_set.unwrap_or_default();
-        Ok(Self {
+        let mut workspace = Self {
             stores,
             state,
             head,
             working_set,
             is_head_changed: false,
             is_working_set_changed: false,
-        })
+        };
+        workspace.infer_first_remote();
+        Ok(workspace)
+    }
+
+    /// An older format has no record of the first remote, so that of the default branch counts as it.
+    fn infer_first_remote(&mut self) {
+        let remotes = &self.state.remotes;
+        if remotes.len() > 1
+            && remotes.values().all(|config| !config.is_first)
+            && let Ok(branches) = self.read_saved_branches()
+            && let branch = branches.0.get(anabranch_protocol::DEFAULT_BRANCH)
+            && let Some(upstream) = branch.unwrap_or(&self.state.branch).upstream.clone()
+        {
+            self.state.remotes.entry(upstream.remote).and_modify(|config| config.is_first = true);
+        }
     }
 
     pub fn get_history(&self) -> &History {

@@ -40,7 +40,8 @@ After four restarts the operation keeps the lock. The remote has answered four t
 
 ## What keeps the lock
 
-A new claim, a settlement and the pull inside `migrate` change the clone according to the remote's answer, so they stay atomic.
+A new claim, a settlement and the pull inside `migrate` change the clone according to the remote's answer, so they stayed atomic
+until [a later fix](bug-waiting-for-remote-blocks-commits.md).
 The search for the common entry with a new upstream does too, but only after an unlocked request has been answered.
 
 ## Costs

@@ -58,12 +58,12 @@ pub(crate) fn create_branch(
 ) -> Result<()> {
     validate_name("branch", name)?;
     let mut update = Update::begin(storage)?;
+    // Only the branch that sent a commit can settle it, so none may be in doubt on two.
+    update.settle_commits(connections)?;
     let mut branches = update.read_saved_branches()?;
     if name == update.state.branch_name || branches.0.contains_key(name) {
         return Err(Error::refuse(ErrorCode::Usage, format!("the branch {name:?} already exists")));
     }
-    // Only the branch that sent a commit can settle it, so none may be in doubt on two.
-    update.settle_commits(connections)?;
     let state = match revision {
         None => update.state.branch.clone(),
         Some(revision) => {
@@ -91,6 +91,13 @@ pub(crate) fn delete_branch(
     is_forced: bool,
 ) -> Result<()> {
     let mut update = Update::begin(storage)?;
+    let saved = update.read_saved_branches()?.0.remove(name);
+    let fences = match &saved {
+        Some(state) if is_forced || !update.has_unmerged_commits(state)? => {
+            update.request_fences(connections, name, Some(state))?
+        }
+        _ => Vec::new(),
+    };
     if name == update.state.branch_name {
         return Err(Error::refuse(ErrorCode::Usage, format!("{name:?} is the current branch")));
     }
@@ -119,7 +126,7 @@ pub(crate) fn delete_branch(
         ));
     }
     record_unsettled_push(&mut update.state, &state);
-    update.fence_unsettled_pushes(connections, name)?;
+    update.fence_unsettled_pushes(connections, name, &fences)?;
     // Only this branch may show that a remote has commits of the others. It may be damaged.
     let (head, current_state) = (update.get_head().clone(), update.state.branch.clone());
     match record_pushed_commits(&mut update, &head, &current_state) {

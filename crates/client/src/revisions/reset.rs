@@ -42,14 +42,17 @@ pub(crate) fn reset_branch(
     mode: ResetMode,
 ) -> Result<()> {
     let mut update = Update::begin(storage)?;
+    let is_head = revision.eq_ignore_ascii_case("HEAD");
+    if !is_head {
+        update.settle_before_discard(connections, "`reset`")?;
+    }
     update.state.stopped_merge = None;
-    if revision.eq_ignore_ascii_case("HEAD") {
+    if is_head {
         if mode == ResetMode::Hard {
             update.edit_working_set().clear();
         }
         return update.finish();
     }
-    update.settle_commits(connections)?;
     let old = Workspace::clone(&update);
     let checkout = RevisionReader::new(&update, connections).check_out(revision)?;
     if checkout.branch.get_version() > old.get_version() {

@@ -115,7 +115,8 @@ impl Connection {
     ) -> Result<ScriptReport> {
         let (mut first_row_counts, mut rerun_count) = (None, 0);
         loop {
-            let transaction = self.begin(true)?;
+            let mut transaction = self.begin(true)?;
+            transaction.lock_for_claim()?;
             transaction.require_claimable(&self.connections)?;
             let row_counts = self.run_script(transaction, statements, expected_row_count, sink);
             let result = row_counts.and_then(|row_counts| {
@@ -192,21 +193,24 @@ impl Connection {
     }
 }
 
-/// Refuses a script that ends inside `BEGIN`, as one does whose producer has died.
+/// Refuses a script with a `BEGIN` that has no end, as one has whose producer has died.
 fn require_finished_transactions(statements: &[Statement]) -> Result<()> {
-    let last_boundary = statements.iter().map(Statement::kind).rfind(|kind| {
-        matches!(
-            kind,
-            StatementKind::Begin { .. } | StatementKind::Commit | StatementKind::Rollback
-        )
-    });
-    if let Some(StatementKind::Begin { .. }) = last_boundary {
-        let message = "the script ends inside a transaction, so it may be incomplete";
-        return Err(Error::refuse_with_hint(
-            ErrorCode::Sql,
-            message,
-            "end it with COMMIT or ROLLBACK",
-        ));
+    let create_error = |message| {
+        Error::refuse_with_hint(ErrorCode::Sql, message, "end it with COMMIT or ROLLBACK")
+    };
+    let mut is_open = false;
+    for statement in statements {
+        match statement.kind() {
+            StatementKind::Begin { .. } if is_open => {
+                return Err(create_error("the script has a BEGIN inside an earlier transaction"));
+            }
+            StatementKind::Begin { .. } => is_open = true,
+            StatementKind::Commit | StatementKind::Rollback => is_open = false,
+            _ => {}
+        }
+    }
+    if is_open {
+        return Err(create_error("the script ends inside a transaction, so it may be incomplete"));
     }
     Ok(())
 }

@@ -18,7 +18,7 @@ use itertools::Itertools;
 use super::concurrent_changes::ConcurrentChanges;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
-use crate::storage::{CloneLock, CloneStorage, Update, Workspace};
+use crate::storage::{CloneLock, CloneStorage, RunningClaimPolicy, Update, Workspace};
 use crate::uncommitted::{CounterResets, cancel_undone_writes, stash_earlier_deletes};
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
@@ -65,7 +65,8 @@ impl OpenTransaction {
         is_exclusive: bool,
         interrupt: InterruptHandle,
     ) -> Result<Self> {
-        let update = is_exclusive.then(|| begin_update(storage, &interrupt)).transpose()?;
+        let begin = || begin_update(storage, RunningClaimPolicy::Proceed, &interrupt);
+        let update = is_exclusive.then(begin).transpose()?;
         let start = storage.load_workspace()?;
         let rows = Transaction::new(start.get_snapshot()?, &start.state.id.0);
         let mut transaction = Self { update, interrupt, ..Self::new(storage, start, rows) };
@@ -112,6 +113,10 @@ impl OpenTransaction {
     fn set_concurrent_changes(&mut self, changes: Option<Arc<ConcurrentChanges>>) {
         self.rows.last_reads = changes.is_some().then(ReadSet::default);
         self.concurrent_changes = changes;
+    }
+
+    pub fn has_concurrent_changes(&self) -> bool {
+        self.concurrent_changes.is_some()
     }
 
     /// Must follow each statement that succeeds. It fails one that has seen a later snapshot.
@@ -206,10 +211,10 @@ impl OpenTransaction {
         Ok(result)
     }
 
-    /// Takes the lock, and returns the clone's state with the transaction's writes.
-    fn lock(&mut self) -> Result<Workspace> {
+    /// Takes the lock, and moves the transaction's writes to the clone's current state.
+    fn acquire_lock(&mut self, policy: RunningClaimPolicy) -> Result<()> {
         if self.update.is_none() {
-            let update = begin_update(&self.storage, &self.interrupt)?;
+            let update = begin_update(&self.storage, policy, &self.interrupt)?;
             let current = self.storage.load_workspace()?;
             if !Arc::ptr_eq(&current, &self.start) {
                 // A savepoint's rows would undo what others wrote before the lock was taken.
@@ -230,6 +235,20 @@ impl OpenTransaction {
             }
             self.update = Some(update);
         }
+        Ok(())
+    }
+
+    /// Takes the lock at a time when no other process is making a claim.
+    pub fn lock_for_claim(&mut self) -> Result<()> {
+        if self.update.is_some() && self.start.state.claim_in_doubt.is_some() {
+            self.continue_without_lock()?;
+        }
+        self.acquire_lock(RunningClaimPolicy::Wait)
+    }
+
+    /// Takes the lock, and returns the clone's state with the transaction's writes.
+    fn lock(&mut self) -> Result<Workspace> {
+        self.acquire_lock(RunningClaimPolicy::Proceed)?;
         self.rows.unchanged_rows = None;
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
@@ -290,6 +309,7 @@ impl OpenTransaction {
         // those that the transaction read.
         self.is_serializable = true;
         self.savepoints.clear();
+        self.lock_for_claim()?;
         self.lock()?;
         self.require_claimable(connections)?;
         self.rows.collect_fork_reads();
@@ -353,8 +373,12 @@ impl OpenTransaction {
     }
 }
 
-fn begin_update(storage: &CloneStorage, interrupt: &InterruptHandle) -> Result<Update> {
-    let lock = CloneLock::acquire_unless(storage, || Ok(interrupt.check()?))?;
+fn begin_update(
+    storage: &CloneStorage,
+    policy: RunningClaimPolicy,
+    interrupt: &InterruptHandle,
+) -> Result<Update> {
+    let lock = CloneLock::acquire_unless(storage, policy, || Ok(interrupt.check()?))?;
     Update::begin_with_lock(storage, lock)
 }
 

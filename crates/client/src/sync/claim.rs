@@ -1,9 +1,10 @@
 //! Claims, and settling commits that are in doubt.
 //!
-//! A new claim and a settlement keep the clone's lock while they wait for the remote, because their
-//! callers change the clone according to the answer.
+//! A new claim keeps the clone's lock while the remote answers promptly, so that the clone's other
+//! transactions follow it. After that they see it as in doubt, and all other writers still wait.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{ClaimGuard, CommitId, CommitKind, ConflictKind};
@@ -11,15 +12,19 @@ use anabranch_protocol::PushStatus;
 use anabranch_sql::{ReadLog, ReadSet};
 
 use super::batches::{PushPlan, push_batches};
-use super::exchange::{Exchange, LockPolicy, StepResult};
+use super::exchange::{Exchange, Interruption, LockPolicy, StepResult};
 use super::other_remotes::select_upstream;
+use super::pull::pull_entries;
 use super::upstream::Attachment;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::pending::{Claim, PendingCommit};
 use crate::remote::create_version_error;
-use crate::storage::{Update, Workspace};
-use crate::{Error, Result, SyncReport};
+use crate::storage::{CLAIM_LOCK, Update, Workspace};
+use crate::{ConflictPolicy, Error, Result, SyncReport, VersionError};
+
+/// How long a request of a claim blocks the transactions and commits of its clone.
+const CLAIM_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Update {
     /// Pushes the working set of `edited`, a copy of this clean workspace, as a claim. The clone
@@ -57,49 +62,110 @@ impl Update {
             local_tables: [self.get_local_tables(), edited.get_local_tables()],
         };
         let id = claim.guard.has_matched_rows.then(|| claim.commit.id());
-        let report =
-            Exchange::run_operation(self, connections, None, LockPolicy::Keep, |exchange| {
-                exchange.update.state.claim_in_doubt =
-                    Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
-                let result = exchange.run_with_restarts(|exchange| {
-                    select_upstream(exchange, Attachment::Push)?;
-                    let pending = exchange.update.list_unacknowledged_commits()?;
-                    push_claim(exchange, &pending, &claim, Some(&edited))
-                });
-                // Any other error is a refusal of the whole request, so nothing was delivered.
-                let is_open = |error: &Error| match error {
-                    Error::Remote(error) => {
-                        error.may_have_been_delivered()
-                            || error.get_code() == ErrorCode::Unavailable
-                    }
-                    _ => true,
-                };
-                if result.as_ref().is_err_and(|error| !is_open(error)) {
-                    exchange.update.state.claim_in_doubt = None;
+        let _edited_guards = self.stores.begin_write()?;
+        let claim_lock =
+            self.stores.get_own_store().lock_with_timeout(CLAIM_LOCK, CLAIM_LOCK_TIMEOUT)?;
+        let lock_policy = match claim_lock {
+            Some(_) => LockPolicy::ReleaseAfter(CLAIM_LOCK_TIMEOUT),
+            None => LockPolicy::Keep,
+        };
+        let report = Exchange::run_operation(self, connections, None, lock_policy, |exchange| {
+            exchange.update.state.claim_in_doubt =
+                Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
+            let pushed = select_upstream(exchange, Attachment::Push).and_then(|_| {
+                let pending = exchange.update.list_unacknowledged_commits()?;
+                push_claim(exchange, &pending, &claim, Some(&edited))
+            });
+            drop(claim_lock);
+            let result = match pushed {
+                Ok(()) if exchange.has_seen_change && id.is_some() => pull_claim(exchange),
+                Ok(()) => Ok(()),
+                Err(Interruption::Failure(error)) => Err(error),
+                Err(Interruption::Restart) => {
+                    return Err(create_concurrent_change_error("the claim").into_in_doubt());
                 }
-                let may_have_won = exchange.update.state.claim_in_doubt.is_some()
-                    || id.is_some_and(|id| exchange.report.acknowledged_commits.contains(&id));
-                result.map_err(|error| if may_have_won { error.into_in_doubt() } else { error })
-            })?;
+            };
+            // Any other error is a refusal of the whole request, so nothing was delivered.
+            let is_open = |error: &Error| match error {
+                Error::Remote(error) => {
+                    error.may_have_been_delivered() || error.get_code() == ErrorCode::Unavailable
+                }
+                _ => true,
+            };
+            if result.as_ref().is_err_and(|error| !is_open(error)) {
+                exchange.update.state.claim_in_doubt = None;
+            }
+            let may_have_won = exchange.update.state.claim_in_doubt.is_some()
+                || id.is_some_and(|id| exchange.report.acknowledged_commits.contains(&id));
+            result.map_err(|error| if may_have_won { error.into_in_doubt() } else { error })
+        })?;
         Ok((id, report))
     }
 
     /// Learns from the remote which commits in doubt it has, and makes sure that it never accepts
-    /// the others from an earlier attempt. Whatever discards commits does this first.
+    /// the others from an earlier attempt. Other processes can change the clone meanwhile.
     pub(crate) fn settle_commits(&mut self, connections: &ConnectionCache) -> Result<()> {
-        self.fence_unsettled_pushes(connections, &self.state.branch_name.clone())?;
-        if !self.state.branch.progress.has_commits_in_doubt() && self.state.claim_in_doubt.is_none()
-        {
-            return Ok(());
+        let (name, upstream) = (self.state.branch_name.clone(), self.state.branch.upstream.clone());
+        let require_same_branch =
+            |update: &Update| match (&update.state.branch_name, &update.state.branch.upstream)
+                == (&name, &upstream)
+            {
+                true => Ok(()),
+                false => Err(create_concurrent_change_error("the command")),
+            };
+        let fences = self.request_fences(connections, &name, None)?;
+        if self.state.has_push_in_doubt() {
+            let remote = upstream.as_ref().map(|upstream| upstream.remote.as_str());
+            let mut exchange = Exchange::new(self, connections, remote, LockPolicy::Release)?;
+            exchange.run_with_restarts(|exchange| {
+                require_same_branch(exchange.update)?;
+                settle_pushes(exchange).map(drop)
+            })?;
+            self.save()?;
         }
-        let remote = self.state.branch.upstream.as_ref().map(|upstream| upstream.remote.clone());
-        settle_pushes(&mut Exchange::new(self, connections, remote.as_deref(), LockPolicy::Keep)?)?;
-        self.save()
+        require_same_branch(self)?;
+        self.fence_unsettled_pushes(connections, &name, &fences)
+    }
+
+    /// Like [`Update::settle_commits`], before `command` discards commits. It fails if another
+    /// process has written meanwhile, because the user did not ask to discard those writes.
+    pub(crate) fn settle_before_discard(
+        &mut self,
+        connections: &ConnectionCache,
+        command: &str,
+    ) -> Result<()> {
+        let get_work = |update: &Self| {
+            (
+                update.get_head().get_tip(),
+                update.state.working_set,
+                update.state.migration.is_some(),
+            )
+        };
+        let work = get_work(self);
+        self.settle_commits(connections)?;
+        if get_work(self) == work { Ok(()) } else { Err(create_concurrent_change_error(command)) }
     }
 }
 
-/// Pushes `pending` and `claim` together. `edited` has the claim as its working set, if the
-/// branch has not changed since the claim was made.
+fn create_concurrent_change_error(operation: &str) -> Error {
+    Error::refuse_with_hint(
+        ErrorCode::Cancelled,
+        format!("another process changed the clone while {operation} waited for the remote"),
+        "check `anabranch status` and `anabranch log`, then repeat the command",
+    )
+}
+
+/// Gives the clone the rows of an accepted claim that other transactions have overtaken.
+fn pull_claim(exchange: &mut Exchange) -> Result<()> {
+    match exchange.run_with_restarts(|it| pull_entries(it, None, ConflictPolicy::Stop, None)) {
+        // The claim precedes the remote's upgrade, so it has been pulled.
+        Err(Error::SchemaVersion(VersionError::Older { .. })) => Ok(()),
+        result => result,
+    }
+}
+
+/// Pushes `pending` and `claim` together. `edited` has the claim as its working set, if this
+/// is the claim's first push.
 pub(super) fn push_claim(
     exchange: &mut Exchange,
     pending: &[PendingCommit],
@@ -138,7 +204,7 @@ pub(super) fn push_claim(
     exchange.update.state.claim_in_doubt = None;
     let is_logged = claim.guard.has_matched_rows;
     exchange.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
-    let Some(edited) = edited.filter(|_| is_logged) else {
+    let Some(edited) = edited.filter(|_| is_logged && !exchange.has_seen_change) else {
         // The next pull brings the claim's rows, if it has any.
         exchange.update.accept_local_tables(claim)?;
         return Ok(());
@@ -157,8 +223,6 @@ pub(super) fn settle_outdated_claim(exchange: &mut Exchange) -> StepResult<()> {
     let chain_hash = exchange.update.get_head().get_chain_hash();
     let claim = exchange.update.read_claim()?.filter(|claim| claim.commit.chain_hash != chain_hash);
     let Some(claim) = claim else { return Ok(()) };
-    // The wait for an unavailable remote needs no lock.
-    exchange.call_remote(|remote, stores| remote.request_status(stores))?;
     if settle_pushes(exchange)?.contains(&claim.commit.id()) {
         return Ok(());
     }
@@ -166,16 +230,20 @@ pub(super) fn settle_outdated_claim(exchange: &mut Exchange) -> StepResult<()> {
 }
 
 /// Returns the unacknowledged commits that the remote has, and the claim if it has that.
-fn settle_pushes(exchange: &mut Exchange) -> Result<HashSet<CommitId>> {
+fn settle_pushes(exchange: &mut Exchange) -> StepResult<HashSet<CommitId>> {
     let claim = exchange.update.read_claim()?;
     let pending = exchange.update.list_unacknowledged_commits()?;
     let mut commits: Vec<_> = pending.iter().map(|pending| pending.commit.to_parent()).collect();
     commits.extend(claim.iter().map(|claim| claim.commit.to_parent()));
-    let accepted = exchange.remote.settle_commits(&commits)?;
+    // A push that this request does not fence has saved a newer epoch, which causes a restart.
+    let (accepted, tip) = exchange.call_remote(|remote, stores| {
+        let accepted = remote.settle_commits(&commits)?;
+        let status = (!accepted.is_empty()).then(|| remote.request_status(stores)).transpose()?;
+        Ok((accepted, status.map(|status| status.tip)))
+    })?;
     exchange.remote.record_contact(exchange.update);
 
-    if !accepted.is_empty() {
-        let tip = exchange.remote.request_status(&exchange.update.stores)?.tip;
+    if let Some(tip) = tip {
         exchange.update.state.branch.progress.set_acknowledging_entry(tip);
     }
     // A later commit can have arrived without the earlier ones, through another branch.

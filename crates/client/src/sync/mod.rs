@@ -82,10 +82,12 @@ pub(crate) fn pull_branch(
 }
 
 impl Update {
-    /// Pulls the entries before the remote's next upgrade into the workspace, without saving.
+    /// Pulls the entries before the remote's next upgrade into the workspace, without saving them.
+    /// Other processes can change the clone before that.
     pub(crate) fn pull_up_to_upgrade(&mut self, connections: &ConnectionCache) -> Result<()> {
         let remote = self.state.branch.upstream.as_ref().map(|upstream| upstream.remote.clone());
-        let mut exchange = Exchange::new(self, connections, remote.as_deref(), LockPolicy::Keep)?;
+        let mut exchange =
+            Exchange::new(self, connections, remote.as_deref(), LockPolicy::Release)?;
         if exchange.update.state.branch.upstream.as_ref() != Some(&exchange.remote.upstream) {
             return Ok(());
         }

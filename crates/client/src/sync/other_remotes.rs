@@ -10,7 +10,7 @@ use super::exchange::{Exchange, StepResult};
 use super::upstream::{Attachment, attach_upstream};
 use crate::Result;
 use crate::connections::ConnectionCache;
-use crate::remote::create_identity;
+use crate::remote::{RemoteBranch, create_identity};
 use crate::revisions::{record_pushed_commits, require_related_database};
 use crate::storage::{BranchState, CloneState, Update, Upstream, Workspace};
 
@@ -78,29 +78,73 @@ pub(crate) fn record_unsettled_push(state: &mut CloneState, branch: &BranchState
 }
 
 impl Update {
+    /// Makes the requests of [`Update::fence_unsettled_pushes`] without the clone's lock. `deleted`
+    /// is the state of the branch `name`, if the caller is about to discard it.
+    pub(crate) fn request_fences(
+        &mut self,
+        connections: &ConnectionCache,
+        name: &str,
+        deleted: Option<&BranchState>,
+    ) -> Result<Vec<RemoteBranch>> {
+        let mut workspace = Workspace::clone(self);
+        deleted.inspect(|branch| record_unsettled_push(&mut workspace.state, branch));
+        let mut remotes = list_unsettled_remotes(&workspace, connections, name)?;
+        if !remotes.is_empty() {
+            self.run_unlocked(|| remotes.iter_mut().try_for_each(fence_pushes))??;
+        }
+        Ok(remotes)
+    }
+
     /// Makes sure that no former upstream accepts an unanswered push of the branch `name` any more.
+    /// It calls only the remotes whose pushes `fences` do not cover.
     pub(crate) fn fence_unsettled_pushes(
         &mut self,
         connections: &ConnectionCache,
         name: &str,
+        fences: &[RemoteBranch],
     ) -> Result<()> {
-        for remote_name in Vec::from_iter(self.state.remotes.keys().cloned()) {
-            if !self.state.remotes[&remote_name].unsettled_branches.contains(name) {
-                continue;
+        for mut remote in list_unsettled_remotes(self, connections, name)? {
+            let config = &self.state.remotes[&remote.upstream.remote];
+            let covers_pushes = |fence: &&RemoteBranch| {
+                let identities = fence.identity.as_ref().zip(remote.identity.as_ref());
+                fence.upstream == remote.upstream
+                    && fence.has_url_of(config)
+                    && identities.is_some_and(|(fenced, current)| {
+                        fenced.id == current.id && fenced.push_epoch > current.push_epoch
+                    })
+            };
+            match fences.iter().find(covers_pushes) {
+                Some(fence) => remote = fence.clone(),
+                None => fence_pushes(&mut remote)?,
             }
-            let upstream = Upstream { remote: remote_name.clone(), branch: name.to_owned() };
-            let mut remote =
-                connections.get_anonymous_branch(&self.stores, &self.state, upstream)?;
-            remote.identity = Some(create_identity(self, &remote_name)?);
-            match remote.settle_commits(&[]) {
-                Err(error) if error.get_code() != ErrorCode::NotFound => return Err(error),
-                _ => remote.record_contact(self),
-            }
-            self.state
-                .remotes
-                .entry(remote_name)
-                .and_modify(|it| _ = it.unsettled_branches.remove(name));
+            remote.record_contact(self);
+            let config = self.state.remotes.entry(remote.upstream.remote);
+            config.and_modify(|it| _ = it.unsettled_branches.remove(name));
         }
         Ok(())
+    }
+}
+
+/// Returns the former upstreams that may still receive a push of the branch `name`.
+fn list_unsettled_remotes(
+    workspace: &Workspace,
+    connections: &ConnectionCache,
+    name: &str,
+) -> Result<Vec<RemoteBranch>> {
+    let Workspace { stores, state, .. } = workspace;
+    let configs = state.remotes.iter().filter(|(_, it)| it.unsettled_branches.contains(name));
+    let open_branch = |(remote_name, _): (&String, _)| {
+        let upstream = Upstream { remote: remote_name.clone(), branch: name.to_owned() };
+        let mut remote = connections.get_anonymous_branch(stores, state, upstream)?;
+        remote.identity = Some(create_identity(workspace, remote_name)?);
+        Ok(remote)
+    };
+    configs.map(open_branch).collect()
+}
+
+fn fence_pushes(remote: &mut RemoteBranch) -> Result<()> {
+    match remote.settle_commits(&[]) {
+        Err(error) if error.get_code() != ErrorCode::NotFound => Err(error),
+        _ => Ok(()),
     }
 }

@@ -60,7 +60,7 @@ pub(crate) fn abort_migration(
             .map(|()| AbortReport { aborted_version: marker.version, ..AbortReport::default() });
     }
     require_unpublished(connections, &update)?;
-    update.settle_commits(connections)?;
+    update.settle_before_discard(connections, "`migrate abort`")?;
     let (keeping_branches, mut missing) =
         (list_keeping_branches(&update)?, MissingHistory::default());
     let factory = CommitFactory::new(storage.get_options());

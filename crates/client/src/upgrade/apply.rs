@@ -141,11 +141,7 @@ impl Migrator<'_> {
         }
 
         let mut update = Update::begin(self.storage)?;
-        let is_same_schema =
-            update.get_head().get_chain_hash() == self.plan.previous_schema().chain_hash;
-        if !is_marked(&update.state, self.plan) || !is_same_schema {
-            return Err(create_cancellation_error(self.file));
-        }
+        self.require_marker(&update)?;
         // A pull meanwhile has released chunks of `start` that the propagated run may refer to.
         let propagated =
             propagated.filter(|_| update.state.branch.pins == self.start.state.branch.pins);
@@ -165,6 +161,16 @@ impl Migrator<'_> {
         report.dropped_row_count += run.count_dropped_rows();
         report.dropped_rows.extend(dropped.into_iter().map(|row| row.message));
         report.applied.push(self.file.version);
+        Ok(())
+    }
+
+    /// Fails if another process has ended the migration while the clone was not locked.
+    fn require_marker(&self, workspace: &Workspace) -> Result<()> {
+        let is_same_schema =
+            workspace.get_head().get_chain_hash() == self.plan.previous_schema().chain_hash;
+        if !is_marked(&workspace.state, self.plan) || !is_same_schema {
+            return Err(create_cancellation_error(self.file));
+        }
         Ok(())
     }
 
@@ -197,16 +203,16 @@ impl Migrator<'_> {
     /// `None` and changes nothing if that work conflicts with the pulled commits; a later sync
     /// then reports the conflicts.
     fn pull_and_switch(&self, update: &mut Update) -> Result<Option<MigrationRun>> {
-        let unpulled = Workspace::clone(update);
-        match update.pull_up_to_upgrade(self.connections).and_then(|()| self.switch(update, None)) {
+        let pulled = update.pull_up_to_upgrade(self.connections);
+        self.require_marker(update)?;
+        match pulled.and_then(|()| self.switch(update, None)) {
             Err(Error::Conflict { .. } | Error::Migrate(MigrateError::RowsRejected { .. })) => {}
             // After a restore, the remote may have the clone's older commits only after the upgrade.
             Err(Error::History(HistoryError::UnknownParent { .. })) => {}
             Err(error) if error.get_code() == ErrorCode::SchemaVersion => {}
             result => return result.map(Some),
         }
-        **update = unpulled;
-        Ok(None)
+        update.discard_unsaved_changes().map(|()| None)
     }
 
     fn switch(&self, workspace: &mut Workspace, cached: Option<CachedRun>) -> Result<MigrationRun> {

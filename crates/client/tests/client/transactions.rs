@@ -52,6 +52,17 @@ fn transaction_keeps_its_snapshot_and_its_connection_then_gets_the_version_error
 }
 
 #[test]
+fn script_with_an_unfinished_transaction_is_refused() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    for end in ["", "BEGIN; ROLLBACK", "BEGIN; COMMIT"] {
+        let script = format!("BEGIN; UPDATE issues SET title = 'new'; {end}");
+        assert_fails(clone.run_script(&script, ScriptOptions::default()), ErrorCode::Sql);
+        assert_eq!(clone.query("SELECT count(*) FROM issues WHERE title = 'new'"), "0");
+    }
+}
+
+#[test]
 fn failed_script_changes_neither_rows_nor_schema() {
     let remote = Remote::start_tracker();
     let clone = remote.init("local");

@@ -322,6 +322,32 @@ fn claim_in_doubt_that_two_syncs_send_is_applied_once() {
     }
 }
 
+/// Kills a sync of the victim at `point`, which leaves its commits in doubt.
+fn interrupt_sync(host: &Host, point: PausePoint) {
+    let paused = PausedProcess::new(host, point);
+    let process = paused.host.process.clone();
+    paused.run_operation(TestClone::try_sync, move |_| process.kill()).unwrap_err();
+}
+
+#[test]
+fn settlement_blocks_no_commit_and_discards_none_that_was_made_meanwhile() {
+    check_points(&PAUSE_POINTS[..2], |host, victim, point| {
+        let commit = |other: &TestClone| _ = other.commit_sql(&format_addition(100));
+        interrupt_sync(host, PausePoint::BeforeRequest);
+        let reset = |clone: &TestClone| clone.reset("HEAD~1", ResetMode::Hard);
+        let result = PausedProcess::new(host, point).run_operation(reset, commit);
+        assert_fails(result, ErrorCode::Cancelled);
+        assert_state(victim, 101, 2);
+
+        interrupt_sync(host, PausePoint::AfterMirror);
+        let create_branch = |clone: &TestClone| clone.create_branch("topic", None, false);
+        PausedProcess::new(host, point).run_operation(create_branch, commit).unwrap();
+        assert_state(victim, 201, 1);
+        victim.sync();
+        assert_synced(host, victim, 211);
+    });
+}
+
 #[test]
 fn collection_during_a_round_trip_neither_waits_nor_removes_what_the_sync_needs() {
     check_points(&[PausePoint::AfterReply], |host, victim, point| {

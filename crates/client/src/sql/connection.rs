@@ -176,6 +176,11 @@ impl Connection {
         self.is_read_only
     }
 
+    /// Returns whether a query can produce rows of a later snapshot before it fails for that reason.
+    pub fn can_invalidate_rows(&self) -> bool {
+        self.transaction.as_ref().is_some_and(OpenTransaction::has_concurrent_changes)
+    }
+
     /// Returns whether the open transaction is `SERIALIZABLE`.
     pub fn is_serializable(&self) -> bool {
         self.transaction.as_ref().is_some_and(|transaction| transaction.is_serializable)

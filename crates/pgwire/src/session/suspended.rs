@@ -27,6 +27,11 @@ pub(super) fn create_spool() -> Spool {
     BufWriter::new(SpooledTempFile::new(MAX_SPOOL_MEMORY_BYTES))
 }
 
+fn rewind_spool(spool: Spool) -> io::Result<SpooledTempFile> {
+    let mut file = spool.into_inner().map_err(io::IntoInnerError::into_error)?;
+    file.rewind().map(|()| file)
+}
+
 pub(super) struct SuspendedResult {
     /// Dropped before `source`, so that a blocked worker's write fails.
     messages: BufReader<Box<dyn Read>>,
@@ -58,8 +63,7 @@ impl Drop for Worker {
 impl SuspendedResult {
     /// `row_count` is that of the command's tag.
     pub fn from_spool(spool: Spool, row_count: u64) -> Result<Self> {
-        let mut file = spool.into_inner().map_err(io::IntoInnerError::into_error)?;
-        file.rewind()?;
+        let file = rewind_spool(spool)?;
         Ok(Self { messages: BufReader::new(Box::new(file)), source: Source::Spool { row_count } })
     }
 
@@ -73,9 +77,20 @@ impl SuspendedResult {
         let interrupt = connection.get_interrupt_handle();
         // Rows are not buffered: the next one may take long, and the client may need no more.
         let thread = thread::Builder::new().stack_size(STACK_BYTES).spawn(move || {
-            let mut writer = ResultWriter::new(&mut output, shape);
-            connection.execute(&query, &parameters, &mut writer)?;
-            writer.finish().map(drop)
+            let can_invalidate_rows = connection.can_invalidate_rows();
+            let run_query = |output: &mut dyn Write| -> Result<()> {
+                let mut writer = ResultWriter::new(output, shape);
+                connection.execute(&query, &parameters, &mut writer)?;
+                writer.finish().map(drop)
+            };
+            if !can_invalidate_rows {
+                return run_query(&mut output);
+            }
+            // A client that stops at its row limit would never receive the error.
+            let mut spool = create_spool();
+            run_query(&mut spool)?;
+            io::copy(&mut rewind_spool(spool)?, &mut output)?;
+            Ok(())
         })?;
         let source = Source::Worker(Worker { thread: Some(thread), interrupt });
         Ok(Self { messages: BufReader::new(Box::new(reader)), source })

@@ -64,6 +64,22 @@ async fn query_with_a_row_limit_counts_as_a_read() {
 }
 
 #[tokio::test]
+async fn query_with_a_row_limit_returns_no_row_of_a_later_snapshot() {
+    let server = TestServer::start();
+    let (mut client, other) = (server.connect().await, server.connect().await);
+    let (transaction, query) =
+        (client.transaction().await.unwrap(), "SELECT view_count FROM issues");
+    transaction.query(query, &[]).await.unwrap();
+    other.batch_execute("UPDATE issues SET view_count = view_count + 1").await.unwrap();
+    transaction.batch_execute("SELECT anabranch_commit('message')").await.unwrap();
+    let unchanged = transaction.bind("SELECT 7", &[]).await.unwrap();
+    assert_eq!(transaction.query_portal(&unchanged, 1).await.unwrap()[0].get::<_, i64>(0), 7);
+    let portal = transaction.bind(query, &[]).await.unwrap();
+    let error = transaction.query_portal(&portal, 1).await.unwrap_err();
+    assert_eq!(error.code().unwrap().code(), "40001");
+}
+
+#[tokio::test]
 async fn portal_returns_the_rows_from_when_it_was_bound() {
     let server = TestServer::start();
     let mut client = server.connect().await;

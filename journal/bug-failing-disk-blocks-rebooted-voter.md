@@ -25,7 +25,7 @@ rejected, since a restart would forget the number.
 
 ## Cost
 
-That node's next start needs the answers of a reboot.
+A start of that node before the number is durable needs the answers of a reboot.
 
 ## Tests
 

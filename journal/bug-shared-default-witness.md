@@ -15,7 +15,7 @@ The default path of the witness depended only on the cluster ID and the address,
 
 ## Fix
 
-The path also depends on `listen_address`, which must differ for a copy on the same host.
+The path also depends on the port of `listen_address`, which must differ for a copy on the same host.
 
 ## Attempts that failed
 
@@ -23,7 +23,7 @@ None.
 
 ## Cost
 
-A node that sets `listen_address` has no witness at its first start with this release, and so asks its peers once.
+The first version made every node with `listen_address` [lose its witness](bug-witness-depends-on-spelling.md).
 
 ## Tests
 

@@ -45,5 +45,5 @@ pub use session::draw_checkpoint_fraction;
 #[cfg(test)]
 use simulation::platform;
 pub use status::{Counters, MemberStatus, Role, Status};
-pub use storage::prepare_bootstrap;
+pub use storage::{is_witness_owner, prepare_bootstrap};
 pub use types::{MemberRole, NodeId};

@@ -7,10 +7,10 @@
 use std::fs::DirBuilder;
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anabranch_base::{compute_hash, encode, format_hash};
-use anabranch_consensus::WitnessLocation;
+use anabranch_consensus::{WitnessLocation, is_witness_owner};
 use anabranch_store::{FileSystem, OpenMode, OsFileSystem};
 
 use crate::config::Config;
@@ -21,12 +21,27 @@ pub(crate) fn get_witness_location(config: &Config) -> WitnessLocation {
     if let Some(path) = &config.witness_file {
         return WitnessLocation::Persistent(path.clone());
     }
+    let node = encode(&(&config.cluster_id, &config.address));
+    let path = format_default_path(&node);
     // A copy of the node that listens on another port of the same host must not share the file.
-    let listen_address = config.listen_address.as_ref().map(encode).unwrap_or_default();
-    let node = [encode(&(&config.cluster_id, &config.address)), listen_address].concat();
-    let name = format_hash(&compute_hash(&node));
+    let other_port = config.listen_address.as_deref().map(get_port).filter(|port| {
+        *port != get_port(&config.address)
+            && !is_witness_owner(&OsFileSystem, &path, &config.cluster_id, &config.data_directory)
+    });
+    WitnessLocation::Volatile(match other_port {
+        Some(port) => format_default_path(&[node, encode(&port)].concat()),
+        None => path,
+    })
+}
+
+fn get_port(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(_, port)| port)
+}
+
+fn format_default_path(identity: &[u8]) -> PathBuf {
+    let name = format_hash(&compute_hash(identity));
     let path = format!("anabranch-{}/{name:.32}.witness", rustix::process::geteuid().as_raw());
-    WitnessLocation::Volatile(Path::new(VOLATILE_DIRECTORY).join(path))
+    Path::new(VOLATILE_DIRECTORY).join(path)
 }
 
 /// Returns the node's witness, or `None` if the default location cannot be used.
@@ -64,8 +79,31 @@ mod tests {
     fn copy_on_another_port_has_its_own_witness() {
         let cluster = crate::testing::TestCluster::start(1);
         let config = Config::load(&cluster.get_report().nodes[0].config_file).unwrap();
-        let copy = Config { listen_address: Some("127.0.0.1:1".into()), ..config.clone() };
+        let copy = Config {
+            listen_address: Some("127.0.0.1:1".into()),
+            data_directory: config.data_directory.with_file_name("copy"),
+            ..config.clone()
+        };
         assert_ne!(get_witness_location(&config), get_witness_location(&copy));
+    }
+
+    #[test]
+    fn node_keeps_its_witness_under_another_listen_address_or_spelling_of_its_directory() {
+        let cluster = crate::testing::TestCluster::start(1);
+        let config = Config::load(&cluster.get_report().nodes[0].config_file).unwrap();
+        let directory = &config.data_directory;
+        let link = directory.with_file_name("link");
+        std::os::unix::fs::symlink(directory, &link).unwrap();
+        for data_directory in [directory.clone(), directory.join("raft/.."), link] {
+            for port in ["1", get_port(&config.address)] {
+                let changed = Config {
+                    listen_address: Some(format!("0.0.0.0:{port}")),
+                    data_directory: data_directory.clone(),
+                    ..config.clone()
+                };
+                assert_eq!(get_witness_location(&changed), get_witness_location(&config));
+            }
+        }
     }
 
     #[test]

@@ -6,8 +6,6 @@
 //! incarnation only after a quorum, which it needs anyway, has reported no later one.
 
 use std::collections::BTreeSet;
-use std::io;
-use std::pin::pin;
 
 use super::probe::{NodeReport, ProbeRound, ProbeScope, run_probe_round};
 use super::{Decision, decide_round};
@@ -15,7 +13,7 @@ use crate::context::Context;
 use crate::session::Session;
 use crate::storage::{Incarnations, Log};
 use crate::types::NodeId;
-use crate::{Config, ConsensusError, platform};
+use crate::{ConsensusError, platform};
 
 /// A random step keeps two hosts that start from the same number apart.
 const MAX_STEP: u64 = 1 << 20;
@@ -32,8 +30,9 @@ pub(super) async fn begin_incarnation(log: &Log) -> Result<(), ConsensusError> {
 
 /// Ensures that this node never votes or acknowledges without knowing the `number` of `node_id`.
 ///
-/// If `log` cannot be written, the number stays in memory and the witness is removed. The next start
-/// then needs answers from so many voters that one of them has recorded the number.
+/// If the write to `log` fails or hangs, the number stays in memory, and the witness is removed until
+/// the write completes. A start before that needs answers from so many voters that one of them has
+/// recorded the number.
 pub(super) async fn record_incarnation(
     context: &Context,
     log: &Log,
@@ -41,25 +40,9 @@ pub(super) async fn record_incarnation(
     number: u64,
 ) -> Result<(), ConsensusError> {
     let numbers = Incarnations::from([(node_id, number)]);
-    let mut write = pin!(log.raise_incarnations(&numbers));
-    // The writer repeats a failed write until it succeeds.
-    let result = loop {
-        match tokio::time::timeout(context.config.timeouts.heartbeat_interval, &mut write).await {
-            Ok(result) => break result,
-            Err(_) if log.has_write_error() => break remove_witness(&context.config),
-            Err(_) => {}
-        }
-    };
-    result.map_err(ConsensusError::unavailable)
-}
-
-/// The running process keeps writing to the removed file, which no later start can read.
-fn remove_witness(config: &Config) -> io::Result<()> {
-    let Some(path) = config.witness.as_ref().map(|it| it.get_path()) else { return Ok(()) };
-    match config.file_system.remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-        _ => path.parent().map_or(Ok(()), |parent| config.file_system.sync_directory(parent)),
-    }
+    let timeout = context.config.timeouts.election_timeout_max;
+    let result = tokio::time::timeout(timeout, log.raise_incarnations(&numbers)).await;
+    result.unwrap_or_else(|_| log.suspend_witness()).map_err(ConsensusError::unavailable)
 }
 
 /// Learns the incarnations in `report`. A later one of this node returns it to recovery, under a

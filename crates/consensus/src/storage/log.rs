@@ -15,7 +15,7 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::image::{Incarnations, LogImage, LogRecord, Position};
-use super::rollback_detector::{LogAge, RollbackDetector};
+use super::rollback_detector::{LogAge, RollbackDetector, WitnessLink};
 use super::segments::Segments;
 use super::writer::{LogState, Writer};
 use crate::error::WithPath;
@@ -40,6 +40,7 @@ pub(crate) struct Log {
 struct WriterHandle {
     state: Arc<Mutex<LogState>>,
     thread: WriterThread,
+    witness_link: Option<Arc<WitnessLink>>,
 }
 
 impl WriterHandle {
@@ -83,10 +84,11 @@ impl Log {
             detector.write_durably(state.get_witnessed_state(), false)?;
         }
         let state = Arc::new(Mutex::new(state));
+        let witness_link = detector.as_ref().map(RollbackDetector::get_link);
         let mut writer = Writer::new(state.clone(), segments, detector);
         let thread =
             WriterThread::start(move || writer.run_step()).with_path(&config.data_directory)?;
-        Ok(Self { writer: Arc::new(WriterHandle { state, thread }), node_id })
+        Ok(Self { writer: Arc::new(WriterHandle { state, thread, witness_link }), node_id })
     }
 
     /// Blocks until the submitted records are written or fail. Later submissions fail.
@@ -196,8 +198,11 @@ impl Log {
         self.lock_state().image.metadata.missing_entry
     }
 
-    pub fn has_write_error(&self) -> bool {
-        self.lock_state().write_error.is_some()
+    /// Removes the witness until all records that have been submitted are durable.
+    pub fn suspend_witness(&self) -> io::Result<()> {
+        self.writer.witness_link.iter().try_for_each(|link| link.remove_file())?;
+        // The writer restores the file in the first batch that it takes after the removal.
+        self.submit_change(IOFlushed::noop(), |_| {})
     }
 
     pub fn get_incarnations(&self) -> Arc<Incarnations> {

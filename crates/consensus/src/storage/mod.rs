@@ -19,5 +19,6 @@ pub(crate) use image::{Incarnations, Position};
 pub(crate) use log::Log;
 #[cfg(test)]
 pub(crate) use rollback_detector::BOOT_ID_PATH;
+pub use rollback_detector::is_witness_owner;
 pub(crate) use segments::LogDirectory;
 pub(crate) use writer::WriterStep;

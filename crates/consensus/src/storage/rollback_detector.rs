@@ -4,11 +4,13 @@
 //! synced. It is therefore trusted only during the boot that wrote it, when the page cache holds
 //! the last update. A persistent witness is also trusted after a shutdown that synced it.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anabranch_base::{DecodeError, Record, compute_hash, decode, encode};
-use anabranch_store::{File, OpenMode};
+use anabranch_store::{File, FileSystem, OpenMode};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::image::{LogImage, Position};
@@ -33,6 +35,44 @@ struct WitnessRecord {
     committed: Option<LogId>,
     // Version 2 ends here.
     incarnation: u64,
+    /// Like `owner_hash`, for the path without symbolic links and `..`.
+    canonical_owner_hash: Option<[u8; 32]>,
+}
+
+impl WitnessRecord {
+    fn read_from(file: &dyn File) -> Option<Self> {
+        let mut bytes = [0; FILE_LENGTH];
+        file.read_exact_at(&mut bytes, 0).ok()?;
+        let record = bytes[HEADER_LENGTH..].get(..bytes[4].into())?;
+        let is_valid = bytes[..4] == crc32fast::hash(record).to_le_bytes();
+        is_valid.then(|| Self::from_record(record).ok())?
+    }
+
+    /// Either path identifies the owner: a symbolic link may since point to a restored directory.
+    fn has_owner(&self, owner_hashes: [Option<[u8; 32]>; 2]) -> bool {
+        let stored_hashes = [self.owner_hash, self.canonical_owner_hash];
+        stored_hashes.iter().any(|hash| hash.is_some() && owner_hashes.contains(hash))
+    }
+}
+
+/// Returns the `owner_hash` and the `canonical_owner_hash` of a node.
+fn compute_owner_hashes(cluster_id: &str, data_directory: &Path) -> [Option<[u8; 32]>; 2] {
+    let canonical_directory = data_directory.canonicalize().ok();
+    [Some(data_directory), canonical_directory.as_deref()].map(|directory| {
+        Some(compute_hash(&encode(&(cluster_id, directory?.as_os_str().as_encoded_bytes()))))
+    })
+}
+
+/// Returns whether the node of `cluster_id` in `data_directory` wrote the witness at `path`.
+pub fn is_witness_owner(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    cluster_id: &str,
+    data_directory: &Path,
+) -> bool {
+    let file = file_system.open(path, OpenMode::Read).ok();
+    file.and_then(|file| WitnessRecord::read_from(&*file))
+        .is_some_and(|record| record.has_owner(compute_owner_hashes(cluster_id, data_directory)))
 }
 
 impl Record for WitnessRecord {
@@ -44,7 +84,16 @@ impl Record for WitnessRecord {
             1 => (decode(Self::NAME, body)?, None, None),
             _ => decode(Self::NAME, body)?,
         };
-        Ok(Self { node_id, position, boot_id, is_closed, owner_hash, committed, incarnation: 0 })
+        Ok(Self {
+            node_id,
+            position,
+            boot_id,
+            is_closed,
+            owner_hash,
+            committed,
+            incarnation: 0,
+            canonical_owner_hash: None,
+        })
     }
 }
 
@@ -66,8 +115,30 @@ pub(super) enum LogAge {
     Unknown,
 }
 
-pub(super) struct RollbackDetector {
+/// The witness's directory entry, which another thread can remove while the log's writer is blocked.
+pub(super) struct WitnessLink {
+    file_system: Arc<dyn FileSystem>,
     path: PathBuf,
+    /// It is locked while the entry is removed or created.
+    removal_count: Mutex<u64>,
+}
+
+impl WitnessLink {
+    pub fn remove_file(&self) -> io::Result<()> {
+        let mut removal_count = self.removal_count.lock();
+        *removal_count += 1;
+        // No sync is needed: a file that returns after a power loss is of another boot.
+        match self.file_system.remove_file(&self.path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(super) struct RollbackDetector {
+    link: Arc<WitnessLink>,
+    /// The number of removals of `link` before `file` was created.
+    restored_removal_count: u64,
     file: Arc<dyn File>,
     is_persistent: bool,
     /// The last record that this run wrote.
@@ -85,8 +156,8 @@ impl RollbackDetector {
             .and_then(|file| file.read_at(&mut text, 0))
             .ok()
             .map(|length| compute_hash(&text[..length]));
-        let owner = (&config.cluster_id, config.data_directory.as_os_str().as_encoded_bytes());
-        let owner_hash = Some(compute_hash(&encode(&owner)));
+        let [owner_hash, canonical_owner_hash] =
+            compute_owner_hashes(&config.cluster_id, &config.data_directory);
         let record = WitnessRecord {
             node_id,
             position: None,
@@ -95,9 +166,44 @@ impl RollbackDetector {
             owner_hash,
             committed: None,
             incarnation: 0,
+            canonical_owner_hash,
         };
         let is_persistent = matches!(location, WitnessLocation::Persistent(_));
-        Ok(Some(Self { path: path.to_owned(), file, is_persistent, record }))
+        let link = Arc::new(WitnessLink {
+            file_system: file_system.clone(),
+            path: path.to_owned(),
+            removal_count: Mutex::new(0),
+        });
+        Ok(Some(Self { link, restored_removal_count: 0, file, is_persistent, record }))
+    }
+
+    pub fn get_link(&self) -> Arc<WitnessLink> {
+        self.link.clone()
+    }
+
+    pub fn get_removal_count(&self) -> u64 {
+        *self.link.removal_count.lock()
+    }
+
+    /// Creates the file again if it was removed exactly `removal_count` times. All records that were
+    /// submitted before those removals must be durable.
+    pub fn restore_file(&mut self, removal_count: u64) -> Result<(), LogError> {
+        if removal_count == self.restored_removal_count {
+            return Ok(());
+        }
+        let current_count = self.link.removal_count.lock();
+        if *current_count != removal_count {
+            return Ok(());
+        }
+        // An absent witness is safe, and the next batch tries again.
+        let Ok(file) = self.link.file_system.open(&self.link.path, OpenMode::OpenOrCreate) else {
+            return Ok(());
+        };
+        drop(current_count);
+        self.file = file;
+        self.write_record(self.record)?;
+        self.restored_removal_count = removal_count;
+        Ok(())
     }
 
     /// Compares the file, as the previous run left it, with the log `image`.
@@ -106,9 +212,12 @@ impl RollbackDetector {
         let is_absent = |log_id| image.get_summary().lacks_entry(Some(log_id));
         let is_valid = |stored: &WitnessRecord| {
             (stored.is_closed || (own.boot_id.is_some() && stored.boot_id == own.boot_id))
-                && stored.owner_hash.is_none_or(|hash| Some(hash) == own.owner_hash)
+                && (stored.owner_hash.is_none()
+                    || stored.has_owner([own.owner_hash, own.canonical_owner_hash]))
         };
-        let Some(stored) = self.read_record().filter(is_valid) else { return LogAge::Unknown };
+        let Some(stored) = WitnessRecord::read_from(&*self.file).filter(is_valid) else {
+            return LogAge::Unknown;
+        };
         let has_same_id = stored.node_id == own.node_id;
         // A log of another incarnation was written on another host, and may be an old copy.
         if has_same_id
@@ -151,7 +260,7 @@ impl RollbackDetector {
             incarnation,
             ..self.record
         })?;
-        self.file.sync_data().with_path(&self.path)
+        self.file.sync_data().with_path(&self.link.path)
     }
 
     fn write_record(&mut self, record: WitnessRecord) -> Result<(), LogError> {
@@ -160,16 +269,8 @@ impl RollbackDetector {
         let checksum = crc32fast::hash(&encoded).to_le_bytes();
         let mut bytes = [&checksum[..], &[encoded.len() as u8], &encoded].concat();
         bytes.resize(FILE_LENGTH, 0);
-        self.file.write_all_at(&bytes, 0).with_path(&self.path)?;
+        self.file.write_all_at(&bytes, 0).with_path(&self.link.path)?;
         self.record = record;
         Ok(())
-    }
-
-    fn read_record(&self) -> Option<WitnessRecord> {
-        let mut bytes = [0; FILE_LENGTH];
-        self.file.read_exact_at(&mut bytes, 0).ok()?;
-        let record = bytes[HEADER_LENGTH..].get(..bytes[4].into())?;
-        let is_valid = bytes[..4] == crc32fast::hash(record).to_le_bytes();
-        is_valid.then(|| WitnessRecord::from_record(record).ok())?
     }
 }

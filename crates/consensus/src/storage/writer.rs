@@ -63,6 +63,8 @@ struct Batch {
     callbacks: Vec<IOFlushed<RaftTypes>>,
     metadata: Metadata,
     witnessed: WitnessedState,
+    /// The number of removals of the witness before the batch was taken.
+    removal_count: u64,
 }
 
 /// What the writer's thread does after a step.
@@ -127,6 +129,7 @@ impl Writer {
         if let Some(batch) = self.failed_batch.take() {
             return Ok(batch);
         }
+        let removal_count = self.detector.as_ref().map_or(0, RollbackDetector::get_removal_count);
         let mut state = self.state.lock();
         let (committed, witnessed) = (state.image.metadata.committed, state.get_witnessed_state());
         if state.callbacks.is_empty() && committed == self.sealed_committed {
@@ -148,7 +151,8 @@ impl Writer {
             self.durable_committed = committed;
         }
         let callbacks = std::mem::take(&mut state.callbacks);
-        Ok(Batch { records, callbacks, metadata: state.image.metadata.clone(), witnessed })
+        let metadata = state.image.metadata.clone();
+        Ok(Batch { records, callbacks, metadata, witnessed, removal_count })
     }
 
     fn write_batch(&mut self, batch: &mut Batch) -> Result<(), LogError> {
@@ -159,6 +163,8 @@ impl Writer {
             state.sync_count += 1;
             state.written_bytes += length;
         }
-        self.detector.iter_mut().try_for_each(|detector| detector.write_state(batch.witnessed))
+        let Some(detector) = &mut self.detector else { return Ok(()) };
+        detector.write_state(batch.witnessed)?;
+        detector.restore_file(batch.removal_count)
     }
 }

@@ -327,6 +327,43 @@ async fn voter_that_cannot_write_lets_a_voter_without_a_witness_resume() {
     cluster.assert_values([rebooted], 0..=value_count).await;
     // Its next start must learn the number that it could not record.
     disks[full].read_file(get_witness_path(full)).unwrap_err();
+
+    // Once it has acknowledged a write, its witness is valid again.
+    disks[full].set_capacity(None);
+    cluster.kill_node(rebooted).await;
+    cluster.write_values([value_count + 1]).await;
+    cluster.kill_node(full).await;
+    cluster.start_node(full).await;
+    cluster.write_values([value_count + 2]).await;
+    cluster.assert_values([full], 0..=value_count + 2).await;
+}
+
+#[tokio::test]
+async fn voter_whose_disk_hangs_lets_a_voter_without_a_witness_resume() {
+    let (cluster, disks) = start_simulated_cluster(enable_witness).await;
+    let [_, rebooted, hung] = cluster.wait_for_roles().await;
+    let get_witness_path =
+        |index: usize| cluster.hosts[index].config.witness.as_ref().unwrap().get_path();
+    // The log's writer, which runs outside the runtime, blocks until `sender` is dropped.
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    let receiver = std::sync::Mutex::new(receiver);
+    disks[hung].set_operation_hook(move || {
+        if tokio::runtime::Handle::try_current().is_err() {
+            receiver.lock().unwrap().recv().unwrap_err();
+        }
+    });
+    cluster.write_values([0]).await;
+    cluster.kill_node(rebooted).await;
+    disks[rebooted].remove_file(get_witness_path(rebooted)).unwrap();
+    cluster.start_node(rebooted).await;
+    cluster.write_values([1]).await;
+    cluster.assert_values([rebooted], 0..=1).await;
+    disks[hung].read_file(get_witness_path(hung)).unwrap_err();
+
+    drop(sender);
+    cluster.kill_node(rebooted).await;
+    cluster.write_values([2]).await;
+    disks[hung].read_file(get_witness_path(hung)).unwrap();
 }
 
 /// B returns from a standby host to its first one, which has an old disk and a witness that matches.

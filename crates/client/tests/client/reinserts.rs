@@ -161,3 +161,35 @@ fn reinsert_in_the_commit_of_its_delete_is_no_decrement() {
         assert_eq!(reverter.query("SELECT quantity FROM stock WHERE id = '1'"), "5");
     }
 }
+
+#[test]
+fn late_update_conflicts_with_a_newer_delete_although_no_version_inherits_it() {
+    let schema = "CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT, summary TEXT)";
+    let (compute, drop) =
+        ("UPDATE notes SET body = upper(body)", "ALTER TABLE notes DROP COLUMN body");
+    let read_and_drop = format!("UPDATE notes SET summary = upper(body); {drop}");
+    for (before_delete, after_delete, expected) in [
+        (MIGRATIONS[1], compute, " => conflict"),
+        (MIGRATIONS[1], drop, " => conflict"),
+        (compute, MIGRATIONS[1], " => conflict"),
+        (&read_and_drop, MIGRATIONS[1], " => conflict"),
+        (drop, MIGRATIONS[1], ""),
+    ] {
+        for side in ["ours", "theirs"] {
+            let row_count = usize::from(side == "ours" && !expected.is_empty());
+            let script = format!(
+                "b commit UPDATE notes SET body = 'b'
+                 a push UPDATE notes SET body = 'a'
+                 a publish {before_delete}
+                 a push DELETE FROM notes
+                 a publish {after_delete}
+                 b migrate
+                 b sync{expected}
+                 b pull {side}
+                 b sync
+                 remote SELECT count(*) FROM notes => {row_count}"
+            );
+            run_scenario(schema, "INSERT INTO notes VALUES (1, 'old', NULL)", &script);
+        }
+    }
+}

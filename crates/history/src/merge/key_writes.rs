@@ -27,6 +27,8 @@ pub(crate) struct KeyWrites {
     pub amended: Vec<AmendedWrite>,
     /// The columns that every migration since the oldest of the versions copies.
     pub copied_columns: Vec<ColumnId>,
+    /// The updates that write none of `copied_columns`.
+    pub uncopied_updates: Vec<VersionedWrite>,
     /// The commits with a provisional insert. The other fields have no provisional write.
     pub provisional_inserts: Vec<Stamp>,
 }
@@ -54,7 +56,10 @@ impl KeyWrites {
                 let provisional = writes.extract_if(.., |it| it.is_provisional());
                 let inserts = provisional.filter(|it| it.get_inserted_row().is_some());
                 result.provisional_inserts.extend(inserts.map(|it| it.stamp));
-                writes.retain(|it| !it.is_update() || copied.iter().any(|&id| it.is_writing(id)));
+                let uncopied = writes.extract_if(.., |it| {
+                    it.is_update() && !copied.iter().any(|&id| it.is_writing(id))
+                });
+                result.uncopied_updates.extend(uncopied.map(|write| (version, write)));
                 amended.retain(|it| it.column.is_none_or(|column| copied.contains(&column)));
                 result.writes.extend(writes.into_iter().map(|write| (version, write)));
                 result.amended.extend(amended);

@@ -152,7 +152,9 @@ impl AgreementSearch<'_> {
         } else if is_parent {
             restore_parent(table, &writes, version).filter(|_| is_absent)
         } else if heads.iter().all(|(_, head)| head.is_delete()) {
-            (!self.has_unseen_older_write(version, row, &heads)?).then_some(Agreement {
+            let has_unseen_write = self.has_unseen_older_write(version, row, &heads)?
+                || self.has_unseen_uncopied_update(version, row, &writes, &heads)?;
+            (!has_unseen_write).then_some(Agreement {
                 kept,
                 indexes: Some(indexes),
                 heads: select_required_deletes(&writes, version, &heads),
@@ -168,7 +170,13 @@ impl AgreementSearch<'_> {
             {
                 return Ok(None);
             }
-            merge_inserts(table, &writes, version).or_else(|| {
+            let inserts = merge_inserts(table, &writes, version);
+            if let Some(Agreement { heads, .. }) = &inserts
+                && self.has_unseen_uncopied_update(version, row, &writes, heads)?
+            {
+                return Ok(None);
+            }
+            inserts.or_else(|| {
                 let find_updates =
                     |&index: &usize| find_equal_updates(&writes, version, table.columns[index].id);
                 let heads = indexes.iter().map(find_updates).collect::<Option<Vec<_>>>()?.concat();
@@ -202,6 +210,32 @@ impl AgreementSearch<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Returns whether none of `heads` saw an update at `version` of a column that a migration computes,
+    /// or drops after reading it or after `heads`. No newer version inherits such an update.
+    fn has_unseen_uncopied_update(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        writes: &KeyWrites,
+        heads: &[VersionedWrite],
+    ) -> Result<bool> {
+        let unseen = writes.uncopied_updates.iter().filter(|(other, update)| {
+            *other == version && !heads.iter().any(|(_, head)| head.stamp.includes(&update.stamp))
+        });
+        let parts = unseen.flat_map(|(_, update)| update.write.delta.list_amendable_parts());
+        let mut columns = parts.flatten().collect_vec();
+        let newest = heads.iter().map(|it| it.0).max().filter(|_| !columns.is_empty());
+        for next in (version.0 + 1..=newest.unwrap_or(version).0).map(SchemaVersion) {
+            let plan = self.merge.history.get_plan(self.merge.merged, next)?;
+            if columns.iter().any(|&id| plan.get_data_flow().is_reading_column(row.table, id)) {
+                return Ok(true);
+            }
+            let table = plan.schema().get_table(row.table);
+            columns.retain(|&id| table.is_some_and(|it| it.get_column(id).is_some()));
+        }
+        Ok(!columns.is_empty())
     }
 
     /// Reads the writes to `row` from `version` on that can be concurrent with those of a side, with a

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_table::{ColumnId, Schema, TableId};
 
 use crate::RetainedCells;
+use crate::analysis::Expansion;
 use crate::compile::Omission;
+use crate::identity::RowIdentity;
 use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Rewrite, Step};
 
 /// The dependencies between the tables before and after a migration.
@@ -15,6 +17,14 @@ pub struct DataFlow<'a> {
     pub(crate) schema: &'a Schema,
     pub(crate) steps: &'a [Step],
     pub(crate) omission: Option<&'a Omission>,
+}
+
+/// The columns of a table whose primary key may come from the position of an element in a list.
+pub struct PositionalKey {
+    /// The indexes of the columns that hold the position, and that the key has or is derived from.
+    pub positions: Vec<usize>,
+    /// The indexes of the columns that are computed from the element or its position.
+    pub elements: Vec<usize>,
 }
 
 impl<'a> DataFlow<'a> {
@@ -109,50 +119,60 @@ impl<'a> DataFlow<'a> {
         producers.any(|it| it.origin == Origin::Whole && !it.references.is_empty())
     }
 
-    /// Returns whether an `INSERT` can make rows of the rows of the input `table`, or of their copies,
-    /// that the lineage does not trace to them.
-    pub fn has_untraced_insert_from(self, table: TableId) -> bool {
-        let mut tables = BTreeSet::from([table]);
-        self.list_writing_steps().filter(|step| step.is_insert()).any(|step| {
-            let producers = step.list_producers();
-            let is_untraced =
-                |it: &Producer| tables.iter().any(|&table| it.has_untraced_reference(table));
-            let is_untraced = producers.iter().any(is_untraced);
+    /// Returns the tables that can get copies of the rows of the input `table` which the lineage does
+    /// not trace to them.
+    pub fn list_untraced_targets(self, table: TableId) -> BTreeSet<TableId> {
+        let (mut tables, mut targets) = (BTreeSet::from([table]), BTreeSet::new());
+        for step in self.list_writing_steps().filter(|step| step.is_insert()) {
+            for producer in step.list_producers() {
+                let source = producer.origin.get_table();
+                if source.is_some_and(|source| targets.contains(&source))
+                    || !RowIdentity::new(step, producer).tables.is_disjoint(&tables)
+                {
+                    targets.insert(step.table.id);
+                }
+            }
             if step.list_read_tables().any(|table| tables.contains(&table)) {
                 tables.insert(step.table.id);
             }
-            is_untraced
-        })
+        }
+        targets
     }
 
-    /// Returns whether a primary key of the output `table` may come from a position in a JSON array.
-    pub fn is_keyed_by_position(self, table: TableId) -> bool {
-        let mut positions = BTreeSet::new();
+    /// Describes the primary key of the output `table`, if it may come from a position in a list.
+    pub fn find_positional_key(self, table: TableId) -> Option<PositionalKey> {
+        let mut expansions = BTreeMap::<_, Expansion>::new();
         for step in self.list_writing_steps() {
             for producer in step.list_producers() {
-                let source = producer.origin.get_table().map(|it| &step.input_schema.tables[&it]);
-                for (cell, column) in producer.cells.iter().zip(&step.table.columns) {
-                    let is_position = match (cell, source, &producer.query) {
-                        (Cell::Source(index), Some(source), _) => {
-                            positions.contains(&(source.id, source.columns[*index].id))
-                        }
-                        (Cell::Result(index), _, Some(query)) => {
-                            query.variations[*index].is_position
-                        }
-                        _ => false,
-                    };
-                    positions.extend(is_position.then_some((step.table.id, column.id)));
+                let cells = producer.cells.iter().zip(&step.table.columns);
+                for (cell, column) in cells.filter(|(cell, _)| !producer.is_aggregated(cell)) {
+                    let provenance = producer.get_provenance(step, cell);
+                    let inputs = provenance.columns.iter().map(|&(reference, column)| {
+                        let reference = &producer.references[reference];
+                        // A table of numbers is joined by no equality.
+                        let is_series = matches!(producer.origin, Origin::Row(_))
+                            && !reference.is_traceable()
+                            && reference.lookup_columns.is_empty()
+                            && reference.read_columns.len() == 1;
+                        let stored = expansions.get(&(reference.table, column)).copied();
+                        if is_series { Expansion::Position } else { stored.unwrap_or_default() }
+                    });
+                    let expansion = inputs.fold(provenance.expansion, Expansion::max);
+                    let stored = expansions.entry((step.table.id, column.id)).or_default();
+                    *stored = expansion.max(*stored);
                 }
             }
         }
-        self.schema.get_table(table).is_some_and(|output| {
-            let inputs = output.content_key.iter().flat_map(|key| &key.source_columns);
-            output
-                .primary_key
-                .iter()
-                .chain(inputs)
-                .any(|&column| positions.contains(&(table, column)))
-        })
+        let output = self.schema.get_table(table)?;
+        let get_expansion = |index: usize| {
+            expansions.get(&(table, output.columns[index].id)).copied().unwrap_or_default()
+        };
+        let key = output.content_key.as_ref().map_or(&output.primary_key, |it| &it.source_columns);
+        let positions = output.get_column_indexes(key);
+        let positions: Vec<_> =
+            positions.filter(|&index| get_expansion(index) == Expansion::Position).collect();
+        let elements = (0..output.columns.len()).filter(|&it| get_expansion(it) != Expansion::None);
+        (!positions.is_empty()).then(|| PositionalKey { positions, elements: elements.collect() })
     }
 
     /// Returns whether anything but `column` of `table` itself can depend on that column's values.

@@ -12,7 +12,7 @@
 //! | `compile`, `step` | From statements to steps |
 //! | `execute` | One step, in bulk or by propagation |
 //! | `plan`, `run`, `lineage` | Whole migrations, their results and the origins of their rows |
-//! | `data_flow`, `passage`, `retained_cells` | What a migration can do with a table, and what a run did with a row |
+//! | `data_flow`, `identity`, `passage`, `retained_cells` | What a migration can do with a table, and what a run did with a row |
 
 mod analysis;
 mod compile;
@@ -21,6 +21,7 @@ mod ddl;
 mod error;
 mod execute;
 mod file;
+mod identity;
 mod lineage;
 mod passage;
 mod plan;
@@ -29,9 +30,10 @@ mod rules;
 mod run;
 mod step;
 
-pub use data_flow::DataFlow;
+pub use data_flow::{DataFlow, PositionalKey};
 pub use ddl::format_identifier;
 pub use error::{MigrateError, Result, RowFailure};
+pub use execute::SourceSets;
 pub use file::{MigrationFile, compute_chain_hash, read_migration_directory};
 pub use lineage::{Lineage, LineageMap, Source};
 pub use passage::Passage;

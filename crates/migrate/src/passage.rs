@@ -13,7 +13,7 @@ use crate::execute::StepExecutor;
 use crate::plan::apply_state;
 use crate::run::{RunState, StepState};
 use crate::step::{Cell, Operation, Origin, Producer, Regroup, Rewrite, Step};
-use crate::{DataFlow, Result, RetainedCells};
+use crate::{DataFlow, Result, RetainedCells, SourceSets};
 
 /// One run of a migration, as the path that each input row takes.
 pub struct Passage<'a> {
@@ -29,8 +29,6 @@ enum Scope {
     Lineage,
     /// Copies that have the source's values.
     Copies,
-    /// Copies, and the rows that an `INSERT` makes of the source alone.
-    UntracedCopies { includes_groups: bool },
     /// Copies, and the groups that are derived from all columns of the source.
     WholeRows,
     /// Copies and all derived rows.
@@ -67,17 +65,47 @@ impl Passage<'_> {
         Ok(self.trace_row(source, Scope::DerivedRows)?.rows)
     }
 
-    /// Returns the rows that exist because of `source` alone, and that the lineage does not trace to it.
-    /// With `includes_groups`, an aggregate that equals that of `source` alone is among them.
-    pub fn find_untraced_copies(
-        &self,
-        source: &RowId,
-        includes_groups: bool,
-    ) -> Result<Vec<RowId>> {
-        let mut rows = self.trace_row(source, Scope::UntracedCopies { includes_groups })?.rows;
-        let traced = self.find_targets(source)?;
-        rows.retain(|row| !traced.contains(row));
-        Ok(rows)
+    /// Returns the rows of the output that an `INSERT` makes of some of `sources` and of no other
+    /// rows, where the lineage does not record that. Each comes with those sources.
+    pub fn find_untraced_copies(&self, sources: &[RowId]) -> Result<BTreeMap<RowId, SourceSets>> {
+        let mut tables = self.run.input.clone();
+        let create_sets = |row: &RowId| (row.clone(), SourceSets::from([[row.clone()].into()]));
+        let mut traced: BTreeMap<_, _> = sources.iter().map(create_sets).collect();
+        let mut untraced = BTreeMap::<_, SourceSets>::new();
+        self.remove_absent(&tables, &mut traced)?;
+        for (step, state) in self.data_flow.steps.iter().zip(&self.run.steps) {
+            if step.is_local {
+                continue;
+            }
+            if let Operation::Regroup(regroup) = &step.operation {
+                let executor = StepExecutor::new(self.context, step, &tables, &[]);
+                let mut inserted = Vec::new();
+                for producer in regroup.producers.iter().filter(|_| regroup.is_insert) {
+                    let rows = BTreeSet::from_iter(traced.keys().chain(untraced.keys()));
+                    for (copy, sets) in executor.attribute_rows(producer, state, rows)? {
+                        inserted.push((copy, substitute_sources(sets, [&traced, &untraced])));
+                    }
+                }
+                for rows in [&mut traced, &mut untraced].into_iter().filter(|_| regroup.is_traced) {
+                    let is_read = |row: &RowId| step.list_read_tables().any(|it| it == row.table);
+                    for (row, sets) in Vec::from_iter(rows.extract_if(.., |row, _| is_read(row))) {
+                        for copy in executor.follow_surviving_rows(regroup, state, [row].into())? {
+                            rows.entry(copy).or_default().extend(sets.iter().cloned());
+                        }
+                    }
+                }
+                for (copy, sets) in inserted {
+                    untraced.entry(copy).or_default().extend(sets);
+                }
+            }
+            apply_state(&mut tables, step, state);
+            if step.operation.frees_keys() {
+                self.remove_absent(&tables, &mut traced)?;
+                self.remove_absent(&tables, &mut untraced)?;
+            }
+        }
+        untraced.retain(|row, _| self.run.output.contains_key(&row.table));
+        Ok(untraced)
     }
 
     /// Returns the rows that are made of `source`, each with what it retains of the `cells` of
@@ -140,9 +168,6 @@ impl Passage<'_> {
             let create_executor = || StepExecutor::new(self.context, step, &tables, &[]);
             let mut derived_rows = match scope {
                 Scope::Lineage | Scope::Copies => BTreeSet::new(),
-                Scope::UntracedCopies { includes_groups } => {
-                    copy_rows(&create_executor(), step, state, &rows, includes_groups)?
-                }
                 _ => derive_rows(&create_executor(), step, &rows, scope)?,
             };
             if let Operation::Regroup(regroup @ Regroup { is_traced: true, .. }) = &step.operation {
@@ -232,23 +257,17 @@ fn pass_step(
     Ok(results)
 }
 
-/// Returns the rows that `step` inserts without lineage, and that one of `rows` alone gives.
-fn copy_rows(
-    executor: &StepExecutor,
-    step: &Step,
-    state: &StepState,
-    rows: &BTreeSet<RowId>,
-    includes_groups: bool,
-) -> Result<BTreeSet<RowId>> {
-    let mut copies = BTreeSet::new();
-    let is_included =
-        |it: &&Producer| includes_groups || !it.cells.iter().any(|cell| it.is_aggregated(cell));
-    for producer in step.list_producers().iter().filter(|_| step.is_insert()).filter(is_included) {
-        for row in rows.iter().filter(|row| producer.has_untraced_reference(row.table)) {
-            copies.extend(executor.probe_copies(producer, state, row)?);
+/// Replaces the rows of a step's input in `sets` by their own `sources`.
+fn substitute_sources(sets: SourceSets, sources: [&BTreeMap<RowId, SourceSets>; 2]) -> SourceSets {
+    let mut substituted = SourceSets::new();
+    for set in sets {
+        let earlier = set.iter().flat_map(|row| sources.map(|it| it.get(row))).flatten().flatten();
+        match set.len() {
+            1 => substituted.extend(earlier.cloned()),
+            _ => _ = substituted.insert(earlier.flatten().cloned().collect()),
         }
     }
-    Ok(copies)
+    substituted
 }
 
 impl Step {

@@ -11,7 +11,7 @@ use anabranch_sql::DeterministicEngine;
 use anabranch_table::{ColumnId, ContentKey, IndexId, Schema, TableId, TableSchema, Value};
 use parking_lot::Mutex;
 
-use crate::analysis::{Reference, Variation};
+use crate::analysis::{Provenance, Reference, Variation};
 
 pub(crate) struct Step {
     /// The file name and line of the statement.
@@ -137,6 +137,7 @@ pub(crate) struct Query {
     pub printed: PrintedQuery,
     /// One element for each result column.
     pub variations: Vec<Variation>,
+    pub provenances: Vec<Provenance>,
     /// Whether the cost is proportional to the number of selected source rows, so that they can be
     /// evaluated in many small batches.
     pub is_batchable: bool,

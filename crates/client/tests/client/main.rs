@@ -17,6 +17,7 @@ mod key_updates;
 mod keys;
 mod late_commits;
 mod late_losses;
+mod late_query_shapes;
 mod late_redirects;
 mod migration_shapes;
 mod migrations;

@@ -11,7 +11,7 @@ use super::query::{Analyzer, Scope};
 use super::term::{
     Core, Equality, Item, ItemColumn, Relation, RelationColumn, Term, TermKind, UniqueKey,
 };
-use super::{Reference, Usage, Variation};
+use super::{Expansion, Provenance, Reference, Usage, Variation};
 use crate::{MigrateError, Result};
 
 /// The items whose rows all meet a condition.
@@ -84,6 +84,10 @@ impl Analyzer<'_> {
         let columns = table.columns.iter().map(|column| RelationColumn {
             is_non_null: !column.is_nullable,
             origin: Some((reference, column.id)),
+            provenance: Provenance {
+                columns: [(reference, column.id)].into(),
+                ..Provenance::default()
+            },
             variation: Variation {
                 depends_on_other_rows: self
                     .stored
@@ -132,7 +136,14 @@ impl Analyzer<'_> {
             matches!(term.kind, TermKind::Column(column) | TermKind::Subquery(column)
                 if self.get_column(column).variation.depends_on_other_rows)
         });
+        let mut inputs = Provenance::default();
+        for term in arguments.iter().flat_map(Term::list_subterms) {
+            if let TermKind::Column(column) | TermKind::Subquery(column) = term.kind {
+                inputs.add_inputs(&self.get_column(column).provenance);
+            }
+        }
         for column in &mut self.items[item].relation.columns {
+            column.provenance.add_inputs(&inputs);
             column.variation.depends_on_other_rows = is_dependent;
         }
         self.items[item].arguments = Some(arguments);
@@ -259,9 +270,12 @@ fn describe_function(name: &str, columns: &[frontend::Column]) -> Result<Relatio
     let keys = (0..columns.len()).filter(|&index| key_names.contains(&&*columns[index].name));
     let describe_column = |column: &frontend::Column| RelationColumn {
         is_unstable: matches!(&*column.name, "id" | "parent"),
-        variation: Variation {
-            is_position: matches!(&*column.name, "key" | "fullkey" | "path"),
-            ..Variation::default()
+        provenance: Provenance {
+            expansion: match &*column.name {
+                "key" | "fullkey" | "path" => Expansion::Position,
+                _ => Expansion::Element,
+            },
+            ..Provenance::default()
         },
         ..RelationColumn::default()
     };

@@ -10,6 +10,7 @@ mod dependency;
 mod expression;
 mod from_clause;
 mod functions;
+mod provenance;
 mod query;
 mod result;
 mod term;
@@ -22,6 +23,7 @@ use anabranch_table::{ColumnId, TableId};
 use closure::Prover;
 pub(crate) use dependency::Reference;
 use dependency::resolve_links;
+pub(crate) use provenance::{Expansion, Provenance};
 use query::Analyzer;
 pub(crate) use query::Usage;
 use term::{Core, Item};
@@ -71,6 +73,7 @@ pub(crate) struct OutputColumn {
     /// The column of the query's first table that this column repeats.
     pub copied_from: Option<ColumnId>,
     pub variation: Variation,
+    pub provenance: Provenance,
 }
 
 /// Analyzes `query`, and passes every dependence on row order to `rules`.
@@ -97,6 +100,7 @@ pub(crate) fn analyze_query(
     let columns = relation.columns.iter().enumerate().map(|(index, column)| OutputColumn {
         copied_from: prover.and_then(|it| it.find_first_table_column(&it.core.outputs[index])),
         variation: column.variation,
+        provenance: column.provenance.clone(),
     });
     let (columns, shape) = (columns.collect(), prover.and_then(Prover::find_shape));
     let shape = shape.unwrap_or(Shape::Whole);

@@ -199,6 +199,7 @@ impl<'a> Analyzer<'a> {
         relation.keys.clear();
         for (index, column) in relation.columns.iter_mut().enumerate() {
             (column.origin, column.value_type) = (None, query.get_column_type(index));
+            column.provenance.is_grouped |= keeps_one;
             column.variation.is_tied |= keeps_one && mixes_numbers(column.value_type, self.rules);
         }
 
@@ -263,5 +264,6 @@ fn merge_columns(columns: &mut [RelationColumn], others: Vec<RelationColumn>) {
         column.is_non_null &= other.is_non_null;
         column.has_collation |= other.has_collation;
         column.variation |= other.variation;
+        column.provenance.add_inputs(&other.provenance);
     }
 }

@@ -38,6 +38,7 @@ impl Prover<'_> {
                 has_collation: term.has_collation,
                 origin: column.filter(|_| is_row_wise).and_then(|it| self.get_column(it).origin),
                 variation,
+                provenance: self.trace_provenance(term),
                 ..RelationColumn::default()
             }
         };

@@ -5,8 +5,8 @@
 use anabranch_frontend::{NodeId, Operator, ValueType};
 use anabranch_table::{ColumnId, TableId};
 
-use super::Variation;
 use super::functions::FunctionKind;
+use super::{Provenance, Variation};
 
 /// A column of an [`Item`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -128,6 +128,7 @@ pub(super) struct RelationColumn {
     /// The table reference and its column, if a filter on this column filters that reference.
     pub origin: Option<(usize, ColumnId)>,
     pub variation: Variation,
+    pub provenance: Provenance,
 }
 
 #[derive(Clone, Debug)]

@@ -29,15 +29,12 @@ pub(crate) struct Variation {
     /// Adding a row can change it, as with a rank or an aggregate. A row that is looked up by a
     /// unique key does not count as another row.
     pub depends_on_other_rows: bool,
-    /// It comes from the position of an element in a JSON array, which other elements can shift.
-    pub is_position: bool,
 }
 
 impl BitOrAssign for Variation {
     fn bitor_assign(&mut self, other: Self) {
         self.is_tied |= other.is_tied;
         self.depends_on_other_rows |= other.depends_on_other_rows;
-        self.is_position |= other.is_position;
     }
 }
 

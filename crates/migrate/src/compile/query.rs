@@ -216,11 +216,12 @@ impl Compiler {
         {
             (printed, analysis) = (print_metered_query(&correlated), other);
         }
-        let Analysis { references, is_recursive, .. } = analysis;
+        let Analysis { references, is_recursive, columns, .. } = analysis;
         let is_batchable = !is_recursive && self.is_batchable(&references);
         let query = Some(Query {
             printed,
             variations,
+            provenances: columns.into_iter().map(|column| column.provenance).collect(),
             is_batchable,
             is_recursive,
             is_one_per_source: usage == Usage::OnePerSource,

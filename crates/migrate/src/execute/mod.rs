@@ -5,6 +5,7 @@
 //! Propagation relies on the previous run having succeeded: every failure of the new input then
 //! involves a changed row, so it finds the same failures as a bulk run.
 
+mod attribution;
 mod changes;
 mod evaluator;
 mod failures;
@@ -21,6 +22,7 @@ use anabranch_base::Hasher;
 use anabranch_table::{CanonicalTables, Snapshot, TableError, TableTrees};
 use anabranch_tree::bulk::Job;
 use anabranch_tree::{BulkContext, NodeStore, Tree, TreeError};
+pub use attribution::SourceSets;
 pub(crate) use failures::Failures;
 
 use crate::MigrateError;

@@ -3,25 +3,23 @@
 use std::collections::BTreeSet;
 
 use anabranch_table::{Key, RowChange, RowId, Snapshot};
-use itertools::izip;
 
 use super::StepExecutor;
 use super::changes::Changes;
 use super::evaluator::Evaluator;
 use super::row_builder::Entry;
 use crate::Result;
+use crate::identity::RowIdentity;
 use crate::run::StepState;
 use crate::step::{CollisionRule, Origin, Producer, Regroup};
 
 /// The keys and values of produced rows.
 type Entries = BTreeSet<(Key, Vec<u8>)>;
 
-/// What a producer yields if one table is empty, and if it has one of its rows.
+/// What a producer yields without one row and with it.
 struct Probe {
     before: Entries,
     after: Entries,
-    /// Whether the other tables had their rows.
-    is_complete: bool,
 }
 
 impl Probe {
@@ -68,7 +66,7 @@ impl StepExecutor<'_> {
     /// Returns the rows that `producer` computes from `source`: those whose result differs if the
     /// table of `source` has that one row instead of none.
     pub fn probe_producer(&self, producer: &Producer, source: &RowId) -> Result<BTreeSet<RowId>> {
-        Ok(self.list_changed_rows(&self.evaluate_probe(producer, source)?))
+        Ok(self.list_changed_rows(&self.evaluate_probe(producer, source, |_| Ok(true))?))
     }
 
     /// Like [`Self::probe_producer`] for an `INSERT`, without the keys at which `state` stores the
@@ -79,24 +77,27 @@ impl StepExecutor<'_> {
         state: &StepState,
         source: &RowId,
     ) -> Result<BTreeSet<RowId>> {
-        let (probe, table) = (self.evaluate_probe(producer, source)?, &self.step.table);
-        let (mut rows, output) =
-            (self.list_changed_rows(&probe), state.trees.clone().unwrap_or_default().rows);
-        for (key, value) in
-            probe.list_new_entries().filter(|it| probe.is_complete && !it.1.is_empty())
-        {
-            let Some(stored) = output.get(self.nodes, key)? else { continue };
-            let cells = izip!(
-                &producer.cells,
-                table.decode_row(key, value)?,
-                table.decode_row(key, &stored)?
-            );
-            let mut cells = cells.filter(|(cell, ..)| !producer.is_aggregated(cell));
-            if cells.any(|(_, own, stored)| !own.is_null() && own != stored) {
-                rows.remove(&RowId { table: table.id, key: key.clone() });
+        let (table, output) = (&self.step.table, state.trees.clone().unwrap_or_default().rows);
+        let identity = RowIdentity::new(self.step, producer);
+        let is_copied =
+            identity.tables.contains(&source.table) || producer.origin == Origin::Row(source.table);
+        let list_replaced_rows = |probe: &Probe| -> Result<BTreeSet<RowId>> {
+            let mut rows = BTreeSet::new();
+            for (key, value) in probe.list_new_entries().filter(|it| is_copied && !it.1.is_empty())
+            {
+                let Some(stored) = output.get(self.nodes, key)? else { continue };
+                let (own, stored) =
+                    (table.decode_row(key, value)?, table.decode_row(key, &stored)?);
+                if identity.own_cells.iter().any(|&it| !own[it].is_null() && own[it] != stored[it])
+                {
+                    rows.insert(RowId { table: table.id, key: key.clone() });
+                }
             }
-        }
-        Ok(rows)
+            Ok(rows)
+        };
+        let probe = self
+            .evaluate_probe(producer, source, |probe| Ok(list_replaced_rows(probe)?.is_empty()))?;
+        Ok(&self.list_changed_rows(&probe) - &list_replaced_rows(&probe)?)
     }
 
     fn list_changed_rows(&self, probe: &Probe) -> BTreeSet<RowId> {
@@ -104,24 +105,14 @@ impl StepExecutor<'_> {
         entries.map(|(key, _)| RowId { table: self.step.table.id, key: key.clone() }).collect()
     }
 
-    /// Returns the rows that `producer` yields only with `source`, and that `state` stores as they are
-    /// without the other rows of that table. A group with several members is none of them.
-    pub fn probe_copies(
+    /// Evaluates `producer` on ever more of the other rows, until it yields a copy of `source` that
+    /// `is_stored`. Without such a copy, returns the first probe that has any.
+    fn evaluate_probe(
         &self,
         producer: &Producer,
-        state: &StepState,
         source: &RowId,
-    ) -> Result<Vec<RowId>> {
-        let (output, mut copies) = (state.trees.clone().unwrap_or_default().rows, Vec::new());
-        for (key, value) in self.evaluate_probe(producer, source)?.list_new_entries() {
-            if output.get(self.nodes, key)?.is_some_and(|stored| stored == value) {
-                copies.push(RowId { table: self.step.table.id, key: key.clone() });
-            }
-        }
-        Ok(copies)
-    }
-
-    fn evaluate_probe(&self, producer: &Producer, source: &RowId) -> Result<Probe> {
+        is_stored: impl Fn(&Probe) -> Result<bool>,
+    ) -> Result<Probe> {
         let after = self.input.get_row(self.nodes, source.table, &source.key)?;
         let insertion = RowChange { key: source.key.clone(), before: None, after };
         let add_source = |mut snapshot: Snapshot| -> Result<Snapshot> {
@@ -136,10 +127,6 @@ impl StepExecutor<'_> {
         changes.insert(source.table, vec![insertion.clone()]);
         let executor = StepExecutor { input: add_source(without_source.clone())?, ..*self };
         let origins = executor.find_affected_origins(producer, &changes)?;
-        if origins.is_none() {
-            // The whole query runs for each probe, which is affordable only without other rows.
-            without_source.tables.clear();
-        }
         let evaluate = |input: &Snapshot| -> Result<Entries> {
             let mut evaluator = Evaluator::new(self.context, input, producer, &self.step.table)?;
             let mut entries = BTreeSet::new();
@@ -157,9 +144,38 @@ impl StepExecutor<'_> {
             entries.extend(rejected.map(|row| (row.key, Vec::new())));
             Ok(entries)
         };
-        let is_complete =
-            origins.is_some() || producer.references.iter().all(|it| it.table == source.table);
-        let before = evaluate(&without_source)?;
-        Ok(Probe { before, after: evaluate(&add_source(without_source)?)?, is_complete })
+        let compare = |input: Snapshot| -> Result<Probe> {
+            Ok(Probe { before: evaluate(&input)?, after: evaluate(&add_source(input)?)? })
+        };
+        // A whole query runs for each probe, so it gets other rows only if its copy needs them.
+        let mut inputs = vec![without_source];
+        if origins.is_none() {
+            let schema = self.input.schema.clone();
+            inputs.retain(|_| producer.references.iter().any(|it| it.table != source.table));
+            inputs.insert(0, Snapshot { schema, tables: Default::default() });
+        }
+        let mut probe = compare(inputs.remove(0))?;
+        let has_copy = |probe: &Probe| probe.list_new_entries().any(|it| !it.1.is_empty());
+        if (has_copy(&probe) && is_stored(&probe)?)
+            || !self.step.is_insert()
+            || !RowIdentity::new(self.step, producer).tables.contains(&source.table)
+        {
+            return Ok(probe);
+        }
+        if producer.references.iter().filter(|it| it.table == source.table).count() > 1 {
+            let RowChange { key, after: before, .. } = insertion.clone();
+            let deletion = [(source.table, [RowChange { key, before, after: None }])];
+            inputs.push_mut(self.input.clone()).apply_changes(self.nodes, &deletion)?;
+        }
+        for input in inputs {
+            let wider = compare(input)?;
+            if has_copy(&wider) && is_stored(&wider)? {
+                return Ok(wider);
+            }
+            if !has_copy(&probe) {
+                probe = wider;
+            }
+        }
+        Ok(probe)
     }
 }

@@ -119,32 +119,12 @@ impl Bystanders<'_> {
     /// Returns the base rows without lineage that were copies of an unchanged row, and are now copies
     /// of a changed one.
     fn list_replaced_copies(self) -> Result<BTreeSet<RowId>> {
-        let ConsequenceCheck { history, before, after, version } = self.0;
-        let (plan, previous) = (history.get_plan(before, version)?, SchemaVersion(version.0 - 1));
-        let mut copies = [BTreeSet::new(), BTreeSet::new()];
-        for table in history.get_schema(before, previous)?.tables.keys().copied() {
-            if !plan.get_data_flow().has_untraced_insert_from(table) {
-                continue;
-            }
-            let rows = after.get_state(previous)?.get_head_tree(table);
-            for difference in
-                before.get_state(previous)?.get_head_tree(table).diff(history.get_nodes(), &rows)
-            {
-                let source = RowId { table, key: Key(difference?.key) };
-                for (branch, copies) in [before, after].into_iter().zip(&mut copies) {
-                    let Some(run) = branch.get_run(version) else { continue };
-                    for copy in plan
-                        .get_passage(history.get_context(), run)?
-                        .find_untraced_copies(&source, false)?
-                    {
-                        if self.0.create_tracer(before).is_in_base(&(version, copy.clone()))? {
-                            copies.insert(copy);
-                        }
-                    }
-                }
-            }
-        }
-        Ok(&copies[1] - &copies[0])
+        let mut rows = BTreeSet::new();
+        self.0.visit_untraced_copies(|copy| {
+            rows.extend(copy.old_sources.is_none().then_some(copy.row));
+            Ok(())
+        })?;
+        Ok(rows)
     }
 
     /// Returns the successors of `row` in `before` and in `after`, if it had any in `before`.

@@ -11,6 +11,7 @@ mod causes;
 mod lost_cells;
 mod redirects;
 mod successors;
+mod untraced_copies;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
+use anabranch_migrate::PositionalKey;
 use anabranch_table::{ColumnId, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value};
 use itertools::Itertools;
 
 use super::bystanders::Bystanders;
+use super::untraced_copies::UntracedCopy;
 use super::{ConsequenceCheck, VersionedRow};
-use crate::changeset::read_row;
 use crate::effect::{Redirect, RedirectScope, RedirectedKey};
 use crate::history::get_table;
 use crate::merge::key_writes::KeyWrites;
@@ -55,7 +56,7 @@ impl RedirectFinder<'_> {
         let (schema, mut redirects) = (history.get_schema(after, version)?, Vec::new());
         for ((_, row), (scope, causes)) in self.found.rows.iter().filter(|it| it.0.0 == version) {
             let table = get_table(&schema, row.table)?;
-            let Some(cells) = self.read_base_row(before, version, row)? else { continue };
+            let Some(cells) = history.get_base_row(before, version, row)? else { continue };
             let key = Some(create_key(table, row, &cells, &table.primary_key));
             let (scope, causes) = (*scope, causes.clone());
             redirects.push(Redirect { table: row.table, key, scope, causes });
@@ -126,54 +127,58 @@ impl RedirectFinder<'_> {
         Ok(())
     }
 
-    /// Adds the rows that a query without lineage made of a row which now has another key or none.
+    /// Adds the changed rows without lineage that are not known to have kept their source.
     fn add_untraced_rows(&mut self) -> Result<()> {
-        let ConsequenceCheck { history, before, after, version } = self.check;
-        let (previous, plan) = (self.get_previous_version(), history.get_plan(after, version)?);
-        let (Some(old_run), Some(run)) = (before.get_run(version), after.get_run(version)) else {
-            return Ok(());
-        };
-        let context = history.get_context();
-        let (old_passage, passage) =
-            (plan.get_passage(context, old_run)?, plan.get_passage(context, run)?);
-        for (&table, trees) in &before.get_state(previous)?.head {
-            if !plan.get_data_flow().has_untraced_insert_from(table) {
-                continue;
+        let (check, previous) = (self.check, self.get_previous_version());
+        check.visit_untraced_copies(|copy| {
+            if self.has_same_source(&copy)? {
+                return Ok(());
             }
-            let rows = after.get_state(previous)?.get_head_tree(table);
-            for difference in trees.rows.diff(history.get_nodes(), &rows) {
-                let difference = difference?;
-                let source = (previous, RowId { table, key: Key(difference.key) });
-                let mut copies = Vec::new();
-                for copy in old_passage.find_untraced_copies(&source.1, true)? {
-                    let new_row = self.read_base_row(after, version, &copy)?;
-                    if new_row != self.read_base_row(before, version, &copy)? {
-                        copies.push((copy, new_row.is_some()));
-                    }
-                }
-                if copies.is_empty() {
-                    continue;
-                }
-                let derived = passage.find_derived_rows(&source.1)?;
-                let is_moved = match difference.after {
-                    Some(_) => !old_passage
-                        .find_derived_rows(&source.1)
-                        .map(|old| derived.iter().all(|row| old.contains(row)))?,
-                    None => !Bystanders(self.check).list_survivors(source.clone())?.is_empty(),
-                };
-                let is_replaced = self.is_replaced(&source)?;
-                for (copy, exists) in copies {
-                    let scope = match exists {
-                        true if !is_replaced && derived.contains(&copy) => continue,
-                        false if !is_moved => RedirectScope::Removed,
-                        _ => RedirectScope::Writes,
-                    };
-                    let causes = self.list_causes(&source, &source)?;
-                    self.add_row(copy, scope, causes);
-                }
+            let is_known = copy.old_sources.as_ref().is_some_and(|sets| !sets.is_empty());
+            let (mut is_vacated, mut causes) = (copy.is_removed && is_known, Vec::new());
+            for source in copy.old_sources.or(copy.new_sources).into_iter().flatten().flatten() {
+                let source = (previous, source);
+                is_vacated = is_vacated && !self.is_moved(&source)?;
+                causes.extend(self.list_causes(&source, &source)?);
+            }
+            let scope = if is_vacated { RedirectScope::Removed } else { RedirectScope::Writes };
+            self.add_row(copy.row, scope, causes);
+            Ok(())
+        })
+    }
+
+    /// Returns whether both states make `copy` of the same rows. One may need further rows, as when
+    /// a recursion reaches the source through another parent.
+    fn has_same_source(&self, copy: &UntracedCopy) -> Result<bool> {
+        let (Some(old_sets), Some(new_sets)) = (&copy.old_sources, &copy.new_sources) else {
+            return Ok(false);
+        };
+        for (old, new) in old_sets.iter().cartesian_product(new_sets) {
+            let mut is_same = !old.is_disjoint(new) && (old.is_subset(new) || new.is_subset(old));
+            for source in old.intersection(new) {
+                is_same =
+                    is_same && !self.is_replaced(&(self.get_previous_version(), source.clone()))?;
+            }
+            if is_same {
+                return Ok(true);
             }
         }
-        Ok(())
+        Ok(false)
+    }
+
+    /// Returns whether `source`, whose copy is removed, has another one instead.
+    fn is_moved(&self, source: &VersionedRow) -> Result<bool> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        if self.check.create_tracer(after).read_head_value(source)?.is_none() {
+            return Ok(!Bystanders(self.check).list_survivors(source.clone())?.is_empty());
+        }
+        let plan = history.get_plan(after, version)?;
+        let list_rows = |branch: &Branch| match branch.get_run(version) {
+            Some(run) => plan.get_passage(history.get_context(), run)?.find_derived_rows(&source.1),
+            None => Ok(Vec::new()),
+        };
+        let old_rows = list_rows(before)?;
+        Ok(list_rows(after)?.iter().any(|row| !old_rows.contains(row)))
     }
 
     /// Returns whether the key of `source` has passed to another row, or an incoming commit has
@@ -208,11 +213,11 @@ impl RedirectFinder<'_> {
         };
         let mut has_referenced_table = false;
         for (&table, old_rows) in &before.get_state(version)?.base {
-            let is_positional = plan.get_data_flow().is_keyed_by_position(table);
+            let positional_key = plan.get_data_flow().find_positional_key(table);
             let is_referenced =
                 !plan.lineage_map().is_identity(table) && self.may_be_referenced(table)?;
             has_referenced_table |= is_referenced;
-            if !is_positional && !is_referenced {
+            if positional_key.is_none() && !is_referenced {
                 continue;
             }
             for difference in old_rows.diff(nodes, &after.get_state(version)?.get_base_tree(table))
@@ -222,8 +227,8 @@ impl RedirectFinder<'_> {
                 if difference.before.is_none() {
                     continue;
                 }
-                if is_positional {
-                    self.add_shifted_row(&row)?;
+                if let Some(key) = &positional_key {
+                    self.add_shifted_row(&row, key)?;
                 }
                 if is_referenced {
                     self.add_replaced_row(row)?;
@@ -241,28 +246,31 @@ impl RedirectFinder<'_> {
         Ok(())
     }
 
-    /// Adds the changed `row` if an array of its source has changed, so that its position may now
-    /// be that of another element.
-    fn add_shifted_row(&mut self, row: &RowId) -> Result<()> {
+    /// Adds the changed `row` if a list of its source has changed, so that its position may now be
+    /// that of another element.
+    fn add_shifted_row(&mut self, row: &RowId, key: &PositionalKey) -> Result<()> {
         let ConsequenceCheck { history, before, after, version } = self.check;
+        let Some(old_row) = history.get_base_row(before, version, row)? else { return Ok(()) };
+        let new_row = history.get_base_row(after, version, row)?;
         let (previous, row) = (self.get_previous_version(), (version, row.clone()));
         let sources = self.list_sources(before, &row)?;
+        match new_row {
+            Some(cells) if key.elements.iter().all(|&it| cells[it] == old_row[it]) => return Ok(()),
+            None if sources.is_empty() => return Ok(()),
+            _ => {}
+        }
         let mut is_shifted = sources.is_empty();
         for (_, source) in &sources {
             let read_cells = |branch| -> Result<_> {
                 let head = history.get_head_at(branch, previous)?;
                 Ok(head.get_row(history.get_nodes(), source.table, &source.key)?)
             };
-            let Some((old_cells, cells)) = read_cells(before)?.zip(read_cells(after)?) else {
-                continue;
-            };
-            is_shifted |= old_cells.iter().zip(&cells).any(|(old, new)| {
-                old != new
-                    && matches!(old, Value::Json(text) | Value::Text(text) if text.contains('['))
-            });
+            if let Some((old_cells, cells)) = read_cells(before)?.zip(read_cells(after)?) {
+                is_shifted |= old_cells != cells
+                    && !key.positions.iter().all(|&it| is_member_name(&old_row[it], &old_cells));
+            }
         }
-        let exists = self.check.create_tracer(after).is_in_base(&row)?;
-        if is_shifted && (exists || !sources.is_empty()) {
+        if is_shifted {
             let causes = self.list_causes(&row, &row)?;
             self.add_row(row.1, RedirectScope::Writes, causes);
         }
@@ -432,18 +440,6 @@ impl RedirectFinder<'_> {
         Ok(history.get_plan(branch, version)?.find_targets(history.get_nodes(), run, source)?)
     }
 
-    fn read_base_row(
-        &self,
-        branch: &Branch,
-        version: SchemaVersion,
-        row: &RowId,
-    ) -> Result<Option<Row>> {
-        let (history, rows) =
-            (self.check.history, branch.get_state(version)?.get_base_tree(row.table));
-        let schema = history.get_schema(branch, version)?;
-        read_row(history.get_nodes(), get_table(&schema, row.table)?, &rows, &row.key)
-    }
-
     fn get_writes(&self) -> WriteReader<'_> {
         WriteReader { history: self.check.history, branch: self.check.after, reader: self.reader }
     }
@@ -488,6 +484,20 @@ fn list_first_late_rows(
         rows.extend(key.map(|key| (changeset.version, RowId { table: *table, key })));
     }
     Ok(Vec::from_iter(rows))
+}
+
+/// Returns whether `position` is the name or the path of a member of a JSON object in `cells`.
+/// Unlike an index, that does not shift.
+fn is_member_name(position: &Value, cells: &Row) -> bool {
+    let Value::Text(position) = position else { return false };
+    if position.starts_with("$.") {
+        return !position.contains('[');
+    }
+    let name = format!("\"{position}\"");
+    cells.iter().any(|cell| {
+        matches!(cell, Value::Json(text) | Value::Text(text)
+            if text.split(&name).skip(1).any(|rest| rest.trim_start().starts_with(':')))
+    })
 }
 
 /// Returns whether two lists of columns differ at most in their order.

@@ -1,0 +1,211 @@
+//! A late commit has the same outcome, whatever the shape of the query that copies its rows.
+
+use crate::scenario::run_scenario;
+
+const SCHEMA: &str = "CREATE TABLE teams (id INTEGER PRIMARY KEY, title TEXT);
+    CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT, name TEXT, team INTEGER, manager INTEGER)";
+const ROWS: &str = "INSERT INTO teams VALUES (1, 'core'), (2, 'web'); INSERT INTO users VALUES
+    (4, 'root', 'Root', 1, 4), (5, 'ann', 'Ann', 1, 4), (6, 'bob', 'Bob', 1, 4)";
+
+const RANKED: &str = "SELECT *, row_number() OVER (PARTITION BY login ORDER BY id) AS n FROM users";
+const SWAP_LOGINS: &str =
+    "UPDATE users SET login = 'anne' WHERE id = 5; UPDATE users SET login = 'ann' WHERE id = 6";
+
+/// Returns queries that yield a login, a name and a note for the first user of each login.
+fn list_deduplications() -> Vec<String> {
+    let ranked = format!("WITH u AS ({RANKED}) SELECT u.login, u.name,");
+    vec![
+        format!("{ranked} t.title FROM u LEFT JOIN teams t ON t.id = u.team WHERE n = 1"),
+        format!("{ranked} t.title FROM u JOIN teams t ON t.id = u.team WHERE n = 1"),
+        format!("{ranked} coalesce((SELECT title FROM teams WHERE id = team), '') FROM u WHERE n = 1"),
+        format!("{ranked} m.name FROM u JOIN users m ON m.id = u.manager WHERE n = 1"),
+        "SELECT g.login, u.name, t.title FROM (SELECT login, min(id) AS id FROM users GROUP BY login) g \
+         JOIN users u ON u.id = g.id JOIN teams t ON t.id = u.team"
+            .into(),
+    ]
+}
+
+/// Returns queries that yield a login, a name and a note for each user, if logins are unique.
+fn list_copies() -> Vec<String> {
+    let common = "WITH u AS (SELECT * FROM users) SELECT";
+    let mut queries = list_deduplications();
+    queries.extend([
+        format!("{common} login, name, title FROM u LEFT JOIN teams t ON t.id = team"),
+        format!("{common} lower(login), name, title FROM u JOIN teams t ON t.id = team"),
+        format!("{common} u.login, u.name, m.name FROM u LEFT JOIN u m ON m.id = u.manager"),
+        "SELECT login, name, title FROM teams t JOIN users ON t.id = team".into(),
+        "SELECT login, name, rank() OVER (ORDER BY id) FROM users".into(),
+        "SELECT login, name, count(*) FROM users JOIN teams t ON t.id >= team GROUP BY login, name"
+            .into(),
+        "SELECT login, name, '' FROM users UNION SELECT title, title, '' FROM teams".into(),
+        "WITH RECURSIVE r AS (SELECT id, login, name, 0 AS depth FROM users WHERE id = manager \
+         UNION ALL SELECT u.id, u.login, u.name, depth + 1 FROM users u \
+         JOIN r ON u.manager = r.id AND u.id <> r.id) SELECT login, name, depth FROM r"
+            .into(),
+    ]);
+    queries
+}
+
+fn create_migration(query: &str) -> String {
+    format!(
+        "CREATE TABLE accounts (login TEXT PRIMARY KEY, name TEXT, note TEXT, is_admin INTEGER); \
+         INSERT INTO accounts (login, name, note) {query}; DROP TABLE users"
+    )
+}
+
+/// Merges `late` with a grant to Ann in both orders. `expected` is the admin's name, or a conflict.
+fn check_grant(rows: &str, query: &str, late: &str, expected: Option<&str>) {
+    for (first, second, remaining) in [("a", "b", "Ann"), ("b", "a", "NULL")] {
+        let outcome = if expected.is_some() { "" } else { " => conflict" };
+        let script = format!(
+            "a publish {}
+            a sync
+            a commit UPDATE accounts SET is_admin = 1 WHERE name = 'Ann'
+            b commit {late}
+            b migrate
+            {first} sync
+            {second} sync{outcome}
+            {second} pull theirs
+            {second} sync
+            remote SELECT max(name) FROM accounts WHERE is_admin => {}",
+            create_migration(query),
+            expected.unwrap_or(remaining)
+        );
+        run_scenario(SCHEMA, rows, &script);
+    }
+}
+
+#[test]
+fn key_that_passes_to_another_row_conflicts() {
+    for query in list_copies() {
+        for late in [
+            SWAP_LOGINS,
+            &format!(
+                "{SWAP_LOGINS}; UPDATE users SET name = upper(name); UPDATE teams SET title = id"
+            ),
+            "DELETE FROM users WHERE id = 5; INSERT INTO users VALUES (7, 'ann', 'Cy', 1, 4)",
+        ] {
+            check_grant(ROWS, &query, late, None);
+        }
+    }
+}
+
+#[test]
+fn row_that_keeps_its_key_merges() {
+    for query in list_copies() {
+        for late in [
+            "UPDATE users SET name = upper(name); UPDATE teams SET title = id",
+            "UPDATE users SET name = 'ANN' WHERE id = 5; DELETE FROM users WHERE id = 6; \
+             INSERT INTO users VALUES (1, 'cy', 'Cy', 2, 5)",
+        ] {
+            check_grant(ROWS, &query, late, Some("ANN"));
+        }
+    }
+}
+
+#[test]
+fn rows_of_a_large_commit_are_told_apart() {
+    let rows = format!(
+        "{ROWS}; WITH RECURSIVE series(i) AS (SELECT 10 UNION ALL SELECT i + 1 FROM series \
+         WHERE i < 1100) INSERT INTO users SELECT i, 'login' || i, 'name' || i, 2, 4 FROM series"
+    );
+    let (query, rename) = (&list_deduplications()[1], "UPDATE users SET name = upper(name)");
+    check_grant(&rows, query, rename, Some("ANN"));
+    check_grant(&rows, query, &format!("{rename}; {SWAP_LOGINS}"), None);
+}
+
+#[test]
+fn row_that_loses_a_deduplication_conflicts() {
+    for query in list_deduplications() {
+        for id in [1, 9] {
+            let script = format!(
+                "a publish {}
+                b commit INSERT INTO users VALUES ({id}, 'ann', 'Cy', 1, 4), (8, 'di', 'Di', 1, 4)
+                b migrate
+                b sync => conflict
+                b pull theirs
+                b sync
+                remote SELECT name FROM accounts => Ann, Bob, Di, Root",
+                create_migration(&query)
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn group_with_a_backfilled_count_keeps_its_identity() {
+    for query in [
+        "SELECT DISTINCT team FROM users",
+        "SELECT team FROM users UNION SELECT manager FROM users",
+        "WITH u AS (SELECT * FROM users) SELECT team FROM u GROUP BY team",
+    ] {
+        for (late, expected) in [
+            ("UPDATE users SET team = 2 WHERE id = 5", 2),
+            ("UPDATE users SET team = iif(id = 5, 2, 1), name = upper(name)", 2),
+            ("DELETE FROM users WHERE id = 5", 2),
+            ("INSERT INTO users VALUES (1, 'cy', 'Cy', 1, 4)", 4),
+        ] {
+            let script = format!(
+                "a publish CREATE TABLE units (id INTEGER PRIMARY KEY, size INTEGER, note TEXT); \
+                    INSERT INTO units (id) {query}; DROP TABLE teams; \
+                    UPDATE units SET size = (SELECT count(*) FROM users WHERE team = units.id)
+                a push UPDATE units SET note = 'new'
+                b commit {late}
+                b migrate
+                b sync
+                remote SELECT size, note FROM units WHERE id = 1 => {expected}|new"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn only_a_shift_of_a_list_conflicts_with_a_write_to_an_element() {
+    let array = "'[\"' || replace(list, ',', '\",\"') || '\"]'";
+    let element = format!("json_extract({array}, '$[' || n || ']')");
+    for query in [
+        format!("SELECT i.id, j.key, j.value, owner FROM issues i, json_each({array}) j"),
+        format!(
+            "SELECT i.id, row_number() OVER (PARTITION BY i.id ORDER BY j.value, j.key), j.value, \
+             owner FROM issues i, json_each({array}) j"
+        ),
+        format!("SELECT id, n, {element}, owner FROM issues JOIN numbers ON {element} IS NOT NULL"),
+        format!(
+            "WITH s(n) AS (VALUES (0), (1), (2)) \
+             SELECT id, n, {element}, owner FROM s JOIN issues ON {element} IS NOT NULL"
+        ),
+        "WITH RECURSIVE s(id, n, word, owner, rest) AS (SELECT id, 0, '', owner, list || ',' \
+         FROM issues UNION ALL SELECT id, n + 1, substr(rest, 1, instr(rest, ',') - 1), owner, \
+         substr(rest, instr(rest, ',') + 1) FROM s WHERE rest <> '') \
+         SELECT id, n, word, owner FROM s WHERE n > 0"
+            .into(),
+    ] {
+        for (assignment, outcome) in [
+            ("list = 'audit,build,deploy'", " => conflict"),
+            ("list = 'deploy'", " => conflict"),
+            ("list = 'build,deploy,verify', owner = 'bob'", ""),
+        ] {
+            let script = format!(
+                "a publish CREATE TABLE steps (issue INTEGER, position INTEGER, title TEXT, \
+                    owner TEXT, is_done INTEGER, PRIMARY KEY (issue, position)); \
+                    INSERT INTO steps (issue, position, title, owner) {query}
+                a push UPDATE steps SET is_done = 1 WHERE title = 'build'
+                b commit UPDATE issues SET {assignment}
+                b migrate
+                b sync{outcome}
+                b pull theirs
+                b sync
+                remote SELECT title FROM steps WHERE is_done => build"
+            );
+            run_scenario(
+                "CREATE TABLE issues (id INTEGER PRIMARY KEY, list TEXT, owner TEXT);
+                CREATE TABLE numbers (n INTEGER PRIMARY KEY)",
+                "INSERT INTO issues VALUES (1, 'build,deploy', 'ann');
+                INSERT INTO numbers VALUES (0), (1), (2)",
+                &script,
+            );
+        }
+    }
+}

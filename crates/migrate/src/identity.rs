@@ -1,0 +1,66 @@
+//! Tells the rows that an `INSERT` copies from those that it only looks up, counts or filters by.
+
+use std::collections::BTreeSet;
+
+use anabranch_table::TableId;
+
+use crate::analysis::Provenance;
+use crate::step::{Cell, Origin, Producer, Step};
+
+/// What makes a produced row the copy of one input row, and not of another.
+pub(crate) struct RowIdentity {
+    /// The tables whose rows supply the key, apart from a source that the lineage traces.
+    pub tables: BTreeSet<TableId>,
+    /// The indexes of the non-key cells that come from those rows, and are not aggregates.
+    pub own_cells: Vec<usize>,
+}
+
+impl RowIdentity {
+    pub fn new(step: &Step, producer: &Producer) -> Self {
+        let columns =
+            producer.content_key.as_ref().map_or(&step.table.primary_key, |it| &it.source_columns);
+        let mut key = Provenance::default();
+        for index in step.table.get_column_indexes(columns) {
+            key.add_inputs(&producer.get_provenance(step, &producer.cells[index]));
+        }
+        let mut references: BTreeSet<_> = key.columns.iter().map(|column| column.0).collect();
+        let get_table = |index: usize| producer.references[index].table;
+        let tables: BTreeSet<_> = references.iter().copied().map(get_table).collect();
+        // A constant key belongs to any row, and a group's key to a member that is joined to it.
+        references.extend((0..producer.references.len()).filter(|&index| {
+            tables.is_empty() || (key.is_grouped && tables.contains(&get_table(index)))
+        }));
+
+        let is_own = |&index: &usize| {
+            let cell = &producer.cells[index];
+            !step.table.is_key_column(index)
+                && !producer.is_aggregated(cell)
+                && producer
+                    .get_provenance(step, cell)
+                    .columns
+                    .iter()
+                    .any(|it| references.contains(&it.0))
+        };
+        let own_cells = (0..producer.cells.len()).filter(is_own).collect();
+        let is_traced = matches!(producer.origin, Origin::Row(_));
+        references.retain(|&index| !(is_traced && producer.references[index].is_source));
+        Self { tables: references.into_iter().map(get_table).collect(), own_cells }
+    }
+}
+
+impl Producer {
+    /// Returns what `cell`, one of its cells, is computed from.
+    pub(crate) fn get_provenance(&self, step: &Step, cell: &Cell) -> Provenance {
+        match (cell, &self.query) {
+            (Cell::Result(index), Some(query)) => query.provenances[*index].clone(),
+            (Cell::Source(index), _) => {
+                let sources = self.references.iter().enumerate().filter(|it| it.1.is_source);
+                let columns = sources.map(|(reference, source)| {
+                    (reference, step.input_schema.tables[&source.table].columns[*index].id)
+                });
+                Provenance { columns: columns.collect(), ..Provenance::default() }
+            }
+            _ => Provenance::default(),
+        }
+    }
+}

@@ -15,6 +15,7 @@ pub type VersionedRow = (u32, RowName);
 /// The consequences of one migration.
 #[derive(Debug)]
 pub struct Consequences {
+    pub version: u32,
     pub rows: BTreeSet<VersionedRow>,
     /// The affected rows, if the deletes alone violate a constraint. The engine can then still trace
     /// a row to a delete, unless a step of the migration verifies that constraint.
@@ -133,7 +134,7 @@ impl Oracle {
                 optional_rows.remove(row);
             }
         }
-        Some(Consequences { rows: consequences, optional_rows })
+        Some(Consequences { version, rows: consequences, optional_rows })
     }
 
     /// Returns whether the last migration now removes `row` from its own table, and only tables that

@@ -63,14 +63,27 @@ impl ExpectedConsequences {
         !actual.is_empty()
     }
 
+    /// Asserts that no migration up to `version` must stop the merge.
+    #[track_caller]
+    pub fn check_absence_until(&self, version: SchemaVersion) {
+        let is_absent = self.0.iter().all(|it| it.version > version.0 || it.rows.is_empty());
+        assert!(is_absent, "the merge reached version {version}, expected {self:?}");
+    }
+
     fn list_covering(&self, rows: &BTreeSet<VersionedRow>) -> impl Iterator<Item = &Consequences> {
         self.0.iter().filter(|expected| rows.is_subset(&(&expected.rows | &expected.optional_rows)))
     }
 }
 
-/// Returns whether `conflicts` of `commits` are about redirected keys, and asserts that they can be.
+/// Returns whether `conflicts` of `commits` are about redirected keys, and asserts that they can be,
+/// and that they hide no conflict of their version or an older one in a chain up to `newest`.
 #[track_caller]
-pub fn check_redirects(checker: &Checker, commits: &CommitSet, conflicts: &[Conflict]) -> bool {
+pub fn check_redirects(
+    checker: &Checker,
+    commits: &CommitSet,
+    conflicts: &[Conflict],
+    newest: SchemaVersion,
+) -> bool {
     let is_redirect = |it: &&Conflict| {
         it.kind == ConflictKind::UntracedMove && it.message.ends_with("because of a late commit")
     };
@@ -79,7 +92,11 @@ pub fn check_redirects(checker: &Checker, commits: &CommitSet, conflicts: &[Conf
         assert!(checker.oracle.may_be_redirected(commits, &row), "unexpected conflict: {message}");
         checker.count_event("redirected key");
     }
-    conflicts.first().filter(is_redirect).is_some()
+    let Some(first) = conflicts.first().filter(is_redirect) else { return false };
+    assert!(conflicts.iter().all(|it| is_redirect(&it)), "unexpected conflicts: {conflicts:?}");
+    let expected = checker.oracle.compute_state_in_chain(commits, first.version.0, newest.0);
+    assert!(expected.conflicts.is_empty(), "{conflicts:?} hide {:?}", expected.conflicts);
+    true
 }
 
 /// Asserts that the merge from `existing` to `merged` has redirected no reference at any version up

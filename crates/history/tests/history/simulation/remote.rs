@@ -265,7 +265,12 @@ impl Remote {
                 return false;
             }
             PushResult::Conflicted(conflicts)
-                if check_redirects(checker, &(&self.get_state().commits | &pushed), conflicts) =>
+                if check_redirects(
+                    checker,
+                    &(&self.get_state().commits | &pushed),
+                    conflicts,
+                    self.get_version(),
+                ) =>
             {
                 return false;
             }

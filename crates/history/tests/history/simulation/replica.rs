@@ -455,9 +455,19 @@ impl Replica {
             let consequences =
                 ExpectedConsequences::new(checker, &existing, &merged.pending, start.get_version());
             let has_consequences = match &outcome {
+                MergeOutcome::Conflicted(result)
+                    if check_redirects(
+                        checker,
+                        &merged.commits,
+                        &result.conflicts,
+                        self.head.get_version(),
+                    ) =>
+                {
+                    consequences.check_absence_until(result.conflicts[0].version);
+                    true
+                }
                 MergeOutcome::Conflicted(result) => {
-                    check_redirects(checker, &merged.commits, &result.conflicts)
-                        || consequences.check_causes(checker, &result.conflicts)
+                    consequences.check_causes(checker, &result.conflicts)
                 }
                 _ => consequences.check_causes(checker, &[]),
             };

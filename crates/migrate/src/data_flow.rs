@@ -119,6 +119,12 @@ impl<'a> DataFlow<'a> {
         producers.any(|it| it.origin == Origin::Whole && !it.references.is_empty())
     }
 
+    /// Returns whether an `INSERT` adds rows to `table` that have no source in the lineage.
+    pub fn has_sourceless_insert(self, table: TableId) -> bool {
+        let steps = self.list_writing_steps().filter(|it| it.is_insert() && it.table.id == table);
+        steps.flat_map(Step::list_producers).any(|it| !matches!(it.origin, Origin::Row(_)))
+    }
+
     /// Returns the tables that can get copies of the rows of the input `table` which the lineage does
     /// not trace to them.
     pub fn list_untraced_targets(self, table: TableId) -> BTreeSet<TableId> {

@@ -240,6 +240,45 @@ fn copy_without_lineage_merges_updates_and_equal_deletes() {
     );
 }
 
+#[test]
+fn renumbering_of_a_seeded_row_conflicts() {
+    let edit = "INSERT INTO labels (name) VALUES ('bug'); UPDATE labels SET name = 'defect'";
+    let refer = |name| format!("INSERT INTO issues SELECT 1, id FROM labels WHERE name = '{name}'");
+    let (delete, unrelated) = ("DELETE FROM labels", "INSERT INTO issues VALUES (9, NULL)");
+    for (rows, late, newer, expected) in [
+        (edit, delete, &*refer("defect"), ["bug|NULL, defect|1", "bug|NULL"]),
+        (edit, delete, "DELETE FROM labels WHERE name = 'bug'", ["defect|NULL", "bug|NULL"]),
+        (unrelated, edit, &refer("bug"), ["bug|1", "bug|NULL, defect|NULL"]),
+    ] {
+        Redirect {
+            schema: "CREATE TABLE labels (id UUID, name TEXT, CONTENT KEY id FROM (name));
+                CREATE TABLE issues (id INTEGER PRIMARY KEY, label UUID REFERENCES labels (id))",
+            rows,
+            migrations: &["INSERT OR IGNORE INTO labels (name) VALUES ('bug')"],
+            late: &[late],
+            newer,
+            query: "SELECT name, issues.id FROM labels LEFT JOIN issues ON label = labels.id ORDER BY name",
+            expected,
+        }
+        .check();
+    }
+}
+
+#[test]
+fn late_insert_of_a_seeded_row_merges_with_a_reference() {
+    run_scenario(
+        "CREATE TABLE labels (id UUID, name TEXT, color TEXT, CONTENT KEY id FROM (name));
+        CREATE TABLE issues (id INTEGER PRIMARY KEY, label UUID REFERENCES labels (id))",
+        "INSERT INTO labels (name) VALUES ('task')",
+        "a publish INSERT OR IGNORE INTO labels (name) VALUES ('bug')
+        a push INSERT INTO issues SELECT 1, id FROM labels WHERE name = 'bug'
+        b commit DELETE FROM labels; INSERT INTO labels (name, color) VALUES ('bug', 'red')
+        b migrate
+        b sync
+        remote SELECT name, color FROM issues JOIN labels ON labels.id = label => bug|red",
+    );
+}
+
 const STEPS: &str = "CREATE TABLE issues (id INTEGER PRIMARY KEY, steps JSON)";
 const STEP_ROWS: &str = "INSERT INTO issues VALUES (1, json_array('test', 'deploy'))";
 const EXPAND_STEPS: &str = "CREATE TABLE steps (issue_id INTEGER, position INTEGER, title TEXT, \

@@ -7,7 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
 use anabranch_migrate::PositionalKey;
-use anabranch_table::{ColumnId, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value};
+use anabranch_table::{
+    ColumnId, Key, KeyDeriver, Row, RowId, SchemaVersion, TableId, TableSchema, Value,
+    list_ordinal_rows,
+};
 use itertools::Itertools;
 
 use super::bystanders::Bystanders;
@@ -52,6 +55,7 @@ impl RedirectFinder<'_> {
         self.add_inherited_rows()?;
         self.add_untraced_rows()?;
         self.add_traced_rows()?;
+        self.add_renumbered_rows()?;
 
         let (schema, mut redirects) = (history.get_schema(after, version)?, Vec::new());
         for ((_, row), (scope, causes)) in self.found.rows.iter().filter(|it| it.0.0 == version) {
@@ -214,8 +218,9 @@ impl RedirectFinder<'_> {
         let mut has_referenced_table = false;
         for (&table, old_rows) in &before.get_state(version)?.base {
             let positional_key = plan.get_data_flow().find_positional_key(table);
-            let is_referenced =
-                !plan.lineage_map().is_identity(table) && self.may_be_referenced(table)?;
+            let is_referenced = (!plan.lineage_map().is_identity(table)
+                || plan.get_data_flow().has_sourceless_insert(table))
+                && self.may_be_referenced(table)?;
             has_referenced_table |= is_referenced;
             if positional_key.is_none() && !is_referenced {
                 continue;
@@ -273,6 +278,39 @@ impl RedirectFinder<'_> {
         if is_shifted {
             let causes = self.list_causes(&row, &row)?;
             self.add_row(row.1, RedirectScope::Writes, causes);
+        }
+        Ok(())
+    }
+
+    /// Adds the rows without a source, such as constants, whose content key now has another ordinal.
+    fn add_renumbered_rows(&mut self) -> Result<()> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let plan = history.get_plan(after, version)?;
+        for table in plan.schema().tables.values() {
+            let content_key = table.content_key.as_ref();
+            let Some(key) =
+                content_key.filter(|_| plan.get_data_flow().has_sourceless_insert(table.id))
+            else {
+                continue;
+            };
+            let mut deriver = KeyDeriver::new(table, key);
+            let (nodes, rows) =
+                (history.get_nodes(), after.get_state(version)?.get_base_tree(table.id));
+            for difference in before.get_state(version)?.get_base_tree(table.id).diff(nodes, &rows)
+            {
+                let difference = difference?;
+                let row = (version, RowId { table: table.id, key: Key(difference.key) });
+                let Some(encoded) = difference.before else { continue };
+                if !self.list_sources(before, &row)?.is_empty() {
+                    continue;
+                }
+                let content = deriver.derive_uuid(&table.decode_row(&row.1.key, &encoded)?, 0);
+                let mut holders = list_ordinal_rows(nodes, table, &rows.clone().into(), content)?;
+                holders.retain(|(_, cells)| deriver.derive_uuid(cells, 0) == content);
+                if !holders.is_empty() && holders.iter().all(|(key, _)| *key != row.1.key) {
+                    self.add_row(row.1, RedirectScope::Writes, Vec::new());
+                }
+            }
         }
         Ok(())
     }
@@ -378,15 +416,22 @@ impl RedirectFinder<'_> {
     }
 
     /// Returns whether `old` before the merge and `new` after it are copies of one row. A row that
-    /// either base lacks, or that has no lineage, is identified by its key.
+    /// either base lacks, or that has no lineage, is identified by its key, unless the migration now
+    /// inserts other values under the key of a copy.
     fn is_same_row(&self, old: &VersionedRow, new: &VersionedRow) -> Result<bool> {
         if self.found.rows.get(old).is_some_and(|(scope, _)| *scope == RedirectScope::Writes) {
             return Ok(false);
         }
         let old_sources = self.list_sources(self.check.before, old)?;
         let new_sources = self.list_sources(self.check.after, new)?;
-        if old_sources.is_empty() || new_sources.is_empty() {
+        if old_sources.is_empty() {
             return Ok(old == new);
+        }
+        if new_sources.is_empty() {
+            let ConsequenceCheck { history, before, after, .. } = self.check;
+            let cells = history.get_base_row(after, new.0, &new.1)?;
+            return Ok(old == new
+                && (cells.is_none() || cells == history.get_base_row(before, old.0, &old.1)?));
         }
         for (old, new) in old_sources.iter().cartesian_product(&new_sources) {
             if self.is_same_row(old, new)? {

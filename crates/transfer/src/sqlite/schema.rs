@@ -44,7 +44,7 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
     };
     let mut objects: Vec<(String, String, String)> =
         translator.query(OBJECTS, [], |row| row.try_into())?;
-    mark_external_content_tables(&mut objects);
+    mark_user_tables(&mut objects);
     let views = objects.iter().filter(|(kind, ..)| kind == "view");
     let views: Vec<_> =
         views.map(|(_, name, sql)| (format!("view {name}"), sql.as_str())).collect();
@@ -103,22 +103,40 @@ pub(super) fn translate_schema(connection: &Connection) -> Result<Translation> {
     Ok(Translation { migration, notices, table_names, view_names })
 }
 
-/// SQLite calls `NAME_content` the storage of the full-text index `NAME` by its name alone. If that
-/// index has the option `content`, it has created no such table, so this one is the user's.
-fn mark_external_content_tables(objects: &mut [(String, String, String)]) {
-    let has_content_option = |sql: &str| {
-        let is_option =
-            |pair: &[Token<'_>]| pair[0].is_keyword("content") && pair[1].is_symbol("=");
-        tokenize(sql).is_ok_and(|tokens| tokens.windows(2).any(is_option))
-    };
-    let indexes =
-        objects.iter().filter(|(kind, _, sql)| kind == "virtual" && has_content_option(sql));
-    let names: Vec<_> = indexes.map(|(_, name, _)| format!("{name}_content")).collect();
+/// SQLite calls a table the storage of a virtual table by its name alone. If that virtual table
+/// creates no such table, then this one is the user's.
+fn mark_user_tables(objects: &mut [(String, String, String)]) {
+    let virtual_tables = objects.iter().filter(|(kind, ..)| kind == "virtual");
+    let definitions: BTreeMap<_, _> =
+        virtual_tables.map(|(_, name, sql)| (name.to_ascii_lowercase(), sql.clone())).collect();
     for (kind, name, _) in objects.iter_mut().filter(|(kind, ..)| kind == "shadow") {
-        if names.iter().any(|it| it.eq_ignore_ascii_case(name)) {
+        let name = name.to_ascii_lowercase();
+        let sql = name.rsplit_once('_').and_then(|(owner, _)| definitions.get(owner));
+        if sql.is_none_or(|sql| !creates_table(sql, &name)) {
             *kind = "table".into();
         }
     }
+}
+
+/// Returns whether `sql`, the definition of a virtual table, creates the lowercase `table_name`.
+fn creates_table(sql: &str, table_name: &str) -> bool {
+    let is_created = Connection::open_in_memory().and_then(|scratch| {
+        scratch.execute(sql, [])?;
+        scratch.prepare("SELECT 1 FROM sqlite_schema WHERE lower(name) = ?")?.exists([table_name])
+    });
+    // The definition can need its content table or an application's tokenizer. Only the options
+    // `content` and `columnsize` or `matchinfo` then show that a table may be the user's.
+    is_created.unwrap_or_else(|_| {
+        let options: &[_] = match table_name.rsplit('_').next() {
+            Some("content") => &["content"],
+            Some("docsize") => &["columnsize", "matchinfo"],
+            _ => &[],
+        };
+        let is_option = |pair: &[Token<'_>]| {
+            options.iter().any(|option| pair[0].is_keyword(option)) && pair[1].is_symbol("=")
+        };
+        !tokenize(sql).is_ok_and(|tokens| tokens.windows(2).any(is_option))
+    })
 }
 
 fn create_migration(version: SchemaVersion, text: String) -> MigrationFile {

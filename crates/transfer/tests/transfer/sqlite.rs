@@ -238,3 +238,20 @@ fn external_content_table_and_view_of_a_later_view_are_imported() {
     );
     assert_eq!(database.query_literals("SELECT * FROM a"), "'Hello'");
 }
+
+#[test]
+fn table_that_is_named_like_the_storage_of_an_index_is_imported() {
+    for (table, module) in [
+        ("page_stat", "fts3 (body)"),
+        ("Page_docsize", "fts5 (body, columnsize = 0)"),
+        ("page_content", "fts4 (content=page_content)"),
+    ] {
+        let (mut database, notices) = import_script(&format!(
+            "CREATE TABLE {table} (body TEXT); INSERT INTO {table} VALUES ('Hello');
+             CREATE VIRTUAL TABLE page USING {module}"
+        ));
+        assert_eq!(notices.len(), 1, "{notices:?}");
+        assert_eq!(database.transaction.snapshot.schema.tables.len(), 1);
+        assert_eq!(database.query_literals(&format!("SELECT * FROM {table}")), "'Hello'");
+    }
+}

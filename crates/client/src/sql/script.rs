@@ -162,6 +162,7 @@ impl Connection {
             if is_read_only && has_side_effects(statement) {
                 return Err(Error::ReadOnlyTransaction);
             }
+            require_current_savepoint(statement.kind(), &savepoints)?;
             match (statement.kind(), &mut self.transaction) {
                 (StatementKind::Ddl, _) => {
                     self.run_ddl(&group.iter().map(Statement::text).join(";\n"))?
@@ -213,6 +214,21 @@ fn require_finished_transactions(statements: &[Statement]) -> Result<()> {
         return Err(create_error("the script ends inside a transaction, so it may be incomplete"));
     }
     Ok(())
+}
+
+/// Fails if a statement of `kind` names a savepoint from before the script's last `BEGIN` or `COMMIT`.
+fn require_current_savepoint(kind: &StatementKind, savepoints: &[(&str, usize)]) -> Result<()> {
+    let (StatementKind::Release(name) | StatementKind::RollbackTo(name)) = kind else {
+        return Ok(());
+    };
+    let mut current = savepoints.iter().rev().take_while(|(other, _)| *other != SCRIPT_SAVEPOINT);
+    if current.any(|(other, _)| other.eq_ignore_ascii_case(name)) {
+        return Ok(());
+    }
+    Err(Error::refuse(
+        ErrorCode::Sql,
+        format!("there is no savepoint {name:?} in this transaction"),
+    ))
 }
 
 /// Follows a statement of `kind` that has succeeded, and clears the `row_counts` that it undid.

@@ -63,6 +63,17 @@ fn script_with_an_unfinished_transaction_is_refused() {
 }
 
 #[test]
+fn savepoint_of_a_script_ends_with_its_transaction() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    for end in ["ROLLBACK TO first", "RELEASE first; ROLLBACK"] {
+        let script =
+            format!("BEGIN; SAVEPOINT first; UPDATE issues SET title = 'new'; COMMIT; {end}");
+        assert_fails(clone.run_script(&script, ScriptOptions::default()), ErrorCode::Sql);
+    }
+}
+
+#[test]
 fn failed_script_changes_neither_rows_nor_schema() {
     let remote = Remote::start_tracker();
     let clone = remote.init("local");

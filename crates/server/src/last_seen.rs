@@ -2,7 +2,8 @@
 //!
 //! One request is not worth a Raft entry. Each node collects its own in memory, and the leader
 //! gathers and replicates them periodically and before it reports them. A crash can therefore lose
-//! the last few seconds.
+//! the last few seconds. A retirement would then overlook a new clone, so the reply to a clone's
+//! first request waits for its record.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,6 +26,9 @@ use crate::storage::Storage;
 use crate::task::run_blocking;
 
 const REPLICATION_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a first request waits for its record. It is served even if no record can be written.
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(1);
+const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Further updates are dropped until the leader has taken these.
 const MAX_PENDING_COUNT: usize = 65_536;
 const MAX_NAME_LENGTH: usize = 128;
@@ -39,6 +43,7 @@ pub(crate) struct LastSeenTracker {
     pending: Mutex<HashMap<(String, CloneId), LastSeenUpdate>>,
     /// Held from taking updates until they are applied, so that a report misses none in transit.
     transfer_lock: tokio::sync::Mutex<()>,
+    replication_request: tokio::sync::Notify,
 }
 
 impl LastSeenTracker {
@@ -48,8 +53,8 @@ impl LastSeenTracker {
         states: Arc<StateStore>,
         pipeline: Arc<Pipeline>,
     ) -> Self {
-        let (pending, transfer_lock) = Default::default();
-        Self { cluster, storage, states, pipeline, pending, transfer_lock }
+        let (pending, transfer_lock, replication_request) = Default::default();
+        Self { cluster, storage, states, pipeline, pending, transfer_lock, replication_request }
     }
 
     pub fn record_request(
@@ -80,6 +85,36 @@ impl LastSeenTracker {
         }
     }
 
+    /// Waits until the replicated state knows `clone`, whose request has been recorded.
+    pub async fn wait_for_registration(&self, database: &str, clone: CloneId) {
+        let is_new = || {
+            let (state, database) = (self.states.get_applied(), database.to_owned());
+            run_blocking(&self.storage, move |storage| {
+                state.get_database(&database)?.clones.is_new_clone(storage.get_nodes(), &clone)
+            })
+        };
+        if !is_new().await.unwrap_or(false) {
+            return;
+        }
+        self.request_replication();
+        if self.cluster.get_leadership().is_err() {
+            let cluster = Arc::clone(&self.cluster);
+            tokio::spawn(async move {
+                cluster.ask_members::<()>(&PeerRequest::ReplicateLastSeen).await
+            });
+        }
+        let wait = async {
+            while is_new().await.unwrap_or(false) {
+                tokio::time::sleep(REGISTRATION_POLL_INTERVAL).await;
+            }
+        };
+        drop(tokio::time::timeout(REGISTRATION_TIMEOUT, wait).await);
+    }
+
+    pub fn request_replication(&self) {
+        self.replication_request.notify_one();
+    }
+
     pub fn take_updates(&self) -> Vec<(String, LastSeenUpdate)> {
         let pending = std::mem::take(&mut *self.pending.lock());
         pending.into_iter().map(|((database, _), update)| (database, update)).collect()
@@ -88,7 +123,10 @@ impl LastSeenTracker {
     /// Runs until the runtime stops.
     pub async fn replicate_periodically(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(REPLICATION_INTERVAL).await;
+            drop(
+                tokio::time::timeout(REPLICATION_INTERVAL, self.replication_request.notified())
+                    .await,
+            );
             // This fails on every node but the leader, which takes their updates from them.
             drop(self.replicate_updates().await);
         }

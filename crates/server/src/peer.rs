@@ -49,6 +49,8 @@ pub(crate) enum PeerRequest {
     IsCheckpointBehind,
     /// Replies with the encoded response to the `request` of a client that has `token`.
     Relay { token: TokenHash, request: Bytes },
+    /// Makes the leader gather the last-seen updates now. Replies with `()`.
+    ReplicateLastSeen,
 }
 
 impl Record for PeerRequest {

@@ -59,6 +59,10 @@ impl PeerService {
                 Ok(encode_reply(&self.storage.copy_chunks(&source, roots, scope)?))
             }
             PeerRequest::TakeLastSeen => Ok(encode_reply(&self.last_seen.take_updates())),
+            PeerRequest::ReplicateLastSeen => {
+                self.last_seen.request_replication();
+                Ok(encode_reply(&()))
+            }
             PeerRequest::IsBuilt(id) => Ok(encode_reply(
                 &self.builds.find_build(id).is_some_and(|build| build.is_durable()),
             )),

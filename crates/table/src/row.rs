@@ -183,7 +183,8 @@ impl TableSchema {
     }
 
     /// Encodes only what could exceed a limit.
-    fn validate_row_size(&self, row: &[impl AsValueRef]) -> Result<()> {
+    /// Fails if `row`, its key or one of its index entries exceeds its size limit.
+    pub fn validate_row_size(&self, row: &[impl AsValueRef]) -> Result<()> {
         let get_max_length = |columns| -> usize {
             self.select_cells(columns, row).map(get_max_key_cell_length).sum()
         };

@@ -268,6 +268,8 @@ fn a_branch_does_not_compute_an_irreproducible_migration_of_main() {
         clone.run_json(&["commit", "-m", "Continue"]);
         clone.run_json(&["switch", "-c", "task"]);
         clone.expect_error(&["migrate", "--from-branch", "origin/main"], "schema_version");
+        clone.expect_error(&["diff", "task", "origin/main"], "schema_version");
+        clone.expect_error(&["diff", "origin/main", "task"], "schema_version");
         clone.run_json(&["switch", "-c", "upgraded", "origin/main"]);
         // The commit that writes the migration's input is undeliverable.
         clone.expect_error(&["merge", "task"], "schema_version");

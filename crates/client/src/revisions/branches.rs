@@ -75,7 +75,7 @@ pub(crate) fn create_branch(
     branches.0.insert(name.to_owned(), state);
     update.write_saved_branches(&branches)?;
     if should_switch {
-        update.switch_branch(name)?;
+        update.switch_branch(connections, name)?;
     }
     update.finish()
 }
@@ -170,7 +170,7 @@ pub(crate) fn switch_branch(
         branches.0.insert(name.to_owned(), checkout.state);
         update.write_saved_branches(&branches)?;
     }
-    update.switch_branch(name)?;
+    update.switch_branch(connections, name)?;
     update.finish()
 }
 
@@ -213,7 +213,7 @@ impl Workspace {
         ))
     }
 
-    fn switch_branch(&mut self, name: &str) -> Result<()> {
+    fn switch_branch(&mut self, connections: &ConnectionCache, name: &str) -> Result<()> {
         self.require_no_claim("switch branches")?;
         let mut branches = self.read_saved_branches()?;
         let state = branches.0.remove(name).ok_or_else(|| create_unknown_branch_error(name))?;
@@ -221,7 +221,7 @@ impl Workspace {
         if state.head != self.state.branch.head {
             self.require_clean(&format!("a switch to {name:?}, which is at another commit,"))?;
         }
-        prepare_local_tables(self, &head)?;
+        prepare_local_tables(self, connections, &head, &state)?;
         let old_name = std::mem::replace(&mut self.state.branch_name, name.to_owned());
         branches.0.insert(old_name, self.state.branch.clone());
         let old_pins = if self.get_working_set().is_dirty() {

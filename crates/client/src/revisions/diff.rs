@@ -2,20 +2,21 @@
 
 use std::sync::Arc;
 
+use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, CommitKind, RowDelta};
 use anabranch_mirror::Downloader;
 use anabranch_sql::SqlError;
 use anabranch_table::{Key, Schema, SchemaVersion, Snapshot, TableSchema};
 use anabranch_tree::{Difference, NodeStore};
 
-use super::checkout::FoundCommit;
+use super::checkout::{Checkout, FoundCommit};
 use super::{CommitInfo, ReadView};
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::{list_kept_parts, name_key, name_row};
 use crate::storage::Workspace;
-use crate::{NamedRow, Result};
+use crate::{Error, NamedRow, Result};
 
 /// One inserted, updated or deleted row.
 #[derive(Clone, Debug, PartialEq)]
@@ -104,6 +105,7 @@ pub(crate) fn read_diff(
     let history = workspace.get_history();
     let mut before = view.get_revision_reader().check_out(from.unwrap_or("HEAD"))?;
     let mut after = view.get_revision_reader().check_out(to.unwrap_or("HEAD"))?;
+    require_reproducible(view, &before, &after)?;
     let is_working_set = to.is_none() && after.branch.get_version() >= before.branch.get_version();
     // Only an upgrade writes chunks. A reader that pauses must not delay garbage collection without need.
     let guards = (before.branch.get_version() != after.branch.get_version()).then_some(guards);
@@ -129,6 +131,39 @@ pub(crate) fn read_diff(
     Ok(differences.inspect(move |_| {
         let _guards = &guards;
     }))
+}
+
+/// Fails if an irreproducible migration lies between two states. Its recomputed rows would differ
+/// from the stored ones, although no commit has changed them.
+fn require_reproducible(view: &ReadView, left: &Checkout, right: &Checkout) -> Result<()> {
+    let mut checkouts = [left, right];
+    checkouts.sort_by_key(|checkout| checkout.branch.get_version());
+    let [older, newer] = checkouts;
+    let first = older.branch.get_version();
+    let mut versions = Vec::from_iter(newer.branch.list_irreproducible_versions());
+    if first < newer.state.published_version {
+        let Workspace { stores, state, .. } = &*view.workspace;
+        let list_remote_versions = || -> Result<_> {
+            let remote = view.connections.get_origin_branch(stores, state, &newer.state)?;
+            Ok(remote.client.get_migrations(remote.get_name(), first)?.irreproducible_versions)
+        };
+        // Two states that the clone holds can be compared offline.
+        versions.extend(list_remote_versions().unwrap_or_default());
+    }
+    for version in (first.0 + 1..=newer.branch.get_version().0).map(SchemaVersion) {
+        if versions.contains(&version)
+            || view.workspace.get_history().get_plan(&newer.branch, version)?.is_refused()
+        {
+            return Err(Error::refuse_with_hint(
+                ErrorCode::SchemaVersion,
+                format!(
+                    "this release cannot reproduce migration {version}, which lies between the revisions"
+                ),
+                "compare revisions on one side of it, or run `anabranch show` for each commit",
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Implements [`crate::Repository::show`].

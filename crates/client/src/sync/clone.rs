@@ -11,7 +11,8 @@ use crate::announcement::announce_clone;
 use crate::connections::ConnectionCache;
 use crate::maintenance::remove_damaged_caches;
 use crate::remote::{DEFAULT_REMOTE, RemoteBranch, open_client};
-use crate::storage::{BranchState, CloneStorage, Maintenance, RemoteConfig, Upstream};
+use crate::storage::{BranchState, CloneStorage, Maintenance, RemoteConfig, Update, Upstream};
+use crate::upgrade::create_local_tables;
 use crate::{Error, Result};
 
 /// What to clone, and where to keep its data.
@@ -55,7 +56,10 @@ pub(crate) fn create_clone(
     if stores.shared.find_unverified_fingerprint()?.is_some() {
         remove_damaged_caches(&stores)?;
     }
-    let mirror = remote.open_mirrors(&stores)?.fetch_version(version)?;
+    let mirrors = remote.open_mirrors(&stores)?;
+    let mirror = mirrors.fetch_version(version)?;
+    let fetch_version = |version| Ok(mirrors.fetch_version(version)?.branch);
+    let tables = create_local_tables(&stores.history, &mirror.branch, &fetch_version)?;
     let mut branch =
         BranchState::from_published(&mirror.branch, mirror.hash, Some(remote.upstream.clone()));
     branch.progress.upstream_version = newest;
@@ -72,6 +76,11 @@ pub(crate) fn create_clone(
             state.remotes.insert(DEFAULT_REMOTE.to_owned(), config);
             (state.branch_name, state.branch) = (branch_name, branch);
         })?;
+    if !tables.is_empty() {
+        let mut update = Update::begin(&storage)?;
+        update.set_local_tables(mirror.branch.get_chain_hash(), tables);
+        update.save()?;
+    }
     connections.insert_client(remote.client);
     announce_clone(&storage, connections);
     Ok(storage)

@@ -3,14 +3,23 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
-use anabranch_table::{ChainHash, Schema, SchemaVersion, Snapshot};
+use anabranch_migrate::MigrateError;
+use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
 
-use super::local_tables::{adopt_local_tables, merge_tables};
-use crate::storage::{LocalTables, Workspace};
+use super::local_tables::{
+    adopt_local_tables, adopt_local_tables_from_branch, has_local_table, merge_tables,
+};
+use crate::connections::ConnectionCache;
+use crate::storage::{BranchState, LocalTables, Workspace};
 use crate::{Error, Result};
 
 /// Gives the schema of `target` the local tables of the current branch, unless it has its own.
-pub(crate) fn prepare_local_tables(workspace: &mut Workspace, target: &Branch) -> Result<()> {
+pub(crate) fn prepare_local_tables(
+    workspace: &mut Workspace,
+    connections: &ConnectionCache,
+    target: &Branch,
+    target_state: &BranchState,
+) -> Result<()> {
     let (history, head) = (workspace.get_history().clone(), workspace.get_head().clone());
     if head.get_chain_hash() == target.get_chain_hash()
         || has_reached_schema(workspace, target.get_chain_hash())
@@ -32,7 +41,17 @@ pub(crate) fn prepare_local_tables(workspace: &mut Workspace, target: &Branch) -
     } else {
         Snapshot::new(history.get_schema(target, common_version)?)
     };
-    adopt_local_tables(workspace, input, target)
+    let start = workspace.clone();
+    match adopt_local_tables(workspace, input, target) {
+        Err(Error::Migrate(MigrateError::RowsRejected { .. })) => *workspace = start.clone(),
+        result => return result,
+    }
+    // The current branch's rows need no download, but only those of `target` must pass its migrations.
+    let fetch_version = |version| {
+        let mirrors = connections.open_origin_mirrors(&start.stores, &start.state, target_state)?;
+        Ok(mirrors.fetch_version(version)?.branch)
+    };
+    adopt_local_tables_from_branch(workspace, common_version, target, &fetch_version)
 }
 
 /// Gives the version before `version` the local tables that the migration between them leaves
@@ -154,10 +173,6 @@ fn has_reached_schema(workspace: &Workspace, schema: ChainHash) -> bool {
 
 fn has_schema(branch: &Branch, schema: ChainHash) -> bool {
     branch.get_chain().iter().any(|info| info.chain_hash == schema)
-}
-
-fn has_local_table(schema: &Schema) -> bool {
-    schema.tables.values().any(|table| table.is_local)
 }
 
 /// Returns whether a migration of `branch` after `version` reads or writes local rows.

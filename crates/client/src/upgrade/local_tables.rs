@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{BULK_ROW_COUNT, Branch, merge_rows};
-use anabranch_migrate::{MigrationRun, Plan};
+use anabranch_history::{BULK_ROW_COUNT, Branch, History, HistoryError, merge_rows};
+use anabranch_migrate::{MigrateError, MigrationRun, Plan};
 use anabranch_table::{
     DuplicateRule, Row, RowChange, Schema, SchemaVersion, Snapshot, TableSchema, diff_rows,
 };
@@ -29,7 +29,7 @@ pub(super) fn migrate_local_tables(
 }
 
 /// Like [`migrate_local_tables`], from the version of `input` up to that of `published`, whose synced
-/// rows are copied. The migrations are computed only if one of them writes a local table.
+/// rows are copied. The migrations are computed only if a local step of one of them reads synced rows.
 pub(super) fn adopt_local_tables(
     workspace: &mut Workspace,
     mut input: Snapshot,
@@ -40,26 +40,106 @@ pub(super) fn adopt_local_tables(
     let plans: Vec<_> = versions.clone().map(|it| history.get_plan(published, it)).try_collect()?;
     for (index, version) in versions.enumerate() {
         let (previous, schema) = (input.schema.clone(), history.get_schema(published, version)?);
-        if plans[index..].iter().any(|plan| plan.has_local_steps()) {
+        if plans[index..].iter().any(|plan| plan.has_local_steps_on_synced_rows()) {
             let plan = &plans[index];
             let run = plan.run_for_local_tables(history.get_context(), &input)?;
             migrate_local_tables(workspace, plan, &run)?;
             input = run.get_output(plan);
             continue;
         }
-        let copy = |tables: &LocalTables| {
-            let mut copied = Snapshot::new(schema.clone());
-            for (&id, trees) in tables.iter().filter(|(id, _)| schema.get_table(**id).is_some()) {
-                copied.replace_rows(
-                    history.get_context(),
-                    id,
-                    trees.rows.compact(history.get_nodes())?,
-                )?;
-            }
-            Ok(copied.tables)
-        };
-        move_local_tables(workspace, &previous, &schema, &copy)?;
+        let migrate = |tables: &_| apply_local_steps(&history, &plans[index], None, tables);
+        move_local_tables(workspace, &previous, &schema, &migrate)?;
         input = Snapshot::new(schema);
+    }
+    Ok(())
+}
+
+/// Returns `tables` after `plan`. `run` is needed only if a local step reads synced rows.
+fn apply_local_steps(
+    history: &History,
+    plan: &Plan,
+    run: Option<&MigrationRun>,
+    tables: &LocalTables,
+) -> Result<LocalTables> {
+    if plan.has_local_steps() {
+        return Ok(plan.migrate_local_tables(history.get_context(), run, tables)?);
+    }
+    let mut copied = Snapshot::new(plan.schema().clone());
+    for (&id, trees) in tables.iter().filter(|(id, _)| plan.schema().get_table(**id).is_some()) {
+        copied.replace_rows(history.get_context(), id, trees.rows.compact(history.get_nodes())?)?;
+    }
+    Ok(copied.tables)
+}
+
+/// Returns the run that the local steps of `plan` read, if any. Its input is the previous version of
+/// `branch`, which `fetch_version` downloads unless it is held. A retired version counts as empty.
+fn compute_local_input(
+    history: &History,
+    branch: &Branch,
+    plan: &Plan,
+    fetch_version: &dyn Fn(SchemaVersion) -> Result<Branch>,
+) -> Result<Option<MigrationRun>> {
+    if !plan.has_local_steps_on_synced_rows() {
+        return Ok(None);
+    }
+    let empty = Snapshot::new(plan.previous_schema().clone());
+    let version = empty.schema.version;
+    let input = match history.get_head_at(branch, version) {
+        _ if version.0 == 0 => empty,
+        Err(HistoryError::VersionNotHeld(_)) => match fetch_version(version) {
+            Err(error) if error.get_code() == ErrorCode::SchemaVersion => empty,
+            fetched => history.get_head(&fetched?)?,
+        },
+        Err(error) if error.get_code() == ErrorCode::SchemaVersion => empty,
+        held => held?,
+    };
+    Ok(Some(plan.run_for_local_tables(history.get_context(), &input)?))
+}
+
+/// Returns the local tables of a new clone of `branch`, after the local steps of all its migrations.
+pub(crate) fn create_local_tables(
+    history: &History,
+    branch: &Branch,
+    fetch_version: &dyn Fn(SchemaVersion) -> Result<Branch>,
+) -> Result<LocalTables> {
+    let mut first_version = branch.get_version().0 + 1;
+    while has_local_table(&*history.get_schema(branch, SchemaVersion(first_version - 1))?) {
+        first_version -= 1;
+    }
+    let mut tables = LocalTables::new();
+    for version in (first_version..=branch.get_version().0).map(SchemaVersion) {
+        let plan = history.get_plan(branch, version)?;
+        // Nobody can correct the rows of a clone that does not exist, so they must not prevent it.
+        let is_rejected = |result: &Result<_>| {
+            matches!(result, Err(Error::Migrate(MigrateError::RowsRejected { .. })))
+        };
+        let mut result = compute_local_input(history, branch, &plan, fetch_version)
+            .and_then(|run| apply_local_steps(history, &plan, run.as_ref(), &tables));
+        if is_rejected(&result) {
+            result = apply_local_steps(history, &plan, None, &tables);
+        }
+        tables = if is_rejected(&result) { LocalTables::new() } else { result? };
+    }
+    Ok(tables)
+}
+
+pub(super) fn has_local_table(schema: &Schema) -> bool {
+    schema.tables.values().any(|table| table.is_local)
+}
+
+/// Like [`adopt_local_tables`], from `version`, but each migration reads the rows of `published`.
+pub(super) fn adopt_local_tables_from_branch(
+    workspace: &mut Workspace,
+    version: SchemaVersion,
+    published: &Branch,
+    fetch_version: &dyn Fn(SchemaVersion) -> Result<Branch>,
+) -> Result<()> {
+    let history = workspace.get_history().clone();
+    for version in (version.0 + 1..=published.get_version().0).map(SchemaVersion) {
+        let plan = history.get_plan(published, version)?;
+        let run = compute_local_input(&history, published, &plan, fetch_version)?;
+        let migrate = |tables: &_| apply_local_steps(&history, &plan, run.as_ref(), tables);
+        move_local_tables(workspace, plan.previous_schema(), plan.schema(), &migrate)?;
     }
     Ok(())
 }

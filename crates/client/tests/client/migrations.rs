@@ -1,6 +1,7 @@
 //! Migrations are deterministic, cost what they change, and have a way out of every failure.
 
 mod local_tables;
+mod publication;
 mod rehearsals;
 
 use std::sync::Arc;

@@ -293,6 +293,10 @@ impl RowMerger<'_> {
             let kind = ConflictKind::Cell;
             Some(self.create_conflict(table, kind, vec![row_id], conflicting_columns, &reason))
         };
+        // A row over a size limit cannot be stored, not even until its conflict is resolved.
+        if conflict.is_some() && table.validate_row_size(&row).is_err() {
+            return Ok(RowOutcome { row: current.cloned(), conflict });
+        }
         Ok(RowOutcome { row: Some(row), conflict })
     }
 

@@ -166,9 +166,12 @@ impl<'a> RowBuilder<'a> {
         }
         self.key.clear();
         table.append_key(&cells, &mut self.key);
-        if producer.validation != Validation::Skip
-            && let Some(rejection) = validate_row(table, self.checks.as_ref(), &self.key, &cells)?
-        {
+        let rejection = match producer.validation {
+            // Each index entry ends with the key, which may have become longer.
+            Validation::Skip => table.validate_row_size(&cells).err().map(Rejection::from),
+            _ => validate_row(table, self.checks.as_ref(), &self.key, &cells)?,
+        };
+        if let Some(rejection) = rejection {
             return Ok(reject_row(producer, rejection));
         }
         if let Some((_, value)) = source.filter(|_| self.keeps_encoding) {

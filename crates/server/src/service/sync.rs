@@ -73,7 +73,10 @@ impl SyncHandler {
             let result = self.check_scope(&state, &scope);
             result
                 .inspect_err(|error| self.record_mismatch(&state, &scope, clone.as_ref(), error))?;
-            clone.inspect(|clone| self.last_seen.record_request(&scope.path, clone, None));
+            if let Some(clone) = &clone {
+                self.last_seen.record_request(&scope.path, clone, None);
+                self.last_seen.wait_for_registration(&scope.path.database, clone.id).await;
+            }
             return self.create_sync_reply(state, scope, None).await;
         }
 
@@ -99,6 +102,7 @@ impl SyncHandler {
         scope.earlier_log = earlier_log.filter(|_| matches!(status, PushStatus::Accepted(_)));
         let refusal = self.record_push_status(&status, start_time);
         self.last_seen.record_request(&scope.path, &clone, refusal);
+        self.last_seen.wait_for_registration(&scope.path.database, clone.id).await;
 
         // Any other status was reached in a round that is now applied, or on a current state.
         let state = match status {

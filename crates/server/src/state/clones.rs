@@ -68,6 +68,11 @@ impl CloneRegistry {
         Ok(())
     }
 
+    /// Returns whether an update would add a record of `clone`.
+    pub fn is_new_clone(&self, nodes: &NodeStore, clone: &CloneId) -> Result<bool> {
+        Ok(self.records.len() < MAX_CLONE_COUNT && self.records.get(nodes, &clone.0)?.is_none())
+    }
+
     pub fn update_last_seen(
         &mut self,
         nodes: &NodeStore,

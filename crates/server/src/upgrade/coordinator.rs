@@ -108,14 +108,32 @@ impl UpgradeCoordinator {
         if replies.iter().any(|(_, reply)| *reply == Some(false)) && Instant::now() < *deadline {
             return Ok(());
         }
-        if upgrade.should_switch && plan.needs_recomputation() {
-            return self.recompute_and_switch(target, plan).await;
+        if upgrade.should_switch {
+            // A branch that follows another one must accept what a late commit could bring there.
+            let state = self.states.get_applied();
+            let is_new = !(state.get_database(&path.database)?.branches.values())
+                .any(|log| log.branch.has_version(upgrade.migration.version, upgrade.chain_hash));
+            drop(state);
+            let (previous, file) = (Arc::clone(plan.previous_schema()), upgrade.migration.clone());
+            let compile = move |_: &Storage| Ok(Plan::compile(&previous, &file).ok());
+            let strict = run_blocking(&self.storage, compile).await?;
+            let plan =
+                strict.filter(|it| is_new && it.has_strict_conversions()).map_or(plan, Arc::new);
+            let verifies_local_steps = is_new && plan.has_local_steps_on_synced_rows();
+            if plan.needs_recomputation() || plan.has_strict_conversions() || verifies_local_steps {
+                return self.recompute_and_switch(target, plan, verifies_local_steps).await;
+            }
         }
         self.submit_change(target, |target, round| target.complete_upgrade(round, None)).await
     }
 
     /// Holds back the pushes to this branch alone while the run is repeated on its final head.
-    async fn recompute_and_switch(&self, target: &UpgradeTarget, plan: Arc<Plan>) -> Result<()> {
+    async fn recompute_and_switch(
+        &self,
+        target: &UpgradeTarget,
+        plan: Arc<Plan>,
+        verifies_local_steps: bool,
+    ) -> Result<()> {
         let lock = Arc::clone(&self.states.get_applied().get_log(&target.path)?.switch_lock);
         let _lock = lock.write().await;
         let _guard = self.storage.get_disk().begin_write()?;
@@ -124,7 +142,17 @@ impl UpgradeCoordinator {
         let recompute = move |storage: &Storage| {
             let (history, run) = (&storage.history, builds.wait_for_run(id, None)?);
             let head = history.get_head(&branch)?;
-            Ok(plan.propagate(history.get_context(), &run, &head).map_err(ServerError::from))
+            let context = history.get_context();
+            let result = match plan.has_strict_conversions() {
+                // The builders' plan has converted the rows that this one rejects.
+                true => plan.run(context, &head),
+                false => plan.propagate(context, &run, &head),
+            };
+            let verify = |run| match verifies_local_steps {
+                true => plan.verify_local_steps(context, &run).map(|()| run),
+                false => Ok(run),
+            };
+            Ok(result.and_then(verify).map_err(ServerError::from))
         };
         match run_blocking(&self.storage, recompute).await? {
             Ok(run) => {

@@ -156,3 +156,32 @@ fn equal_local_writes_of_two_versions_conflict_until_one_is_undone() {
         assert_eq!(clone.query("SELECT total + (SELECT count(*) FROM events) FROM usage"), "2");
     }
 }
+
+const COPY_ISSUES: &str = "INSERT INTO drafts SELECT 'issue ' || id, id FROM issues";
+
+#[test]
+fn a_switch_does_not_fail_on_the_synced_rows_of_the_branch_that_it_leaves() {
+    let cases = [(SCALE_SIZES, "first|10"), (COPY_ISSUES, "first|1, issue 1|1")];
+    for (statement, expected_rows) in cases {
+        let (_remote, clone) =
+            start_rollout(&format!("ALTER TABLE issues ADD CHECK (id < 5); {statement}"));
+        clone.commit_sql("INSERT INTO issues VALUES (7)");
+        clone.create_branch("work", Some("origin/main"), true).unwrap();
+        assert_eq!(clone.query(DRAFTS), expected_rows);
+    }
+}
+
+#[test]
+fn a_new_clone_runs_the_local_statements_of_every_migration() {
+    let schema = format!("{SCHEMA}; INSERT INTO drafts VALUES ('seed', 2)");
+    let migrations = [&schema, COPY_ISSUES, ADD_COLUMN, SCALE_SIZES];
+    let remote = Remote::start(&migrations, "INSERT INTO issues VALUES (1)");
+    let early = remote.create_clone("early");
+    assert_eq!(early.query(DRAFTS), "seed|2");
+    remote.upgrade_to(4);
+    early.migrate_from_remote();
+    for clone in [early, remote.create_clone("late")] {
+        clone.sync();
+        assert_eq!(clone.query(DRAFTS), "issue 1|10, seed|20");
+    }
+}

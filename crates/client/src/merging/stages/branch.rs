@@ -15,6 +15,7 @@ use super::source_log::SourceLog;
 use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::merging::repeated::graft_replayed_commits;
 use crate::merging::undeliverable::require_deliverable_source;
 use crate::pending::{find_tips, list_pending_commits};
 use crate::remote::require_common_chain;
@@ -47,9 +48,17 @@ pub(super) fn merge_branch(
     let mut log = SourceLog { nodes, branch: source, extend_log: &extend_log };
     let index = log.find_merge_base(head)?;
     let pending = log.read_log(|log| list_pending_commits(nodes, log, source_state, index))?;
-    let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+    let mut commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
     require_no_accepted_commit(merger, source_state, &commits)?;
     require_deliverable_source(old, source_state, &commits)?;
+    if name.starts_with("aborted-migration-") {
+        let indexes = head.find_first_held_index(nodes)?.max(index + 1)..=head.get_tip().index;
+        let mut target_commits = Vec::new();
+        for entry in head.read_entries(nodes, indexes, Direction::Forward)? {
+            target_commits.extend(entry?.commits.iter().map(|accepted| accepted.commit.clone()));
+        }
+        graft_replayed_commits(&mut commits, &target_commits);
+    }
     let source = log.branch;
     let stage = Stage {
         index: 0,

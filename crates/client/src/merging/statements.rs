@@ -93,6 +93,7 @@ impl Merging<'_> {
         let (mut resolved_count, mut rejected_deletes) = (0, BTreeMap::new());
         let mut violations = Vec::new();
         let subjects = BTreeSet::from_iter(stop.conflicts.iter().filter_map(|it| it.rows.first()));
+        let vacated_keys = self.list_resolved_former_keys(stop, &changes)?;
         for conflict in &stop.conflicts {
             let is_changed = conflict.rows.iter().any(|row| changes.contains_key(row));
             let is_write_conflict = conflict.kind.is_write_conflict();
@@ -173,6 +174,7 @@ impl Merging<'_> {
                     .any(|it| changes.contains_key(it) || is_assigned(it)),
             };
             if is_written
+                || vacated_keys.contains(row)
                 || (result != other_cells
                     && edited_other.as_ref().map(read_cells).transpose()?.as_ref() == Some(&result))
             {
@@ -214,6 +216,35 @@ impl Merging<'_> {
         }
         violations.iter().for_each(|conflict| resolution.record_decided_rows(conflict));
         Ok(resolved_count + violations.len())
+    }
+
+    /// Returns the conflicting keys that neither side has any more and whose conflicts `changes` resolve.
+    /// A key update has moved such a row, so statements can delete it only under its new key. That key is
+    /// unknown, so for each such conflict of a table they must delete a row that only one side has.
+    fn list_resolved_former_keys<'a>(
+        &self,
+        stop: &'a Stop,
+        changes: &BTreeMap<RowId, RowChange>,
+    ) -> Result<BTreeSet<&'a RowId>> {
+        let (merge, version) =
+            (stop.to_merge(self.update.get_history()), stop.conflicts[0].version);
+        let count_absences = |row: &RowId| -> Result<usize> {
+            let ours = merge.find_side_row(Side::Ours, version, row)?;
+            let theirs = merge.find_side_row(Side::Theirs, version, row)?;
+            Ok([ours, theirs].iter().filter(|it| matches!(it, Some(None))).count())
+        };
+        let (mut keys, mut deleted_tables) = (BTreeSet::new(), Vec::new());
+        let conflicts = stop.conflicts.iter().filter(|it| it.kind == ConflictKind::Existence);
+        for row in conflicts.filter_map(|conflict| conflict.rows.first()) {
+            keys.extend((count_absences(row)? == 2).then_some(row));
+        }
+        for (row, _) in changes.iter().filter(|it| it.1.after.is_none() && !keys.is_empty()) {
+            deleted_tables.extend((count_absences(row)? == 1).then_some(row.table));
+        }
+        let key_counts = keys.iter().counts_by(|row| row.table);
+        let delete_counts = deleted_tables.into_iter().counts();
+        keys.retain(|row| delete_counts.get(&row.table) >= key_counts.get(&row.table));
+        Ok(keys)
     }
 
     /// Fails if `edited`, which has the row of the `moved` conflict under its former key, also has it

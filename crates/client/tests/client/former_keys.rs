@@ -290,3 +290,20 @@ fn revert_of_an_update_conflicts_with_a_concurrent_key_update() {
         }
     }
 }
+
+#[test]
+fn delete_of_one_new_key_resolves_two_updates_of_one_key() {
+    for (deleted, kept) in [(7, 8), (8, 7)] {
+        let script = format!(
+            "a push DELETE FROM notes
+             b sync
+             a push UPDATE steps SET id = 7 WHERE id = 1
+             b commit UPDATE steps SET id = 8 WHERE id = 1
+             b sync => conflict
+             b resolve DELETE FROM steps WHERE id = {deleted}
+             b sync
+             remote {SELECT_STEPS} => 2|test|open|30, {kept}|build|open|10"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}

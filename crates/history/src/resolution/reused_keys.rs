@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_sql::ReadColumns;
-use anabranch_table::{ColumnId, Key, RowId, Schema, TableId};
+use anabranch_table::{
+    ColumnId, ForeignKey, ForeignKeyAction, Key, RowId, Schema, TableId, TableSchema,
+};
 use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
@@ -116,7 +118,7 @@ impl Choice<'_> {
 }
 
 /// Returns the rows of the key updates in those of `tables` in which `changeset` reuses a key, and the
-/// cells that the `ON UPDATE` actions of their children may have written.
+/// cells that the foreign key actions of their children may have written.
 fn list_renumbered_cells(
     nodes: &NodeStore,
     schema: &Schema,
@@ -141,6 +143,20 @@ fn list_renumbered_cells(
         }
         let primary_key = &get_table(schema, table)?.primary_key;
         for (child, foreign_key) in schema.list_references_to(table) {
+            // A row that was deleted before another took its key returns too, and so do its children.
+            if is_writing(foreign_key.on_delete) {
+                for (key, _, delta) in list_writes(child.id)? {
+                    let parent =
+                        find_detached_parent(child, foreign_key, primary_key, &key, &delta)?;
+                    if parent.is_some_and(|key| {
+                        found.contains(&Cells { row: RowId { table, key }, columns: None })
+                    }) {
+                        let is_update = matches!(delta, RowDelta::Update(_));
+                        let columns = is_update.then(|| foreign_key.columns.clone());
+                        found.insert(Cells { row: RowId { table: child.id, key }, columns });
+                    }
+                }
+            }
             let is_key_column = |column: &ColumnId| primary_key.contains(column);
             if !is_writing(foreign_key.on_update)
                 || !foreign_key.parent_columns.iter().any(is_key_column)
@@ -160,6 +176,31 @@ fn list_renumbered_cells(
         }
     }
     Ok(found)
+}
+
+/// If the `ON DELETE` action of `foreign_key` can have made `delta`, returns the parent's primary key.
+fn find_detached_parent(
+    child: &TableSchema,
+    foreign_key: &ForeignKey,
+    primary_key: &[ColumnId],
+    key: &Key,
+    delta: &RowDelta,
+) -> Result<Option<Key>> {
+    let before: BTreeMap<_, _> = match (delta, foreign_key.on_delete == ForeignKeyAction::Cascade) {
+        (RowDelta::Delete(row), true) => {
+            child.columns.iter().map(|column| column.id).zip(child.decode_row(key, row)?).collect()
+        }
+        (RowDelta::Update(cells), false) => {
+            cells.iter().map(|cell| (cell.column, cell.before.clone())).collect()
+        }
+        _ => return Ok(None),
+    };
+    let find_value = |column: &ColumnId| {
+        let index = foreign_key.parent_columns.iter().position(|it| it == column)?;
+        before.get(&foreign_key.columns[index]).cloned()
+    };
+    let values: Option<Vec<_>> = primary_key.iter().map(find_value).collect();
+    Ok(values.map(|values| Key::from_values(&values)))
 }
 
 /// Returns the writes of `changeset` to `table`. In a bulk write with a key update, each row counts as one.

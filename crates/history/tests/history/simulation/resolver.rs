@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use anabranch_history::{
-    CommitContent, Conflict, ConflictKind, ConflictedMerge, HistoryError, Resolution, RowDelta,
-    RowWrite, Side, TableWrites,
+    AmendmentKind, CommitContent, Conflict, ConflictKind, ConflictedMerge, HistoryError,
+    Resolution, RowDelta, RowWrite, Side, TableWrites,
 };
 use anabranch_table::{ColumnId, Key, MergeRule, RowId, SchemaVersion, TableId};
 use itertools::Itertools;
@@ -16,8 +16,8 @@ use super::checker::{Checker, find_column};
 use super::replica::{compute_written_value, create_write};
 use super::statement::generate_value;
 use crate::oracle::amendment::Amendment;
-use crate::oracle::schema::{Cells, ColumnNumber};
-use crate::oracle::{WriteKind, Writes};
+use crate::oracle::schema::{Cells, ColumnNumber, RowName, list_references};
+use crate::oracle::{Commit, CommitSet, WriteKind, Writes};
 
 /// The resolution of one merge.
 pub struct Resolver {
@@ -50,7 +50,17 @@ impl Resolver {
         }
         if let Some(winner) = self.winner {
             let is_resolved = match self.resolution.choose_side(merge, conflicts, winner) {
-                Err(HistoryError::RefusedChoice(_)) if winner == Side::Ours => false,
+                Err(HistoryError::RefusedChoice(reason)) if winner == Side::Ours => {
+                    assert!(
+                        is_refusal_justified(checker, merge, &reason),
+                        "ours was refused without a cause in the model: {reason}"
+                    );
+                    assert!(
+                        self.resolution.clone().choose_side(merge, conflicts, Side::Theirs)?,
+                        "neither side can win {conflicts:?}: {reason}"
+                    );
+                    false
+                }
                 result => result?,
             };
             if (winner, merge.incoming_side) == (Side::Theirs, Side::Ours) {
@@ -131,6 +141,67 @@ impl Resolver {
         }
         Ok(())
     }
+}
+
+/// Returns whether the oracle's commits have the cause that `reason` gives for refusing `ours`.
+fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str) -> bool {
+    let (oracle, nodes) = (&checker.oracle, checker.history.get_nodes());
+    let entries = merge.branch.read_history(nodes, merge.branch.get_tip().index).unwrap();
+    let logged = entries.map_while(Result::ok).flat_map(|entry| entry.commits.clone());
+    let incoming = merge.request.commits.iter().filter(|commit| {
+        Some(commit.id()) != merge.resolving_commit
+            && !merge.separating_commits.contains(&commit.id())
+    });
+    let [mut ours, mut theirs] =
+        [incoming.map(|it| it.id()).collect_vec(), logged.map(|it| it.commit.id()).collect()].map(
+            |ids| -> CommitSet {
+                let commits = oracle.commits.iter().filter(|commit| ids.contains(&commit.id));
+                commits.flat_map(|commit| commit.list_seen()).collect()
+            },
+        );
+    if merge.incoming_side == Side::Theirs {
+        std::mem::swap(&mut ours, &mut theirs);
+    }
+    let losing = theirs.difference(&ours).map(|&number| &oracle.commits[number]).collect_vec();
+    (1..=merge.merged.get_version().0).any(|version| {
+        let schema = checker.history.get_schema(merge.merged, SchemaVersion(version)).unwrap();
+        let describe_row = |name: &RowName| {
+            let row = checker.get_row_id(SchemaVersion(version), name);
+            let table = schema.require_table(row.table).unwrap();
+            (table.name.clone(), table.format_key(&row.key))
+        };
+        let [our_state, their_state] = [&ours, &theirs].map(|it| oracle.compute_state(it, version));
+        let mut shared_keys = their_state.rows.keys().filter(|it| our_state.rows.contains_key(it));
+        [&our_state, &their_state].iter().all(|state| state.version == version)
+            && shared_keys.any(|name| {
+                let is_inserting = |commit: &Commit| {
+                    let mut writes = commit.writes.values().filter_map(|rows| rows.get(name));
+                    writes.any(|it| matches!(it.kind, WriteKind::Insert | WriteKind::Restore))
+                };
+                // They have moved our row from its content key, and another row has that key.
+                let is_moved = losing.iter().flat_map(|commit| &commit.amendments).any(|it| {
+                    (it.kind, &it.row) == (AmendmentKind::Retract, name)
+                        && ours.contains(&it.target)
+                        && is_inserting(&oracle.commits[it.target])
+                });
+                // They have inserted their own row under the key, and only they have this child of it.
+                let references = list_references(&oracle.schemas[version as usize], name.0);
+                let is_named_child = |(child, cells): (&RowName, &Cells)| {
+                    let (table, key) = describe_row(child);
+                    reason
+                        .starts_with(&format!("row {key} of {table} refers to a row of the losing"))
+                        && references.iter().filter(|it| it.0 == child.0).any(|(_, column, _)| {
+                            let is_referring = |cells: &Cells| name.1 == [cells[column].clone()];
+                            is_referring(cells)
+                                && !our_state.rows.get(child).is_some_and(is_referring)
+                        })
+                };
+                let suffix = format!("the key {} belongs to another row", describe_row(name).1);
+                (is_moved && reason.ends_with(&suffix))
+                    || (losing.iter().any(|commit| is_inserting(commit))
+                        && their_state.rows.iter().any(is_named_child))
+            })
+    })
 }
 
 impl Checker {

@@ -46,14 +46,7 @@ The kind needs protocol 3.
 
 ## Still open
 
-- `temporary_key_retracts_unrelated_updates` is new with this fix: a row that returns to its key in the same commit stays marked, so its
-  update conflicts falsely, and `ours` undoes the renumbering. The read log would have to follow each row's original key. The fix stays,
-  because the earlier fault changed other rows without any conflict.
-- `late_update_after_key_conversion_changes_other_row` and `key_updates_across_key_conversion_duplicate_row`: the rule compares key bytes,
-  so it ends at a migration that changes them.
-- `child_of_retracted_key_shift_changes_parent`: a later or concurrent child refers to the row that has the key in the end.
-- Read from the code: a row that takes the key of a row with equal cells gets no write, and a few key updates inside a bulk write merge
-  by the earlier rules.
+A few key updates inside a bulk write merge by the earlier rules. The bulk write would need a tree of its former keys.
 
 ## Tests
 

@@ -1,5 +1,7 @@
 //! What a commit writes, and what its author saw underneath each write.
 
+mod equal_rows;
+
 use std::collections::BTreeMap;
 
 use anabranch_base::compute_hash;

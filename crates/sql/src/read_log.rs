@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{ColumnId, Key, RowId, TableId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// The number of row entries above which a table's reads are kept for the table as a whole.
 const MAX_LOGGED_ROW_COUNT: usize = 4096;
@@ -23,7 +23,7 @@ pub struct ReadColumns {
 }
 
 impl ReadColumns {
-    /// Logged for a key from which an update moved a row to another key.
+    /// Logged for a key from which or to which an update moved a row.
     pub const FORMER_KEY: ColumnId = ColumnId(u32::MAX - 3);
     /// What format version 2 logged in place of [`Self::FORMER_KEY`]. The write merges as an ordinary one.
     pub const LEGACY_FORMER_KEY: ColumnId = ColumnId(u32::MAX);
@@ -51,6 +51,8 @@ impl ReadColumns {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadLog {
     tables: BTreeMap<TableId, TableLog>,
+    /// For a row that updates have moved, the key that it had when the log began, if that is known.
+    original_keys: BTreeMap<RowId, Key>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,8 +109,67 @@ impl ReadLog {
         }
     }
 
-    /// Adds the reads of `other`.
+    /// Decodes a log of working set version 1, which has no original keys.
+    pub fn deserialize_version_1<'de, D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        Ok(Self { tables: Deserialize::deserialize(input)?, original_keys: BTreeMap::new() })
+    }
+
+    /// Records that an update takes `row` from its key, and returns its original key.
+    pub(crate) fn record_key_release(&mut self, row: &RowId) -> Option<Key> {
+        let original_key = self.find_original_key(row);
+        self.original_keys.remove(row);
+        self.record_key_change(row);
+        original_key
+    }
+
+    /// Records that an update has given the key of `row` to the row with `original_key`.
+    pub(crate) fn record_key_acquisition(&mut self, row: RowId, original_key: Option<Key>) {
+        self.record_key_change(&row);
+        match original_key {
+            Some(key) => self.original_keys.insert(row, key),
+            None => self.original_keys.remove(&row),
+        };
+    }
+
+    fn record_key_change(&mut self, row: &RowId) {
+        let read =
+            ReadColumns { assignment: [ReadColumns::FORMER_KEY].into(), ..Default::default() };
+        self.record_read(row.table, &row.key, &read);
+    }
+
+    fn find_original_key(&self, row: &RowId) -> Option<Key> {
+        let own_key = || (!self.has_key_change(row)).then_some(&row.key);
+        self.original_keys.get(row).or_else(own_key).cloned()
+    }
+
+    fn has_key_change(&self, row: &RowId) -> bool {
+        let is_marked = |read: &ReadColumns| read.assignment.contains(&ReadColumns::FORMER_KEY);
+        self.tables.get(&row.table).is_some_and(|log| {
+            is_marked(&log.all_rows)
+                || log.groups.iter().any(|(read, keys)| is_marked(read) && keys.contains(&row.key))
+        })
+    }
+
+    fn has_returned(&self, row: &RowId) -> bool {
+        self.original_keys.get(row) == Some(&row.key)
+    }
+
+    /// Returns the keys of `table` for which [`ReadColumns::FORMER_KEY`] is recorded individually.
+    pub fn list_former_keys(&self, table: TableId) -> BTreeSet<&Key> {
+        let groups = self.tables.get(&table).into_iter().flat_map(|log| &log.groups);
+        let marked = groups.filter(|(read, _)| read.assignment.contains(&ReadColumns::FORMER_KEY));
+        let keys = marked.flat_map(|(_, keys)| keys);
+        keys.filter(|&key| !self.has_returned(&RowId { table, key: key.clone() })).collect()
+    }
+
+    /// Adds the reads of `other`, whose statements ran after those of this log.
     pub fn merge(&mut self, other: &Self) {
+        let moved_rows = Vec::from_iter(other.original_keys.iter().filter_map(|(row, key)| {
+            let previous = RowId { table: row.table, key: key.clone() };
+            Some((row.clone(), self.find_original_key(&previous)?))
+        }));
+        self.original_keys.retain(|row, _| !other.has_key_change(row));
+        self.original_keys.extend(moved_rows);
         for (&table, reads) in &other.tables {
             self.record_table_read(table, &reads.all_rows);
             for (columns, keys) in &reads.groups {
@@ -117,9 +178,14 @@ impl ReadLog {
         }
     }
 
-    /// Returns the columns that were read for `row`.
+    /// Returns the columns that were read for `row`. A row that has its original key again has no
+    /// [`ReadColumns::FORMER_KEY`].
     pub fn get_read_columns(&self, row: &RowId) -> ReadColumns {
-        self.collect_columns(row.table, |keys| keys.contains(&row.key))
+        let mut columns = self.collect_columns(row.table, |keys| keys.contains(&row.key));
+        if self.has_returned(row) {
+            columns.assignment.remove(&ReadColumns::FORMER_KEY);
+        }
+        columns
     }
 
     /// Returns the matched rows that are recorded individually. A row can appear several times.

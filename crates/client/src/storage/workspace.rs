@@ -68,8 +68,11 @@ impl Record for WorkingSet {
     const FORMAT_VERSION: u8 = 2;
 
     fn decode_older_version(_version: u8, body: &[u8]) -> Result<Self, DecodeError> {
-        // Version 1 ends before the replaced commits, and an empty list is one zero byte.
-        decode(Self::NAME, &[body, &[0]].concat())
+        #[derive(Deserialize)]
+        struct Reads(#[serde(deserialize_with = "ReadLog::deserialize_version_1")] ReadLog);
+
+        let (stashed, tables, Reads(reads), local_tables, local_bases) = decode(Self::NAME, body)?;
+        Ok(Self { stashed, tables, reads, local_tables, local_bases, ..Self::default() })
     }
 }
 
@@ -293,6 +296,7 @@ impl Workspace {
         let (history, edited) = (self.get_history(), self.get_snapshot()?);
         let mut changeset = history.record_changeset(branch, &edited, reads)?;
         if let Some(changeset) = &mut changeset {
+            history.add_writes_of_equal_rows(branch, &edited, reads, changeset)?;
             history.unmark_children_of_unchanged_parents(branch, &edited, reads, changeset)?;
         }
         Ok(changeset.map(|changeset| {

@@ -307,3 +307,62 @@ fn delete_of_one_new_key_resolves_two_updates_of_one_key() {
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn row_that_returns_from_a_temporary_key_merges_cell_by_cell() {
+    for separator in ["; ", "\na edit "] {
+        let statements = [
+            "INSERT INTO steps VALUES (3, 'ship', 'open', 10)",
+            "UPDATE steps SET id = -id",
+            "UPDATE steps SET id = CASE id WHEN -1 THEN 3 WHEN -3 THEN 1 ELSE -id END",
+            "UPDATE steps SET state = 'done' WHERE id = 2",
+        ];
+        let script = format!(
+            "a edit {}
+             a commit
+             a sync
+             b push UPDATE steps SET minutes = minutes + 5 WHERE id = 2
+             remote {SELECT_STEPS} => 1|ship|open|10, 2|test|done|35, 3|build|open|10
+             c commit UPDATE steps SET state = 'done' WHERE id = 1
+             c sync => conflict",
+            statements.join(separator)
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn update_conflicts_if_another_row_ends_under_its_key() {
+    for statements in [
+        "DELETE FROM steps WHERE id = 1; UPDATE steps SET id = id - 1",
+        "UPDATE OR REPLACE steps SET id = 1 WHERE id = 2",
+        "UPDATE steps SET id = 7 WHERE id = 1; INSERT INTO steps VALUES (1, 'plan', 'open', 10); \
+         UPDATE steps SET id = 8 WHERE id = 1; UPDATE steps SET id = 1 WHERE id = 8",
+    ] {
+        let script = format!(
+            "a push {statements}
+             b commit UPDATE steps SET state = 'done' WHERE id = 1
+             b sync => conflict
+             b choose ours
+             remote {SELECT_STEPS} => 1|build|done|10, 2|test|open|30
+             remote {SELECT_NOTES} => of build|build, of test|test"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn update_conflicts_if_a_row_with_equal_cells_takes_its_key() {
+    for renumbering in ["id + 1", "3 - id"] {
+        let script = format!(
+            "a push UPDATE steps SET title = 'step', minutes = 0
+             b sync
+             a push UPDATE steps SET id = {renumbering}
+             b commit UPDATE steps SET state = 'done' WHERE id = 2
+             b choose ours
+             remote SELECT notes.id, step, state FROM notes JOIN steps ON step = steps.id \
+                ORDER BY step => of build|1|open, of test|2|done"
+        );
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}

@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anabranch_table::{
-    ColumnId, DuplicateRule, Key, KeyDeriver, Row, TableId, TableSchema, Value, Violation,
+    ColumnId, DuplicateRule, Key, KeyDeriver, Row, RowId, TableId, TableSchema, Value, Violation,
     add_ordinal, encode_content_key, has_ordinal_of,
 };
 use anabranch_tree::BulkContext;
@@ -20,7 +20,7 @@ use super::write_buffer::WriteBuffer;
 use crate::evaluator::find_row_violations;
 use crate::sqlite::Connection;
 use crate::violation::{create_not_null_violation, create_unique_violation};
-use crate::{ConflictPolicy, InterruptHandle, ReadColumns, SqlError, Transaction};
+use crate::{ConflictPolicy, InterruptHandle, SqlError, Transaction};
 
 /// The smallest number of waiting rows at which they are tried again.
 const MIN_RETRY_COUNT: usize = 1024;
@@ -31,6 +31,16 @@ pub(super) struct UniqueConflict<'t> {
     pub(super) holder: Key,
 }
 
+/// The identity of a row that an update is about to write.
+struct UpdatedRow {
+    /// `None` if no foreign key action tracks the row.
+    id: Option<OriginId>,
+    /// Whether the update changes its primary key.
+    is_moved: bool,
+    /// The key that a moved row had before the statement, if that is known.
+    original_key: Option<Key>,
+}
+
 pub(super) struct RowWriter<'a> {
     pub(super) connection: &'a Connection,
     pub(super) interrupt: &'a InterruptHandle,
@@ -38,7 +48,7 @@ pub(super) struct RowWriter<'a> {
     pub(super) references: ReferenceTracker,
     pub(super) reads: ReadTracker<'a>,
     /// Updated rows that are out of their table until their unique keys are free.
-    waiting_rows: Vec<(Arc<TableSchema>, Row, Option<OriginId>)>,
+    waiting_rows: Vec<(Arc<TableSchema>, Row, UpdatedRow)>,
     retry_count: usize,
     /// The rows that `UPDATE OR REPLACE` has deleted, which the statement must not update afterwards.
     replaced_rows: BTreeSet<(TableId, Key)>,
@@ -225,15 +235,19 @@ impl<'a> RowWriter<'a> {
         self.buffer.write_row(table, key, before, after)
     }
 
-    /// Writes `after`, which is the updated row `id` or an untracked one.
+    /// Writes `after`, which is an updated row.
     fn write_updated_row(
         &mut self,
         table: &TableSchema,
         key: Key,
         before: Option<Row>,
         after: Row,
-        id: Option<OriginId>,
+        UpdatedRow { id, is_moved, original_key }: UpdatedRow,
     ) -> Result<(), SqlError> {
+        if is_moved {
+            let row = RowId { table: table.id, key: key.clone() };
+            self.reads.log.record_key_acquisition(row, original_key);
+        }
         if let Some(id) = id {
             self.references.origins.set_key(id, table.id, &key);
         }
@@ -310,21 +324,23 @@ impl<'a> RowWriter<'a> {
         }
         let id =
             self.references.record_update(self.connection.schema(), table, &key, &before, &after);
+        let mut updated = UpdatedRow { id, is_moved, original_key: None };
         if is_moved {
-            self.reads.record_pseudocolumn(table.id, &key, ReadColumns::FORMER_KEY);
+            let row = RowId { table: table.id, key: key.clone() };
+            updated.original_key = self.reads.log.record_key_release(&row);
             self.reads.record_key_update(table, &key, &new_key, &before, &after);
         }
         if policy == ConflictPolicy::Abort && !conflicts.is_empty() {
             self.write_row(table, key, Some(before), None)?;
-            self.waiting_rows.push((table.clone(), after.clone(), id));
+            self.waiting_rows.push((table.clone(), after.clone(), updated));
             if self.waiting_rows.len() >= self.retry_count {
                 self.retry_waiting_rows()?;
             }
         } else if is_moved {
             self.write_row(table, key, Some(before), None)?;
-            self.write_updated_row(table, new_key, None, after.clone(), id)?;
+            self.write_updated_row(table, new_key, None, after.clone(), updated)?;
         } else {
-            self.write_updated_row(table, key, Some(before), after.clone(), id)?;
+            self.write_updated_row(table, key, Some(before), after.clone(), updated)?;
         }
         Ok(Some(after))
     }
@@ -332,15 +348,15 @@ impl<'a> RowWriter<'a> {
     /// Writes the waiting rows whose keys are free. Returns the violation of the first that is not.
     fn retry_waiting_rows(&mut self) -> Result<Option<Violation>, SqlError> {
         let mut violation = None;
-        for (table, row, id) in std::mem::take(&mut self.waiting_rows) {
+        for (table, row, updated) in std::mem::take(&mut self.waiting_rows) {
             let key = table.encode_key(&row);
             if let Some(conflict) = self.find_conflicts(&table, &key, &row, None)?.pop() {
                 violation.get_or_insert_with(|| {
                     create_unique_violation(&table, conflict.columns, &row, &conflict.holder)
                 });
-                self.waiting_rows.push((table, row, id));
+                self.waiting_rows.push((table, row, updated));
             } else {
-                self.write_updated_row(&table, key, None, row, id)?;
+                self.write_updated_row(&table, key, None, row, updated)?;
             }
         }
         // Doubling keeps the total number of retries linear.

@@ -1,6 +1,6 @@
 //! The columns that DML statements log as read.
 
-use anabranch_sql::ReadLog;
+use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{ColumnId, Key, RowId, Value};
 
 use crate::support::{Database, format_numbers};
@@ -26,7 +26,7 @@ fn get_reads(database: &Database, id: i64) -> String {
     format!(
         "{} / {}",
         format(Vec::from_iter(reads.filter)),
-        format(Vec::from_iter(reads.assignment))
+        format(reads.assignment.into_iter().filter(|&id| id != ReadColumns::FORMER_KEY).collect())
     )
 }
 

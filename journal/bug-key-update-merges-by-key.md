@@ -46,7 +46,8 @@ The kind needs protocol 3.
 
 ## Still open
 
-A few key updates inside a bulk write merge by the earlier rules. The bulk write would need a tree of its former keys.
+A few key updates inside a bulk write merge by the earlier rules (`key_swap_in_bulk_write_takes_update`).
+The bulk write would need a tree of its former keys.
 
 ## Tests
 

@@ -25,7 +25,8 @@ released the sets of schemas without a branch, whatever they held.
   one that stays. Otherwise the writes are merged into the current branch if no migration between them touches local rows, and the command
   is refused if one does. To tell, a migration now also records its input. The working set's encoding is unchanged.
 
-A local table that a migration changed still starts empty on a branch of a version that the clone never had, because no migration runs backwards.
+A table that only got columns, indexes, constraints or other names is copied too, without the added columns. One whose rows a migration
+wrote, or that lost a column, still starts empty on a branch of a version that the clone never had, because no migration runs backwards.
 
 ## Attempts that failed
 

@@ -183,6 +183,23 @@ impl Plan {
             || self.steps.iter().any(|step| step.table.id == table)
     }
 
+    /// Returns whether each row of `table` keeps its key and the values of all its columns.
+    pub fn keeps_cells(&self, table: TableId) -> bool {
+        let tables = self.previous_schema.get_table(table).zip(self.schema.get_table(table));
+        let is_writing = |step: &Step| {
+            step.table.id == table
+                && matches!(step.operation, Operation::Rewrite(_) | Operation::Regroup(_))
+        };
+        !self.steps.iter().any(is_writing)
+            && tables.is_some_and(|(old, new)| {
+                let is_kept = |column: &Column| {
+                    new.get_column(column.id).is_some_and(|it| it.column_type == column.column_type)
+                };
+                (&old.primary_key, &old.content_key) == (&new.primary_key, &new.content_key)
+                    && old.columns.iter().all(is_kept)
+            })
+    }
+
     /// Returns whether a write to `table` means the same before and after the migration: nothing
     /// reads or writes its rows, and its columns keep their types and merge rules.
     pub fn preserves_rows(&self, table: TableId) -> bool {

@@ -2,13 +2,13 @@
 //! a schema is deleted. They have no other copy.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::Branch;
-use anabranch_migrate::MigrateError;
-use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
+use anabranch_history::{BULK_ROW_COUNT, Branch};
+use anabranch_migrate::{MigrateError, Plan};
+use anabranch_table::{ChainHash, SchemaVersion, Snapshot, diff_rows};
+use anabranch_tree::NodeStore;
+use itertools::Itertools;
 
-use super::local_tables::{
-    adopt_local_tables, adopt_local_tables_from_branch, has_local_table, merge_tables,
-};
+use super::local_tables::{adopt_local_tables, adopt_local_tables_from_branch, has_local_table};
 use crate::connections::ConnectionCache;
 use crate::storage::{BranchState, LocalTables, Workspace};
 use crate::{Error, Result};
@@ -54,8 +54,8 @@ pub(crate) fn prepare_local_tables(
     adopt_local_tables_from_branch(workspace, common_version, target, &fetch_version)
 }
 
-/// Gives the version before `version` the local tables that the migration between them leaves
-/// alone, unless it has its own. No migration can be run backwards, so the others start empty.
+/// Gives the version before `version` the local tables whose cells the migration between them
+/// keeps, unless it has its own. No migration can be run backwards, so the others start empty.
 fn copy_to_previous_version(
     workspace: &mut Workspace,
     head: &Branch,
@@ -67,16 +67,47 @@ fn copy_to_previous_version(
         return Ok(());
     }
     let mut tables = get_tables(workspace, source);
-    tables.retain(|&table, _| !plan.changes_table(table));
-    let sides = [LocalTables::new(), tables, LocalTables::new()];
-    let copied = match merge_tables(workspace.stores.get_nodes(), plan.previous_schema(), sides) {
-        // A row refers to one of a table that the migration changed.
-        Err(error) if error.get_code() == ErrorCode::Conflict => LocalTables::new(),
-        result => result?,
-    };
+    tables.retain(|&table, _| plan.keeps_cells(table));
+    let nodes = workspace.stores.get_nodes();
+    let mut copied = project_tables(nodes, &plan, &tables)?;
+    if copied.is_none() {
+        tables.retain(|&table, _| !plan.changes_table(table));
+        copied = project_tables(nodes, &plan, &tables)?;
+    }
+    let copied = copied.unwrap_or_default();
     workspace.edit_working_set().local_bases.insert([source, target], copied.clone());
     workspace.set_local_tables(target, copied);
     Ok(())
+}
+
+/// Returns `tables` without the columns that `plan` added, or `None` if a row violates a constraint
+/// of the previous schema, for example by referring to a table that is not among them.
+fn project_tables(
+    nodes: &NodeStore,
+    plan: &Plan,
+    tables: &LocalTables,
+) -> Result<Option<LocalTables>> {
+    let empty = Snapshot::new(plan.previous_schema().clone());
+    let mut projected = empty.clone();
+    for (&id, trees) in tables {
+        let (old, new) =
+            (plan.previous_schema().require_table(id)?, plan.schema().require_table(id)?);
+        let columns = old.columns.iter().map(|column| column.id).collect_vec();
+        for batch in
+            &diff_rows(nodes, new, &empty.get_rows_tree(id), &trees.rows).chunks(BULK_ROW_COUNT)
+        {
+            let mut changes: Vec<_> = batch.try_collect()?;
+            for row in changes.iter_mut().filter_map(|change| change.after.as_mut()) {
+                *row = new.get_column_indexes(&columns).map(|index| row[index].clone()).collect();
+                if old.validate_row(row).is_err() {
+                    return Ok(None);
+                }
+            }
+            projected.apply_changes(nodes, &[(id, changes)])?;
+        }
+    }
+    let violation = crate::sql::find_first_violation(nodes, &empty, &projected)?;
+    Ok(violation.is_none().then_some(projected.tables))
 }
 
 /// Moves to the current branch the local writes that only the schemas of `deleted` have, or fails.

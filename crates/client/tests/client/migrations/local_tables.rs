@@ -185,3 +185,18 @@ fn a_new_clone_runs_the_local_statements_of_every_migration() {
         assert_eq!(clone.query(DRAFTS), "issue 1|10, seed|20");
     }
 }
+
+#[test]
+fn an_older_branch_has_the_rows_of_a_local_table_that_got_a_column_and_an_index() {
+    let (remote, clone) =
+        start_rollout("ALTER TABLE drafts ADD tag TEXT; CREATE INDEX by_tag ON drafts (tag)");
+    clone.switch_branch("topic").unwrap();
+    clone.push(Default::default()).unwrap();
+    let newer = remote.create_clone("newer");
+    newer.run_sql("INSERT INTO drafts VALUES ('kept', 1, 'red')");
+    newer.switch_branch("topic").unwrap();
+    assert_eq!(newer.query(DRAFTS), "kept|1");
+    newer.run_sql("UPDATE drafts SET size = size + 2");
+    newer.migrate(MigrationSource::Branch("main"), None).unwrap();
+    assert_eq!(newer.query("SELECT * FROM drafts WHERE tag = 'red'"), "kept|3|red");
+}

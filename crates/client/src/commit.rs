@@ -7,7 +7,7 @@ use anabranch_history::{
 
 use crate::Result;
 use crate::commit_factory::CommitFactory;
-use crate::storage::{CloneStorage, RunningClaimPolicy, Update, Workspace};
+use crate::storage::{CloneStorage, Update, Workspace};
 
 impl Workspace {
     /// Makes `commit`, which records the whole working set, the tip of the branch.
@@ -46,7 +46,7 @@ impl Workspace {
 
 /// Implements [`crate::Repository::commit`].
 pub(crate) fn commit_changes(storage: &CloneStorage, message: &str) -> Result<Option<CommitId>> {
-    let mut update = Update::begin_with_policy(storage, RunningClaimPolicy::Proceed)?;
+    let mut update = Update::begin(storage)?;
     let id = commit_workspace(&CommitFactory::new(storage.get_options()), &mut update, message)?;
     update.finish()?;
     Ok(id)

@@ -115,8 +115,7 @@ impl Connection {
     ) -> Result<ScriptReport> {
         let (mut first_row_counts, mut rerun_count) = (None, 0);
         loop {
-            let mut transaction = self.begin(true)?;
-            transaction.lock_for_claim()?;
+            let transaction = self.begin(true)?;
             transaction.require_claimable(&self.connections)?;
             let row_counts = self.run_script(transaction, statements, expected_row_count, sink);
             let result = row_counts.and_then(|row_counts| {

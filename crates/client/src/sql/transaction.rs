@@ -18,7 +18,7 @@ use itertools::Itertools;
 use super::concurrent_changes::ConcurrentChanges;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
-use crate::storage::{CloneLock, CloneStorage, RunningClaimPolicy, Update, Workspace};
+use crate::storage::{CloneLock, CloneStorage, Update, Workspace};
 use crate::uncommitted::{CounterResets, cancel_undone_writes, stash_earlier_deletes};
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
@@ -65,8 +65,7 @@ impl OpenTransaction {
         is_exclusive: bool,
         interrupt: InterruptHandle,
     ) -> Result<Self> {
-        let begin = || begin_update(storage, RunningClaimPolicy::Proceed, &interrupt);
-        let update = is_exclusive.then(begin).transpose()?;
+        let update = is_exclusive.then(|| begin_update(storage, &interrupt)).transpose()?;
         let start = storage.load_workspace()?;
         let rows = Transaction::new(start.get_snapshot()?, &start.state.id.0);
         let mut transaction = Self { update, interrupt, ..Self::new(storage, start, rows) };
@@ -211,10 +210,10 @@ impl OpenTransaction {
         Ok(result)
     }
 
-    /// Takes the lock, and moves the transaction's writes to the clone's current state.
-    fn acquire_lock(&mut self, policy: RunningClaimPolicy) -> Result<()> {
+    /// Takes the lock, and returns the clone's state with the transaction's writes.
+    fn lock(&mut self) -> Result<Workspace> {
         if self.update.is_none() {
-            let update = begin_update(&self.storage, policy, &self.interrupt)?;
+            let update = begin_update(&self.storage, &self.interrupt)?;
             let current = self.storage.load_workspace()?;
             if !Arc::ptr_eq(&current, &self.start) {
                 // A savepoint's rows would undo what others wrote before the lock was taken.
@@ -235,20 +234,6 @@ impl OpenTransaction {
             }
             self.update = Some(update);
         }
-        Ok(())
-    }
-
-    /// Takes the lock at a time when no other process is making a claim.
-    pub fn lock_for_claim(&mut self) -> Result<()> {
-        if self.update.is_some() && self.start.state.claim_in_doubt.is_some() {
-            self.continue_without_lock()?;
-        }
-        self.acquire_lock(RunningClaimPolicy::Wait)
-    }
-
-    /// Takes the lock, and returns the clone's state with the transaction's writes.
-    fn lock(&mut self) -> Result<Workspace> {
-        self.acquire_lock(RunningClaimPolicy::Proceed)?;
         self.rows.unchanged_rows = None;
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
@@ -309,7 +294,6 @@ impl OpenTransaction {
         // those that the transaction read.
         self.is_serializable = true;
         self.savepoints.clear();
-        self.lock_for_claim()?;
         self.lock()?;
         self.require_claimable(connections)?;
         self.rows.collect_fork_reads();
@@ -373,12 +357,8 @@ impl OpenTransaction {
     }
 }
 
-fn begin_update(
-    storage: &CloneStorage,
-    policy: RunningClaimPolicy,
-    interrupt: &InterruptHandle,
-) -> Result<Update> {
-    let lock = CloneLock::acquire_unless(storage, policy, || Ok(interrupt.check()?))?;
+fn begin_update(storage: &CloneStorage, interrupt: &InterruptHandle) -> Result<Update> {
+    let lock = CloneLock::acquire_unless(storage, || Ok(interrupt.check()?))?;
     Update::begin_with_lock(storage, lock)
 }
 

@@ -10,21 +10,9 @@ use parking_lot::Mutex;
 
 use super::cache::{Fingerprints, load_state};
 use super::identity::require_own_files;
-use super::push_mark::decode_state;
 use super::registration::get_leased_version;
 use super::{CloneState, CloneStorage, Stores};
 use crate::{Error, Result};
-
-/// The lock of the clone's own store that a claim holds until it has recorded its outcome.
-pub(crate) const CLAIM_LOCK: &str = "claim";
-
-/// What a writer does if a claim has released the clone's lock and still waits for the remote.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum RunningClaimPolicy {
-    Wait,
-    /// The writer sees the claim as in doubt, and must not send it.
-    Proceed,
-}
 
 /// Excludes the other writers of a clone, and holds the write guards of its stores.
 pub(crate) struct CloneLock {
@@ -44,26 +32,20 @@ pub(crate) struct CloneLock {
 impl CloneLock {
     /// Waits for the lock, for at most the configured timeout.
     pub fn acquire(storage: &CloneStorage) -> Result<Arc<Self>> {
-        Self::acquire_unless(storage, RunningClaimPolicy::Wait, || Ok(()))
+        Self::acquire_unless(storage, || Ok(()))
     }
 
     /// Like [`Self::acquire`], but stops waiting once `check_cancellation` fails.
     pub fn acquire_unless(
         storage: &CloneStorage,
-        claim_policy: RunningClaimPolicy,
         check_cancellation: impl Fn() -> Result<()>,
     ) -> Result<Arc<Self>> {
         const CHECK_INTERVAL: Duration = Duration::from_millis(100);
         let (timeout, start_time) = (storage.get_options().lock_timeout, std::time::Instant::now());
         loop {
             let remaining = timeout.saturating_sub(start_time.elapsed());
-            let interval = remaining.min(CHECK_INTERVAL);
-            if let Some(lock) = Self::try_acquire(storage, interval)? {
-                if claim_policy == RunningClaimPolicy::Proceed || !lock.is_claim_running()? {
-                    return Ok(lock);
-                }
-                drop(lock);
-                storage.get_stores().get_own_store().lock_with_timeout(CLAIM_LOCK, interval)?;
+            if let Some(lock) = Self::try_acquire(storage, remaining.min(CHECK_INTERVAL))? {
+                return Ok(lock);
             }
             if remaining <= CHECK_INTERVAL {
                 let message =
@@ -90,12 +72,6 @@ impl CloneLock {
             fingerprints,
             _lock: lock,
         })))
-    }
-
-    fn is_claim_running(&self) -> Result<bool> {
-        let state = decode_state(&self.get_stored_state());
-        Ok(state.is_ok_and(|state| state.claim_in_doubt.is_some())
-            && self.stores.get_own_store().try_lock(CLAIM_LOCK)?.is_none())
     }
 
     pub(super) fn get_stored_state(&self) -> Arc<State> {

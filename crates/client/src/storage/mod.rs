@@ -22,7 +22,7 @@ pub(crate) use cache::{StateCache, load_state};
 pub(crate) use clone_storage::{CloneStorage, Maintenance};
 pub(crate) use collection::find_oldest_version;
 pub(crate) use identity::{Fingerprint, Location, require_own_files};
-pub(crate) use lock::{CLAIM_LOCK, CloneLock, RunningClaimPolicy};
+pub(crate) use lock::CloneLock;
 pub(crate) use push_progress::PushProgress;
 pub(crate) use registration::{
     MissingChunkPolicy, PIN_ID, has_shared_chunks, is_data_loss, register_clone,

@@ -3,8 +3,6 @@
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{self, RecvTimeoutError};
-use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_store::{StoreError, WriteGuard};
@@ -12,8 +10,7 @@ use anabranch_table::SchemaVersion;
 
 use super::collection::release_version;
 use super::{
-    CloneLock, CloneState, CloneStorage, MissingChunkPolicy, RunningClaimPolicy, Stores, Workspace,
-    register_clone,
+    CloneLock, CloneState, CloneStorage, MissingChunkPolicy, Stores, Workspace, register_clone,
 };
 use crate::{Error, Result};
 
@@ -63,12 +60,7 @@ pub(crate) struct Update {
 impl Update {
     /// Waits for the clone's lock, for at most the configured timeout.
     pub fn begin(storage: &CloneStorage) -> Result<Self> {
-        Self::begin_with_policy(storage, RunningClaimPolicy::Wait)
-    }
-
-    /// Like [`Update::begin`], which also waits for a running claim.
-    pub fn begin_with_policy(storage: &CloneStorage, policy: RunningClaimPolicy) -> Result<Self> {
-        Self::begin_with_lock(storage, CloneLock::acquire_unless(storage, policy, || Ok(()))?)
+        Self::begin_with_lock(storage, CloneLock::acquire(storage)?)
     }
 
     /// Starts a change of the clone's state under `lock`.
@@ -110,38 +102,10 @@ impl Update {
     pub fn run_unlocked<T>(&mut self, call: impl FnOnce() -> T) -> Result<T> {
         (self.lock, self.earlier_guards) = (None, Vec::new());
         let value = call();
-        self.resume_locked(RunningClaimPolicy::Wait).map(|()| value)
-    }
-
-    /// Like [`Update::run_unlocked`] for the running claim, which keeps the lock if `call` returns
-    /// within `timeout`.
-    pub fn run_unlocked_after<T>(
-        &mut self,
-        timeout: Duration,
-        call: impl FnOnce() -> T,
-    ) -> Result<T> {
-        let (lock, (sender, receiver)) = (&mut self.lock, mpsc::channel::<()>());
-        let value = std::thread::scope(|scope| {
-            let _sender = sender;
-            let release_lock = move || {
-                lock.take_if(|_| receiver.recv_timeout(timeout) == Err(RecvTimeoutError::Timeout));
-            };
-            // Without the thread, the lock is kept.
-            std::thread::Builder::new().spawn_scoped(scope, release_lock).ok();
-            call()
-        });
-        if self.lock.is_none() {
-            self.resume_locked(RunningClaimPolicy::Proceed)?;
-        }
-        Ok(value)
-    }
-
-    fn resume_locked(&mut self, policy: RunningClaimPolicy) -> Result<()> {
         let Self { oldest_version, may_have_pushed, .. } = *self;
-        let resumed = Self::begin_with_policy(&self.storage, policy);
-        let resumed = resumed.map_err(|error| self.convert_error(error))?;
+        let resumed = Self::begin(&self.storage).map_err(|error| self.convert_error(error))?;
         *self = Self { oldest_version, may_have_pushed, ..resumed };
-        Ok(())
+        Ok(value)
     }
 
     /// Continues from the clone's saved state.

@@ -1,10 +1,9 @@
 //! Claims, and settling commits that are in doubt.
 //!
-//! A new claim keeps the clone's lock while the remote answers promptly, so that the clone's other
-//! transactions follow it. After that they see it as in doubt, and all other writers still wait.
+//! A new claim keeps the clone's lock while it waits for the remote, because the clone's other
+//! transactions must read the rows that it writes.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{ClaimGuard, CommitId, CommitKind, ConflictKind};
@@ -12,19 +11,15 @@ use anabranch_protocol::PushStatus;
 use anabranch_sql::{ReadLog, ReadSet};
 
 use super::batches::{PushPlan, push_batches};
-use super::exchange::{Exchange, Interruption, LockPolicy, StepResult};
+use super::exchange::{Exchange, LockPolicy, StepResult};
 use super::other_remotes::select_upstream;
-use super::pull::pull_entries;
 use super::upstream::Attachment;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::pending::{Claim, PendingCommit};
 use crate::remote::create_version_error;
-use crate::storage::{CLAIM_LOCK, Update, Workspace};
-use crate::{ConflictPolicy, Error, Result, SyncReport, VersionError};
-
-/// How long a request of a claim blocks the transactions and commits of its clone.
-const CLAIM_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::storage::{Update, Workspace};
+use crate::{Error, Result, SyncReport};
 
 impl Update {
     /// Pushes the working set of `edited`, a copy of this clean workspace, as a claim. The clone
@@ -62,43 +57,30 @@ impl Update {
             local_tables: [self.get_local_tables(), edited.get_local_tables()],
         };
         let id = claim.guard.has_matched_rows.then(|| claim.commit.id());
-        let _edited_guards = self.stores.begin_write()?;
-        let claim_lock =
-            self.stores.get_own_store().lock_with_timeout(CLAIM_LOCK, CLAIM_LOCK_TIMEOUT)?;
-        let lock_policy = match claim_lock {
-            Some(_) => LockPolicy::ReleaseAfter(CLAIM_LOCK_TIMEOUT),
-            None => LockPolicy::Keep,
-        };
-        let report = Exchange::run_operation(self, connections, None, lock_policy, |exchange| {
-            exchange.update.state.claim_in_doubt =
-                Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
-            let pushed = select_upstream(exchange, Attachment::Push).and_then(|_| {
-                let pending = exchange.update.list_unacknowledged_commits()?;
-                push_claim(exchange, &pending, &claim, Some(&edited))
-            });
-            drop(claim_lock);
-            let result = match pushed {
-                Ok(()) if exchange.has_seen_change && id.is_some() => pull_claim(exchange),
-                Ok(()) => Ok(()),
-                Err(Interruption::Failure(error)) => Err(error),
-                Err(Interruption::Restart) => {
-                    return Err(create_concurrent_change_error("the claim").into_in_doubt());
+        let report =
+            Exchange::run_operation(self, connections, None, LockPolicy::Keep, |exchange| {
+                exchange.update.state.claim_in_doubt =
+                    Some(exchange.update.stores.get_nodes().put_object(&claim, &[])?);
+                let result = exchange.run_with_restarts(|exchange| {
+                    select_upstream(exchange, Attachment::Push)?;
+                    let pending = exchange.update.list_unacknowledged_commits()?;
+                    push_claim(exchange, &pending, &claim, Some(&edited))
+                });
+                // Any other error is a refusal of the whole request, so nothing was delivered.
+                let is_open = |error: &Error| match error {
+                    Error::Remote(error) => {
+                        error.may_have_been_delivered()
+                            || error.get_code() == ErrorCode::Unavailable
+                    }
+                    _ => true,
+                };
+                if result.as_ref().is_err_and(|error| !is_open(error)) {
+                    exchange.update.state.claim_in_doubt = None;
                 }
-            };
-            // Any other error is a refusal of the whole request, so nothing was delivered.
-            let is_open = |error: &Error| match error {
-                Error::Remote(error) => {
-                    error.may_have_been_delivered() || error.get_code() == ErrorCode::Unavailable
-                }
-                _ => true,
-            };
-            if result.as_ref().is_err_and(|error| !is_open(error)) {
-                exchange.update.state.claim_in_doubt = None;
-            }
-            let may_have_won = exchange.update.state.claim_in_doubt.is_some()
-                || id.is_some_and(|id| exchange.report.acknowledged_commits.contains(&id));
-            result.map_err(|error| if may_have_won { error.into_in_doubt() } else { error })
-        })?;
+                let may_have_won = exchange.update.state.claim_in_doubt.is_some()
+                    || id.is_some_and(|id| exchange.report.acknowledged_commits.contains(&id));
+                result.map_err(|error| if may_have_won { error.into_in_doubt() } else { error })
+            })?;
         Ok((id, report))
     }
 
@@ -155,15 +137,6 @@ fn create_concurrent_change_error(operation: &str) -> Error {
     )
 }
 
-/// Gives the clone the rows of an accepted claim that other transactions have overtaken.
-fn pull_claim(exchange: &mut Exchange) -> Result<()> {
-    match exchange.run_with_restarts(|it| pull_entries(it, None, ConflictPolicy::Stop, None)) {
-        // The claim precedes the remote's upgrade, so it has been pulled.
-        Err(Error::SchemaVersion(VersionError::Older { .. })) => Ok(()),
-        result => result,
-    }
-}
-
 /// Pushes `pending` and `claim` together. `edited` has the claim as its working set, if this
 /// is the claim's first push.
 pub(super) fn push_claim(
@@ -204,7 +177,7 @@ pub(super) fn push_claim(
     exchange.update.state.claim_in_doubt = None;
     let is_logged = claim.guard.has_matched_rows;
     exchange.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
-    let Some(edited) = edited.filter(|_| is_logged && !exchange.has_seen_change) else {
+    let Some(edited) = edited.filter(|_| is_logged) else {
         // The next pull brings the claim's rows, if it has any.
         exchange.update.accept_local_tables(claim)?;
         return Ok(());

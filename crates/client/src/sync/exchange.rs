@@ -6,7 +6,6 @@
 //! records what the remote acknowledged and starts again. See `journal/unlocked-sync.md`.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::EntryReference;
@@ -45,8 +44,7 @@ pub(super) type StepResult<T> = Result<T, Interruption>;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum LockPolicy {
     Release,
-    /// The lock is released only if a call takes longer than this. The operation is a claim.
-    ReleaseAfter(Duration),
+    /// The operation is a part of an atomic change of the clone.
     Keep,
 }
 
@@ -62,7 +60,7 @@ pub(super) struct Exchange<'a> {
     /// The work versions in the last request.
     sent_work_versions: BTreeSet<SchemaVersion>,
     /// Whether another process has changed the clone during the operation.
-    pub has_seen_change: bool,
+    has_seen_change: bool,
 }
 
 impl<'a> Exchange<'a> {
@@ -171,11 +169,7 @@ impl<'a> Exchange<'a> {
             self.update.save()?;
         }
         let released = ReleasedState::from_workspace(self.update);
-        let call = || call(remote, &stores);
-        let value = match self.lock_policy {
-            LockPolicy::ReleaseAfter(timeout) => self.update.run_unlocked_after(timeout, call)?,
-            _ => self.update.run_unlocked(call)?,
-        };
+        let value = self.update.run_unlocked(|| call(remote, &stores))?;
         if self.update.state == released.state {
             return Ok((value, false));
         }

@@ -87,31 +87,3 @@ fn claim_with_an_invalid_token_is_not_in_doubt() {
     clone.sync();
     assert_eq!(clone.query("SELECT count(assignee) FROM issues"), "0");
 }
-
-#[test]
-fn waiting_claim_blocks_no_commit_and_precedes_other_claims_and_syncs() {
-    let mut remote = Remote::start_tracker();
-    let clone = remote.create_clone("clone");
-    let timeout = Duration::from_secs(120);
-    let options =
-        Options { retry_timeout: Some(timeout), lock_timeout: timeout / 2, ..remote.get_options() };
-    let [first, second, third] = [(); 3].map(|()| remote.open_clone("clone", options.clone()));
-    remote.cluster.stop_node(0);
-    std::thread::scope(|scope| {
-        scope.spawn(|| {
-            first.claim(&format!("{CLAIM}; {INCREMENT}")).unwrap();
-            assert_eq!(first.query("SELECT assignee FROM issues WHERE id = 'a'"), "me");
-        });
-        while clone.get_status().unwrap().claim_in_doubt.is_none() {
-            std::thread::sleep(Duration::from_millis(10));
-        }
-        third.commit_sql(INCREMENT);
-        scope.spawn(|| second.claim(&CLAIM.replace("'a'", "'b'")).unwrap());
-        scope.spawn(|| third.sync());
-        remote.cluster.start_node(0);
-    });
-    clone.sync();
-    for clone in [clone, remote.create_clone("other")] {
-        assert_eq!(clone.query("SELECT assignee || view_count FROM issues"), "me2, me2");
-    }
-}

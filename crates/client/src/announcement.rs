@@ -45,7 +45,12 @@ pub(crate) fn finish_merge(
 
 /// Tells the remote which versions the clone needs, unless that takes [`ANNOUNCEMENT_TIMEOUT`].
 pub(crate) fn announce_if_online(storage: &CloneStorage) {
+    announce_clone(storage, &create_short_timeout_connections(storage));
+}
+
+/// Returns connections for a command that must also work offline.
+pub(crate) fn create_short_timeout_connections(storage: &CloneStorage) -> ConnectionCache {
     let retry_timeout = Some(ANNOUNCEMENT_TIMEOUT);
     let options = Options { retry_timeout, ..Options::clone(storage.get_options()) };
-    announce_clone(storage, &ConnectionCache::new(options.into()));
+    ConnectionCache::new(options.into())
 }

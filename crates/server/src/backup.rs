@@ -48,7 +48,16 @@ pub fn back_up_database(
     StoreKind::Backup.require(&file_system, &store_directory)?;
     let open_file = || StateFile::open(Arc::clone(&file_system), &manifest_path);
     // A file of that name may belong to something else, and then nothing must be written beside it.
-    manifest_path.exists().then(open_file).transpose()?;
+    let existing = manifest_path.exists().then(open_file).transpose()?;
+    // The manifest and the store are changed in place.
+    if existing.is_some_and(|file| file.had_other_links()) {
+        let message = format!(
+            "{} is a hard link, so this backup would also change a copy of it; back up to a new \
+             directory, and copy backups without hard links, as `cp -a` does",
+            manifest_path.display()
+        );
+        return Err(ServerError::refuse(ErrorCode::Usage, message));
+    }
     let open = if manifest_path.exists() { DiskStore::open_for_repair } else { DiskStore::create };
     let store = open(Arc::clone(&file_system), &store_directory)?;
     StoreKind::Backup.write_mark(&*file_system, &store_directory)?;

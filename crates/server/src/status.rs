@@ -70,6 +70,10 @@ impl StatusReporter {
                 first_live_version: log.branch.get_first_live_version(),
                 irreproducible_versions: log.branch.list_irreproducible_versions().collect(),
                 resumption_indexes: log.resumption_indexes.clone(),
+                // A damaged log must not hide the status.
+                has_lost_commits: (self.storage.history)
+                    .has_lost_commits(&log.branch, &log.index)
+                    .unwrap_or(true),
                 upgrade,
             });
         }

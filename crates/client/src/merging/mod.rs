@@ -35,7 +35,7 @@ use crate::announcement::finish_merge;
 use crate::commit_factory::{CommitFactory, Signature};
 use crate::connections::ConnectionCache;
 use crate::remote::list_work_versions;
-use crate::revisions::{RevisionReader, require_related_database};
+use crate::revisions::{RevisionReader, require_complete_merge, require_related_database};
 use crate::storage::{BranchState, CloneStorage, Update, Workspace};
 use crate::{Error, Result};
 
@@ -241,6 +241,9 @@ pub(crate) fn merge_revision(
     let source = MergeSource::Branch { name: revision.to_owned(), state };
     let result = Merging::new(&mut update, connections, source).run(policy);
     let result = result.map_err(|error| keep_repeated_commits(&mut update, &checkout.state, error));
+    if result.as_ref().is_ok_and(|report| report.merged_commit_count == 0) {
+        require_complete_merge(&update, revision, &checkout.state)?;
+    }
     finish_merge(update, &work_versions)?;
     result
 }

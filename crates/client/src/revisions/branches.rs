@@ -4,6 +4,7 @@ use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, Commit, HistoryError, LogTimeline};
 use anabranch_table::SchemaVersion;
 
+use super::recovery::{is_recovery_branch, require_no_lost_commits};
 use super::{RevisionReader, record_pushed_commits, validate_name};
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
@@ -104,10 +105,7 @@ pub(crate) fn delete_branch(
     let mut branches = update.read_saved_branches()?;
     let state = branches.0.remove(name).ok_or_else(|| create_unknown_branch_error(name))?;
     // The commits that wrote those rows are in no log, so nothing shows whether another branch has them.
-    let suffix = name.strip_prefix(RECOVERY_BRANCH);
-    if !is_forced
-        && suffix.is_some_and(|it| it.trim_start_matches('-').chars().all(|c| c.is_ascii_digit()))
-    {
+    if !is_forced && is_recovery_branch(name) {
         return Err(Error::refuse_with_hint(
             ErrorCode::Usage,
             format!("the branch {name:?} may have the only copy of rows that a restore lost"),
@@ -124,6 +122,9 @@ pub(crate) fn delete_branch(
                 "run `anabranch merge {name}`, or `anabranch branch -D {name}` to discard them"
             ),
         ));
+    }
+    if !is_forced {
+        require_no_lost_commits(&update, name, &state)?;
     }
     record_unsettled_push(&mut update.state, &state);
     update.fence_unsettled_pushes(connections, name, &fences)?;

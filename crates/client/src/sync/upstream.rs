@@ -109,7 +109,10 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
     if parents.is_empty() {
         // The remote also reports a parent for which it has only a graft. A branch that starts after
         // that graft never receives the older commits that are recovered to its source.
-        if exchange.remote.get_name() != DEFAULT_BRANCH {
+        let branches = exchange.remote.client.get_database_status()?.branches;
+        if exchange.remote.get_name() != DEFAULT_BRANCH
+            || branches.iter().any(|it| it.name == DEFAULT_BRANCH && it.has_lost_commits)
+        {
             save_recovery_branch(exchange)?;
         }
         return Ok(index);

@@ -172,7 +172,7 @@ fn merging_the_recovery_branch_repeats_no_increment() {
     recent.run_sql(INCREMENT);
     let branch = recent.push(RECOVER).unwrap().recovery_branch.unwrap();
     recent.commit("Count").unwrap();
-    recent.merge(&branch, ConflictPolicy::Stop).unwrap();
+    assert_fails(recent.merge(&branch, ConflictPolicy::Stop), ErrorCode::Usage);
     recent.sync();
     old.push(RECOVER).unwrap();
     assert_converged(&remote, &[&old, &recent]);
@@ -415,4 +415,80 @@ fn recent_clone_migrates_and_recovers_after_an_upgrade_of_the_restored_remote() 
     }
     assert_converged(&remote, &[&old, &recent]);
     assert_eq!(old.query("SELECT view_count FROM issues LIMIT 1"), "301");
+}
+
+#[test]
+fn second_clone_with_a_short_log_keeps_the_rows_that_the_remote_still_lacks() {
+    let mut remote = Remote::start_tracker();
+    back_up(&remote);
+    let mut author = remote.create_clone("author");
+    push_long_history(&author, 1);
+    remote.shares_store = false;
+    let mut older = remote.create_clone("older");
+    author.commit_sql("INSERT INTO comments VALUES (0, 'a')");
+    author.sync();
+    let [mut newer, mut last] = ["newer", "last"].map(|name| remote.create_clone(name));
+    restore_backup(&mut remote, &mut [&mut author, &mut older, &mut newer, &mut last]);
+    older.push(RECOVER).unwrap();
+    let branch = newer.push(RECOVER).unwrap().recovery_branch.unwrap();
+    newer.sync();
+    assert_eq!(newer.query_at(&branch, COMMENT_COUNT), "271");
+    assert_fails(newer.merge(&branch, ConflictPolicy::Stop), ErrorCode::Usage);
+
+    author.push(RECOVER).unwrap();
+    assert_eq!(last.push(RECOVER).unwrap().recovery_branch, None);
+    assert_converged(&remote, &[&author, &older, &newer, &last]);
+    newer.merge(&branch, ConflictPolicy::Stop).unwrap();
+    assert_eq!(newer.query(COMMENT_COUNT), "271");
+}
+
+#[test]
+fn pushed_branch_is_not_deleted_while_the_restored_remote_lacks_its_commits() {
+    let mut remote = Remote::start_tracker();
+    let mut clone = remote.create_clone("clone");
+    let push_increment = |name: &str| {
+        clone.switch_branch(name).or_else(|_| clone.create_branch(name, None, true)).unwrap();
+        clone.commit_sql(INCREMENT);
+        clone.sync();
+        clone.switch_branch("main").unwrap();
+    };
+    ["intact", "shortened"].into_iter().for_each(push_increment);
+    back_up(&remote);
+    ["shortened", "absent", "merged"].into_iter().for_each(push_increment);
+    restore_backup(&mut remote, &mut [&mut clone]);
+    clone.delete_branch("intact", false).unwrap();
+    for name in ["shortened", "absent", "merged"] {
+        assert_fails(clone.delete_branch(name, false), ErrorCode::Usage);
+        if name == "merged" {
+            clone.merge(name, ConflictPolicy::Stop).unwrap();
+        } else {
+            clone.switch_branch(name).unwrap();
+            clone.push(RECOVER).unwrap();
+            clone.switch_branch("main").unwrap();
+        }
+        clone.delete_branch(name, false).unwrap();
+    }
+}
+
+#[test]
+fn maximum_that_was_never_lost_merges_after_a_complete_recovery() {
+    let schema = "CREATE TABLE jobs (id TEXT PRIMARY KEY, priority INTEGER MERGE MAX);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, job_id TEXT)";
+    for is_offline_first in [false, true] {
+        let mut remote = Remote::start(&[schema], "INSERT INTO jobs VALUES ('a', 0)");
+        back_up(&remote);
+        let [mut old, mut offline] = ["old", "offline"].map(|name| remote.create_clone(name));
+        offline.commit_sql("UPDATE jobs SET priority = 9");
+        push_long_history(&old, 1);
+        remote.shares_store = false;
+        let mut recent = remote.create_clone("recent");
+        restore_backup(&mut remote, &mut [&mut old, &mut offline, &mut recent]);
+        recent.push(RECOVER).unwrap().recovery_branch.unwrap();
+        old.push(RECOVER).unwrap();
+        recent.sync();
+        recent.commit_sql("UPDATE jobs SET priority = 3");
+        (if is_offline_first { &offline } else { &recent }).sync();
+        assert_converged(&remote, &[&offline, &recent, &old]);
+        assert_eq!(old.query("SELECT priority FROM jobs"), "9");
+    }
 }

@@ -10,6 +10,7 @@ mod log_timeline;
 mod partition;
 mod reader;
 mod records;
+mod recovery_grafts;
 mod write_index;
 
 pub(crate) use copies::{Excerpt, SkippedCopies};
@@ -19,6 +20,7 @@ pub use log_timeline::LogTimeline;
 pub use partition::IndexPartition;
 pub(crate) use reader::{TimelineReader, WriteFilter};
 pub(crate) use records::{list_commit_records, list_effect_records, list_entry_records};
+pub(crate) use recovery_grafts::RecoveryGraft;
 pub use write_index::{StoredWriteIndex, WriteIndex};
 
 use crate::{Branch, Result};

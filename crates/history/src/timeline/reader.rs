@@ -17,13 +17,14 @@ use super::records::{
     encode_redirect_subject, encode_relocation_subject, encode_replacement_subject,
     encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
 };
+use super::recovery_grafts::RecoveryGraft;
 use super::{Layer, Lookup, SkippedCopies, Timeline, scan_layers};
 use crate::commit::Replacement;
 use crate::effect::Redirect;
 use crate::memory::MemoryBudget;
 use crate::omitted_write::WriteSummary;
 use crate::stamp::{Sequence, Stamp};
-use crate::{Ancestors, Branch, BulkWrite, CommitId, Entry, History, Result, RowWrite};
+use crate::{Ancestors, Branch, BulkWrite, CommitId, History, Result, RowWrite};
 
 const RECORD_NAME: &str = "history record";
 
@@ -63,7 +64,7 @@ pub(crate) struct TimelineReader<'a> {
     /// The records of the incoming commits.
     pub incoming: Layer,
     /// The grafts of lost commits that one of the incoming commits may not have seen.
-    pub recovery_grafts: Vec<Stamp>,
+    pub recovery_grafts: Vec<RecoveryGraft>,
     /// The budget of the merge that the lookups belong to.
     pub budget: MemoryBudget,
     copied_ranges: RwLock<CopiedRanges>,
@@ -282,13 +283,8 @@ impl<'a> TimelineReader<'a> {
         Ok(!self.scan_except::<()>(GRAFT_SUBJECT, first_position, &SkippedCopies::All)?.is_empty())
     }
 
-    /// Sets [`Self::recovery_grafts`] for the incoming commits, which are those of `entry`.
-    pub fn load_recovery_grafts(&mut self, entry: &Entry) -> Result<()> {
-        if let Some(prefix) = entry.commits.iter().map(|it| it.ancestors.get_prefix()).min() {
-            self.recovery_grafts =
-                self.scan_except(RECOVERY_GRAFT_SUBJECT, prefix, &SkippedCopies::All)?;
-        }
-        Ok(())
+    pub(super) fn list_recovery_graft_stamps(&self, first_position: u64) -> Result<Vec<Stamp>> {
+        self.scan_except(RECOVERY_GRAFT_SUBJECT, first_position, &SkippedCopies::All)
     }
 
     /// Returns the grafts whose missing commits may have written `row`, each with those writes.

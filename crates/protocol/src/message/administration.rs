@@ -138,6 +138,8 @@ pub struct BranchStatus {
     /// The indexes, in ascending order, of the entries after which the log may differ from an earlier
     /// one of this name: where the branch was created, restored, or resumed by `cluster recover`.
     pub resumption_indexes: Vec<u64>,
+    /// Whether the log may have recovered commits whose lost ancestors no clone has recovered yet.
+    pub has_lost_commits: bool,
     /// The pending or failed upgrade.
     pub upgrade: Option<UpgradeStatus>,
 }

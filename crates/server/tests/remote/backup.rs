@@ -147,3 +147,18 @@ fn interrupted_backup_keeps_the_previous_one_and_can_be_repeated() {
         }
     }
 }
+
+#[test]
+fn backup_does_not_change_a_hard_linked_copy() {
+    let (cluster, parent) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let [latest, rotated] = ["latest", "rotated"].map(|name| parent.path().join(name));
+    let mut writer = create_tracker(&cluster);
+    back_up_database(&writer.client, &latest, &|_| {}).unwrap();
+    let rotated_root = writer.compute_root_hash();
+    let status = std::process::Command::new("cp").arg("-al").args([&latest, &rotated]).status();
+    assert!(status.unwrap().success());
+    writer.write(&format_bulk_insert(1, 10));
+    let error = back_up_database(&writer.client, &latest, &|_| {}).unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::Usage);
+    assert_eq!(restore_root_hash(&rotated), Ok(rotated_root));
+}

@@ -1,0 +1,114 @@
+//! Guards for local branches that may have the only copy of what a restore of the remote has lost.
+
+use std::collections::HashSet;
+
+use anabranch_base::ErrorCode;
+use anabranch_history::Branch;
+use anabranch_protocol::DEFAULT_BRANCH;
+use anabranch_tree::{Direction, NodeStore};
+
+use super::RECOVERY_BRANCH;
+use crate::announcement::create_short_timeout_connections;
+use crate::storage::{BranchState, Update, Workspace};
+use crate::{Error, Result};
+
+pub(super) fn is_recovery_branch(name: &str) -> bool {
+    let suffix = name.strip_prefix(RECOVERY_BRANCH);
+    suffix.is_some_and(|it| it.trim_start_matches('-').chars().all(|c| c.is_ascii_digit()))
+}
+
+/// Fails if the branch `name` with `state`, from which a merge has taken no commit, is a recovery branch
+/// with other rows. Its log does not have the commits that wrote its oldest rows.
+pub(crate) fn require_complete_merge(
+    workspace: &Workspace,
+    name: &str,
+    state: &BranchState,
+) -> Result<()> {
+    if !is_recovery_branch(name) {
+        return Ok(());
+    }
+    let history = workspace.get_history();
+    let source: Branch = history.get_nodes().get_object(&state.head)?;
+    if history.compute_root_hash(&source)? == history.compute_root_hash(workspace.get_head())? {
+        return Ok(());
+    }
+    Err(Error::refuse_with_hint(
+        ErrorCode::Usage,
+        format!(
+            "the branch {name:?} has no commit to merge, but may have rows that a restore lost"
+        ),
+        format!(
+            "run `anabranch push --recover` in an older clone; otherwise compare the rows with \
+             `anabranch diff {name}`, and copy them with `anabranch export` and `anabranch import`"
+        ),
+    ))
+}
+
+/// Fails if the branch `name` with `state` has commits that the current branch lacks, and its upstream
+/// has lost an entry that it had acknowledged. A remote that does not answer is taken to have it.
+pub(super) fn require_no_lost_commits(
+    update: &Update,
+    name: &str,
+    state: &BranchState,
+) -> Result<()> {
+    let nodes = update.stores.get_nodes();
+    if state.upstream.is_none()
+        || has_all_held_commits(nodes, update.get_head(), &nodes.get_object(&state.head)?)?
+        || !is_upstream_entry_lost(update, state)
+            .unwrap_or_else(|error| error.get_code() == ErrorCode::NotFound)
+    {
+        return Ok(());
+    }
+    Err(Error::refuse_with_hint(
+        ErrorCode::Usage,
+        format!("the branch {name:?} has unmerged commits that the remote no longer has"),
+        format!(
+            "run `anabranch push --recover` on that branch, or `anabranch merge {name}`, or \
+             `anabranch branch -D {name}` to discard them"
+        ),
+    ))
+}
+
+/// Returns whether the entries that `head` holds have the users' commits that `branch` holds.
+fn has_all_held_commits(nodes: &NodeStore, head: &Branch, branch: &Branch) -> Result<bool> {
+    let (mut ids, mut first_index) = (HashSet::new(), head.find_first_held_index(nodes)?);
+    let indexes = branch.find_first_held_index(nodes)?..=u64::MAX;
+    for entry in branch.read_entries(nodes, indexes, Direction::Backward)? {
+        let entry = entry?;
+        if entry.get_index() >= first_index
+            && head.contains_entry(nodes, &entry.compute_reference())?
+        {
+            first_index = entry.get_index() + 1;
+            break;
+        }
+        let visible = entry.commits.iter().filter(|it| it.commit.is_visible());
+        ids.extend(visible.map(|it| it.commit.id()));
+    }
+    for entry in head.read_entries(nodes, first_index..=u64::MAX, Direction::Backward)? {
+        if ids.is_empty() {
+            break;
+        }
+        for accepted in &entry?.commits {
+            ids.remove(&accepted.commit.id());
+        }
+    }
+    Ok(ids.is_empty())
+}
+
+fn is_upstream_entry_lost(update: &Update, state: &BranchState) -> Result<bool> {
+    let Some((upstream, entry)) = state.upstream.as_ref().zip(state.get_last_upstream_entry())
+    else {
+        return Ok(false);
+    };
+    let connections = create_short_timeout_connections(&update.storage);
+    let mut remote = connections.get_remote_branch(update, Some(&upstream.remote))?;
+    remote.upstream = upstream.clone();
+    let branches = remote.client.get_database_status()?.branches;
+    let find_branch = |name: &str| branches.iter().find(|branch| branch.name == name);
+    // Without a restore or a forced recovery, a branch is absent only because a user has deleted it.
+    if find_branch(DEFAULT_BRANCH).is_some_and(|branch| branch.resumption_indexes.is_empty()) {
+        return Ok(false);
+    }
+    Ok(find_branch(&upstream.branch).is_none_or(|branch| branch.tip.index < entry.index)
+        || remote.to_log().fetch_entry_reference(entry.index)? != entry)
+}

@@ -1,0 +1,69 @@
+//! Finds the grafts of lost commits, and those commits if a clone has since recovered them.
+
+use super::{Timeline, TimelineReader};
+use crate::stamp::Stamp;
+use crate::{Branch, CommitKind, Entry, History, HistoryError, Result};
+
+/// The graft of a lost commit.
+pub(crate) struct RecoveryGraft {
+    pub stamp: Stamp,
+    /// The lost commit, if the log or the incoming commits have it.
+    pub recovered: Option<Stamp>,
+}
+
+impl History {
+    /// Returns whether `branch`, which `timeline` describes, has only a graft for some lost commit.
+    pub fn has_lost_commits(&self, branch: &Branch, timeline: &dyn Timeline) -> Result<bool> {
+        let grafts = TimelineReader::new(self, branch, timeline).list_recovery_grafts(0, None)?;
+        Ok(grafts.iter().any(|graft| graft.recovered.is_none()))
+    }
+}
+
+impl TimelineReader<'_> {
+    /// Sets [`Self::recovery_grafts`] for the incoming commits, which are those of `entry`.
+    pub fn load_recovery_grafts(&mut self, entry: &Entry) -> Result<()> {
+        if let Some(prefix) = entry.commits.iter().map(|it| it.ancestors.get_prefix()).min() {
+            self.recovery_grafts = self.list_recovery_grafts(prefix, Some(entry))?;
+        }
+        Ok(())
+    }
+
+    fn list_recovery_grafts(
+        &self,
+        first_position: u64,
+        incoming: Option<&Entry>,
+    ) -> Result<Vec<RecoveryGraft>> {
+        let mut grafts = Vec::new();
+        for stamp in self.list_recovery_graft_stamps(first_position)? {
+            let find_missing_id = |entry: &Entry| {
+                let offset = stamp.position.checked_sub(entry.first_position)?;
+                match entry.commits.get(offset as usize)?.commit.kind {
+                    CommitKind::Graft { missing } => Some(missing),
+                    _ => None,
+                }
+            };
+            let missing_id = match stamp.position < self.branch.end_position {
+                true => find_missing_id(&self.find_entry_at(stamp.position)?),
+                false => incoming.and_then(find_missing_id),
+            };
+            let recovered = missing_id.map(|id| self.find_commit(&id, stamp.position));
+            grafts.push(RecoveryGraft { recovered: recovered.transpose()?.flatten(), stamp });
+        }
+        Ok(grafts)
+    }
+
+    /// Returns the entry of the log that has the commit at `position`.
+    fn find_entry_at(&self, position: u64) -> Result<Entry> {
+        let mut first = self.branch.find_first_held_index(self.nodes)? - 1;
+        let mut last = self.branch.get_tip().index;
+        while first < last {
+            let middle = first.midpoint(last);
+            let end = self.branch.find_entry_end(self.nodes, middle)?;
+            match end.ok_or(HistoryError::EntryNotHeld(middle))?.1 <= position {
+                true => first = middle + 1,
+                false => last = middle,
+            }
+        }
+        self.branch.get_entry(self.nodes, first)
+    }
+}

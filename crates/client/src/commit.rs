@@ -70,7 +70,16 @@ pub(crate) fn merge_commits(
 ) -> Result<Result<Branch, Conflict>> {
     let request =
         MergeRequest { commits, upgrades, time: factory.get_time(), ..MergeRequest::default() };
-    Ok(match history.merge(start, &LogTimeline::default(), request)? {
+    run_merge(history, start, request)
+}
+
+/// Returns `start` with `request` merged in, or else the first conflict.
+pub(crate) fn run_merge(
+    history: &History,
+    start: &Branch,
+    request: MergeRequest,
+) -> Result<Result<Branch, Conflict>> {
+    Ok(match history.merge_and_separate(start, &LogTimeline::default(), request)?.0 {
         MergeOutcome::Merged(merged) => Ok(merged.branch),
         MergeOutcome::Unchanged => Ok(start.clone()),
         MergeOutcome::Conflicted(mut conflicted) => Err(conflicted.conflicts.swap_remove(0)),

@@ -57,7 +57,7 @@ pub use merge::{
 };
 pub use omitted_write::OmittedWrite;
 pub use push::{BatchOutcome, Push, PushResult};
-pub use record::BULK_ROW_COUNT;
+pub use record::{BULK_ROW_COUNT, WRITE_OVERHEAD};
 pub use resolution::{ConflictOrigin, ConflictedMerge, Resolution, ResolvingWrites, Side};
 pub use stamp::Ancestors;
 pub use timeline::{

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_base::encode;
 use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{
     ColumnId, ForeignKeyAction, RowChange, RowId, SchemaVersion, Snapshot, TableSchema, diff_rows,
@@ -21,6 +22,37 @@ pub const BULK_ROW_COUNT: usize = 10_000;
 
 /// A change of more bytes than this in one table is stored as a pair of trees.
 pub(crate) const BULK_BYTE_COUNT: usize = 4 << 20;
+
+/// A changeset stores further tables as pairs of trees if its lists would exceed this decoded size.
+/// The remote decodes a commit whole, so the limits for one table do not suffice.
+const MAX_LISTED_SIZE: usize = 32 << 20;
+
+/// The approximate memory of a decoded row write beyond its encoded length.
+pub const WRITE_OVERHEAD: usize = 256;
+
+/// Bounds the decoded size of the lists of writes in one commit.
+pub(crate) struct ListBudget {
+    remaining_size: usize,
+    /// A list up to this size always fits, so that small changes keep their exact reads.
+    reserved_size: usize,
+}
+
+impl ListBudget {
+    pub fn new(list_count: usize) -> Self {
+        let reserved_size = MAX_LISTED_SIZE / 4 / list_count.max(1);
+        Self { remaining_size: MAX_LISTED_SIZE, reserved_size }
+    }
+
+    /// Returns whether `writes` fit, and counts them if they do.
+    pub fn try_add(&mut self, writes: &[RowWrite]) -> bool {
+        let size = encode(&writes).len() + WRITE_OVERHEAD * writes.len();
+        let is_fitting = size <= self.remaining_size.max(self.reserved_size);
+        if is_fitting {
+            self.remaining_size = self.remaining_size.saturating_sub(size);
+        }
+        is_fitting
+    }
+}
 
 /// Returns whether the difference between two trees is too large to list.
 pub(crate) fn is_bulk_difference(
@@ -162,15 +194,17 @@ impl History {
     ) -> Result<Option<Changeset>> {
         let version = edited.schema.version;
         let head = self.get_head_at(branch, version)?;
-        let mut tables = Vec::new();
+        let (mut tables, mut budget) = (Vec::new(), ListBudget::new(edited.schema.tables.len()));
         for table in edited.schema.tables.values().filter(|table| !table.is_local) {
             let (before, after) = (head.get_rows_tree(table.id), edited.get_rows_tree(table.id));
             if before.has_equal_entries(self.get_nodes(), &after)? {
                 continue;
             }
             let base = BaseView::new(self, branch, version, table)?;
-            let writes = match list_row_changes(self, table, &before, &after)? {
-                Some(changes) => TableWrites::Rows(record_writes(&base, &changes, reads)?),
+            let changes = list_row_changes(self, table, &before, &after)?;
+            let listed = changes.map(|it| record_writes(&base, &it, reads)).transpose()?;
+            let writes = match listed.filter(|writes| budget.try_add(writes)) {
+                Some(writes) => TableWrites::Rows(writes),
                 None => {
                     let read_columns = list_columns(table, &reads.get_table_columns(table.id));
                     TableWrites::Bulk(record_bulk_write(&base, before, after, read_columns)?)

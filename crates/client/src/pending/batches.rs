@@ -3,7 +3,7 @@
 //! The remote merges each request by itself and in bounded memory. A copied commit stays with the
 //! header of its entry, and a commit with the part of a resolution that follows it.
 
-use anabranch_history::{Commit, CommitKind};
+use anabranch_history::{Commit, CommitKind, WRITE_OVERHEAD};
 use itertools::Itertools;
 
 /// The approximate decoded size at which a batch ends.
@@ -12,9 +12,8 @@ const BATCH_SIZE: usize = 8 << 20;
 pub(crate) const MAX_BATCH_SIZE: usize = 32 << 20;
 /// A request with conflicts grows to this many batches, in case later commits remove the conflicts.
 const MAX_BATCH_COUNT: usize = 8;
-/// The approximate memory of a decoded commit, and of a row write, beyond its encoded length.
+/// The approximate memory of a decoded commit beyond its encoded length.
 const COMMIT_OVERHEAD: usize = 512;
-const WRITE_OVERHEAD: usize = 256;
 
 pub(crate) fn estimate_decoded_size(commit: &Commit) -> usize {
     commit.as_bytes().len() + COMMIT_OVERHEAD + WRITE_OVERHEAD * commit.count_writes()

@@ -4,14 +4,17 @@
 //! commits are merged on top. No trees are kept for old commits.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{AcceptedCommit, Branch, Commit, CommitKind, Entry, EntryReference};
+use anabranch_history::{
+    AcceptedCommit, Branch, Commit, CommitKind, Entry, EntryReference, MergeRequest,
+    SeparationOptions,
+};
 use anabranch_mirror::{MissingHistory, VersionRange, find_upgrades};
 use anabranch_store::ChunkHash;
 use anabranch_table::{SchemaVersion, Snapshot};
 
 use super::entries::EntryReader;
 use super::{ReadView, record_pushed_commits};
-use crate::commit::merge_commits;
+use crate::commit::run_merge;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::pending::{find_tips, list_pending_commits};
@@ -51,6 +54,9 @@ struct Selection {
     /// The roots of their bulk trees, each with the index of its entry.
     bulk_roots: Vec<(u64, ChunkHash)>,
     version: SchemaVersion,
+    /// Whether it leaves out a commit that amends writes of the same entry. That commit may have
+    /// moved or reverted one of two rows with one content key.
+    omits_amendments: bool,
 }
 
 /// A commit found in a log, with the reader positioned at the entry before its own.
@@ -72,11 +78,19 @@ pub(crate) struct RevisionReader<'a> {
     workspace: &'a Workspace,
     connections: &'a ConnectionCache,
     factory: CommitFactory,
+    separates_rows: bool,
 }
 
 impl<'a> RevisionReader<'a> {
     pub fn new(workspace: &'a Workspace, connections: &'a ConnectionCache) -> Self {
-        Self { workspace, connections, factory: CommitFactory::new(connections.get_options()) }
+        let factory = CommitFactory::new(connections.get_options());
+        Self { workspace, connections, factory, separates_rows: true }
+    }
+
+    /// Sets whether a state gets the separating commits that its rows need. Otherwise the caller
+    /// must add them.
+    pub fn with_separation(self, separates_rows: bool) -> Self {
+        Self { separates_rows, ..self }
     }
 
     pub fn check_out(&self, revision: &str) -> Result<Checkout> {
@@ -269,6 +283,18 @@ impl<'a> RevisionReader<'a> {
         Ok(Checkout { branch, state })
     }
 
+    /// Returns the options for a merge into `start`, whose last published entry is that of `state`.
+    fn create_separation_options(
+        &self,
+        start: &Branch,
+        state: &BranchState,
+    ) -> Result<SeparationOptions> {
+        let nodes = self.workspace.stores.get_nodes();
+        let pending = list_pending_commits(nodes, start, state, state.published.index)?;
+        let tips = find_tips(&Vec::from_iter(pending.into_iter().map(|it| it.commit)));
+        Ok(SeparationOptions::for_clone(BranchState { tips, ..state.clone() }.list_parents()))
+    }
+
     fn build_selection(&self, source: &Checkout, mut selection: Selection) -> Result<Checkout> {
         let (history, mut state) = (self.workspace.get_history(), source.state.clone());
         if selection.entry.index < state.published.index {
@@ -282,12 +308,16 @@ impl<'a> RevisionReader<'a> {
             let commits: Vec<_> =
                 selection.commits.iter().map(|(_, commit)| commit.clone()).collect();
             let merged = start.and_then(|start| {
-                let (branch, pins) = merge_selection(
+                let separation = (self.separates_rows && selection.omits_amendments)
+                    .then(|| self.create_separation_options(&start, &state))
+                    .transpose()?;
+                let (branch, pins) = merge_and_separate_selection(
                     &self.factory,
                     self.workspace,
                     &start,
                     &source.branch,
                     &commits,
+                    separation.as_ref(),
                     selection.version,
                 )?;
                 state.pins.extend(pins);
@@ -361,6 +391,19 @@ pub(crate) fn merge_selection(
     commits: &[Commit],
     version: SchemaVersion,
 ) -> Result<(Branch, Vec<ChunkHash>)> {
+    merge_and_separate_selection(factory, workspace, start, source, commits, None, version)
+}
+
+/// Like [`merge_selection`], with the separating commits that `separation` asks for.
+fn merge_and_separate_selection(
+    factory: &CommitFactory,
+    workspace: &Workspace,
+    start: &Branch,
+    source: &Branch,
+    commits: &[Commit],
+    separation: Option<&SeparationOptions>,
+    version: SchemaVersion,
+) -> Result<(Branch, Vec<ChunkHash>)> {
     let (upgrades, pins) = find_upgrades(
         &workspace.stores.mirror_store,
         workspace.get_history(),
@@ -369,7 +412,9 @@ pub(crate) fn merge_selection(
         version,
     )?;
     let history = workspace.get_history().allow_repetitions();
-    let merged = merge_commits(factory, &history, start, commits, &upgrades)?;
+    let (upgrades, time) = (&upgrades[..], factory.get_time());
+    let request = MergeRequest { commits, upgrades, time, separation, ..MergeRequest::default() };
+    let merged = run_merge(&history, start, request)?;
     let branch = merged.map_err(|conflict| {
         let message = format!(
             "the revision has no merged state, because a later commit resolves this: {}",
@@ -388,12 +433,16 @@ impl Selection {
             commits: Vec::new(),
             bulk_roots: Vec::new(),
             version,
+            omits_amendments: false,
         }
     }
 
     /// Moves the selection's entry before `entry`, and adds the commits that `is_selected` accepts.
     fn prepend(&mut self, entry: &Entry, is_selected: impl Fn(u64, &AcceptedCommit) -> bool) {
         let commits = (entry.first_position..).zip(&entry.commits);
+        self.omits_amendments |= commits.clone().any(|(position, accepted)| {
+            !accepted.commit.amendments.is_empty() && !is_selected(position, accepted)
+        });
         let selected = commits.filter(|(position, accepted)| is_selected(*position, accepted));
         let trees = selected.clone().flat_map(|(_, accepted)| accepted.commit.list_trees());
         self.bulk_roots

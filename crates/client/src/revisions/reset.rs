@@ -54,7 +54,9 @@ pub(crate) fn reset_branch(
         return update.finish();
     }
     let old = Workspace::clone(&update);
-    let checkout = RevisionReader::new(&update, connections).check_out(revision)?;
+    // Kept changes build on the existing separating commits, which are added below.
+    let reader = RevisionReader::new(&update, connections).with_separation(mode == ResetMode::Hard);
+    let checkout = reader.check_out(revision)?;
     if checkout.branch.get_version() > old.get_version() {
         let (local, other_version) = (old.get_version(), checkout.branch.get_version());
         return Err(VersionError::Older { local, other: revision.to_owned(), other_version }.into());

@@ -10,6 +10,7 @@ use anabranch_table::{ChainHash, SchemaVersion};
 use super::exchange::{Exchange, Interruption, StepResult};
 use super::round_trip::{PullTarget, ReceivedReply, make_round_trip};
 use super::sent_commits::SentCommits;
+use crate::Error;
 use crate::pending::{Claim, PendingCommit, RequestSize};
 
 /// What accompanies the commits of a push.
@@ -40,6 +41,7 @@ pub(super) fn push_batches(
             Err(Interruption::Failure(error)) if error.get_code() == ErrorCode::Limit => {
                 match conflicted {
                     None if size.try_shrink() => continue,
+                    None if plan.claim.is_none() => return Err(add_size_hint(error, batch).into()),
                     conflicted => return conflicted.ok_or(error.into()),
                 }
             }
@@ -62,6 +64,22 @@ pub(super) fn push_batches(
             _ => return Ok(received),
         }
     }
+}
+
+/// Adds a hint to `error`, with which a limit has refused `batch`, if that is one commit.
+fn add_size_hint(error: Error, batch: &[PendingCommit]) -> Error {
+    let ([pending], None) = (batch, error.get_hint()) else { return error };
+    let id = pending.commit.id();
+    let revision = match pending.commit.is_visible() {
+        true => format!("{id:.12}~1"),
+        false => "LAST_PUSHED_COMMIT".to_owned(),
+    };
+    let hint = format!(
+        "if the commit is too large, `anabranch reset {revision}` keeps its changes and the later \
+         ones, and `anabranch commit` records them in a form that fits; an operator can also raise \
+         the nodes' limits"
+    );
+    Error::refuse_with_hint(ErrorCode::Limit, format!("commit {id:.12}: {error}"), hint)
 }
 
 /// Sends `batch`, which `rest` follows, in one request and records its outcome.

@@ -412,3 +412,30 @@ fn rows_that_cannot_be_separated_conflict_across_versions() {
         run_scenario(KEEP_SCHEMA, KEEP_ROWS, &script);
     }
 }
+
+#[test]
+fn revision_before_a_separating_commit_has_both_rows() {
+    for (delivery, start) in [
+        ("b sync", "b branch task HEAD~1\nb switch task"),
+        ("b pull", "b branch task HEAD~1\nb switch task"),
+        ("b sync", "b branch task\nb switch task\nb reset --hard HEAD~1"),
+        (
+            "b commit INSERT INTO unrelated VALUES (1)\nb sync",
+            "b branch task HEAD~2\nb switch task",
+        ),
+    ] {
+        let script = format!(
+            "b commit {INSERT}
+            a push {INSERT}
+            {delivery}
+            {start}
+            b {COUNT_QUERY} => x|2|1
+            b commit UPDATE events SET weight = weight + 1
+            b switch main
+            b merge task
+            b sync
+            remote SELECT weight FROM events WHERE kind = 'x' => 2, 2"
+        );
+        run_scenario(&MIGRATIONS.join(";"), "INSERT INTO events (kind) VALUES ('first')", &script);
+    }
+}

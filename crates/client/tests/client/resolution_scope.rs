@@ -313,3 +313,25 @@ fn winning_cell_is_not_written_over_a_key_update_that_another_conflict_undoes() 
         b SELECT * FROM t => 1|old|5";
     run_scenario(schema, "INSERT INTO t VALUES (1, 'old', 5)", script);
 }
+
+#[test]
+fn check_conflict_retracts_only_the_increments_that_violate_it() {
+    for (loser, winner, side) in [("a push", "b commit", "ours"), ("b commit", "a push", "theirs")]
+    {
+        let script = format!(
+            "{loser} UPDATE t SET n = n + 500
+            {loser} UPDATE t SET n = n - 10
+            {loser} UPDATE t SET n = n - 550
+            {loser} UPDATE t SET n = n - 2
+            {loser} UPDATE t SET n = n + 1
+            {winner} UPDATE t SET n = n - 60
+            b choose {side}
+            remote SELECT n FROM t => 531"
+        );
+        run_scenario(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER MERGE SUM CHECK (n >= 0))",
+            "INSERT INTO t VALUES (1, 100)",
+            &script,
+        );
+    }
+}

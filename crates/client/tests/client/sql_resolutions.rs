@@ -184,3 +184,46 @@ fn untraced_write_is_not_superseded_by_a_write_to_the_row_that_took_its_key() {
         assert_eq!(clone.query(SELECT_QUANTITIES), "2, 3, 4, 11");
     }
 }
+
+/// Returns a remote with `their_sql`, and a clone whose sync of `our_sql` has stopped.
+fn stop_sync_of_issues(their_sql: &str, our_sql: &str) -> (Remote, TestClone) {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, n INTEGER MERGE SUM);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues);
+        CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP)";
+    let remote = Remote::start(&[schema], "INSERT INTO issues VALUES (1, 'old', 0)");
+    let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+    other.commit_sql(their_sql);
+    other.sync();
+    clone.commit_sql(our_sql);
+    assert_eq!(clone.try_sync().unwrap_err().get_code(), ErrorCode::Conflict);
+    (remote, clone)
+}
+
+#[test]
+fn second_statement_assigns_a_counter_that_a_choice_has_changed() {
+    let (_remote, clone) = stop_sync_of_issues(
+        "UPDATE issues SET title = 'a'; INSERT INTO issues VALUES (2, 'a', 1)",
+        "UPDATE issues SET title = 'b'; INSERT INTO issues VALUES (2, 'b', 10)",
+    );
+    clone.resolve_with_sql("UPDATE issues SET n = n + 1 WHERE id = 2").unwrap();
+    clone.resolve(Side::Theirs, Some("issues"), &["2".to_owned()]).unwrap();
+    let sql = "UPDATE issues SET title = 'c' WHERE id = 1; UPDATE issues SET n = 50 WHERE id = 2";
+    clone.resolve_with_sql(sql).unwrap();
+    clone.sync();
+    assert_eq!(clone.query("SELECT title, n FROM issues"), "c|0, a|50");
+}
+
+#[test]
+fn choice_keeps_a_child_that_a_statement_has_moved() {
+    for side in [Side::Ours, Side::Theirs] {
+        let (_remote, clone) = stop_sync_of_issues(
+            "INSERT INTO issues VALUES (2, 'a', 0)",
+            "INSERT INTO issues VALUES (2, 'b', 0); INSERT INTO comments VALUES (1, 2)",
+        );
+        let sql = "INSERT INTO issues VALUES (3, 'b', 0); UPDATE comments SET issue = 3";
+        clone.resolve_with_sql(sql).unwrap();
+        clone.resolve(side, None, &[]).unwrap();
+        clone.sync();
+        assert_eq!(clone.query("SELECT * FROM comments"), "1|3");
+    }
+}

@@ -10,7 +10,7 @@ use anabranch_table::{
 
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
-use super::{ConflictedMerge, Side};
+use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
 use crate::merge::WriteStatus;
 use crate::stamp::find_heads;
@@ -118,6 +118,29 @@ impl Choice<'_> {
         let newest = newest.filter(|it| it.undo == AmendmentKind::Retract);
         Ok(newest.map(decode_cells).transpose()?.flatten().is_some_and(|cells| {
             cells.iter().all(|(id, value)| losing_cells.get(id).is_none_or(|it| it == value))
+        }))
+    }
+
+    /// Returns whether `resolution` has written `child`, and it no longer refers to `parent`.
+    pub fn has_new_parent(
+        &self,
+        resolution: &Resolution,
+        child: &RowId,
+        parent: &RowId,
+    ) -> Result<bool> {
+        if !resolution.writes.contains(self.version, child) {
+            return Ok(false);
+        }
+        let (nodes, merged) = (self.merge.history.get_nodes(), &self.merged_rows);
+        let get_row = |id: &RowId| merged.get_row(nodes, id.table, &id.key);
+        let (Some(child_row), Some(parent_row)) = (get_row(child)?, get_row(parent)?) else {
+            return Ok(false);
+        };
+        let parent_table = get_table(&merged.schema, parent.table)?;
+        let table = get_table(&merged.schema, child.table)?;
+        Ok(table.foreign_keys.iter().filter(|key| key.parent_table == parent.table).all(|key| {
+            select_values(table, &key.columns, &child_row)
+                != select_values(parent_table, &key.parent_columns, &parent_row)
         }))
     }
 

@@ -409,6 +409,7 @@ impl Choice<'_> {
         }
         if !conflict.kind.is_write_conflict() && !conflict.columns.is_empty() {
             losing = self.select_newest_writes(losing)?;
+            losing = self.select_violating_increments(conflict, losing)?;
         }
         Ok(Decision::Undo(losing))
     }

@@ -50,7 +50,9 @@ impl Choice<'_> {
                     continue;
                 }
                 for child in self.list_redirected_children(write)? {
-                    if parts.insert(child.to_part()) {
+                    if !self.has_new_parent(resolution, &child.row, &write.row)?
+                        && parts.insert(child.to_part())
+                    {
                         // `ours` discards no row that the conflict does not name.
                         if self.winner == Side::Ours {
                             return Err(self.refuse_redirection(&child)?);

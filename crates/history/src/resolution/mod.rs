@@ -13,6 +13,7 @@ mod compaction;
 mod dependents;
 mod effects;
 mod flatten;
+mod increments;
 mod key_updates;
 mod null_references;
 mod obsolete;

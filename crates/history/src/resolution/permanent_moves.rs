@@ -85,7 +85,7 @@ impl<'a> PermanentMoves<'a> {
             return self.write_winning_row(resolving, target).map(|()| Vec::new());
         }
         if writes.iter().any(SideWrite::is_removal) {
-            resolving.set_row(history, merged, version, target, None, None)?;
+            resolving.overwrite_row(history, merged, version, target, None, None)?;
             // Without the delete, they would conflict with the move again.
             retract_restored_updates();
             return Ok(writes);
@@ -128,7 +128,14 @@ impl<'a> PermanentMoves<'a> {
             retract_restored_updates();
         }
         if !indexes.is_empty() {
-            resolving.set_row(history, merged, version, target, Some(&chosen), Some(&indexes))?;
+            resolving.overwrite_row(
+                history,
+                merged,
+                version,
+                target,
+                Some(&chosen),
+                Some(&indexes),
+            )?;
         }
         Ok(writes)
     }
@@ -159,7 +166,9 @@ impl<'a> PermanentMoves<'a> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
         let version = self.merged_rows.schema.version;
         match self.merge.find_side_row(self.winner, version, row)? {
-            Some(chosen) => resolving.set_row(history, merged, version, row, chosen.as_ref(), None),
+            Some(chosen) => {
+                resolving.overwrite_row(history, merged, version, row, chosen.as_ref(), None)
+            }
             None => Ok(()),
         }
     }

@@ -5,12 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_table::{ColumnId, Row, RowId, SchemaVersion, TableSchema, Value};
+use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::base_view::BaseView;
+use crate::changeset::get_column_index;
 use crate::history::get_table;
+use crate::merge::add_difference;
 use crate::{Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, WriteKind};
 
 /// The writes collected so far, at any versions.
@@ -95,6 +97,37 @@ impl ResolvingWrites {
     /// With `columns`, only those cells of an existing row are written, by index. Otherwise the
     /// whole row is written or deleted.
     pub fn set_row(
+        &mut self,
+        history: &History,
+        conflicted: &Branch,
+        version: SchemaVersion,
+        row: &RowId,
+        chosen: Option<&Row>,
+        columns: Option<&[usize]>,
+    ) -> Result<()> {
+        let earlier = self.writes.get_mut(&version).and_then(|writes| writes.get_mut(row));
+        if let Some(RowWrite { delta: RowDelta::Update(cells), .. }) = earlier
+            && let head = history.get_head_at(conflicted, version)?
+            && let Some(merged) = head.get_row(history.get_nodes(), row.table, &row.key)?
+        {
+            let table = get_table(&head.schema, row.table)?;
+            for cell in cells {
+                let index = get_column_index(table, cell.column)?;
+                // `merged` includes the earlier difference, and a choice may have changed the rest.
+                if table.columns[index].merge_rule == Some(MergeRule::Sum)
+                    && columns.is_some_and(|columns| columns.contains(&index))
+                    && let Some(before) = add_difference(&merged[index], &cell.after, &cell.before)
+                {
+                    cell.before = before;
+                }
+            }
+        }
+        self.overwrite_row(history, conflicted, version, row, chosen, columns)
+    }
+
+    /// Like [`Self::set_row`], but an earlier update of `row` keeps its previous values, so
+    /// `conflicted` need not include it.
+    pub(super) fn overwrite_row(
         &mut self,
         history: &History,
         conflicted: &Branch,

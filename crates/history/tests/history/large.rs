@@ -57,3 +57,17 @@ fn long_migrations_do_not_stay_cached() {
     assert!(first_plan.upgrade().is_none(), "the plan is still cached");
     assert_eq!(get_first_plan(&database).schema().version, first_version);
 }
+
+#[test]
+fn commit_of_many_tables_lists_a_bounded_size() {
+    let format_statements = |template: &str| -> String {
+        (0..20).map(|index| template.replace('#', &index.to_string())).collect()
+    };
+    let database =
+        Database::new(&format_statements("CREATE TABLE t# (id INTEGER PRIMARY KEY, body BLOB);"));
+    let commit =
+        database.commit(&format_statements("INSERT INTO t# VALUES (1, zeroblob(3 << 20));"));
+    assert!(commit.as_bytes().len() <= 40 << 20, "{} bytes", commit.as_bytes().len());
+    let merged = database.merge(commit);
+    assert_eq!(merged.history.get_head(&merged.branch).unwrap().count_rows(), 20);
+}

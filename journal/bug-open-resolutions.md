@@ -23,7 +23,7 @@ None yet.
 
 ## Attempts that failed
 
-[A patch](replaced-parents.patch) on 685d5c7 addresses the first two scripts and the reuse of a referenced UNIQUE value. It was
+[A patch](replaced-parents.patch) on 389c853 addresses the first two scripts and the reuse of a referenced UNIQUE value. It was
 not tested in time, and is not applied.
 
 ## Cost

@@ -1,5 +1,7 @@
 # Deltas over canonical trees
 
+Only a clone's own edits became deltas. The deltas of mirrors and their compaction, which this file plans for, were never built.
+
 ## Problem
 
 Every host applies every commit of the fleet. An edit of a canonical tree rewrites a path of nodes, and each stored chunk also

@@ -1,5 +1,7 @@
 # Eager tree updates or an overlay
 
+This decision still holds for nodes and mirrors. A clone's own writes have since become [deltas](deltas.md).
+
 ## Problem
 
 A commit of the standard workload makes 8.1 tree edits at random keys, and each rewrites a path from

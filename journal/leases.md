@@ -100,6 +100,8 @@ once a tick.
 
 ## Log and delta files
 
+This section is a design for mirrors that was never built.
+
 A store that keeps an entry log and delta files beside its trees needs no other mechanism. The payload of a lease is opaque to
 the store, and can name the clone's entry and its deltas. `read_lease_payloads` returns `None` for a lease that may be stale,
 for which a collector keeps the log, as a hold keeps segments. The payload changes only after the state does, so it is a lower

@@ -1,5 +1,7 @@
 # Moving every reader and writer to layered trees
 
+Only a clone's own edits became deltas. The deltas of mirrors and their compaction, which this file plans for, were never built.
+
 ## Problem
 
 A clone's small write rewrote one path of nodes in each affected tree. Deltas avoid that, but they give equal rows

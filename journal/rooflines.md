@@ -39,7 +39,7 @@ are for separate machines. The bounds are computed and not measured.
 - The syncs are the follower's log, the host's log and, for a write, the clone's commit. The leader's own sync overlaps replication.
   In one `sql --commit --sync`, the commit's sync could overlap the push too.
 - A new process cannot take half of 27 ms unless a daemon holds the connection.
-- Nearly all of a host's cost is compaction, which the job does not require but reads do. Its bound depends on the backlog that reads
+- With deltas in mirrors, which were never built, nearly all of a host's cost would be compaction, which the job does not require but reads do. Its bound depends on the backlog that reads
   tolerate: rewriting trees appended 27 kB for each commit in batches of 100, and 16 kB in batches of 3,400, or 15 and 9 MB a second.
 
 ## Primitives

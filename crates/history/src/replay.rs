@@ -341,7 +341,8 @@ impl History {
         Ok(())
     }
 
-    /// Deltas postpone this check to the compaction that builds the trees.
+    /// A head with deltas has no root hash to check. Only a clone's own branches have deltas; nodes and
+    /// mirrors, which apply every entry first, have none.
     fn verify_root(&self, branch: &Branch, entry: &Entry, effect: &VersionEffect) -> Result<()> {
         let actual = self.get_head_at(branch, effect.version)?.get_root_hash();
         let Some((expected, actual)) = effect.root_hash.zip(actual) else { return Ok(()) };

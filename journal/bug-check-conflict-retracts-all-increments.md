@@ -28,6 +28,6 @@ The constraints are evaluated once for each retracted increment.
 
 `check_conflict_retracts_only_the_increments_that_violate_it`, and the script `merge/check_conflict_retracts_all_increments`.
 
-## Still open
+## Later
 
-A `migration` or `unique` conflict of a counter still undoes all increments of the losing side.
+[A more general rule](bug-constraint-across-migration-retracts-all-increments.md) has replaced this fix.

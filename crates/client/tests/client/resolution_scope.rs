@@ -335,3 +335,58 @@ fn check_conflict_retracts_only_the_increments_that_violate_it() {
         );
     }
 }
+
+#[test]
+fn conflict_across_a_migration_retracts_only_the_increments_that_cause_it() {
+    let checked = "(id INTEGER PRIMARY KEY, n INTEGER MERGE SUM CHECK (n >= 0))";
+    let rebuild = format!(
+        "CREATE TABLE u {checked}; INSERT INTO u SELECT * FROM t; DROP TABLE t; ALTER TABLE u RENAME TO t"
+    );
+    for (columns, migration) in [
+        ("(id INTEGER PRIMARY KEY, n INTEGER MERGE SUM)", "ALTER TABLE t ADD CHECK (n >= 0)"),
+        (checked, rebuild.as_str()),
+    ] {
+        let script = format!(
+            "b commit UPDATE t SET n = n + 500
+            b commit UPDATE t SET n = n - 10
+            b commit UPDATE t SET n = n - 550
+            a push UPDATE t SET n = n - 30
+            a publish {migration}
+            a push UPDATE t SET n = n - 30
+            b apply
+            b choose theirs
+            remote SELECT n FROM t => 530"
+        );
+        run_scenario(
+            &format!("CREATE TABLE t {columns}"),
+            "INSERT INTO t VALUES (1, 100)",
+            &script,
+        );
+    }
+}
+
+#[test]
+fn each_row_loses_its_own_number_of_increments() {
+    let loser = ["UPDATE t SET n = n - 1"; 30];
+    let winner = "UPDATE t SET n = n - CASE id WHEN 1 THEN 71 WHEN 2 THEN 83 ELSE 100 END";
+    for side in ["ours", "theirs"] {
+        run_scenario(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER MERGE SUM CHECK (n >= 0))",
+            "INSERT INTO t VALUES (1, 100), (2, 100), (3, 100)",
+            &format!("{}\nremote SELECT n FROM t => 0, 0, 0", format_choice(&loser, winner, side)),
+        );
+    }
+}
+
+#[test]
+fn unique_conflict_retracts_only_the_newest_increment() {
+    let loser = ["UPDATE t SET n = n + 5 WHERE id = 1"; 2];
+    for side in ["ours", "theirs"] {
+        let choice = format_choice(&loser, "INSERT INTO t VALUES (2, 10)", side);
+        run_scenario(
+            "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER MERGE SUM UNIQUE)",
+            "INSERT INTO t VALUES (1, 0)",
+            &format!("{choice}\nremote SELECT n FROM t ORDER BY id => 5, 10"),
+        );
+    }
+}

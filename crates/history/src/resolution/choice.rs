@@ -102,10 +102,17 @@ impl Choice<'_> {
         let (mut moves, mut won_moves, mut byte_budget) = (Vec::new(), Vec::new(), BULK_BYTE_COUNT);
         let (loser, mut ambiguous, mut null_references) =
             (self.winner.to_opposite(), Vec::new(), Vec::new());
+        let mut counter_conflicts = Vec::new();
         for conflict in conflicts {
             match self.decide_conflict(conflict, &mut byte_budget)? {
                 Decision::Undo(writes) if Self::needs_trials(conflict) => {
                     ambiguous.push((conflict, writes))
+                }
+                Decision::Undo(writes)
+                    if matches!(conflict.kind, ConflictKind::Check | ConflictKind::Unique)
+                        && self.has_several_increments(&writes)? =>
+                {
+                    counter_conflicts.push((conflict, writes))
                 }
                 Decision::Undo(writes) => {
                     // An update that an earlier round made must not outlive the row beneath it.
@@ -147,7 +154,8 @@ impl Choice<'_> {
             }
             self.confirm_winner(resolution, conflict)?;
         }
-        undone.extend(self.select_causes(resolution, ambiguous)?);
+        undone.extend(self.select_causes(resolution, ambiguous, &mut counter_conflicts)?);
+        undone.extend(self.select_violating_increments(counter_conflicts)?);
         undone.extend(self.select_moving_updates(loser, moves)?);
         if undone.is_empty() && !untraced.is_empty() {
             undone = self.search_causes(loser, &untraced, SearchScope::Cells)?;
@@ -214,10 +222,12 @@ impl Choice<'_> {
     }
 
     /// Returns the writes that cause the `ambiguous` conflicts. Each has those that its columns name.
-    fn select_causes(
+    /// A conflict that several increments cause is added to `counter_conflicts` instead.
+    fn select_causes<'c>(
         &self,
         resolution: &mut Resolution,
-        ambiguous: Vec<(&Conflict, Vec<SideWrite>)>,
+        ambiguous: Vec<(&'c Conflict, Vec<SideWrite>)>,
+        counter_conflicts: &mut Vec<(&'c Conflict, Vec<SideWrite>)>,
     ) -> Result<Vec<SideWrite>> {
         let (conflicts, named): (Vec<_>, Vec<_>) = ambiguous.into_iter().unzip();
         let (causes, mut selected) = (self.find_causes_by_trials(&conflicts)?, Vec::new());
@@ -228,6 +238,10 @@ impl Choice<'_> {
                 column.is_some_and(|column| !conflict.columns.contains(&column.name))
             };
             let writes = match cause {
+                Cause::Updates(updates) if self.has_several_increments(&updates)? => {
+                    counter_conflicts.push((conflict, self.select_newest_writes(updates)?));
+                    continue;
+                }
                 Cause::Updates(updates) => self.select_newest_writes(updates)?,
                 Cause::Unknown if self.winner == Side::Ours && named.iter().any(is_unnamed) => {
                     return Err(HistoryError::RefusedChoice(format!(
@@ -409,7 +423,6 @@ impl Choice<'_> {
         }
         if !conflict.kind.is_write_conflict() && !conflict.columns.is_empty() {
             losing = self.select_newest_writes(losing)?;
-            losing = self.select_violating_increments(conflict, losing)?;
         }
         Ok(Decision::Undo(losing))
     }

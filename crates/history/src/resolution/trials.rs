@@ -78,29 +78,38 @@ impl Choice<'_> {
         Ok(causes)
     }
 
-    /// Merges with the candidates of the columns that `is_undone` accepts undone. Returns the indexes
-    /// of the conflicts that remain, or that another conflict may hide.
+    /// Like [`Self::list_remaining_conflicts`], for the candidates of the columns that `is_undone` accepts.
     fn list_remaining(
         &self,
         open: &BTreeMap<usize, Candidates>,
         is_undone: impl Fn(TableColumn) -> bool,
     ) -> Result<BTreeSet<usize>> {
-        let Some(first) = open.values().next() else { return Ok(BTreeSet::new()) };
+        let updates = open.values().flat_map(|it| &it.updates).filter(|it| is_undone(*it.0));
+        self.list_remaining_conflicts(
+            &Vec::from_iter(open.iter().map(|(index, it)| (*index, it.conflict))),
+            updates.flat_map(|(_, writes)| writes),
+        )
+    }
+
+    /// Merges without the `undone` writes. Returns the indexes of the `open` conflicts that remain, or
+    /// that another conflict may hide.
+    pub fn list_remaining_conflicts<'w>(
+        &self,
+        open: &[(usize, &Conflict)],
+        undone: impl Iterator<Item = &'w SideWrite>,
+    ) -> Result<BTreeSet<usize>> {
+        let Some((_, first)) = open.first() else { return Ok(BTreeSet::new()) };
         let mut trial = Resolution::default();
-        for (_, writes) in open.values().flat_map(|it| &it.updates).filter(|it| is_undone(*it.0)) {
-            let create_amendment = |it: &SideWrite| (it.to_part(), (it.undo, it.delta.clone()));
-            trial.amendments.extend(writes.iter().map(create_amendment));
-        }
+        trial.amendments.extend(undone.map(|it| (it.to_part(), (it.undo, it.delta.clone()))));
         let mut conflicts = merge_trial(self.merge, &trial)?;
         conflicts.retain(|it| it.version <= self.version);
-        let is_hidden = conflicts.iter().any(|it| match first.conflict.kind {
+        let is_hidden = conflicts.iter().any(|it| match first.kind {
             _ if it.version < self.version => true,
             ConflictKind::Migration => it.kind != ConflictKind::Migration,
             _ => false,
         });
         let rows: BTreeSet<&RowId> = conflicts.iter().flat_map(|it| it.rows.first()).collect();
-        let remains =
-            |it: &Candidates| is_hidden || it.conflict.rows.iter().any(|it| rows.contains(it));
+        let remains = |it: &Conflict| is_hidden || it.rows.iter().any(|it| rows.contains(it));
         Ok(open.iter().filter(|(_, it)| remains(it)).map(|(index, _)| *index).collect())
     }
 }

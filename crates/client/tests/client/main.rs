@@ -25,6 +25,7 @@ mod model;
 mod permanent_moves;
 mod refused_upgrades;
 mod reinserts;
+mod replaced_parents;
 mod resolution_children;
 mod resolution_scope;
 mod resolutions;

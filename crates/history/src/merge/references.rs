@@ -1,13 +1,19 @@
-//! Finds references whose primary key belongs to another row than their authors had under it.
+//! Finds references whose key belongs to another row than their authors had under it.
 //!
 //! A foreign key check finds a reference to a key that has become free. It cannot find one to a key
-//! that another row has taken, through key updates, their undoing, or the move of a content key.
+//! that another row has taken, through key updates, their undoing, the move of a content key, the
+//! resolution of a conflict between inserts, or the reuse of a UNIQUE value.
+
+mod replaced_inserts;
+mod unique_values;
 
 use std::collections::BTreeSet;
 
 use anabranch_table::{ForeignKey, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value};
 use itertools::Itertools;
 
+use self::replaced_inserts::ReplacedInsert;
+use self::unique_values::ValueWrites;
 use super::amended::AmendedWrite;
 use super::cell::{ColumnReference, DecodedWrite};
 use super::consequence::is_same_key;
@@ -29,6 +35,9 @@ struct KeyChanges {
     amended_inserts: Vec<(SchemaVersion, AmendedWrite)>,
     /// The resolutions that wrote the whole row. The children of both sides refer to that row.
     resolutions: Vec<Stamp>,
+    replaced_inserts: Vec<ReplacedInsert>,
+    /// The writes to a referenced UNIQUE value. The other fields concern only primary keys.
+    value_writes: Vec<ValueWrites>,
 }
 
 impl KeyChanges {
@@ -36,6 +45,8 @@ impl KeyChanges {
         self.key_updates.is_empty()
             && self.amended_key_updates.is_empty()
             && self.amended_inserts.is_empty()
+            && self.replaced_inserts.is_empty()
+            && self.value_writes.is_empty()
     }
 }
 
@@ -69,6 +80,21 @@ impl WriteCheck<'_> {
                     if incoming_tables.contains(&table) {
                         check.check_incoming_parents(&mut conflicts)?;
                     }
+                }
+            }
+        }
+        let has_concurrent_commits = (self.entry.list_stamped_commits())
+            .any(|(stamp, _)| stamp.ancestors.get_prefix() < stamp.position);
+        for child in schema.tables.values().filter(|_| has_concurrent_commits) {
+            for reference in &child.foreign_keys {
+                let Some(parent) = schema.get_table(reference.parent_table) else { continue };
+                if !is_same_key(&reference.parent_columns, &parent.primary_key)
+                    && parent.is_unique_key(&reference.parent_columns)
+                {
+                    let check =
+                        ReferenceCheck { check: self, child, parent, reference, first_position };
+                    check.check_incoming_children(&mut conflicts)?;
+                    check.check_incoming_parents(&mut conflicts)?;
                 }
             }
         }
@@ -154,6 +180,9 @@ impl ReferenceCheck<'_> {
             }
             let indexes = parent.get_column_indexes(&reference.parent_columns);
             let values = indexes.map(|index| row[index].clone()).collect_vec();
+            if values.iter().any(Value::is_null) {
+                return Ok(());
+            }
             let keys =
                 check.head.find_keys(nodes, child, &reference.columns, &values, usize::MAX)?;
             keys.iter().try_for_each(|key| self.check_child(key, parent_key, &changes, conflicts))
@@ -163,11 +192,17 @@ impl ReferenceCheck<'_> {
     /// Reads the changes of the parent's `key`, back to the last migration that changed keys.
     fn read_changes(&self, key: &Key) -> Result<KeyChanges> {
         let (rows, mut changes) = (self.check.rows, KeyChanges::default());
+        if !is_same_key(&self.reference.parent_columns, &self.parent.primary_key) {
+            return Ok(KeyChanges { value_writes: self.read_value_writes(key)?, ..changes });
+        }
+        let mut has_decision = false;
         for version in (1..=rows.version.0).rev().map(SchemaVersion) {
             let record = rows.history.get_record(rows.branch, version)?;
             let Some(table) = record.schema.get_table(self.parent.id) else { break };
             let (live, amended) =
                 rows.get_writes().list_live(version, table, key, self.first_position, |_| true)?;
+            has_decision |= amended.iter().any(|write| write.column.is_none())
+                || live.iter().any(|write| write.write.kind.is_resolution());
             for write in live {
                 if write.is_former_key() {
                     changes.key_updates.push(write.stamp);
@@ -193,6 +228,9 @@ impl ReferenceCheck<'_> {
                 break;
             }
         }
+        if has_decision {
+            changes.replaced_inserts = self.list_replaced_inserts(key)?;
+        }
         Ok(changes)
     }
 
@@ -210,11 +248,16 @@ impl ReferenceCheck<'_> {
             && self.has_other_parent(&row, parent_key, changes)?
         {
             let columns = child.get_column_names(&reference.columns);
-            let reason = format!(
-                "refers to the key {} of {}, which now belongs to another row",
-                parent.format_key(parent_key),
-                parent.name
-            );
+            let (name, formatted_key) = (&parent.name, parent.format_key(parent_key));
+            let reason = match changes.value_writes.is_empty() {
+                true => format!(
+                    "refers to the key {formatted_key} of {name}, which now belongs to another row"
+                ),
+                false => format!(
+                    "refers by {} to a value that has passed to row {formatted_key} of {name}",
+                    columns.join(", ")
+                ),
+            };
             let rows = vec![row, RowId { table: parent.id, key: parent_key.clone() }];
             let kind = ConflictKind::ReusedKey;
             conflicts.push(check.rows.create_conflict(child, kind, rows, columns, &reason));
@@ -247,6 +290,32 @@ impl ReferenceCheck<'_> {
             changes.resolutions.iter().any(|it| it.includes(left) && it.includes(right))
         };
         if changes.key_updates.iter().any(|it| is_missed(it) && !is_resolved(it, it)) {
+            return Ok(true);
+        }
+        let entry_position = self.check.entry.first_position;
+        let is_restored = writes.amended.iter().any(|it| it.is_amended_since(entry_position));
+        // Concurrent authors of one reference may have meant either row.
+        let mut is_redirected = !authors.is_empty();
+        for &author in &authors {
+            let is_replaced = |insert: &ReplacedInsert| {
+                let is_known = |it: &Stamp| author.includes(it) || it.includes(author);
+                author.includes(&insert.loser)
+                    && !author.includes(&insert.winner)
+                    && !insert.decisions.iter().any(is_known)
+                    // A remote of format version 2 has accepted such references.
+                    && (insert.is_incoming || is_restored || author.position >= entry_position)
+                    && !(insert.decisions.iter().chain([&insert.winner]))
+                        .all(|it| self.check.are_acknowledged(it, author))
+            };
+            is_redirected &= changes.replaced_inserts.iter().any(is_replaced)
+                || self.has_acquired_value(
+                    parent_key,
+                    &changes.value_writes,
+                    author,
+                    is_restored,
+                )?;
+        }
+        if is_redirected {
             return Ok(true);
         }
         for &author in &authors {

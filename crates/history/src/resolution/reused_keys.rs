@@ -48,14 +48,35 @@ impl Choice<'_> {
             Ok(writes)
         };
         let references = self.sides.list_decisive_writes(loser, self.version, child, false)?;
-        let key_changes = list_key_changes(loser)?;
+        let mut key_changes = list_key_changes(loser)?;
         if !references.is_empty()
             && (key_changes.is_empty() || !list_key_changes(self.winner)?.is_empty())
         {
             return Ok(Decision::Undo(self.select_newest_writes(references)?));
         }
+        if key_changes.is_empty() {
+            key_changes = self.list_acquiring_writes(conflict, parent.row)?;
+        }
         self.check_separated_rows(conflict, &key_changes)?;
         Ok(if key_changes.is_empty() { Decision::Unresolved } else { Decision::Undo(key_changes) })
+    }
+
+    /// Returns the loser's writes that gave `parent` the value to which the child of `conflict` refers.
+    fn list_acquiring_writes(&self, conflict: &Conflict, parent: RowId) -> Result<Vec<SideWrite>> {
+        let child = get_table(&self.merged_rows.schema, conflict.rows[0].table)?;
+        let keys = child.foreign_keys.iter().filter(|key| {
+            key.parent_table == parent.table
+                && child.get_column_names(&key.columns) == conflict.columns
+        });
+        let columns = Some(keys.flat_map(|key| key.parent_columns.clone()).collect());
+        let (loser, cells) = (self.winner.to_opposite(), Cells { row: parent, columns });
+        let writes = self.sides.list_decisive_writes(loser, self.version, &cells, false)?;
+        if writes.is_empty() || writes.iter().any(SideWrite::is_update) {
+            return self.select_newest_writes(writes);
+        }
+        // The resolution that made an insert win is undone with it.
+        let cells = Cells { columns: None, ..cells };
+        self.sides.list_decisive_writes(loser, self.version, &cells, false)
     }
 
     /// If `undone` retracts the insert of a key update, returns the loser's later delete of that row.

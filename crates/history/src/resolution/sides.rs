@@ -166,11 +166,31 @@ impl<'a> Sides<'a> {
             && let plan = history.get_plan(merged, next)?
             && plan.lineage_map().is_identity(row.table)
             && plan.schema().get_table(row.table).is_some()
-            && !plan.get_data_flow().can_drop_rows()
+            && let data_flow = plan.get_data_flow()
+            && !(data_flow.can_drop_rows()
+                && data_flow.is_input(row.table)
+                && self.may_drop_row(version, row)?)
         {
             version = next;
         }
         Ok(version)
+    }
+
+    /// Returns whether a side may have had `row` at `version` and lost it in the next migration.
+    fn may_drop_row(&self, version: SchemaVersion, row: &RowId) -> Result<bool> {
+        let ConflictedMerge { history, .. } = *self.merge;
+        for side in [Side::Ours, Side::Theirs] {
+            let Some(branch) = self.merge.get_side_branch(side) else { return Ok(true) };
+            let next = SchemaVersion(version.0 + 1).max(branch.get_oldest_held_version());
+            if next <= branch.get_version()
+                && !matches!(self.merge.find_side_row(side, version, row)?, Some(None))
+                && (history.get_schema(branch, next)?.get_table(row.table).is_none()
+                    || history.get_base_row(branch, next, row)?.is_none())
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns those of [`Self::list_writes`] that decide `cells`: the newest ones that were made

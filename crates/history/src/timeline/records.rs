@@ -6,7 +6,7 @@
 //! | `X` version table key         | The same, for an overwrite; it has no `W` record   |
 //! | `E` version table key         | None: that write removes a row, and is not 0.1.0's |
 //! | `B` version table             | The stamp and the bulk write of a commit           |
-//! | `F`                           | The tables of a commit's key updates and amendments |
+//! | `F`                           | The tables of a commit's key updates, resolutions and amendments |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
 //! | `Z` commit ID                 | The stamp of a commit that replaces it, and how    |
 //! | `G`                           | None: the commit at this position is a graft       |
@@ -169,7 +169,11 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
     list_amendment_records(stamp, commit, records);
     let written = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
     let amended = commit.amendments.iter().flat_map(|amendment| &amendment.writes.tables);
-    let changed = written.filter(|(_, writes)| writes.has_former_keys()).chain(amended);
+    let has_key_change = |writes: &TableWrites| {
+        writes.has_former_keys()
+            || matches!(writes, TableWrites::Rows(rows) if rows.iter().any(|it| it.kind == WriteKind::Resolution))
+    };
+    let changed = written.filter(|(_, writes)| has_key_change(writes)).chain(amended);
     let tables = Vec::from_iter(changed.map(|(table, _)| *table));
     if !tables.is_empty() {
         records.add_record(KEY_CHANGE_SUBJECT, position, &tables);

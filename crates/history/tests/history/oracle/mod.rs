@@ -50,6 +50,8 @@ pub struct RowWrite {
     pub relative_columns: BTreeSet<ColumnNumber>,
     /// Whether the write only gives its version a row. Newer versions do not inherit it.
     pub is_provisional: bool,
+    /// Whether the write belongs to a commit that resolves conflicts.
+    pub is_resolution: bool,
     /// Whether this is the delete or the insert of an update of the primary key.
     pub is_key_update: bool,
     /// Whether a statement moved the row that had this key to another key.

@@ -1,12 +1,14 @@
 //! Defines the references whose key has passed to another row.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use anabranch_history::ConflictKind;
+use itertools::iproduct;
 
 use super::row::find_heads;
 use super::schema::{ColumnNumber, RowName, list_references};
-use super::{CommitSet, Conflict, Oracle, State, WriteKind};
+use super::{Commit, CommitSet, Conflict, Oracle, RowWrite, State, WriteKind};
 
 impl Oracle {
     /// Returns the conflicts of the references in `state`, which violates no constraint.
@@ -42,8 +44,12 @@ impl Oracle {
         column: ColumnNumber,
         parent: &RowName,
     ) -> bool {
-        let mut all_writes = commits.iter().flat_map(|&it| self.commits[it].writes.values());
-        if !all_writes.any(|rows| rows.get(parent).is_some_and(|it| it.is_former_key)) {
+        let all_writes = commits.iter().flat_map(|&it| self.commits[it].writes.values());
+        let mut all_writes = all_writes.filter_map(|rows| rows.get(parent));
+        let is_insert = |kind| matches!(kind, WriteKind::Insert | WriteKind::Restore);
+        if all_writes.clone().filter(|it| is_insert(it.kind)).count() < 2
+            && !all_writes.any(|it| it.is_former_key)
+        {
             return false;
         }
         let (mut key_updates, mut amended_key_updates, mut resolutions) = (vec![], vec![], vec![]);
@@ -77,7 +83,11 @@ impl Oracle {
             !resolutions.iter().chain([&seen]).any(|it| it.contains(&update.number))
                 && amended.iter().any(|it| it.is_stale(&self.commits, &update.list_seen()))
         });
+        let is_replaced = |author: &&Commit| {
+            self.has_replaced_insert(commits, version - older_count..=version, parent, author)
+        };
         has_returned_reference
+            || (!authors.is_empty() && authors.iter().all(is_replaced))
             || authors.iter().any(|author| {
                 // A resolution that writes the parent accepts the references that it had.
                 let later = resolutions.iter().filter(|it| it.contains(&author.number));
@@ -87,5 +97,85 @@ impl Oracle {
                     .any(|it| !view.contains(&it.number) && !it.ancestors.contains(&author.number))
                     || amended_key_updates.iter().any(|it| it.is_stale(&self.commits, &view))
             })
+    }
+
+    /// Returns whether `author` had an insert of `parent` that has lost to a different one.
+    fn has_replaced_insert(
+        &self,
+        commits: &CommitSet,
+        versions: RangeInclusive<u32>,
+        parent: &RowName,
+        author: &Commit,
+    ) -> bool {
+        // Each write has its commit, its cells without a rule, and its retractions.
+        let (mut inserts, mut live) = (Vec::new(), Vec::new());
+        for version in versions {
+            let table = &self.schemas[version as usize][&parent.0];
+            if table.has_content_key {
+                return false;
+            }
+            let select_cells = |write: &RowWrite| {
+                let mut write = write.clone();
+                write.cells.retain(|column, _| table.columns[column].rule.is_none());
+                write
+            };
+            for it in self.collect_writes(commits, version).remove(parent).unwrap_or_default() {
+                live.push((it.commit, select_cells(&it.write)));
+                if it.write.kind == WriteKind::Insert {
+                    inserts.push((it.commit, select_cells(&it.write), Vec::new()));
+                }
+            }
+            let amended = self.collect_amended_writes(commits, version).remove(parent);
+            for it in amended.into_iter().flatten() {
+                let commit = &self.commits[it.target];
+                let write = &commit.writes[&version][parent];
+                if matches!(write.kind, WriteKind::Insert | WriteKind::Restore)
+                    && !write.is_provisional
+                    && it.is_retracted(&self.commits, None)
+                {
+                    let all = it.amendments.iter().map(|(number, _)| &self.commits[*number]);
+                    let is_newest = |it: &&Commit| {
+                        !all.clone().any(|other| other.ancestors.contains(&it.number))
+                    };
+                    inserts.push((
+                        commit,
+                        select_cells(write),
+                        all.clone().filter(is_newest).collect(),
+                    ));
+                }
+            }
+        }
+        let has_seen = |commit: &Commit, other: &Commit| commit.list_seen().contains(&other.number);
+        let are_different = |left: &RowWrite, right: &RowWrite| {
+            left.cells
+                .iter()
+                .any(|(column, cell)| right.cells.get(column).is_some_and(|it| it != cell))
+        };
+        let winners = inserts.iter().filter(|it| it.2.is_empty());
+        iproduct!(&inserts, winners.clone()).any(
+            |((loser, lost, retractions), (winner, won, _))| {
+                let later = live.iter().filter(|it| has_seen(it.0, winner));
+                let (mut resolutions, winning): (Vec<_>, Vec<_>) =
+                    later.partition(|it| has_seen(it.0, loser));
+                resolutions.retain(|(_, write)| {
+                    write.is_resolution && !write.is_provisional && write.kind != WriteKind::Delete
+                });
+                let first = resolutions.iter().filter(|write| {
+                    !resolutions.iter().any(|it| write.0.ancestors.contains(&it.0.number))
+                });
+                let mut decisions =
+                    resolutions.iter().map(|it| it.0).chain(retractions.iter().copied());
+                has_seen(author, loser)
+                    && !has_seen(author, winner)
+                    && are_different(lost, won)
+                    && !decisions.any(|it| has_seen(it, author) || has_seen(author, it))
+                    && first.flat_map(|it| &it.1.cells).all(|(column, cell)| {
+                        winning.iter().any(|it| it.1.cells.get(column) == Some(cell))
+                    })
+                    && (!resolutions.is_empty()
+                        || (!retractions.is_empty()
+                            && winners.clone().all(|it| are_different(lost, &it.1))))
+            },
+        )
     }
 }

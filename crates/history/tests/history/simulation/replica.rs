@@ -81,6 +81,7 @@ pub fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
         cells,
         relative_columns: BTreeSet::new(),
         is_provisional: false,
+        is_resolution: false,
         is_key_update: false,
         is_former_key: false,
         cascading_columns: BTreeSet::new(),
@@ -437,7 +438,9 @@ impl Replica {
             if !resolver.resolution.is_empty() {
                 let mut content = resolver.resolution.to_commit_content(content.clone());
                 history.compact_amendments(&checker.empty_branch, &mut content.amendments)?;
-                let writes = checker.convert_resolving_writes(&content);
+                let mut writes = checker.convert_resolving_writes(&content);
+                let rows = writes.values_mut().flat_map(|rows| rows.values_mut());
+                rows.for_each(|write| write.is_resolution = true);
                 let commit = create_commit(checker, content, &numbers, writes);
                 resolving_commit = Some(commit.id());
                 merged.commits.insert(commit.nonce as usize);

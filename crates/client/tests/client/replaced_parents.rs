@@ -1,0 +1,248 @@
+//! No child passes to a different row that has taken the key or the UNIQUE value of its parent.
+
+use itertools::iproduct;
+
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
+
+const SCHEMA: &str = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, slug TEXT UNIQUE);
+    CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues,
+      slug TEXT REFERENCES issues (slug));
+    CREATE TABLE events (id INTEGER PRIMARY KEY)";
+const ROWS: &str = "INSERT INTO issues VALUES (1, 'first', 'f'), (2, 'second', 's')";
+const PARENTS: &str =
+    "remote SELECT title FROM comments c JOIN issues i ON c.issue = i.id OR c.slug = i.slug";
+const WINNER: &str = "INSERT INTO issues VALUES (7, 'winner', 'x')";
+/// An insert that conflicts with `WINNER`, and its child.
+const LOSERS: [(&str, &str); 2] = [
+    ("INSERT INTO issues VALUES (7, 'loser', NULL)", "INSERT INTO comments VALUES (1, 7, NULL)"),
+    ("INSERT INTO issues VALUES (8, 'loser', 'x')", "INSERT INTO comments VALUES (1, NULL, 'x')"),
+];
+
+#[test]
+fn theirs_retracts_a_child_that_follows_a_migration_which_drops_other_rows() {
+    let migrations =
+        ["DELETE FROM events WHERE id > 1", "DROP TABLE events", "DELETE FROM issues WHERE id = 2"];
+    for ((loser, child), migration) in iproduct!(LOSERS, migrations) {
+        let script = format!(
+            "a push {WINNER}
+             b commit {loser}
+             a publish {migration}
+             b migrate
+             b commit {child}
+             b choose theirs
+             {PARENTS}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+        run_scenario(SCHEMA, ROWS, &script.replace("b migrate", "all migrate"));
+    }
+}
+
+#[test]
+fn theirs_retracts_an_uncommitted_child() {
+    for (loser, child) in LOSERS {
+        let script = format!(
+            "a push {WINNER}
+             b commit {loser}
+             b edit {child}; INSERT INTO comments VALUES (2, 1, NULL)
+             b pull theirs
+             b commit
+             b sync
+             {PARENTS} => first"
+        );
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_on_another_branch_conflicts_with_the_retraction_of_its_parent() {
+    for ((loser, child), (side, parent)) in
+        iproduct!(LOSERS, [("ours", ""), ("theirs", " => loser")])
+    {
+        let script = format!(
+            "a push {WINNER}
+             b commit {loser}
+             b branch topic
+             b switch topic
+             b commit {child}
+             b switch main
+             b choose theirs
+             b merge topic => conflict
+             b conflicts => foreign_key
+             b merge topic {side}
+             b sync
+             {PARENTS}{parent}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_of_a_third_clone_conflicts_with_the_replacement_of_its_parent() {
+    let orders = [("b", "c", ""), ("c", "b", " => loser")];
+    for ((loser, child), (first, second, parent)) in iproduct!(LOSERS, orders) {
+        let script = format!(
+            "a push {loser}
+             c sync
+             c commit {child}
+             b commit {WINNER}
+             b pull ours
+             {first} sync
+             {second} sync => conflict
+             {second} choose theirs
+             {PARENTS}{parent}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_stays_with_the_row_that_sql_has_made_of_both_inserts() {
+    let resolutions = [
+        ("edit", "UPDATE issues SET title = 'both', slug = 'x' WHERE id = 7", "both"),
+        ("commit", "DELETE FROM issues WHERE id = 8", "winner"),
+    ];
+    for ((loser, child), (command, sql, parent)) in LOSERS.into_iter().zip(resolutions) {
+        let script = format!(
+            "a push {WINNER}
+             b commit {loser}
+             b {command} {child}
+             b sync => conflict
+             b resolve {sql}
+             b push INSERT INTO events VALUES (1)
+             {PARENTS} => {parent}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_conflicts_with_the_reuse_of_its_unique_value() {
+    let child = "INSERT INTO comments VALUES (1, NULL, 'f')";
+    for reuse in [
+        "UPDATE issues SET slug = 'g' WHERE id = 1; UPDATE issues SET slug = 'f' WHERE id = 2",
+        "DELETE FROM issues WHERE id = 1; INSERT INTO issues VALUES (3, 'third', 'f')",
+    ] {
+        for (pushed, committed, side, parent) in [
+            (reuse, child, "theirs", ""),
+            (reuse, child, "ours", " => first"),
+            (child, reuse, "theirs", " => first"),
+            (child, reuse, "ours", ""),
+        ] {
+            let script = format!(
+                "a push {pushed}
+                 b commit {committed}
+                 b sync => conflict
+                 b pull {side}
+                 b sync
+                 {PARENTS}{parent}"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn second_choice_of_a_branch_merge_returns_the_unique_value_to_its_row() {
+    let script = format!(
+        "a push UPDATE issues SET slug = 'g' WHERE id = 1; UPDATE issues SET slug = 'f' WHERE id = 2
+         b commit INSERT INTO comments VALUES (1, NULL, 'f')
+         b merge origin/main ours => conflict
+         b resolve ours
+         b sync
+         {PARENTS} => first"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn null_reference_merges_with_a_concurrent_null_value() {
+    for (first, second) in [("a", "b"), ("b", "a")] {
+        let script = format!(
+            "a commit INSERT INTO issues VALUES (3, 'third', NULL)
+             b commit INSERT INTO comments VALUES (1, 1, NULL)
+             {first} sync
+             {second} sync
+             {PARENTS} => first"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_merges_if_its_parent_has_its_unique_value_again() {
+    for ([earlier, later], (first, second)) in iproduct!(
+        [
+            [
+                "UPDATE issues SET slug = 'g' WHERE id = 1",
+                "UPDATE issues SET slug = 'f' WHERE id = 1"
+            ],
+            ["UPDATE issues SET id = 3 WHERE id = 1", "UPDATE issues SET slug = 't' WHERE id = 2"],
+            ["DELETE FROM issues WHERE id = 1", "INSERT INTO issues VALUES (1, 'first', 'f')"],
+        ],
+        [("a", "b"), ("b", "a")]
+    ) {
+        let script = format!(
+            "a commit {earlier}
+             a commit {later}
+             b commit INSERT INTO comments VALUES (1, NULL, 'f')
+             {first} sync
+             {second} sync
+             {PARENTS} => first"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_merges_if_two_clones_gave_its_parent_the_same_unique_value() {
+    let writes = [
+        "INSERT INTO issues VALUES (3, 'first', 'x')",
+        "UPDATE issues SET slug = 'x' WHERE id = 1",
+    ];
+    for (write, (first, second)) in iproduct!(writes, [("a", "b"), ("b", "a")]) {
+        let script = format!(
+            "a commit {write}
+             b push {write}
+             b commit INSERT INTO comments VALUES (1, NULL, 'x')
+             {first} sync
+             {second} sync
+             {PARENTS} => first"
+        );
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_keeps_its_unique_value_while_its_parent_takes_the_key_of_another_row() {
+    for (first, second) in [("a", "b"), ("b", "a")] {
+        let script = format!(
+            "a commit UPDATE issues SET id = id + 1
+             b commit INSERT INTO comments VALUES (1, NULL, 'f')
+             {first} sync
+             {second} sync
+             {PARENTS} => first"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_merges_with_ordinary_writes_to_its_parent() {
+    let writes = [
+        "UPDATE issues SET title = 'first' || ''",
+        "INSERT OR REPLACE INTO issues VALUES (1, 'first', 'f'), (3, 'third', 't')",
+        "UPDATE issues SET slug = NULL WHERE id = 2; INSERT INTO issues VALUES (3, 'third', NULL)",
+        "WITH RECURSIVE s(i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM s WHERE i < 10100) \
+         INSERT INTO issues SELECT i, 'bulk', 's' || i FROM s",
+    ];
+    for (write, (first, second)) in iproduct!(writes, [("a", "b"), ("b", "a")]) {
+        let script = format!(
+            "a commit {write}; INSERT INTO events VALUES (1)
+             b commit INSERT INTO comments VALUES (1, 1, 'f')
+             {first} sync
+             {second} sync
+             {PARENTS} => first"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}

@@ -1,0 +1,190 @@
+//! Finds references to a UNIQUE value that belonged to another row for their authors.
+
+use anabranch_table::{ColumnId, Key, Row, RowId, SchemaVersion, TableSchema, Value};
+use itertools::Itertools;
+
+use super::ReferenceCheck;
+use crate::history::get_table;
+use crate::merge::amended::{AmendedWrite, list_amended_writes, remove_retracted};
+use crate::merge::cell::{ColumnReference, DecodedWrite};
+use crate::stamp::Stamp;
+use crate::timeline::WriteFilter;
+use crate::{Result, TableWrites, WriteKind};
+
+/// The writes of one version to the referenced columns of one row, retracted or not.
+pub(super) struct ValueWrites {
+    version: SchemaVersion,
+    writes: Vec<DecodedWrite>,
+    amended: Vec<AmendedWrite>,
+}
+
+impl ValueWrites {
+    /// Returns the commits of the writes, and of their newest amendments.
+    fn list_stamps(&self) -> impl Iterator<Item = &Stamp> {
+        let amendments = self.amended.iter().filter_map(AmendedWrite::get_newest_amendment);
+        self.writes.iter().map(|write| &write.stamp).chain(amendments)
+    }
+}
+
+impl ReferenceCheck<'_> {
+    /// Reads the writes to the referenced columns of the parent with `key`, back to the last migration
+    /// that did not copy them. Newer versions are first, and those without writes are left out.
+    pub(super) fn read_value_writes(&self, key: &Key) -> Result<Vec<ValueWrites>> {
+        self.read_value_writes_from(key, self.first_position)
+    }
+
+    fn read_value_writes_from(&self, key: &Key, first_position: u64) -> Result<Vec<ValueWrites>> {
+        let (rows, columns) = (self.check.rows, &self.reference.parent_columns);
+        let (row, mut found) = (RowId { table: self.parent.id, key: key.clone() }, Vec::new());
+        for version in (1..=rows.version.0).rev().map(SchemaVersion) {
+            let record = rows.history.get_record(rows.branch, version)?;
+            let Some(table) = record.schema.get_table(row.table) else { break };
+            let mut amended =
+                list_amended_writes(rows.reader, version, table, key, first_position)?;
+            amended.retain(|write| columns.iter().any(|&id| write.is_writing(id)));
+            let positions = amended.iter().map(|write| write.target.position);
+            let filter = WriteFilter::from_position(positions.fold(first_position, u64::min));
+            let mut writes = rows.get_writes().select_all(version, table, key, filter)?;
+            writes.retain(|it| !it.is_provisional() && columns.iter().any(|&id| it.is_writing(id)));
+            if !writes.is_empty() {
+                found.push(ValueWrites { version, writes, amended });
+            }
+            if !record.lineage_map.is_identity(row.table)
+                || !rows.get_lineage().list_sources(version, &row)?.iter().all(|source| {
+                    columns.iter().all(|&id| source.copied_columns.contains(&(id, id)))
+                })
+            {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Returns whether the merged parent with `key` lacked its referenced value for `author`.
+    /// `is_restored` tells whether an incoming commit amends the reference.
+    pub(super) fn has_acquired_value(
+        &self,
+        key: &Key,
+        versions: &[ValueWrites],
+        author: &Stamp,
+        is_restored: bool,
+    ) -> Result<bool> {
+        let Self { check, parent, .. } = *self;
+        // A commit that had the reference has decided on it.
+        let has_met = |stamp: &Stamp| author.includes(stamp) || stamp.includes(author);
+        let is_unchecked = |stamp: &Stamp| {
+            !has_met(stamp)
+                && (is_restored
+                    || stamp.position.max(author.position) >= check.entry.first_position)
+                && !check.are_acknowledged(stamp, author)
+        };
+        if !versions.iter().flat_map(ValueWrites::list_stamps).any(is_unchecked) {
+            return Ok(false);
+        }
+        let Some(merged) = check.head.get_row(check.rows.reader.nodes, parent.id, key)? else {
+            return Ok(false);
+        };
+        if self.has_value_in_view(&merged, versions, has_met)? {
+            return Ok(false);
+        }
+        // The author can have had an earlier write of the value, which those of `versions` did not have.
+        let writes = versions.iter().flat_map(|it| &it.writes);
+        let prefix = writes.map(|write| write.stamp.ancestors.get_prefix()).min();
+        if let Some(prefix) = prefix.filter(|&prefix| prefix < self.first_position)
+            && self.has_value_in_view(
+                &merged,
+                &self.read_value_writes_from(key, prefix)?,
+                has_met,
+            )?
+        {
+            return Ok(false);
+        }
+        Ok(!self.is_released_by_resolution(&merged, author)?)
+    }
+
+    /// Returns whether the `merged` parent, whose writes are `versions`, has its referenced value with
+    /// only the commits that `has_met` accepts.
+    fn has_value_in_view(
+        &self,
+        merged: &Row,
+        versions: &[ValueWrites],
+        has_met: impl Fn(&Stamp) -> bool,
+    ) -> Result<bool> {
+        let Self { check, parent, reference, .. } = *self;
+        for index in parent.get_column_indexes(&reference.parent_columns) {
+            let (id, value) = (parent.columns[index].id, Some(&merged[index]));
+            let mut had_value = true;
+            for ValueWrites { version, writes, amended } in versions {
+                let schema = check.rows.history.get_schema(check.rows.branch, *version)?;
+                let Some(at) = find_column(get_table(&schema, parent.id)?, id) else { break };
+                // The author's parent can have come from another key.
+                let is_arrival = |write: &DecodedWrite| {
+                    write.write.kind.is_key_update()
+                        && !has_met(&write.stamp)
+                        && write.get_written_value(at) == value
+                };
+                if writes.iter().any(is_arrival) {
+                    had_value = true;
+                    break;
+                }
+                let mut seen = writes.iter().filter(|it| has_met(&it.stamp)).cloned().collect_vec();
+                remove_retracted(&mut seen, amended, &has_met);
+                if let Some(last) = seen.iter().rfind(|write| write.is_writing(id)) {
+                    had_value = last.get_written_value(at) == value;
+                    break;
+                }
+                if let Some(first) = writes.iter().find(|write| write.is_writing(id)) {
+                    had_value = match first.get_inserted_row() {
+                        // Any other insert can repeat an existing row, or be its move by release 0.1.0.
+                        Some(row) => {
+                            first.write.kind != WriteKind::Edit && Some(&row[at.index]) == value
+                        }
+                        None => get_previous_value(first, at) == value,
+                    };
+                }
+            }
+            if !had_value {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns whether an incoming resolution that had `author` took the referenced value of `holder`
+    /// from a row. Its user has left that row's children to `holder`.
+    fn is_released_by_resolution(&self, holder: &Row, author: &Stamp) -> Result<bool> {
+        let Self { check, parent, reference, .. } = *self;
+        let commits = check.entry.list_stamped_commits().filter(|it| it.0.includes(author));
+        for changeset in commits.flat_map(|(_, commit)| &commit.changesets) {
+            let Some((_, TableWrites::Rows(writes))) =
+                changeset.tables.iter().find(|(id, _)| *id == parent.id)
+            else {
+                continue;
+            };
+            let schema = check.rows.history.get_schema(check.rows.branch, changeset.version)?;
+            let table = get_table(&schema, parent.id)?;
+            for write in writes.iter().filter(|write| write.kind == WriteKind::Resolution) {
+                let write = DecodedWrite::new(table, author.clone(), write.clone(), false)?;
+                let indexes = parent.get_column_indexes(&reference.parent_columns);
+                let mut matches = indexes.filter_map(|index| {
+                    let at = find_column(table, parent.columns[index].id)?;
+                    Some(*get_previous_value(&write, at)? == holder[index])
+                });
+                if matches.all_equal_value() == Ok(true) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn find_column(table: &TableSchema, id: ColumnId) -> Option<ColumnReference<'_>> {
+    table.get_column_index(id).map(|index| ColumnReference { column: &table.columns[index], index })
+}
+
+/// Returns the cell that `write` has updated or deleted.
+fn get_previous_value<'a>(write: &'a DecodedWrite, at: ColumnReference) -> Option<&'a Value> {
+    let updated = write.find_cell_change(at.column.id).map(|cell| &cell.before);
+    updated.or_else(|| write.get_deleted_row().map(|row| &row[at.index]))
+}

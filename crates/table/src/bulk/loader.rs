@@ -11,6 +11,7 @@ use anabranch_tree::{BulkContext, LayeredTree, NodeStore};
 use serde::{Deserialize, Serialize};
 
 use super::{IndexEmitter, build_index_trees, find_bulk_violations};
+use crate::content_key::has_ordinal_of;
 use crate::key::{create_key_error, decode_key_cell};
 use crate::{
     DuplicateRule, Key, KeyDeriver, Result, Snapshot, TableError, TableId, TableSchema, TableTrees,
@@ -258,9 +259,24 @@ impl Inserter<'_> {
         let (mut previous_key, mut previous_tag) = (Vec::new(), None);
         let (mut duplicates, mut waiting) = (Vec::new(), None::<WaitingRows>);
         let (mut previous_value, mut is_content_present) = (Vec::new(), false);
+        let mut last_derived = None;
         while let Some((key, value)) = records.next()? {
             let (is_repeat, tag) = (key == previous_key, read_tag(value));
             let is_derived = value[0] == KeySource::FirstOrdinal as u8;
+            if is_derived && self.unique_content.is_some() {
+                last_derived = Some((decode_uuid(key)?, tag));
+            } else if let Some((first_uuid, derived_tag)) = last_derived
+                && !is_repeat
+                && has_ordinal_of(key, first_uuid)
+                && self.derives_uuid(key, value, first_uuid)?
+            {
+                // A record with a supplied key can have the content under any ordinal.
+                let (name, key) = (&self.table.name, self.table.format_key(&Key::from_slice(key)));
+                let message =
+                    format!("UNIQUE constraint failed: {name} has this content under {key}");
+                duplicates.push(RejectedRow { tag: derived_tag, earlier_tag: Some(tag), message });
+                last_derived = None;
+            }
             is_content_present |= is_repeat && self.has_unique_content(key, &previous_value)?;
             if self.unique_content.is_some() {
                 value.clone_into(&mut previous_value);
@@ -317,9 +333,14 @@ impl Inserter<'_> {
 
     /// Returns whether the record makes a later one that derives the same `key` a duplicate.
     fn has_unique_content(&mut self, key: &[u8], value: &[u8]) -> Result<bool> {
+        Ok(self.unique_content.is_some() && self.derives_uuid(key, value, decode_uuid(key)?)?)
+    }
+
+    /// Returns whether the content of the record is unique and has the content key `first_uuid`.
+    fn derives_uuid(&mut self, key: &[u8], value: &[u8], first_uuid: [u8; 16]) -> Result<bool> {
         let Some(deriver) = &mut self.unique_content else { return Ok(false) };
         let row = self.table.decode_row(key, &value[HEADER_LENGTH..])?;
-        Ok(deriver.derive_uuid(&row, 0) == decode_uuid(key)?)
+        Ok(deriver.derive_uuid(&row, 0) == first_uuid)
     }
 
     /// Gives waiting rows the free ordinals below `next_key`, which the next record takes.

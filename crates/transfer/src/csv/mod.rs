@@ -162,17 +162,20 @@ fn locate_header(columns: &Columns<'_>, text: &str) -> Option<(Dialect, usize)> 
             let fields = &reader.fields;
             let count = fields.iter().filter_map(|field| columns.find_column(&field.text)).count();
             if syntax.is_ok() && count > 0 {
-                let is_padded = fields.len() > 1
-                    && fields[1..]
-                        .iter()
-                        .all(|field| !field.is_quoted && field.text.starts_with(' '));
-                candidates.push((count, position, Dialect { delimiter, is_padded }));
+                let mut later =
+                    fields[1..].iter().filter(|field| !field.text.is_empty()).peekable();
+                let is_padded = later.peek().is_some()
+                    && later.all(|field| !field.is_quoted && field.text.starts_with(' '));
+                // An inexact match ignores punctuation, so `Email;;` names a column under any delimiter.
+                let find_exact = |it: &Field<'_>| columns.table.find_visible_column_index(&it.text);
+                let precision = (fields.iter().filter_map(find_exact).count(), fields.len());
+                let rank = (Reverse(count), position, Reverse(precision));
+                candidates.push((rank, Dialect { delimiter, is_padded }));
             }
         }
     }
-    let best =
-        candidates.into_iter().min_by_key(|&(count, position, _)| (Reverse(count), position));
-    best.map(|(_, position, dialect)| (dialect, position))
+    let best = candidates.into_iter().min_by_key(|&(rank, _)| rank);
+    best.map(|((_, position, _), dialect)| (dialect, position))
 }
 
 fn resolve_header(

@@ -107,8 +107,11 @@ impl SqliteDatabase {
         table: &TableSchema,
     ) -> Result<u64> {
         let visible: Vec<_> = table.list_visible_columns().collect();
-        let query =
-            format_scan(&table.name, visible.iter().map(|(_, column)| column.name.as_str()));
+        // The migration can spell a name differently.
+        let mut names = self.connection.prepare("SELECT name FROM pragma_table_xinfo(?)")?;
+        let names = names.query_map([&table.name], |row| row.get(0))?;
+        let names = names.collect::<Result<Vec<String>, _>>()?;
+        let query = format_scan(&table.name, names.iter().map(String::as_str));
         let mut statement = self.connection.prepare(&query)?;
         let mut rows = statement.query([])?;
         load_rows(context, transaction, table, "row", |load| {

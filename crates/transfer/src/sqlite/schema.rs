@@ -276,6 +276,9 @@ impl Translator<'_> {
         if let Some(reason) = type_reason {
             self.notices.push(format!("column {table}.{name} is {column_type}, because {reason}"));
         }
+        if name.contains('\r') {
+            self.notices.push(format!("the name of column {table}.{name:?} has LF in place of CR"));
+        }
         if column.is_generated {
             self.notices.push(format!(
                 "generated column {table}.{name} is an ordinary column with its present values"

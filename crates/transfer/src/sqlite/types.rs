@@ -42,6 +42,19 @@ pub(super) fn convert_value(
     column_type.coerce(value)
 }
 
+/// Applies SQLite's rules of column affinity to the uppercase `declared_name`. A column without an
+/// affinity, or with the NUMERIC one that any unknown name has, can hold text.
+fn get_affinity_type(declared_name: &str) -> ColumnType {
+    let rules: [(&[&str], _); 4] = [
+        (&["INT"], ColumnType::Integer),
+        (&["CHAR", "CLOB", "TEXT"], ColumnType::Text),
+        (&["BLOB"], ColumnType::Blob),
+        (&["REAL", "FLOA", "DOUB"], ColumnType::Real),
+    ];
+    let rule = rules.iter().find(|(parts, _)| parts.iter().any(|it| declared_name.contains(it)));
+    rule.map_or(ColumnType::Text, |&(_, column_type)| column_type)
+}
+
 /// What the values of one column allow.
 pub(super) struct TypeSurvey {
     declared_type: Option<ColumnType>,
@@ -54,6 +67,8 @@ pub(super) struct TypeSurvey {
     is_unscaled_number: bool,
     /// The types that hold every value so far without reinterpreting text, in order of preference.
     fallback_types: Vec<ColumnType>,
+    /// The type that SQLite's affinity suggests, for a column without values.
+    affinity_type: ColumnType,
     has_value: bool,
     pub has_null: bool,
 }
@@ -72,6 +87,7 @@ impl TypeSurvey {
             declared_type: ColumnType::from_sql_name(declared_name),
             mismatch: None,
             fallback_types: vec![Integer, Real, Text, Blob],
+            affinity_type: get_affinity_type(&declared_name.to_ascii_uppercase()),
             has_value: false,
             has_null: false,
         }
@@ -103,8 +119,8 @@ impl TypeSurvey {
     /// Returns the type, and the reason if it is not the declared one. `dependent` names a view or
     /// a constraint that uses the column, and whose meaning can depend on how values are spelled.
     pub fn choose_type(&self, dependent: Option<&str>) -> (ColumnType, Option<String>) {
-        use ColumnType::{Integer, Real, Text, Timestamp};
-        let fallback = if self.has_value { self.fallback_types[0] } else { Text };
+        use ColumnType::{Integer, Real, Timestamp};
+        let fallback = if self.has_value { self.fallback_types[0] } else { self.affinity_type };
         let reason = match (self.declared_type, &self.mismatch, dependent) {
             (_, Some(mismatch), _) => mismatch.to_string(),
             (None, ..) => "it has no supported declared type".into(),

@@ -223,3 +223,38 @@ fn integer_that_a_real_would_round_is_refused() {
         .import("r\n9007199254740992\n123456789012345680000\n0.12345678901234567890\n", Csv)
         .unwrap();
 }
+
+#[test]
+fn header_with_one_name_has_the_delimiter_of_its_unnamed_columns() {
+    for input in ["Mail To;;\nada;;\n;;\n", "\tmail_to\n\tada\n", "mail_to|\nada|\n"] {
+        let mut database = Database::new("CREATE TABLE t (mail_to TEXT PRIMARY KEY)");
+        database.import(input, Csv).unwrap();
+        assert_eq!(database.export(Csv), "mail_to\nada\n", "{input:?}");
+    }
+    let mut database = Database::new(r#"CREATE TABLE t ("a;" TEXT PRIMARY KEY)"#);
+    database.import("a;\nb;c\n", Csv).unwrap();
+    assert_eq!(database.query_literals("SELECT * FROM t"), "'b;c'");
+}
+
+#[test]
+fn padded_header_can_end_with_a_delimiter() {
+    let mut database = Database::new(DDL);
+    database.import("id, title,\n1, a,\n", Csv).unwrap();
+    assert_eq!(database.query_literals("SELECT title FROM t"), "'a'");
+}
+
+#[test]
+fn line_without_a_key_is_a_duplicate_of_a_line_with_any_ordinal() {
+    let ddl = "CREATE TABLE t (id UUID, name TEXT, CONTENT KEY id FROM (name))";
+    for change in ["SELECT 1", "DELETE FROM t WHERE name = 'bob'"] {
+        let mut original = Database::new(ddl);
+        let insert = "INSERT INTO t (name) VALUES ('ada')";
+        for sql in [insert, "UPDATE t SET name = 'bob'", insert, change] {
+            original.query(sql);
+        }
+        let mut copy = Database::new(ddl);
+        let error = copy.import(original.export(Csv) + ",ada\n", Csv).unwrap_err();
+        assert!(error.to_string().contains("UNIQUE constraint failed"), "{error}");
+        copy.import(original.export(Csv) + ",cy\n", Csv).unwrap();
+    }
+}

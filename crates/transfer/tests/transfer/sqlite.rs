@@ -255,3 +255,22 @@ fn table_that_is_named_like_the_storage_of_an_index_is_imported() {
         assert_eq!(database.query_literals(&format!("SELECT * FROM {table}")), "'Hello'");
     }
 }
+
+#[test]
+fn column_without_values_takes_the_type_of_its_affinity() {
+    let (database, _) = import_script(
+        "CREATE TABLE t (a integer unsigned, b double unsigned, c longblob, d tinytext, e money, f)",
+    );
+    let table = database.transaction.snapshot.schema.find_table("t").unwrap();
+    let types = table.list_visible_columns().map(|(_, column)| column.column_type.as_str());
+    assert_eq!(Vec::from_iter(types), ["INTEGER", "REAL", "BLOB", "TEXT", "TEXT", "TEXT"]);
+}
+
+#[test]
+fn column_with_a_carriage_return_in_its_name_keeps_its_cells() {
+    let (mut database, notices) = import_script(
+        "CREATE TABLE t (item TEXT, \"Unit\r\nPrice\" TEXT); INSERT INTO t VALUES ('bolt', '12')",
+    );
+    assert_eq!(database.query_literals("SELECT * FROM t"), "'bolt','12'");
+    assert_eq!(notices, [r#"the name of column t."Unit\r\nPrice" has LF in place of CR"#]);
+}

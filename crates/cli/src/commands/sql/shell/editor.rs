@@ -80,11 +80,33 @@ fn is_word_character(character: char) -> bool {
 
 /// Returns whether `input` is a dot command, is blank, or has a semicolon as its last token.
 fn is_complete(input: &str) -> bool {
-    input.trim_start().starts_with('.')
-        || match tokenize(input) {
-            Ok(tokens) => tokens.last().is_none_or(|token| token.is_symbol(";")),
-            Err(error) => !error.to_string().contains("unterminated"),
+    split_input(input).last().is_none_or(|part| is_dot_command(part) || is_complete_sql(part))
+}
+
+fn is_dot_command(line: &str) -> bool {
+    line.trim_start().starts_with('.')
+}
+
+fn is_complete_sql(sql: &str) -> bool {
+    match tokenize(sql) {
+        Ok(tokens) => tokens.last().is_none_or(|token| token.is_symbol(";")),
+        Err(error) => !error.to_string().contains("unterminated"),
+    }
+}
+
+/// Splits `input`, which can be several pasted lines, into dot commands and the SQL between them.
+pub fn split_input(input: &str) -> Vec<&str> {
+    let (mut parts, mut start, mut offset) = (Vec::new(), 0, 0);
+    for line in input.split_inclusive('\n') {
+        if is_dot_command(line) && is_complete_sql(&input[start..offset]) {
+            parts.extend([&input[start..offset], line]);
+            start = offset + line.len();
         }
+        offset += line.len();
+    }
+    parts.push(&input[start..]);
+    parts.retain(|part| !part.trim().is_empty());
+    parts
 }
 
 struct SqlHelper {
@@ -127,6 +149,14 @@ impl rustyline::Helper for SqlHelper {}
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn pasted_dot_command_ends_with_its_line() {
+        let input = "SELECT 1;\n.commit Add 1\nSELECT\n.5, '\n.x';\n.quit";
+        let expected = ["SELECT 1;\n", ".commit Add 1\n", "SELECT\n.5, '\n.x';\n", ".quit"];
+        assert_eq!(split_input(input), expected);
+        assert!(!is_complete(".commit Add 1\nSELECT"));
+    }
 
     #[test]
     fn input_is_complete_at_a_semicolon_outside_quotes_and_comments() {

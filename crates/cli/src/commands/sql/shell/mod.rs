@@ -5,6 +5,7 @@
 
 mod editor;
 
+use std::collections::VecDeque;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,7 +17,7 @@ use clap::{Parser, ValueEnum};
 use signal_hook::consts::SIGINT;
 use signal_hook::iterator::Signals;
 
-use self::editor::LineEditor;
+use self::editor::{LineEditor, split_input};
 use super::results::{ResultFormat, ResultPrinter};
 use super::{Arguments, describe_changes, read_script};
 use crate::commands::Command;
@@ -78,20 +79,29 @@ pub fn run_shell(
     };
     shell.context.output.print_hint("enter .help for instructions")?;
     let mut schema = shell.repository.read_snapshot(shell.arguments.as_of.as_deref())?.1.schema;
+    let mut pending_parts = VecDeque::new();
     loop {
         if shell.arguments.as_of.is_none() {
             schema = shell.repository.read_snapshot(None)?.1.schema;
         }
-        editor.set_schema(&schema);
-        let Some(input) = editor.read_input(&shell.format_prompt()?)? else { break };
-        shell.connection.get_interrupt_handle().resume();
+        let Some(input) = pending_parts.pop_front() else {
+            editor.set_schema(&schema);
+            let Some(input) = editor.read_input(&shell.format_prompt()?)? else { break };
+            shell.connection.get_interrupt_handle().resume();
+            pending_parts.extend(split_input(&input).into_iter().map(str::to_owned));
+            continue;
+        };
         let result = match input.trim().strip_prefix('.') {
             Some("quit" | "exit" | "q") => break,
             Some(line) => shell.run_dot_command(line, &schema),
             None => shell.run_statements(&input),
         };
         shell.context.output.flush()?;
-        result.unwrap_or_else(|error| shell.context.output.print_error(&error));
+        if let Err(error) = result {
+            shell.context.output.print_error(&error);
+            // A pasted `.commit` must not commit the part of a script that precedes a failure.
+            pending_parts.clear();
+        }
     }
     if shell.connection.get_transaction_status() != TransactionStatus::Idle {
         shell.context.output.print_line("Rolled back the open transaction")?;

@@ -78,7 +78,19 @@ fn simplify_column_name<'a>(name: &'a str, text: &str) -> &'a str {
         words.any(|word| text[word.offset..].starts_with(name))
             && tokens.iter().all(|token| token.get_identifier().is_none_or(|it| it != name))
     };
-    call.filter(|_| is_written_as_call()).map_or(name, |(function, _)| function)
+    let call = call.filter(|_| is_one_call(name) && is_written_as_call());
+    call.map_or(name, |(function, _)| function)
+}
+
+/// Returns whether nothing but `FILTER` and `OVER` clauses follows the first call in `expression`.
+fn is_one_call(expression: &str) -> bool {
+    let mut depth = 0;
+    tokenize(expression).unwrap_or_default().iter().skip(1).all(|token| {
+        let is_allowed =
+            depth > 0 || token.is_symbol("(") || token.is_any_keyword(&["FILTER", "OVER"]);
+        depth += i32::from(token.is_symbol("(")) - i32::from(token.is_symbol(")"));
+        is_allowed
+    })
 }
 
 /// A sink that writes `RowDescription` and `DataRow` messages.

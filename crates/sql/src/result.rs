@@ -69,6 +69,8 @@ pub struct Description {
     pub respelled_parameters: Vec<usize>,
     /// The indexes of the parameters that are only ever cast to `DATE`.
     pub date_parameters: Vec<usize>,
+    /// The indexes of the other parameters without a declared type that some use reads as a time.
+    pub time_parameters: Vec<usize>,
     /// The result columns. The type of a computed one is a prediction: a BOOLEAN may arrive as 0
     /// or 1, and a REAL as an INTEGER. DML without `RETURNING` has none.
     pub columns: Vec<ResultColumn>,

@@ -110,7 +110,13 @@ impl Session {
             let is_text = |known| matches!(known, ColumnType::Text | ColumnType::Json);
             first_plan.parameters[index].has_text_use && !parameter_types[index].is_none_or(is_text)
         };
+        let is_time = |&index: &usize| {
+            let parameter = &first_plan.parameters[index];
+            (parameter.has_time_use || parameter_types[index] == Some(ColumnType::Timestamp))
+                && !parameter.is_date()
+        };
         Ok(Description {
+            time_parameters: undeclared().filter(is_time).collect(),
             ambiguous_parameters: undeclared().filter(is_ambiguous).collect(),
             respelled_parameters: undeclared().filter(is_respelled).collect(),
             date_parameters: undeclared()

@@ -172,6 +172,10 @@ fn record_comparison(inference: &mut Inference, left: &Expression, right: &Expre
         Some(column_type) => inference.require_type(left, column_type),
         None => {}
     }
+    if right.value_type.intersects(ValueType::TIMESTAMP) || right.value_type == ValueType::DATE_TEXT
+    {
+        inference.record_time_use(left);
+    }
     let has_affinity = inference.has_affinity(right);
     let is_number = matches!(column_type, Some(ColumnType::Integer | ColumnType::Real));
     let is_normalized = matches!(column_type, Some(ColumnType::Timestamp | ColumnType::Uuid));

@@ -188,6 +188,8 @@ fn create_strict_cast(
     }
     if column_type == ColumnType::Text {
         inference.record_text_use(&arguments[0]);
+    } else if column_type == ColumnType::Timestamp {
+        inference.record_time_use(&arguments[0]);
     }
     // At run time a BOOLEAN looks like an INTEGER, and a `numeric` like a REAL.
     let source = match arguments[0].value_type {

@@ -33,6 +33,8 @@ pub struct Parameter {
     date_cast_count: usize,
     /// Whether some use calls for text, so that its spelling matters whatever its type is.
     pub has_text_use: bool,
+    /// Whether some use reads it as a time, whatever its type is.
+    pub has_time_use: bool,
     /// Whether it is compared with a number where SQLite would not convert its text to one.
     pub has_number_comparison: bool,
     /// Whether its type can change the resolved tree. That of a whole assigned value cannot.
@@ -79,8 +81,17 @@ impl Inference {
     /// Records that `expression` should have `column_type`, for the parameters that decide its type.
     pub fn expect_type(&mut self, expression: &Expression, column_type: ColumnType) {
         self.visit_parameters(expression, column_type, Parameter::expect_type);
-        if column_type == ColumnType::Text {
-            self.record_text_use(expression);
+        match column_type {
+            ColumnType::Text => self.record_text_use(expression),
+            ColumnType::Timestamp => self.record_time_use(expression),
+            _ => {}
+        }
+    }
+
+    /// Records that `expression` is read as a time.
+    fn record_time_use(&mut self, expression: &Expression) {
+        for index in self.find_parameters(expression).into_keys() {
+            self.parameters[index].has_time_use = true;
         }
     }
 

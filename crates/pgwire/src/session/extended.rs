@@ -183,6 +183,7 @@ impl Session<'_> {
             ambiguous_parameters,
             respelled_parameters,
             date_parameters,
+            time_parameters,
             columns,
         } = match statement {
             Some(statement) => executor.connection.describe(statement, &declared_types)?,
@@ -206,11 +207,6 @@ impl Session<'_> {
         date_parameters
             .into_iter()
             .for_each(|index| types[index] = WireType::find_by_oid(DATE_OID));
-        let time_parameters = izip!(&types, &inferred_types)
-            .positions(|(known, inferred)| {
-                known.is_none() && *inferred == Some(ColumnType::Timestamp)
-            })
-            .collect();
         for (wire_type, inferred) in types.iter_mut().zip(inferred_types) {
             *wire_type = wire_type.or(inferred.map(WireType::from_column_type));
         }

@@ -280,3 +280,34 @@ async fn pipeline_that_starts_with_a_write_holds_the_lock_only_for_a_while() {
     assert_eq!(exchange_messages(&mut sockets[0], &[SYNC], b'Z').unwrap(), "40001");
     assert_eq!(query_text(&client, "SELECT max(view_count) FROM issues").await, "301");
 }
+
+#[tokio::test]
+async fn date_with_an_offset_is_refused_wherever_it_becomes_a_time() {
+    let server = TestServer::start();
+    let mut socket = open_session(&server).await;
+    for (sql, expected) in [
+        ("DELETE FROM samples WHERE date(at) < $1", Some("42P18")),
+        ("DELETE FROM samples WHERE at < datetime($1)", None),
+        ("DELETE FROM samples WHERE at IN (SELECT $1)", Some("42P18")),
+        ("INSERT INTO samples (at) VALUES (coalesce($1, current_date))", Some("42P18")),
+        ("INSERT INTO samples (at) SELECT * FROM (VALUES ($1))", Some("42P18")),
+        ("UPDATE samples SET at = (SELECT $1)", Some("42P18")),
+        ("DELETE FROM samples WHERE date(at) < $1::date", None),
+        ("INSERT INTO samples (t, at) VALUES ($1, now())", None),
+    ] {
+        let statement = frame_statement(sql, &["2026-03-01 +01"]);
+        let sqlstate = exchange_messages(&mut socket, &[&statement, SYNC], b'Z');
+        assert_eq!(sqlstate.as_deref(), expected, "{sql}");
+    }
+    let client = server.connect().await;
+    assert_eq!(query_text(&client, "SELECT t FROM samples").await, "2026-03-01 +01");
+}
+
+#[tokio::test]
+async fn expression_is_not_named_after_its_first_call() {
+    let server = TestServer::start();
+    let sql = "SELECT count(*) - count(slug), max(id) OR min(id), count(*) FILTER (WHERE 1) OVER () FROM issues";
+    let statement = server.connect().await.prepare(sql).await.unwrap();
+    let names: Vec<_> = statement.columns().iter().map(|column| column.name()).collect();
+    assert_eq!(names, ["count(*) - count(slug)", "max(id) OR min(id)", "count"]);
+}

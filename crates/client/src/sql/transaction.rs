@@ -47,6 +47,8 @@ pub(crate) struct OpenTransaction {
     pub is_used: bool,
     /// Whether any write of another transaction conflicts with a write of this one.
     pub is_serializable: bool,
+    /// Whether the edits in `rows` are those of another transaction.
+    is_fork: bool,
 }
 
 struct Savepoint {
@@ -99,14 +101,15 @@ impl OpenTransaction {
             applied_calls: Vec::new(),
             is_used: false,
             is_serializable: false,
+            is_fork: false,
         }
     }
 
-    /// Returns a transaction that reads what this one reads now. It must not be committed.
+    /// Returns a transaction that reads what this one reads now. Committing it stores nothing.
     pub fn fork(&self) -> Self {
         let mut fork = Self::new(&self.storage, Arc::clone(&self.start), self.rows.fork());
         fork.set_concurrent_changes(self.concurrent_changes.clone());
-        fork
+        Self { is_fork: true, ..fork }
     }
 
     fn set_concurrent_changes(&mut self, changes: Option<Arc<ConcurrentChanges>>) {
@@ -295,6 +298,10 @@ impl OpenTransaction {
         self.is_serializable = true;
         self.savepoints.clear();
         self.lock()?;
+        // A version control function or DDL may have taken the lock earlier.
+        if self.has_concurrent_changes() {
+            return Err(Error::Serialization("another transaction changed rows".into()));
+        }
         self.require_claimable(connections)?;
         self.rows.collect_fork_reads();
         let read_set = self.rows.read_set.take().ok_or(Error::ReadOnlyTransaction)?;
@@ -308,7 +315,11 @@ impl OpenTransaction {
     }
 
     pub fn commit(mut self) -> Result<()> {
-        if self.update.is_none() && self.list_unchanged_rows().is_empty() && !self.is_changed()? {
+        if self.is_fork
+            || self.update.is_none()
+                && self.list_unchanged_rows().is_empty()
+                && !self.is_changed()?
+        {
             return Ok(());
         }
         self.savepoints.clear();

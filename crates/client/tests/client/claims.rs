@@ -362,3 +362,21 @@ fn claim_that_assigns_a_constant_to_a_counter_leaves_that_constant() {
         assert_eq!(other.query("SELECT n FROM jobs"), expected, "{sql}");
     }
 }
+
+#[test]
+fn claim_with_an_outdated_read_fails_after_a_version_control_function() {
+    let schema = "CREATE TABLE tickets (owner TEXT PRIMARY KEY, number INTEGER)";
+    let remote = Remote::start(&[schema], "INSERT INTO tickets VALUES ('cy', 1)");
+    let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+    let mut connection = clone.connect_sql().unwrap();
+    connection.query("BEGIN", &[]).unwrap();
+    connection.query("SELECT count(*) + 1 FROM tickets", &[]).unwrap();
+    other.commit_sql("INSERT INTO tickets VALUES ('bob', 2)");
+    other.sync();
+    clone.sync();
+    connection.query("SELECT anabranch_commit('nothing')", &[]).unwrap();
+    connection.query("INSERT INTO tickets VALUES ('ada', 2)", &[]).unwrap();
+    assert!(matches!(connection.commit_as_claim("claim"), Err(Error::Serialization(_))));
+    assert_converged(&remote, &[&clone, &other]);
+    assert_eq!(other.query("SELECT owner FROM tickets WHERE number = 2"), "bob");
+}

@@ -266,3 +266,18 @@ fn local_table_of_a_revision_does_not_read_as_empty() {
         ErrorCode::Sql,
     );
 }
+
+#[test]
+fn commit_of_a_forked_reader_stores_nothing() {
+    let schema = "CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER)";
+    let remote = Remote::start(&[schema], "INSERT INTO accounts VALUES (1, 100)");
+    let clone = remote.create_clone("clone");
+    let mut connection = clone.connect_sql().unwrap();
+    connection.query("BEGIN", &[]).unwrap();
+    connection.query("UPDATE accounts SET balance = 95", &[]).unwrap();
+    let mut reader = connection.fork_reader().unwrap();
+    reader.query("SELECT balance FROM accounts", &[]).unwrap();
+    reader.query("COMMIT", &[]).unwrap();
+    connection.query("ROLLBACK", &[]).unwrap();
+    assert_eq!(clone.query("SELECT balance FROM accounts"), "100");
+}

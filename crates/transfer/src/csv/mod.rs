@@ -183,6 +183,10 @@ fn resolve_header(
     fields: &[Field<'_>],
     notices: &mut Vec<String>,
 ) -> Result<Vec<Target>, RowError> {
+    if fields.iter().any(|field| field.text.contains('\0')) {
+        let message = "the header has NUL bytes, as a UTF-16 or UTF-32 file does".to_owned();
+        return Err(RowError::from_syntax(message).with_hint("save the file as UTF-8"));
+    }
     let mut targets = Vec::new();
     for field in fields {
         let is_unnamed = field.is_blank() && columns.find_column(&field.text).is_none();

@@ -258,3 +258,11 @@ fn line_without_a_key_is_a_duplicate_of_a_line_with_any_ordinal() {
         copy.import(original.export(Csv) + ",cy\n", Csv).unwrap();
     }
 }
+
+#[test]
+fn utf16_without_a_byte_order_mark_is_refused() {
+    let input: Vec<u8> = "login\nada\n".encode_utf16().flat_map(u16::to_be_bytes).collect();
+    let mut database = Database::new("CREATE TABLE t (login TEXT PRIMARY KEY)");
+    let error = database.import(input, Csv).unwrap_err();
+    assert!(error.to_string().contains("UTF-16"), "{error}");
+}

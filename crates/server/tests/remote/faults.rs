@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anabranch_base::ErrorCode;
-use anabranch_protocol::{ClientOptions, RemoteClient};
+use anabranch_protocol::{ClientOptions, NodeRole, RemoteClient};
 use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
 
@@ -94,8 +94,16 @@ fn node_with_a_damaged_store_repairs_itself() {
     }
 }
 
-/// No client reads from the leader after `damage_segments`, so only the follower meets the damage.
 fn assert_follower_catches_up_from_a_damaged_leader(damage_segments: impl Fn(&Path)) {
+    let mut repair_counts = (0..5).filter_map(|_| catch_up_from_a_damaged_node(&damage_segments));
+    assert!(
+        repair_counts.next().expect("the damaged node lost the leadership in each cluster") > 0
+    );
+}
+
+/// No client reads from the leader after `damage_segments`, so only the follower meets the damage.
+/// Returns how many chunks the damaged node repaired, unless an election let the follower avoid it.
+fn catch_up_from_a_damaged_node(damage_segments: impl Fn(&Path)) -> Option<u64> {
     let mut cluster = start_with_frequent_checkpoints();
     let mut clone = create_tracker(&cluster);
     let damaged = cluster.wait_until_serving();
@@ -105,7 +113,16 @@ fn assert_follower_catches_up_from_a_damaged_leader(damage_segments: impl Fn(&Pa
     // The largest segment then has the rows, but not the newest checkpoint. Without that, the node
     // would rejoin at its start, which needs the lagging node.
     wait_until("a collection succeeds", || cluster.get_node(damaged).collect_garbage().is_ok());
+    let count_checkpoints = || read_metric(&cluster, damaged, "checkpoint_seconds_count");
+    let initial_count = count_checkpoints();
     write_issues(&mut clone, 1..40);
+    // The first checkpoint can have begun before the collection, and the last is not in the log yet.
+    let mut ids = 40..;
+    wait_until("a checkpoint follows the collection", || {
+        let id = ids.next().unwrap();
+        write_issues(&mut clone, id..id + 1);
+        count_checkpoints() >= initial_count + 3
+    });
     cluster.stop_node(damaged);
     damage_segments(&cluster.get_report().nodes[damaged].data_directory.join("store/segments"));
     cluster.start_node(damaged);
@@ -113,9 +130,12 @@ fn assert_follower_catches_up_from_a_damaged_leader(damage_segments: impl Fn(&Pa
         cluster.stop_node(intact);
         cluster.start_node(intact);
     }
+    let before = cluster.get_node(damaged).get_status();
     cluster.start_node(lagging);
     assert_node_has_head(&cluster, lagging, &clone);
-    assert!(read_metric(&cluster, damaged, "repaired_chunks_total") > 0);
+    let has_led = before.role == NodeRole::Leader
+        && cluster.get_node(lagging).get_status().term == before.term;
+    has_led.then(|| read_metric(&cluster, damaged, "repaired_chunks_total"))
 }
 
 fn edit_largest_file(directory: &Path, edit: impl Fn(&Path)) {

@@ -1,0 +1,17 @@
+# Two intermittent failures of CI
+
+## `follower_catches_up_from_a_leader_with_corrupt_or_missing_chunks`
+
+It failed in two ways, each in the test's setup. In 520 runs under load, only the second showed, once.
+
+| Failure | Cause | Evidence | Change |
+|---|---|---|---|
+| The damaged node had repaired no chunk | An election during the catch-up let the follower copy from the intact node | Making the intact node the leader gives the same failure | A cluster whose term changed does not count, and the test fails if five in a row do not. The follower's rows are checked in each |
+| The cluster never served | Probably no checkpoint had followed the collection, so the removed segment had the damaged node's newest one. It then had to rejoin while the third voter was down | Its status named a missing chunk that its peer lacked too. The cause was not reproduced | The test writes until the node has a newer checkpoint |
+
+## `fleet faults`, seeds 2 and 5
+
+`clone` failed for 30 s with "the peer did not respond". That run completed a third of the usual operations. Sixty schedules on a machine
+with a load average of up to 278 had no violation. Freezing the file system of all nodes for 45 s gave the same failed checks and the same
+message, so the disk had most likely stalled. No cluster can serve without a disk, so the test is unchanged. CI now waits for the writeback
+of its builds before the fault tests.

@@ -44,5 +44,5 @@ counts once unless `n` is a `MERGE SUM` column.
 A pull also released the tables and bases of the versions between two branches. When the older branch then migrated,
 all of its rows counted as inserts, so rows that the newer version had deleted returned. Those versions are now kept.
 
-Rows that a migration derives from synced tables follow the branch that migrated last, even if its synced rows are the
-older ones. Keeping the first result instead would be wrong whenever a topic branch tries a migration before `main`.
+Rows that a migration derives from synced tables first followed the branch that migrated last, which
+[lost rows](bug-stale-branch-rolls-back-local-rows.md). Keeping the first result instead would be wrong whenever a topic branch tries a migration before `main`.

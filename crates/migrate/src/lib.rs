@@ -37,6 +37,6 @@ pub use execute::SourceSets;
 pub use file::{MigrationFile, compute_chain_hash, read_migration_directory};
 pub use lineage::{Lineage, LineageMap, Source};
 pub use passage::Passage;
-pub use plan::{DroppedRow, Plan, StepDescription};
+pub use plan::{DroppedRow, LocalOutput, Plan, StepDescription, SyncedInput};
 pub use retained_cells::RetainedCells;
 pub use run::MigrationRun;

@@ -1,15 +1,17 @@
 //! A compiled migration, and the operations that take all its steps in order.
 
-use std::collections::BTreeMap;
+mod local_steps;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anabranch_base::{HASH_LENGTH, Hasher};
 use anabranch_table::{
-    CanonicalTables, ChainHash, Column, RootHash, RowId, Schema, Snapshot, TableId, TableTrees,
+    CanonicalTables, ChainHash, Column, RootHash, RowId, Schema, Snapshot, TableId,
 };
 use anabranch_tree::{BulkContext, NodeStore};
 
+pub use self::local_steps::{LocalOutput, SyncedInput};
 use crate::compile::{Omission, compile_migration};
 use crate::execute::{Failures, Previous, StepError, StepExecutor};
 use crate::lineage::LineageEntry;
@@ -411,76 +413,6 @@ impl Plan {
     pub fn has_strict_conversions(&self) -> bool {
         let mut producers = self.steps.iter().flat_map(Step::list_producers);
         producers.any(|producer| producer.validation == Validation::RejectLostDigits)
-    }
-
-    /// Returns whether a step reads or writes the rows of a local table.
-    pub fn has_local_steps(&self) -> bool {
-        self.steps.iter().any(|step| step.is_local)
-    }
-
-    /// Returns whether the result of a local step depends on the rows of a synced table.
-    pub fn has_local_steps_on_synced_rows(&self) -> bool {
-        self.steps.iter().filter(|step| step.is_local).any(|step| {
-            let mut tables = step.list_read_tables();
-            tables.any(|id| step.input_schema.get_table(id).is_some_and(|table| !table.is_local))
-        })
-    }
-
-    /// Returns the local tables after the migration, given those before it. Where a step reads
-    /// other tables, it sees them as they were at that step of `run`, or as empty without a `run`.
-    pub fn migrate_local_tables<'a>(
-        &self,
-        context: &BulkContext,
-        run: impl Into<Option<&'a MigrationRun>>,
-        local: &BTreeMap<TableId, TableTrees>,
-    ) -> Result<BTreeMap<TableId, TableTrees>> {
-        let local = Snapshot { schema: self.previous_schema.clone(), tables: local.clone() };
-        let mut tables =
-            select_tables(&local.compact(context.nodes())?, &self.previous_schema, true);
-        if self.steps.iter().any(|step| step.is_local) {
-            self.run_local_steps(context, run.into(), self.steps.len(), &mut tables)?;
-        }
-        let migrated = select_tables(&tables, &self.schema, true);
-        Ok(Snapshot::from_canonical(self.schema.clone(), &migrated).tables)
-    }
-
-    /// Fails if a local step rejects the synced rows of `run` on a clone without local rows. Stops at
-    /// the first step that reads an earlier local table, whose rows could make it succeed.
-    pub fn verify_local_steps(&self, context: &BulkContext, run: &MigrationRun) -> Result<()> {
-        let reads_local_rows = |step: &Step| {
-            let references = step.list_producers().iter().flat_map(|it| &it.references);
-            let others = step.list_read_tables().filter(|&id| id != step.table.id);
-            let mut tables = others.chain(references.map(|reference| reference.table));
-            tables.any(|id| self.previous_schema.get_table(id).is_some_and(|it| it.is_local))
-        };
-        let step_count = self.steps.iter().take_while(|step| !reads_local_rows(step)).count();
-        self.run_local_steps(context, Some(run), step_count, &mut CanonicalTables::default())
-    }
-
-    /// Applies the first `step_count` steps to `tables`. The results of synced ones come from `run`.
-    fn run_local_steps(
-        &self,
-        context: &BulkContext,
-        run: Option<&MigrationRun>,
-        step_count: usize,
-        tables: &mut CanonicalTables,
-    ) -> Result<()> {
-        let (mut states, mut lineage) =
-            (vec![StepState::default(); self.steps.len()], Lineage::new());
-        if let Some(run) = run {
-            let run = self.check_run(run)?;
-            tables.extend(run.input.clone());
-            (states, lineage) = (run.steps.clone(), run.lineage.clone());
-        }
-        for (index, step) in self.steps[..step_count].iter().enumerate() {
-            if step.is_local {
-                let result = StepExecutor::new(context, step, tables, &states).run();
-                states[index] = result
-                    .map_err(|error| self.convert_error(context.nodes(), step, &lineage, error))?;
-            }
-            apply_state(tables, step, &states[index]);
-        }
-        Ok(())
     }
 
     /// Returns the paths that the input rows took in `run`.

@@ -16,6 +16,7 @@ use crate::analysis::{Provenance, Reference, Variation};
 pub(crate) struct Step {
     /// The file name and line of the statement.
     pub location: String,
+    pub statement: Statement,
     pub description: String,
     /// The schema of the input, with the hidden indexes that the step needs.
     pub input_schema: Arc<Schema>,
@@ -26,6 +27,15 @@ pub(crate) struct Step {
     /// The number of lineage transitions before this step.
     pub transition_count: usize,
     pub operation: Operation,
+}
+
+/// The statement that a step belongs to.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Statement {
+    /// Its position in the file.
+    pub index: usize,
+    /// Whether it is an `INSERT`, an `UPDATE` or a `DELETE`.
+    pub is_mutation: bool,
 }
 
 pub(crate) enum Operation {

@@ -25,4 +25,7 @@ pub enum Warning {
         /// How the local result differs.
         cause: String,
     },
+    /// A statement of a migration could not give the clone's local tables all of its rows.
+    #[error("the local tables may lack rows: {0}")]
+    IncompleteLocalTables(String),
 }

@@ -33,4 +33,4 @@ pub(crate) use state::{
 };
 pub(crate) use stores::{OpenStore, Stores};
 pub(crate) use update::{Update, edit_configuration};
-pub(crate) use workspace::{LocalTables, Workspace};
+pub(crate) use workspace::{LocalTables, WorkingSet, Workspace};

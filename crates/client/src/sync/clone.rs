@@ -11,8 +11,8 @@ use crate::announcement::announce_clone;
 use crate::connections::ConnectionCache;
 use crate::maintenance::remove_damaged_caches;
 use crate::remote::{DEFAULT_REMOTE, RemoteBranch, open_client};
-use crate::storage::{BranchState, CloneStorage, Maintenance, RemoteConfig, Update, Upstream};
-use crate::upgrade::create_local_tables;
+use crate::storage::{BranchState, CloneStorage, Maintenance, RemoteConfig, Upstream, WorkingSet};
+use crate::upgrade::{BranchVersions, report_omissions};
 use crate::{Error, Result};
 
 /// What to clone, and where to keep its data.
@@ -59,7 +59,16 @@ pub(crate) fn create_clone(
     let mirrors = remote.open_mirrors(&stores)?;
     let mirror = mirrors.fetch_version(version)?;
     let fetch_version = |version| Ok(mirrors.fetch_version(version)?.branch);
-    let tables = create_local_tables(&stores.history, &mirror.branch, &fetch_version)?;
+    let (history, branch) = (&stores.history, &mirror.branch);
+    let versions = BranchVersions { history, branch, fetch_version: &fetch_version };
+    let tables = report_omissions(&stores, versions.create_local_tables(branch.get_version())?);
+    let mut working_set = None;
+    if !tables.is_empty() {
+        let local_tables = [(branch.get_chain_hash(), tables)].into();
+        let object = WorkingSet { local_tables, ..WorkingSet::default() };
+        working_set = Some(stores.get_nodes().put_object(&object, &[])?);
+        stores.get_nodes().get_chunk_store().sync()?;
+    }
     let mut branch =
         BranchState::from_published(&mirror.branch, mirror.hash, Some(remote.upstream.clone()));
     branch.progress.upstream_version = newest;
@@ -75,12 +84,8 @@ pub(crate) fn create_clone(
             state.name = request.name.map_or(std::mem::take(&mut state.name), str::to_owned);
             state.remotes.insert(DEFAULT_REMOTE.to_owned(), config);
             (state.branch_name, state.branch) = (branch_name, branch);
+            state.working_set = working_set;
         })?;
-    if !tables.is_empty() {
-        let mut update = Update::begin(&storage)?;
-        update.set_local_tables(mirror.branch.get_chain_hash(), tables);
-        update.save()?;
-    }
     connections.insert_client(remote.client);
     announce_clone(&storage, connections);
     Ok(storage)

@@ -2,13 +2,14 @@
 //! a schema is deleted. They have no other copy.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{BULK_ROW_COUNT, Branch};
-use anabranch_migrate::{MigrateError, Plan};
-use anabranch_table::{ChainHash, SchemaVersion, Snapshot, diff_rows};
-use anabranch_tree::NodeStore;
-use itertools::Itertools;
+use anabranch_history::Branch;
+use anabranch_migrate::MigrateError;
+use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
 
-use super::local_tables::{adopt_local_tables, adopt_local_tables_from_branch, has_local_table};
+use super::local_tables::{
+    BranchVersions, adopt_local_tables, adopt_local_tables_from_branch, has_local_table,
+};
+use super::older_local_tables::derive_older_tables;
 use crate::connections::ConnectionCache;
 use crate::storage::{BranchState, LocalTables, Workspace};
 use crate::{Error, Result};
@@ -31,8 +32,14 @@ pub(crate) fn prepare_local_tables(
     let common_count =
         chains.take_while(|(left, right)| left.chain_hash == right.chain_hash).count();
     let common_version = SchemaVersion(common_count as u32);
+    let (stores, state) = (workspace.stores.clone(), workspace.state.clone());
+    let fetch_origin_version = |branch: &BranchState, version| {
+        Ok(connections.open_origin_mirrors(&stores, &state, branch)?.fetch_version(version)?.branch)
+    };
+    let fetch_version = &|version| fetch_origin_version(&state.branch, version);
+    let versions = BranchVersions { history: &history, branch: &head, fetch_version };
     for version in (common_version.0.max(1) + 1..=head.get_version().0).rev() {
-        copy_to_previous_version(workspace, &head, SchemaVersion(version))?;
+        copy_to_previous_version(workspace, &versions, SchemaVersion(version))?;
     }
     let input = if common_version == head.get_version() {
         workspace.get_snapshot()?
@@ -43,71 +50,30 @@ pub(crate) fn prepare_local_tables(
     };
     let start = workspace.clone();
     match adopt_local_tables(workspace, input, target) {
-        Err(Error::Migrate(MigrateError::RowsRejected { .. })) => *workspace = start.clone(),
+        Err(Error::Migrate(MigrateError::RowsRejected { .. })) => *workspace = start,
         result => return result,
     }
     // The current branch's rows need no download, but only those of `target` must pass its migrations.
-    let fetch_version = |version| {
-        let mirrors = connections.open_origin_mirrors(&start.stores, &start.state, target_state)?;
-        Ok(mirrors.fetch_version(version)?.branch)
-    };
-    adopt_local_tables_from_branch(workspace, common_version, target, &fetch_version)
+    let fetch_version = &|version| fetch_origin_version(target_state, version);
+    let versions = BranchVersions { history: &history, branch: target, fetch_version };
+    adopt_local_tables_from_branch(workspace, common_version, &versions)
 }
 
-/// Gives the version before `version` the local tables whose cells the migration between them
-/// keeps, unless it has its own. No migration can be run backwards, so the others start empty.
+/// Gives the version before `version` of `versions` its local tables, unless it has its own.
 fn copy_to_previous_version(
     workspace: &mut Workspace,
-    head: &Branch,
+    versions: &BranchVersions,
     version: SchemaVersion,
 ) -> Result<()> {
-    let plan = workspace.get_history().get_plan(head, version)?;
+    let plan = versions.history.get_plan(versions.branch, version)?;
     let (source, target) = (plan.schema().chain_hash, plan.previous_schema().chain_hash);
     if has_reached_schema(workspace, target) {
         return Ok(());
     }
-    let mut tables = get_tables(workspace, source);
-    tables.retain(|&table, _| plan.keeps_cells(table));
-    let nodes = workspace.stores.get_nodes();
-    let mut copied = project_tables(nodes, &plan, &tables)?;
-    if copied.is_none() {
-        tables.retain(|&table, _| !plan.changes_table(table));
-        copied = project_tables(nodes, &plan, &tables)?;
-    }
-    let copied = copied.unwrap_or_default();
+    let copied = derive_older_tables(versions, &plan, get_tables(workspace, source))?;
     workspace.edit_working_set().local_bases.insert([source, target], copied.clone());
     workspace.set_local_tables(target, copied);
     Ok(())
-}
-
-/// Returns `tables` without the columns that `plan` added, or `None` if a row violates a constraint
-/// of the previous schema, for example by referring to a table that is not among them.
-fn project_tables(
-    nodes: &NodeStore,
-    plan: &Plan,
-    tables: &LocalTables,
-) -> Result<Option<LocalTables>> {
-    let empty = Snapshot::new(plan.previous_schema().clone());
-    let mut projected = empty.clone();
-    for (&id, trees) in tables {
-        let (old, new) =
-            (plan.previous_schema().require_table(id)?, plan.schema().require_table(id)?);
-        let columns = old.columns.iter().map(|column| column.id).collect_vec();
-        for batch in
-            &diff_rows(nodes, new, &empty.get_rows_tree(id), &trees.rows).chunks(BULK_ROW_COUNT)
-        {
-            let mut changes: Vec<_> = batch.try_collect()?;
-            for row in changes.iter_mut().filter_map(|change| change.after.as_mut()) {
-                *row = new.get_column_indexes(&columns).map(|index| row[index].clone()).collect();
-                if old.validate_row(row).is_err() {
-                    return Ok(None);
-                }
-            }
-            projected.apply_changes(nodes, &[(id, changes)])?;
-        }
-    }
-    let violation = crate::sql::find_first_violation(nodes, &empty, &projected)?;
-    Ok(violation.is_none().then_some(projected.tables))
 }
 
 /// Moves to the current branch the local writes that only the schemas of `deleted` have, or fails.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_migrate::{MigrationFile, Plan, StepDescription};
+use anabranch_migrate::{MigrationFile, Plan, StepDescription, SyncedInput};
 use anabranch_table::{ChainHash, SchemaVersion, Snapshot};
 use serde::Serialize;
 
@@ -126,7 +126,9 @@ pub(crate) fn check_migrations(
         if should_run {
             let (start, old_bytes) = (Instant::now(), store.get_usage()?.total_bytes);
             let run = plan.run(&context, &rows)?;
-            local_tables = plan.migrate_local_tables(&context, &run, &local_tables)?;
+            local_tables = plan
+                .migrate_local_tables(&context, &SyncedInput::Run(run.clone()), &local_tables)?
+                .tables;
             history.get_nodes().put_object(&run, &[])?;
             migration.duration = Some(start.elapsed());
             migration.disk_bytes = Some(store.get_usage()?.total_bytes.saturating_sub(old_bytes));

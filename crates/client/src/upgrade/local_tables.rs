@@ -7,15 +7,16 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{BULK_ROW_COUNT, Branch, History, HistoryError, merge_rows};
-use anabranch_migrate::{MigrateError, MigrationRun, Plan};
+use anabranch_migrate::{LocalOutput, MigrateError, MigrationRun, Plan, SyncedInput};
 use anabranch_table::{
     DuplicateRule, Row, RowChange, Schema, SchemaVersion, Snapshot, TableSchema, diff_rows,
 };
 use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
-use crate::storage::{LocalTables, Workspace};
-use crate::{Error, Result};
+use super::common_ancestor::compute_common_run;
+use crate::storage::{LocalTables, Stores, Workspace};
+use crate::{Error, Result, Warning};
 
 /// Applies `plan` to the local tables of `workspace`, which is still at the previous version.
 pub(super) fn migrate_local_tables(
@@ -24,8 +25,73 @@ pub(super) fn migrate_local_tables(
     run: &MigrationRun,
 ) -> Result<()> {
     let history = workspace.get_history().clone();
-    let migrate = |tables: &_| Ok(plan.migrate_local_tables(history.get_context(), run, tables)?);
-    move_local_tables(workspace, plan.previous_schema(), plan.schema(), &migrate)
+    let migrate_with = |run: &MigrationRun, tables: &_| -> Result<LocalTables> {
+        let input = SyncedInput::Run(run.clone());
+        Ok(plan.migrate_local_tables(history.get_context(), &input, tables)?.tables)
+    };
+    let mut base = None;
+    if plan.has_local_steps_on_synced_rows()
+        && let Some(input) = find_earlier_input(workspace, plan)
+        && let Some(common_run) = compute_common_run(workspace, plan, run)?
+    {
+        base = match migrate_with(run, &input) {
+            Err(Error::Migrate(MigrateError::RowsRejected { .. })) => None,
+            own => {
+                let own = own?;
+                let common = match migrate_with(&common_run, &input) {
+                    Err(Error::Migrate(MigrateError::RowsRejected { .. })) => own.clone(),
+                    common => common?,
+                };
+                Some(omit_derived_conflicts(workspace, plan, common, own)?)
+            }
+        };
+    }
+    let migrate = |tables: &_| migrate_with(run, tables);
+    move_local_tables(workspace, plan.previous_schema(), plan.schema(), &migrate, base)
+}
+
+/// Returns the local tables before `plan` that those after it already account for, if they are known.
+fn find_earlier_input(workspace: &Workspace, plan: &Plan) -> Option<LocalTables> {
+    let (old, new) = (plan.previous_schema().chain_hash, plan.schema().chain_hash);
+    let bases = &workspace.get_working_set().local_bases;
+    let is_recorded = bases.contains_key(&[old, new]);
+    match bases.get(&if is_recorded { [old, old] } else { [new, old] }) {
+        Some(tables) => Some(tables.clone()),
+        None if is_recorded && has_local_table(plan.previous_schema()) => None,
+        None => (is_recorded || workspace.get_working_set().local_tables.contains_key(&new))
+            .then(LocalTables::new),
+    }
+}
+
+/// Returns `common`, the tables that `plan` derives from the common ancestor, with the rows of `own`
+/// wherever an earlier branch derived other rows too. The earlier result then stands.
+fn omit_derived_conflicts(
+    workspace: &Workspace,
+    plan: &Plan,
+    common: LocalTables,
+    own: LocalTables,
+) -> Result<LocalTables> {
+    let (nodes, schema, working_set) =
+        (workspace.stores.get_nodes(), plan.schema(), workspace.get_working_set());
+    let earlier = (working_set.local_bases)
+        .get(&[plan.previous_schema().chain_hash, schema.chain_hash])
+        .or(working_set.local_tables.get(&schema.chain_hash));
+    let [common, own, earlier] = [common, own, earlier.cloned().unwrap_or_default()]
+        .map(|tables| Snapshot { schema: schema.clone(), tables });
+    let mut base = common.clone();
+    for table in schema.tables.values().filter(|table| table.is_local) {
+        for batch in &common.diff_table(nodes, table, &own).chunks(BULK_ROW_COUNT) {
+            let mut changes = Vec::new();
+            for change in batch {
+                let change = change?;
+                if earlier.get_row(nodes, table.id, &change.key)? != change.before {
+                    changes.push(change);
+                }
+            }
+            base.apply_changes(nodes, &[(table.id, changes)])?;
+        }
+    }
+    Ok(base.tables)
 }
 
 /// Like [`migrate_local_tables`], from the version of `input` up to that of `published`, whose synced
@@ -47,80 +113,108 @@ pub(super) fn adopt_local_tables(
             input = run.get_output(plan);
             continue;
         }
-        let migrate = |tables: &_| apply_local_steps(&history, &plans[index], None, tables);
-        move_local_tables(workspace, &previous, &schema, &migrate)?;
+        let migrate = |tables: &_| {
+            Ok(apply_local_steps(&history, &plans[index], &SyncedInput::Empty, tables)?.tables)
+        };
+        move_local_tables(workspace, &previous, &schema, &migrate, None)?;
         input = Snapshot::new(schema);
     }
     Ok(())
 }
 
-/// Returns `tables` after `plan`. `run` is needed only if a local step reads synced rows.
-fn apply_local_steps(
+/// Returns `tables` after `plan`.
+pub(super) fn apply_local_steps(
     history: &History,
     plan: &Plan,
-    run: Option<&MigrationRun>,
+    input: &SyncedInput,
     tables: &LocalTables,
-) -> Result<LocalTables> {
+) -> Result<LocalOutput> {
     if plan.has_local_steps() {
-        return Ok(plan.migrate_local_tables(history.get_context(), run, tables)?);
+        return Ok(plan.migrate_local_tables(history.get_context(), input, tables)?);
     }
     let mut copied = Snapshot::new(plan.schema().clone());
     for (&id, trees) in tables.iter().filter(|(id, _)| plan.schema().get_table(**id).is_some()) {
         copied.replace_rows(history.get_context(), id, trees.rows.compact(history.get_nodes())?)?;
     }
-    Ok(copied.tables)
+    Ok(LocalOutput { tables: copied.tables, ..LocalOutput::default() })
 }
 
-/// Returns the run that the local steps of `plan` read, if any. Its input is the previous version of
-/// `branch`, which `fetch_version` downloads unless it is held. A retired version counts as empty.
-fn compute_local_input(
-    history: &History,
-    branch: &Branch,
-    plan: &Plan,
-    fetch_version: &dyn Fn(SchemaVersion) -> Result<Branch>,
-) -> Result<Option<MigrationRun>> {
-    if !plan.has_local_steps_on_synced_rows() {
-        return Ok(None);
-    }
-    let empty = Snapshot::new(plan.previous_schema().clone());
-    let version = empty.schema.version;
-    let input = match history.get_head_at(branch, version) {
-        _ if version.0 == 0 => empty,
-        Err(HistoryError::VersionNotHeld(_)) => match fetch_version(version) {
-            Err(error) if error.get_code() == ErrorCode::SchemaVersion => empty,
-            fetched => history.get_head(&fetched?)?,
-        },
-        Err(error) if error.get_code() == ErrorCode::SchemaVersion => empty,
-        held => held?,
-    };
-    Ok(Some(plan.run_for_local_tables(history.get_context(), &input)?))
+/// The synced rows of a branch at each of its versions.
+pub(crate) struct BranchVersions<'a> {
+    pub history: &'a History,
+    pub branch: &'a Branch,
+    /// Downloads a version that `branch` does not hold.
+    pub fetch_version: &'a dyn Fn(SchemaVersion) -> Result<Branch>,
 }
 
-/// Returns the local tables of a new clone of `branch`, after the local steps of all its migrations.
-pub(crate) fn create_local_tables(
-    history: &History,
-    branch: &Branch,
-    fetch_version: &dyn Fn(SchemaVersion) -> Result<Branch>,
-) -> Result<LocalTables> {
-    let mut first_version = branch.get_version().0 + 1;
-    while has_local_table(&*history.get_schema(branch, SchemaVersion(first_version - 1))?) {
-        first_version -= 1;
-    }
-    let mut tables = LocalTables::new();
-    for version in (first_version..=branch.get_version().0).map(SchemaVersion) {
-        let plan = history.get_plan(branch, version)?;
-        // Nobody can correct the rows of a clone that does not exist, so they must not prevent it.
-        let is_rejected = |result: &Result<_>| {
-            matches!(result, Err(Error::Migrate(MigrateError::RowsRejected { .. })))
+impl BranchVersions<'_> {
+    /// Returns the rows of `version`, or `None` if it is retired.
+    fn find_rows(&self, version: SchemaVersion) -> Result<Option<Snapshot>> {
+        let rows = match self.history.get_head_at(self.branch, version) {
+            _ if version.0 == 0 => {
+                Ok(Snapshot::new(self.history.get_schema(self.branch, version)?))
+            }
+            Err(HistoryError::VersionNotHeld(_)) => {
+                (self.fetch_version)(version).and_then(|it| Ok(self.history.get_head(&it)?))
+            }
+            held => held.map_err(Error::from),
         };
-        let mut result = compute_local_input(history, branch, &plan, fetch_version)
-            .and_then(|run| apply_local_steps(history, &plan, run.as_ref(), &tables));
-        if is_rejected(&result) {
-            result = apply_local_steps(history, &plan, None, &tables);
+        match rows {
+            Err(error) if error.get_code() == ErrorCode::SchemaVersion => Ok(None),
+            rows => rows.map(Some),
         }
-        tables = if is_rejected(&result) { LocalTables::new() } else { result? };
     }
-    Ok(tables)
+
+    /// Returns what the local steps of `plan` read: its previous version, or else the first live one.
+    pub(super) fn compute_input(&self, plan: &Plan) -> Result<SyncedInput> {
+        if !plan.has_local_steps_on_synced_rows() {
+            return Ok(SyncedInput::Empty);
+        }
+        if let Some(rows) = self.find_rows(plan.previous_schema().version)? {
+            match plan.run_for_local_tables(self.history.get_context(), &rows) {
+                // An earlier release may have published a migration that fails now.
+                Err(MigrateError::RowsRejected { .. }) => {}
+                run => return Ok(SyncedInput::Run(run?)),
+            }
+        }
+        let (mut plans, mut version) = (Vec::new(), plan.schema().version);
+        loop {
+            if let Some(rows) = self.find_rows(version)? {
+                return Ok(SyncedInput::LaterVersion { plans, rows });
+            }
+            version = SchemaVersion(version.0 + 1);
+            plans.push(self.history.get_plan(self.branch, version)?);
+        }
+    }
+
+    /// Returns the local tables of a new clone of `version`, after the local steps of all its migrations.
+    pub fn create_local_tables(&self, version: SchemaVersion) -> Result<LocalOutput> {
+        let Self { history, branch, .. } = *self;
+        let mut first_version = version.0 + 1;
+        while has_local_table(&*history.get_schema(branch, SchemaVersion(first_version - 1))?) {
+            first_version -= 1;
+        }
+        let mut output = LocalOutput::default();
+        for version in (first_version..=version.0).map(SchemaVersion) {
+            let plan = history.get_plan(branch, version)?;
+            let (input, tables) = (self.compute_input(&plan)?, &output.tables);
+            let next = match plan.has_local_steps() {
+                true => plan.initialize_local_tables(history.get_context(), &input, tables)?,
+                false => apply_local_steps(history, &plan, &input, tables)?,
+            };
+            output.tables = next.tables;
+            output.omissions.extend(next.omissions);
+        }
+        Ok(output)
+    }
+}
+
+/// Returns the tables of `output`, and reports its omissions as warnings.
+pub(crate) fn report_omissions(stores: &Stores, output: LocalOutput) -> LocalTables {
+    for warning in output.omissions.into_iter().map(Warning::IncompleteLocalTables) {
+        stores.mirror_store.warnings.iter().for_each(|callback| callback(&warning));
+    }
+    output.tables
 }
 
 pub(super) fn has_local_table(schema: &Schema) -> bool {
@@ -131,25 +225,28 @@ pub(super) fn has_local_table(schema: &Schema) -> bool {
 pub(super) fn adopt_local_tables_from_branch(
     workspace: &mut Workspace,
     version: SchemaVersion,
-    published: &Branch,
-    fetch_version: &dyn Fn(SchemaVersion) -> Result<Branch>,
+    published: &BranchVersions,
 ) -> Result<()> {
-    let history = workspace.get_history().clone();
-    for version in (version.0 + 1..=published.get_version().0).map(SchemaVersion) {
-        let plan = history.get_plan(published, version)?;
-        let run = compute_local_input(&history, published, &plan, fetch_version)?;
-        let migrate = |tables: &_| apply_local_steps(&history, &plan, run.as_ref(), tables);
-        move_local_tables(workspace, plan.previous_schema(), plan.schema(), &migrate)?;
+    let (history, stores) = (published.history, workspace.stores.clone());
+    for version in (version.0 + 1..=published.branch.get_version().0).map(SchemaVersion) {
+        let plan = history.get_plan(published.branch, version)?;
+        let input = published.compute_input(&plan)?;
+        let migrate = |tables: &_| {
+            Ok(report_omissions(&stores, apply_local_steps(history, &plan, &input, tables)?))
+        };
+        move_local_tables(workspace, plan.previous_schema(), plan.schema(), &migrate, None)?;
     }
     Ok(())
 }
 
-/// Adds the result of `migrate` on the local tables of `previous` to those of `schema`.
+/// Adds the result of `migrate` on the local tables of `previous` to those of `schema`. With
+/// `common_base`, only its difference from those tables counts.
 fn move_local_tables(
     workspace: &mut Workspace,
     previous: &Schema,
     schema: &Arc<Schema>,
     migrate: &dyn Fn(&LocalTables) -> Result<LocalTables>,
+    common_base: Option<LocalTables>,
 ) -> Result<()> {
     let (nodes, schemas) =
         (workspace.stores.get_nodes().clone(), [previous.chain_hash, schema.chain_hash]);
@@ -161,16 +258,24 @@ fn move_local_tables(
     if previous.tables.values().any(|table| table.is_local) {
         working_set.local_bases.insert([schemas[0]; 2], input);
     }
-    let merged = match (working_set.local_bases.remove(&schemas), existing) {
-        (None, None) if copied.is_none() => migrated.clone(),
-        (base, existing) => {
+    let merge = |base, existing| merge_tables(&nodes, schema, [base, migrated.clone(), existing]);
+    let (merged, output) = match (working_set.local_bases.remove(&schemas), existing, common_base) {
+        (None, None, _) if copied.is_none() => (migrated.clone(), migrated.clone()),
+        (earlier, existing, Some(base)) => {
+            let existing = existing.unwrap_or_default();
+            let output = match merge(base.clone(), earlier.unwrap_or_else(|| base.clone())) {
+                Err(error) if error.get_code() == ErrorCode::Conflict => migrated.clone(),
+                output => output?,
+            };
+            (merge(base, existing)?, output)
+        }
+        (base, existing, None) => {
             // Without a base, the older tables have started after the newer ones were made.
             let base = base.map_or_else(|| migrate(&copied.unwrap_or_default()), Ok)?;
-            let sides = [base, migrated.clone(), existing.unwrap_or_default()];
-            merge_tables(&nodes, schema, sides)?
+            (merge(base, existing.unwrap_or_default())?, migrated.clone())
         }
     };
-    record_base(workspace, previous, schema, migrated);
+    record_base(workspace, previous, schema, output);
     workspace.set_local_tables(schemas[1], merged);
     Ok(())
 }

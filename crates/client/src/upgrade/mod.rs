@@ -9,7 +9,9 @@ mod adoption;
 mod apply;
 mod branch_local_tables;
 mod check;
+mod common_ancestor;
 mod local_tables;
+mod older_local_tables;
 mod replay;
 mod switch;
 
@@ -28,7 +30,7 @@ use self::apply::apply_migration;
 pub(crate) use self::branch_local_tables::{keep_local_writes, prepare_local_tables};
 pub(crate) use self::check::check_migrations;
 pub use self::check::{CheckedMigration, RowCountChange};
-pub(crate) use self::local_tables::create_local_tables;
+pub(crate) use self::local_tables::{BranchVersions, report_omissions};
 pub(crate) use self::switch::{apply_ddl, migrate_workspace};
 use crate::announcement::{announce_clone, announce_if_online};
 use crate::connections::ConnectionCache;

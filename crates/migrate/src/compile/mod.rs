@@ -41,7 +41,9 @@ use crate::analysis::StoredValues;
 use crate::ddl::{Ddl, parse_ddl};
 use crate::lineage::{Copying, Transition, Unmoved};
 use crate::rules::Rules;
-use crate::step::{Cell, CollisionRule, IdleEngines, Operation, Origin, Producer, Regroup, Step};
+use crate::step::{
+    Cell, CollisionRule, IdleEngines, Operation, Origin, Producer, Regroup, Statement, Step,
+};
 use crate::{LineageMap, MigrateError, MigrationFile, Result, compute_chain_hash};
 
 /// The IDs from here on belong to tables and indexes that exist only inside a migration, so that
@@ -64,6 +66,7 @@ struct Compiler {
     chain_hash: ChainHash,
     /// The file name and line of the current statement.
     location: String,
+    statement: Statement,
     steps: Vec<Step>,
     transitions: Vec<Transition>,
     built_indexes: BTreeSet<(TableId, IndexId)>,
@@ -153,6 +156,7 @@ impl Compiler {
             schema: previous.clone(),
             chain_hash,
             location: String::new(),
+            statement: Statement::default(),
             steps: Vec::new(),
             transitions: Vec::new(),
             built_indexes: previous
@@ -181,7 +185,10 @@ impl Compiler {
         {
             return Ok(());
         }
-        if tokens[0].is_any_keyword(&["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"]) {
+        let is_mutation =
+            tokens[0].is_any_keyword(&["INSERT", "REPLACE", "UPDATE", "DELETE", "WITH"]);
+        self.statement = Statement { index: self.statement.index + 1, is_mutation };
+        if is_mutation {
             let sql = get_source_text(source, tokens);
             self.compile_or_omit(sql, |compiler| compiler.compile_mutation(sql, tokens))?;
             return self.finish_statement();
@@ -354,6 +361,7 @@ impl Compiler {
         let (location, is_local) = (self.location.clone(), table.is_local);
         let step = Step {
             location,
+            statement: self.statement,
             description,
             input_schema,
             table,

@@ -321,10 +321,10 @@ fn local_tables_are_migrated_apart_and_may_read_synced_ones() {
     let root = output.snapshot.get_root_hash().unwrap();
     let local = migration.plan.migrate_local_tables(
         &database.create_context(),
-        &migration.run,
+        &anabranch_migrate::SyncedInput::Run(migration.run.clone()),
         &database.snapshot.tables,
     );
-    output.snapshot.tables.extend(local.unwrap());
+    output.snapshot.tables.extend(local.unwrap().tables);
     assert_eq!(output.query("SELECT * FROM leases WHERE n = 2"), "a|me|2");
     assert_eq!(output.query("SELECT count(*) FROM local_events"), "4");
     assert_eq!(output.snapshot.get_root_hash().unwrap(), root);

@@ -18,7 +18,8 @@ use anabranch_client::{
 use self::checker::{Scenario, allocate_seed};
 use self::host::{Fault, Host, NEIGHBOR, VICTIM};
 use crate::support::{
-    INCREMENT, SWITCH, TRACKER_ROWS, TestClone, format_event_insert, run_with_both_stores,
+    INCREMENT, Remote, SWITCH, TRACKER_MIGRATIONS, TRACKER_ROWS, TestClone, format_event_insert,
+    run_with_both_stores,
 };
 
 /// The fewest rows for which a migration has several tasks, spill files and checkpoints.
@@ -173,6 +174,24 @@ fn interrupted_clone_is_absent_or_complete_and_resumes() {
         result => result.map(drop),
     };
     check_local_operation(2000, |host| push_from_neighbor(host, INCREMENT), create_clone);
+}
+
+#[test]
+fn interrupted_clone_is_absent_or_has_the_rows_of_its_local_statements() {
+    let schema = format!("{}; INSERT INTO leases VALUES ('seed')", TRACKER_MIGRATIONS[0]);
+    for shares_store in [false, true] {
+        let remote = Remote { shares_store, ..Remote::start(&[&schema], TRACKER_ROWS) };
+        let template = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
+        let create_clone = |host: &Host| host.create_clone(VICTIM).map(drop);
+        for step in 0..=template.copy(allocate_seed()).count_steps(create_clone) {
+            for fault in [Fault::Kill, Fault::DroppedWrites] {
+                let mut host = template.copy(allocate_seed());
+                let _ = host.run_with_fault(fault, step, create_clone);
+                let clone = host.open_clone(VICTIM).or_else(|_| host.create_clone(VICTIM)).unwrap();
+                assert_eq!(clone.query("SELECT * FROM leases"), "seed", "{fault:?} at step {step}");
+            }
+        }
+    }
 }
 
 #[test]

@@ -1,6 +1,11 @@
 //! Local tables across the branches of different schema versions.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, MigrationSource};
+use std::sync::{Arc, Mutex};
+
+use anabranch_client::{
+    ConflictPolicy, ErrorCode, MigrationSource, Options, Repository, SchemaVersion, Warning,
+};
+use anabranch_protocol::DEFAULT_BRANCH;
 
 use crate::support::{Remote, TestClone, assert_fails, create_migrations};
 
@@ -199,4 +204,156 @@ fn an_older_branch_has_the_rows_of_a_local_table_that_got_a_column_and_an_index(
     newer.run_sql("UPDATE drafts SET size = size + 2");
     newer.migrate(MigrationSource::Branch("main"), None).unwrap();
     assert_eq!(newer.query("SELECT * FROM drafts WHERE tag = 'red'"), "kept|3|red");
+}
+
+/// Returns a clone that was created at version 2, while the remote's branch `topic` is at version 1.
+fn clone_after_rollout(migration: &str) -> (Remote, TestClone) {
+    let schema = format!("{SCHEMA}; INSERT INTO drafts VALUES ('seed', 2)");
+    let remote = Remote::start(&[&schema, migration], "INSERT INTO issues VALUES (1)");
+    let author = remote.create_clone("author");
+    author.create_branch("topic", None, true).unwrap();
+    author.push(Default::default()).unwrap();
+    remote.upgrade_to(2);
+    let clone = remote.create_clone("clone");
+    (remote, clone)
+}
+
+#[test]
+fn an_older_branch_has_the_own_writes_to_a_local_table_that_a_migration_wrote() {
+    for (migration, expected_rows) in [
+        ("INSERT INTO drafts VALUES ('new', 7)", "new|8, own|4, seed|4"),
+        ("ALTER TABLE drafts ADD tag TEXT; UPDATE drafts SET tag = upper(body)", "own|4, seed|4"),
+        ("DELETE FROM drafts WHERE size > 100", "own|4, seed|4"),
+    ] {
+        let (_remote, clone) = clone_after_rollout(migration);
+        let select = "SELECT body, size FROM drafts";
+        clone.run_sql("INSERT INTO drafts (body, size) VALUES ('own', 2)");
+        clone.run_sql("UPDATE drafts SET size = size + 1");
+        clone.switch_branch("topic").unwrap();
+        assert_eq!(clone.query(select), "own|3, seed|3", "{migration}");
+        clone.run_sql("UPDATE drafts SET size = size + 1");
+        clone.migrate(MigrationSource::Branch("main"), None).unwrap();
+        assert_eq!(clone.query(select), expected_rows, "{migration}");
+    }
+}
+
+#[test]
+fn a_switch_to_an_older_branch_is_refused_if_local_writes_cannot_be_converted() {
+    for migration in [
+        SCALE_SIZES,
+        COPY_ISSUES,
+        "ALTER TABLE drafts DROP size",
+        "CREATE LOCAL TABLE copy (body TEXT PRIMARY KEY); INSERT INTO copy SELECT body FROM drafts;
+         DROP TABLE drafts; ALTER TABLE copy RENAME TO drafts",
+    ] {
+        let (remote, clone) = clone_after_rollout(migration);
+        clone.run_sql("INSERT INTO drafts (body) VALUES ('own')");
+        let rows = clone.query(DRAFTS);
+        assert_fails(clone.switch_branch("topic"), ErrorCode::SchemaVersion);
+        assert_eq!(clone.query(DRAFTS), rows);
+        clone.run_sql("DELETE FROM drafts");
+        clone.switch_branch("topic").unwrap();
+        assert_eq!(clone.query(DRAFTS), "");
+
+        let unwritten = remote.create_clone("unwritten");
+        unwritten.switch_branch("topic").unwrap();
+        assert_eq!(unwritten.query(DRAFTS), "seed|2", "{migration}");
+    }
+}
+
+/// Returns a clone of the last of `migrations` after all others were retired, and its warnings.
+fn clone_after_retirement(migrations: &[&str]) -> (Remote, TestClone, Vec<Warning>) {
+    let remote = Remote::start(migrations, "INSERT INTO issues (id) VALUES (1), (2)");
+    let version = migrations.len() as u32;
+    let client = remote.upgrade_to(version).get_remote_client(None).unwrap();
+    client.retire_version(DEFAULT_BRANCH, SchemaVersion(version - 1), true).unwrap();
+    let warnings = Arc::new(Mutex::new(Vec::new()));
+    let sink = Arc::clone(&warnings);
+    let options = Options {
+        warnings: Some(Arc::new(move |warning| sink.lock().unwrap().push(warning.clone()))),
+        ..remote.get_options()
+    };
+    let path = remote.get_path("clone");
+    let clone = Repository::clone_from(&remote.get_url(), &path, Default::default(), options);
+    let (clone, warnings) = (remote.wrap(clone.unwrap()), warnings.lock().unwrap().clone());
+    (remote, clone, warnings)
+}
+
+#[test]
+fn a_local_statement_reads_a_live_version_if_its_previous_one_is_retired() {
+    let schema = format!("{SCHEMA}; ALTER TABLE issues ADD weight INTEGER NOT NULL DEFAULT 5");
+    let later = "ALTER TABLE issues DROP weight, ADD title TEXT DEFAULT 'x';
+        UPDATE issues SET title = id; ALTER TABLE issues RENAME TO tickets";
+    let (_remote, clone, warnings) = clone_after_retirement(&[&schema, COPY_ISSUES, later]);
+    assert_eq!((clone.query(DRAFTS).as_str(), warnings), ("issue 1|1, issue 2|2", vec![]));
+
+    // The lookup needs a hidden index of the synced table.
+    let count = "INSERT INTO drafts VALUES ('five', 5), ('six', 6);
+        UPDATE drafts SET size = (SELECT count(*) FROM issues WHERE weight = drafts.size)";
+    let (_remote, clone, warnings) = clone_after_retirement(&[&schema, count]);
+    assert_eq!((clone.query(DRAFTS).as_str(), warnings), ("five|2, six|0", vec![]));
+}
+
+#[test]
+fn a_local_statement_that_lacks_its_input_leaves_the_other_local_rows() {
+    let schema = format!(
+        "{SCHEMA}; INSERT INTO drafts VALUES ('seed', 2); ALTER TABLE issues ADD weight INTEGER DEFAULT 5;
+         CREATE LOCAL TABLE limits (id INTEGER PRIMARY KEY, weight INTEGER)"
+    );
+    for statements in [
+        "INSERT INTO drafts SELECT 'heaviest', max(weight) FROM issues",
+        "INSERT INTO limits SELECT 1, max(weight) FROM issues; ALTER TABLE limits ALTER weight SET NOT NULL",
+    ] {
+        let migration = format!(
+            "{statements}; INSERT INTO drafts VALUES ('next', 3); UPDATE issues SET weight = weight * 10"
+        );
+        let (_remote, clone, warnings) = clone_after_retirement(&[&schema, &migration]);
+        assert_eq!(clone.query(DRAFTS), "next|3, seed|2");
+        assert_eq!(clone.query("SELECT * FROM limits"), "");
+        assert!(matches!(warnings[..], [Warning::IncompleteLocalTables(_), ..]));
+    }
+}
+
+#[test]
+fn a_second_branch_derives_local_rows_only_from_the_commits_that_the_first_lacks() {
+    let migrations = [
+        "CREATE TABLE notes (id INTEGER PRIMARY KEY, body TEXT)",
+        "CREATE LOCAL TABLE own_notes (id INTEGER PRIMARY KEY, body TEXT);
+         INSERT INTO own_notes SELECT * FROM notes; DROP TABLE notes",
+    ];
+    let rows = "INSERT INTO notes VALUES (1, 'old'), (2, 'old'), (3, 'old')";
+    let main_sql = "UPDATE notes SET body = 'main' WHERE id = 1; DELETE FROM notes WHERE id = 2;
+        INSERT INTO notes VALUES (4, 'main')";
+    let topic_sql =
+        "UPDATE notes SET body = 'topic' WHERE id = 3; INSERT INTO notes VALUES (5, 'topic')";
+    for order in [["main", "topic"], ["topic", "main"]] {
+        for (has_topic_commit, is_synced) in [(false, true), (true, true), (true, false)] {
+            let remote = Remote::start(&migrations, rows);
+            let clone = remote.create_clone("clone");
+            // Both branches have this commit, although a sync moves it to another entry of main.
+            clone.commit_sql("INSERT INTO notes VALUES (6, 'both'), (7, 'both')");
+            clone.create_branch("topic", None, true).unwrap();
+            if has_topic_commit {
+                clone.commit_sql(topic_sql);
+            }
+            clone.switch_branch("main").unwrap();
+            clone.commit_sql(&format!("{main_sql}; DELETE FROM notes WHERE id = 7"));
+            if is_synced {
+                clone.sync();
+            }
+            for name in order {
+                clone.switch_branch(name).unwrap();
+                clone.migrate_to(2);
+            }
+            let expected_rows = match has_topic_commit {
+                true => "1|main, 3|topic, 4|main, 5|topic, 6|both",
+                false => "1|main, 3|old, 4|main, 6|both",
+            };
+            assert_eq!(
+                clone.query("SELECT * FROM own_notes"),
+                expected_rows,
+                "{order:?} {is_synced}"
+            );
+        }
+    }
 }

@@ -13,6 +13,7 @@ use rusqlite::types::ValueRef as RawValue;
 
 use super::conversions::{cast_value, normalize_value, pack_row};
 use super::date_functions::{DATE_FUNCTIONS, DateEvaluator};
+use super::exact_sum::register_exact_sum;
 use super::types::{FunctionResult, convert_value};
 use super::{Context, Mode, Scope};
 use crate::{ExternalFunction, SqlError};
@@ -102,6 +103,7 @@ impl FunctionRegistry<'_> {
             Ok(Value::Integer(row_count as i64))
         })?;
         if mode == Mode::Deterministic {
+            register_exact_sum(self.connection)?;
             for (name, is_first_row) in [(EXEMPT_FUNCTION, true), (CHARGE_FUNCTION, false)] {
                 self.register(name, -1, false, move |call, context| {
                     meter_row(call, context, is_first_row)

@@ -4,6 +4,7 @@ mod connection;
 mod context;
 mod conversions;
 mod date_functions;
+mod exact_sum;
 mod functions;
 mod row_table;
 mod startup;

@@ -9,6 +9,7 @@ use anabranch_table::{
     ChainHash, ColumnId, RootHash, Row, RowId, Schema, SchemaVersion, Snapshot, TableId,
     TableSchema,
 };
+use anabranch_tree::bulk::EvaluationLimits;
 use anabranch_tree::{BulkContext, Edit, NodeStore};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -77,6 +78,7 @@ pub struct History {
     pub(crate) bulk_row_count: usize,
     pub(crate) max_merge_size: usize,
     pub(crate) allows_repetitions: bool,
+    evaluation_limits: Option<EvaluationLimits>,
 }
 
 impl History {
@@ -88,6 +90,7 @@ impl History {
             bulk_row_count: BULK_ROW_COUNT,
             max_merge_size: usize::MAX,
             allows_repetitions: false,
+            evaluation_limits: None,
         }
     }
 
@@ -106,6 +109,17 @@ impl History {
     /// pair of trees. The default is [`BULK_ROW_COUNT`]; nodes need not agree on the value.
     pub fn with_bulk_row_count(self, bulk_row_count: usize) -> Self {
         Self { bulk_row_count, ..self }
+    }
+
+    /// Returns a history whose merges fail if a migration exceeds `limits` on their rows. A replay has no
+    /// limits, because its work has been accepted.
+    pub fn with_evaluation_limits(self, limits: EvaluationLimits) -> Self {
+        Self { evaluation_limits: Some(limits), ..self }
+    }
+
+    /// Returns the context for a migration of rows that have not been accepted yet.
+    pub fn create_limited_context(&self) -> BulkContext {
+        self.bulk.clone().with_evaluation_limits(self.evaluation_limits.clone())
     }
 
     /// Returns a history whose merges fail with [`HistoryError::MemoryLimit`] if the rows, writes and

@@ -177,12 +177,14 @@ impl LineageReader<'_> {
 
     /// Returns the entries of the rows that were produced with the key `group_key`.
     pub fn list_group(&self, group_key: &Key) -> Result<Vec<LineageEntry>> {
-        let entries = self.scan_from(group_key, Direction::Forward);
-        entries
-            .take_while(|entry| {
-                !entry.as_ref().is_ok_and(|entry| entry.get_group_key() != *group_key)
-            })
-            .collect()
+        self.scan_group(group_key).collect()
+    }
+
+    /// Like [`Self::list_group`], one entry at a time.
+    pub fn scan_group(&self, group_key: &Key) -> impl Iterator<Item = Result<LineageEntry>> {
+        self.scan_from(group_key, Direction::Forward).take_while(|entry| {
+            !entry.as_ref().is_ok_and(|entry| entry.get_group_key() != *group_key)
+        })
     }
 
     /// Returns the first entry at or after `target`.

@@ -90,6 +90,10 @@ pub struct Limits {
     pub upgrade_memory_mib: usize,
     /// The threads of one migration run. The default is half of the cores.
     pub upgrade_thread_count: Option<usize>,
+    /// The processor time of one task of a migration's query, before the allowance for its input.
+    pub query_cpu_seconds: u64,
+    /// The size of that task's results or temporary files, before the allowance for its input.
+    pub query_output_mib: u64,
 }
 
 impl Default for Limits {
@@ -105,6 +109,8 @@ impl Default for Limits {
             scrub_chunks_per_second: const { NonZeroU32::new(200).unwrap() },
             upgrade_memory_mib: 1024,
             upgrade_thread_count: None,
+            query_cpu_seconds: 30,
+            query_output_mib: 1024,
         }
     }
 }

@@ -279,7 +279,7 @@ impl History {
         run: &MigrationRun,
         input: &Snapshot,
     ) -> Result<OrConflicts<MigrationRun>> {
-        match plan.propagate(self.get_context(), run, input) {
+        match plan.propagate(&self.create_limited_context(), run, input) {
             Ok(run) => Ok(Ok(run)),
             Err(MigrateError::RowsRejected { failures, .. }) => {
                 let convert = |failure| Conflict::from_failure(input.schema.version, failure);

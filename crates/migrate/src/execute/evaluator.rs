@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use anabranch_sql::{DeterministicEngine, QueryLimits, RowSelection, SourceRows, SqlError};
 use anabranch_table::{Key, Row, RowId, Snapshot, TableSchema, Value};
-use anabranch_tree::{BulkContext, LayeredCursor};
+use anabranch_tree::{BulkContext, LayeredCursor, LayeredTree};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::Failures;
+use super::resource_usage::{ResourceUsage, compute_input_allowance};
 use super::row_builder::{BuiltRow, Entry, RowBuilder};
 use super::temporary_space::TemporarySpace;
 use crate::Result;
@@ -28,9 +29,9 @@ const IDLE_ENGINE_COUNT: usize = 2;
 /// A recursive query fails after this many SQLite instructions, plus the second number for each
 /// row of the tables that it reads. A late commit that closes a cycle cannot make it run forever.
 const INSTRUCTION_LIMIT: (u64, u64) = (100_000_000, 5_000);
-/// It also fails once its rows together have grown by this many bytes, plus the second number for each
-/// row and the third for each byte of those tables. On a cycle, a path grows with every row.
-const RECURSION_BYTE_LIMIT: (u64, u64, u64) = (512 << 20, 16 << 10, 32);
+/// It also fails once its rows together have grown by this many bytes, plus the allowance for those
+/// tables. On a cycle, a path grows with every row.
+const RECURSION_BYTE_LIMIT: u64 = 512 << 20;
 /// The most rows that the failure of a partition names.
 const PARTITION_ROW_COUNT: usize = 100;
 
@@ -46,8 +47,10 @@ pub(super) struct Evaluator<'a> {
     failures: Failures,
     /// Set by the first evaluation error of a query that is too expensive to repeat for each row.
     is_stopped: bool,
-    /// The result of [`Self::compute_recursion_byte_limit`], from its first use.
+    /// Like the instruction limit, it depends on the rows alone, so all replicas agree on a failure.
     recursion_byte_limit: Option<u64>,
+    /// Present if the context has limits and the producer has a query.
+    usage: Option<Arc<Mutex<ResourceUsage>>>,
 }
 
 /// How one execution of the query ended.
@@ -71,7 +74,11 @@ impl<'a> Evaluator<'a> {
             None
         };
         let builder = RowBuilder::new(producer, source, table)?;
+        let is_limited = context.get_evaluation_limits().is_some() && producer.query.is_some();
+        let create_usage =
+            || ResourceUsage::new(context, &table.name, list_inputs(input, producer));
         Ok(Self {
+            usage: is_limited.then(|| Arc::new(Mutex::new(create_usage()))),
             context,
             input,
             producer,
@@ -212,15 +219,24 @@ impl<'a> Evaluator<'a> {
             ),
             false => RowSelection::Keys(batch.iter().map(|(key, _)| Key(key.clone())).collect()),
         };
-        let mut remaining_bytes =
-            if batch.len() > 1 { self.get_memory_share(query, RESULT_BYTES) } else { usize::MAX };
+        let mut remaining_bytes = self.get_memory_share(query, RESULT_BYTES);
         let mut results: Vec<(Vec<u8>, Row)> = Vec::new();
-        let completion = self.run_query(query, selection, &mut |_, mut row| {
-            let byte_count: usize = row.iter().map(Value::estimate_size).sum();
+        let completion = self.run_query(query, selection, &mut |this, mut row| {
+            let byte_count = estimate_row_size(&row);
             if let Some(Value::Blob(key)) = row.pop() {
                 results.push((key, row));
             }
             remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+            // One row cannot be halved, but its results need no sort. The last one stays in `results`.
+            if let ([(key, value)], 0) = (batch, remaining_bytes) {
+                if query.is_one_per_source {
+                    results.truncate(1);
+                }
+                for (_, mut row) in results.drain(..results.len().saturating_sub(1)) {
+                    this.produce_row(key, Some((key, value)), Some(&mut row), sink)?;
+                }
+                return Ok(ControlFlow::Continue(()));
+            }
             Ok(if remaining_bytes == 0 {
                 ControlFlow::Break(())
             } else {
@@ -287,19 +303,6 @@ impl<'a> Evaluator<'a> {
         Ok(())
     }
 
-    /// Like the instruction limit, it depends on the rows alone, so all replicas agree on a failure.
-    fn compute_recursion_byte_limit(&self) -> Result<u64> {
-        let (mut limit, bytes_per_row, bytes_per_byte) = RECURSION_BYTE_LIMIT;
-        for reference in &self.producer.references {
-            let mut entries = self.input.get_rows_tree(reference.table).scan(self.context.nodes());
-            while let Some((key, value)) = entries.next()? {
-                self.context.check_cancellation()?;
-                limit += bytes_per_row + bytes_per_byte * (key.len() + value.len()) as u64;
-            }
-        }
-        Ok(limit)
-    }
-
     fn run_query(
         &mut self,
         query: &Query,
@@ -313,17 +316,22 @@ impl<'a> Evaluator<'a> {
             .map(|reference| input.get_rows_tree(reference.table).len())
             .sum();
         if query.is_recursive && self.recursion_byte_limit.is_none() {
-            self.recursion_byte_limit = Some(self.compute_recursion_byte_limit()?);
+            let allowance = compute_input_allowance(context, &list_inputs(input, producer))?;
+            self.recursion_byte_limit = Some(RECURSION_BYTE_LIMIT + allowance);
         }
         let space = Arc::new(Mutex::new(TemporarySpace::new()));
         let (owned_context, owned_space) = (context.clone(), Arc::clone(&space));
+        let (usage, owned_usage) = (self.usage.clone(), self.usage.clone());
+        usage.iter().for_each(|usage| usage.lock().start_query());
         let limits = QueryLimits {
             instruction_limit: query
                 .is_recursive
                 .then(|| INSTRUCTION_LIMIT.0 + INSTRUCTION_LIMIT.1 * row_count),
             recursion_byte_limit: self.recursion_byte_limit,
             is_cancelled: Some(Arc::new(move || {
-                owned_context.check_cancellation().is_err() || owned_space.lock().is_exhausted()
+                owned_context.check_cancellation().is_err()
+                    || owned_space.lock().is_exhausted()
+                    || owned_usage.as_ref().is_some_and(|usage| usage.lock().is_exhausted())
             })),
         };
         let source = producer.origin.get_table().map(|table| SourceRows { table, selection });
@@ -336,11 +344,16 @@ impl<'a> Evaluator<'a> {
             &query.printed,
             source.as_ref(),
             &limits,
-            &mut |row| match visit(self, row) {
-                Ok(ControlFlow::Continue(())) => ControlFlow::Continue(()),
-                interruption => {
-                    completion = interruption.map(|_| Completion::Interrupted);
-                    ControlFlow::Break(())
+            &mut |row| {
+                if let Some(usage) = &usage {
+                    usage.lock().result_bytes += estimate_row_size(&row) as u64;
+                }
+                match visit(self, row) {
+                    Ok(ControlFlow::Continue(())) => ControlFlow::Continue(()),
+                    interruption => {
+                        completion = interruption.map(|_| Completion::Interrupted);
+                        ControlFlow::Break(())
+                    }
                 }
             },
         );
@@ -353,9 +366,21 @@ impl<'a> Evaluator<'a> {
                 | SqlError::Nondeterministic(_)
                 | SqlError::Limit(_)),
             ) => Ok(Completion::Failed(error)),
-            Err(error) => Err(space.lock().error.take().unwrap_or(error).into()),
+            Err(error) => {
+                let excess = usage.and_then(|usage| usage.lock().error.take());
+                Err(space.lock().error.take().or(excess).unwrap_or(error).into())
+            }
         }
     }
+}
+
+/// Returns the rows of each table occurrence that `producer` reads.
+fn list_inputs(input: &Snapshot, producer: &Producer) -> Vec<LayeredTree> {
+    producer.references.iter().map(|reference| input.get_rows_tree(reference.table)).collect()
+}
+
+fn estimate_row_size(row: &Row) -> usize {
+    row.iter().map(Value::estimate_size).sum()
 }
 
 /// Returns at most `limit` of the source rows that make up `origin`.

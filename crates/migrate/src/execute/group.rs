@@ -31,18 +31,20 @@ pub(super) struct Member<'a> {
 }
 
 impl<'a> Member<'a> {
-    /// Appends the value of this member's record in the sort. An origin is shorter than 64 KiB.
+    /// Appends the value of this member's record in the sort, which orders the records by producer and
+    /// origin, because no origin is a prefix of another. An origin is shorter than 64 KiB.
     pub fn append_record(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(&self.producer.to_be_bytes());
-        output.extend_from_slice(&(self.origin.len() as u16).to_be_bytes());
         output.extend_from_slice(self.origin);
         output.extend_from_slice(self.value);
+        output.extend_from_slice(&(self.origin.len() as u16).to_be_bytes());
     }
 
     pub fn decode_record(record: &'a [u8]) -> Result<Self> {
-        let member = record.split_first_chunk().and_then(|(&[a, b, c, d], remainder)| {
-            let (origin, value) = remainder.split_at_checked(u16::from_be_bytes([c, d]).into())?;
-            Some(Self { producer: u16::from_be_bytes([a, b]), origin, value })
+        let member = record.split_first_chunk().and_then(|(&producer, remainder)| {
+            let (remainder, &length) = remainder.split_last_chunk()?;
+            let (origin, value) = remainder.split_at_checked(u16::from_be_bytes(length).into())?;
+            Some(Self { producer: u16::from_be_bytes(producer), origin, value })
         });
         member.ok_or_else(|| {
             DecodeError::Malformed { record: "sort record", reason: "it is truncated".into() }
@@ -50,6 +52,17 @@ impl<'a> Member<'a> {
         })
     }
 }
+
+/// The rows that were produced with one key, of which there may be more than fit in memory.
+pub(super) struct Group<'a> {
+    pub member_count: usize,
+    /// The first member with the smallest value.
+    pub smallest: Member<'a>,
+    /// Passes each member to its argument, ordered by producer and origin. It is called at most once.
+    pub visit_members: &'a mut dyn FnMut(MemberVisitor<'_>) -> Result<()>,
+}
+
+pub(super) type MemberVisitor<'a> = &'a mut dyn FnMut(Member<'_>) -> Result<()>;
 
 /// Receives the entries of each output in ascending order.
 pub(super) type GroupSink<'a> = &'a mut dyn FnMut(Output, &[u8], &[u8]) -> Result<()>;
@@ -80,13 +93,29 @@ impl<'a> GroupResolver<'a> {
         }
     }
 
-    /// Resolves the rows that were produced with `key`.
-    pub fn resolve_group(
+    /// Like [`Self::resolve_group`], for `members` in memory and in any order.
+    pub fn resolve_members(
         &mut self,
         key: &[u8],
         members: &mut [Member<'_>],
         sink: GroupSink<'_>,
     ) -> Result<()> {
+        members.sort_unstable();
+        let Some(&smallest) = members.iter().min_by_key(|member| member.value) else {
+            return Ok(());
+        };
+        let visit_members =
+            &mut |visit: MemberVisitor<'_>| members.iter().copied().try_for_each(visit);
+        self.resolve_group(
+            key,
+            Group { member_count: members.len(), smallest, visit_members },
+            sink,
+        )
+    }
+
+    /// Resolves the rows that were produced with `key`.
+    pub fn resolve_group(&mut self, key: &[u8], group: Group, sink: GroupSink<'_>) -> Result<()> {
+        let smallest = group.smallest;
         let ordinal = self.find_content_ordinal(key)?;
         let shifted_key = (ordinal > 0).then(|| shift_ordinal(key, ordinal.cast_signed()));
         let key = shifted_key.as_deref().unwrap_or(key);
@@ -95,7 +124,8 @@ impl<'a> GroupResolver<'a> {
         } else {
             self.existing_rows.get(self.executor.nodes, key)?
         };
-        if let ([member], None) = (&*members, &existing) {
+        if let (1, None) = (group.member_count, &existing) {
+            let member = &smallest;
             sink(Output::Rows, key, member.value)?;
             let is_omitted = self.regroup.omits_unmoved && member.origin == key;
             return if is_omitted {
@@ -112,13 +142,9 @@ impl<'a> GroupResolver<'a> {
                 )
             };
         }
-        members.sort_unstable();
-        let Some(smallest) = members.iter().min_by_key(|member| member.value).copied() else {
-            return Ok(());
-        };
         let existing = match self.regroup.on_collision {
-            CollisionRule::Fail => return self.reject_group(key, members, existing.is_some()),
-            CollisionRule::Keep => return self.assign_ordinals(key, members, sink),
+            CollisionRule::Fail => return self.reject_group(key, group, existing.is_some()),
+            CollisionRule::Keep => return self.assign_ordinals(key, group, sink),
             CollisionRule::Ignore => existing,
             CollisionRule::Collapse | CollisionRule::Replace => None,
         };
@@ -126,11 +152,8 @@ impl<'a> GroupResolver<'a> {
             sink(Output::Rows, key, smallest.value)?;
         }
         let survivor = existing.as_deref().unwrap_or(smallest.value);
-        // One origin can yield several rows, and has one entry.
-        for same_origin in members
-            .chunk_by(|left, right| (left.producer, left.origin) == (right.producer, right.origin))
-        {
-            let member = &same_origin[0];
+        let mut write_entries = |record: &[u8]| {
+            let member = &Member::decode_record(record)?;
             let differing_columns = self.list_differing_columns(key, member.value, survivor)?;
             let annotation =
                 Annotation { ordinal, differing_columns, is_existing_kept: existing.is_some() };
@@ -138,8 +161,24 @@ impl<'a> GroupResolver<'a> {
             if self.regroup.on_collision == CollisionRule::Collapse && *member != smallest {
                 self.write_entry(Output::DroppedRows, key, member, &[], sink)?;
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        // One origin can yield several rows, and has one entry, for the smallest of them.
+        let mut pending = Vec::new();
+        (group.visit_members)(&mut |member| {
+            if !pending.is_empty() {
+                let previous = Member::decode_record(&pending)?;
+                if (previous.producer, previous.origin) != (member.producer, member.origin) {
+                    write_entries(&pending)?;
+                } else if previous.value <= member.value {
+                    return Ok(());
+                }
+            }
+            pending.clear();
+            member.append_record(&mut pending);
+            Ok(())
+        })?;
+        write_entries(&pending)
     }
 
     /// Returns the ordinal of the existing row with the content of `key`, or else the first free one.
@@ -170,15 +209,10 @@ impl<'a> GroupResolver<'a> {
         sink(output, &self.entry_key, value)
     }
 
-    fn assign_ordinals(
-        &mut self,
-        key: &[u8],
-        members: &[Member<'_>],
-        sink: GroupSink<'_>,
-    ) -> Result<()> {
+    fn assign_ordinals(&mut self, key: &[u8], group: Group, sink: GroupSink<'_>) -> Result<()> {
         let first_uuid = *key.last_chunk().expect("a content key is a UUID");
         let mut ordinal = 0;
-        for member in members {
+        (group.visit_members)(&mut |member| {
             ordinal = find_free_ordinal(
                 self.executor.nodes,
                 &self.existing_rows.clone().into(),
@@ -190,13 +224,13 @@ impl<'a> GroupResolver<'a> {
             self.write_entry(
                 Output::Lineage,
                 &target,
-                member,
+                &member,
                 &Annotation { ordinal, ..Annotation::default() }.to_bytes(),
                 sink,
             )?;
             ordinal += 1;
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     fn list_differing_columns(
@@ -219,22 +253,21 @@ impl<'a> GroupResolver<'a> {
             .collect())
     }
 
-    fn reject_group(
-        &mut self,
-        key: &[u8],
-        members: &[Member<'_>],
-        has_existing: bool,
-    ) -> Result<()> {
+    fn reject_group(&mut self, key: &[u8], group: Group, has_existing: bool) -> Result<()> {
         let StepExecutor { context, input, step, .. } = self.executor;
         let (table, key) = (&step.table, Key::from_slice(key));
-        let mut rows = Vec::new();
-        for member in members.iter().take(MAX_FAILURE_COUNT) {
-            let origin = self.regroup.producers[usize::from(member.producer)].origin;
-            rows.extend(list_origin_rows(context, input, origin, member.origin, 1)?);
-        }
+        let (mut rows, mut visited_count) = (Vec::new(), 0);
+        (group.visit_members)(&mut |member| {
+            visited_count += 1;
+            if visited_count <= MAX_FAILURE_COUNT {
+                let origin = self.regroup.producers[usize::from(member.producer)].origin;
+                rows.extend(list_origin_rows(context, input, origin, member.origin, 1)?);
+            }
+            Ok(())
+        })?;
         rows.dedup();
         rows.extend(has_existing.then(|| RowId { table: table.id, key: key.clone() }));
-        let row_count = members.len() + usize::from(has_existing);
+        let row_count = group.member_count + usize::from(has_existing);
         let message = format!(
             "duplicate key: {row_count} rows of {} would have {}",
             table.name,

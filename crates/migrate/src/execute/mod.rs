@@ -14,6 +14,7 @@ mod indexes;
 mod key_map;
 mod passage;
 mod regroup;
+mod resource_usage;
 mod rewrite;
 mod row_builder;
 mod temporary_space;
@@ -139,7 +140,7 @@ impl<'a> StepExecutor<'a> {
         extra_input: &Tree,
         body: impl FnMut(&mut Job) -> StepResult<T>,
     ) -> StepResult<T> {
-        let mut hasher = Hasher::with_domain("anabranch migration step 3");
+        let mut hasher = Hasher::with_domain("anabranch migration step 4");
         hasher
             .update(&self.step.input_schema.chain_hash.0)
             .update(self.step.description.to_ascii_lowercase().as_bytes());

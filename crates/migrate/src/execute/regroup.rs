@@ -15,7 +15,7 @@ use anabranch_tree::bulk::{RecordStream, SortedRecords, Stage, TaskOutput};
 
 use super::changes::Changes;
 use super::evaluator::Evaluator;
-use super::group::{GroupResolver, Member, Output};
+use super::group::{Group, GroupResolver, Member, MemberVisitor, Output};
 use super::rewrite::Edits;
 use super::row_builder::Entry;
 use super::{Failures, Previous, StepExecutor, StepResult};
@@ -24,8 +24,29 @@ use crate::lineage::{LineageEntry, LineageReader};
 use crate::run::StepState;
 use crate::step::{CollisionRule, Origin, Regroup};
 
+/// The bytes of one group that a bulk run holds in memory.
+const MAX_GROUP_BYTES: usize = 1 << 20;
+
 /// The sort record of each produced row, by the row's key.
 type Groups = BTreeMap<Key, Vec<Vec<u8>>>;
+
+/// The bytes that a propagation may still hold. Once they are used up, the step runs in bulk.
+struct MemoryBudget(usize);
+
+impl MemoryBudget {
+    /// The memory of a row's map entries and edits, apart from its bytes.
+    const ROW_OVERHEAD: usize = 256;
+
+    /// Returns whether there is room for a row of `length` bytes.
+    fn reserve_row(&mut self, length: usize) -> bool {
+        self.0 = self.0.saturating_sub(Self::ROW_OVERHEAD + length);
+        !self.is_exhausted()
+    }
+
+    fn is_exhausted(&self) -> bool {
+        self.0 == 0
+    }
+}
 
 impl StepExecutor<'_> {
     pub(super) fn run_regroup(&self, regroup: &Regroup) -> StepResult<StepState> {
@@ -95,24 +116,47 @@ impl StepExecutor<'_> {
             Ok(output.append(tree as usize, key, value)?)
         };
         let (mut group_key, mut first_record) = (Vec::new(), Vec::new());
+        // A large group is read twice. This reader runs ahead to find its smallest member.
+        let mut lookahead = None;
         while let Some((key, record)) = records.next()? {
             key.clone_into(&mut group_key);
             record.clone_into(&mut first_record);
-            let mut other_records = Vec::new();
-            while let Some((_, record)) = records.peek()?.filter(|(key, _)| *key == group_key) {
-                other_records.push(record.to_vec());
-                records.next()?;
+            let (mut held_records, mut byte_count) = (Vec::new(), 0);
+            while byte_count <= MAX_GROUP_BYTES
+                && let Some(record) = take_record(records, &group_key)?
+            {
+                byte_count += size_of::<Vec<u8>>() + record.len();
+                held_records.push(record.to_vec());
             }
-            if other_records.is_empty() {
-                resolver.resolve_group(
-                    &group_key,
-                    &mut [Member::decode_record(&first_record)?],
-                    sink,
-                )?;
-            } else {
-                other_records.push(first_record.clone());
-                resolver.resolve_group(&group_key, &mut decode_records(&other_records)?, sink)?;
+            if held_records.is_empty() {
+                let members = &mut [Member::decode_record(&first_record)?];
+                resolver.resolve_members(&group_key, members, sink)?;
+                continue;
             }
+            held_records.insert(0, first_record.clone());
+            let mut members = decode_records(&held_records)?;
+            if byte_count <= MAX_GROUP_BYTES {
+                resolver.resolve_members(&group_key, &mut members, sink)?;
+                continue;
+            }
+            let lookahead = match &mut lookahead {
+                Some(lookahead) => lookahead,
+                None => lookahead.insert(records.reopen()?),
+            };
+            let (member_count, smallest) = summarize_group(lookahead, &group_key)?;
+            let visit_members = &mut |visit: MemberVisitor<'_>| {
+                members.iter().copied().try_for_each(&mut *visit)?;
+                while let Some(record) = take_record(records, &group_key)? {
+                    visit(Member::decode_record(record)?)?;
+                }
+                Ok(())
+            };
+            let smallest = Member::decode_record(&smallest)?;
+            resolver.resolve_group(
+                &group_key,
+                Group { member_count, smallest, visit_members },
+                sink,
+            )?;
         }
         Ok(resolver.failures)
     }
@@ -133,6 +177,7 @@ impl StepExecutor<'_> {
         let Some(changes) = self.list_changes(previous)? else { return Ok(None) };
         let (mut groups, mut affected_origins, mut failures) =
             (Groups::new(), Vec::new(), Vec::new());
+        let budget = &mut MemoryBudget(self.context.get_memory_limit() / 2);
         for (index, producer) in (0..).zip(&regroup.producers) {
             let Some(origins) = self.find_affected_origins(producer, &changes)? else {
                 return Ok(None);
@@ -141,12 +186,17 @@ impl StepExecutor<'_> {
                 let mut evaluator =
                     Evaluator::new(self.context, &previous.input, producer, &self.step.table)?;
                 evaluator.evaluate_origins(&origins, &mut |_, (key, _)| {
-                    groups.entry(Key::from_slice(key)).or_default();
+                    if budget.reserve_row(key.len()) {
+                        groups.entry(Key::from_slice(key)).or_default();
+                    }
                     Ok(())
                 })?;
                 evaluator.finish();
                 let producer_failures =
-                    self.collect_rows(regroup, index, &origins, &mut groups, true)?;
+                    self.collect_rows(regroup, index, &origins, &mut groups, true, budget)?;
+                if budget.is_exhausted() {
+                    return Ok(None);
+                }
                 if !producer_failures.is_empty() && !producer.is_batchable() {
                     return Ok(None);
                 }
@@ -170,7 +220,14 @@ impl StepExecutor<'_> {
         // Undo each group, and find the members that have not been evaluated yet.
         let mut other_origins = vec![BTreeSet::new(); regroup.producers.len()];
         for key in groups.keys() {
-            let entries = self.read_lineage(previous.state).list_group(key)?;
+            let mut entries = Vec::new();
+            for entry in self.read_lineage(previous.state).scan_group(key) {
+                let entry = entry?;
+                if !budget.reserve_row(entry.origin.len() + entry.target.len()) {
+                    return Ok(None);
+                }
+                entries.push(entry);
+            }
             for target in entries.iter().map(|entry| &entry.target).chain([key]) {
                 edits[Output::Rows as usize]
                     .set(target, resolver.existing_rows.get(self.nodes, target)?.as_deref());
@@ -185,11 +242,14 @@ impl StepExecutor<'_> {
             }
         }
         for (index, (others, affected)) in (0..).zip(other_origins.iter().zip(&affected_origins)) {
-            self.collect_rows(regroup, index, &(others - affected), &mut groups, false)?;
+            self.collect_rows(regroup, index, &(others - affected), &mut groups, false, budget)?;
+        }
+        if budget.is_exhausted() {
+            return Ok(None);
         }
 
         for (key, records) in &groups {
-            resolver.resolve_group(
+            resolver.resolve_members(
                 key,
                 &mut decode_records(records)?,
                 &mut |tree, key, value| {
@@ -220,6 +280,7 @@ impl StepExecutor<'_> {
         origins: &BTreeSet<Key>,
         groups: &mut Groups,
         adds_groups: bool,
+        budget: &mut MemoryBudget,
     ) -> Result<Failures> {
         if origins.is_empty() {
             return Ok(Failures::default());
@@ -227,7 +288,9 @@ impl StepExecutor<'_> {
         let mut evaluator = self.create_evaluator(&regroup.producers[usize::from(producer)])?;
         evaluator.evaluate_origins(origins, &mut |origin, (key, value): Entry<'_>| {
             let key = Key::from_slice(key);
-            if adds_groups || groups.contains_key(&key) {
+            if (adds_groups || groups.contains_key(&key))
+                && budget.reserve_row(key.len() + origin.len() + value.len())
+            {
                 Member { producer, origin, value }
                     .append_record(groups.entry(key).or_default().push_mut(Vec::new()));
             }
@@ -282,7 +345,14 @@ impl StepExecutor<'_> {
                 .iter()
                 .filter(|row| producer.origin == Origin::Row(row.table))
                 .map(|row| row.key.clone());
-            self.collect_rows(regroup, index, &origins.collect(), &mut groups, true)?;
+            self.collect_rows(
+                regroup,
+                index,
+                &origins.collect(),
+                &mut groups,
+                true,
+                &mut MemoryBudget(usize::MAX),
+            )?;
         }
         let mut targets = BTreeSet::new();
         for row in rows {
@@ -306,4 +376,33 @@ impl StepExecutor<'_> {
 
 fn decode_records(records: &[Vec<u8>]) -> Result<Vec<Member<'_>>> {
     records.iter().map(|record| Member::decode_record(record)).collect()
+}
+
+/// Returns the next of `records` if it has `group_key`.
+fn take_record<'a>(
+    records: &'a mut SortedRecords<'_>,
+    group_key: &[u8],
+) -> Result<Option<&'a [u8]>> {
+    if records.peek()?.is_none_or(|(key, _)| key != group_key) {
+        return Ok(None);
+    }
+    Ok(records.next()?.map(|(_, record)| record))
+}
+
+/// Advances `records` past the group with `group_key`. Returns the number of its members, and the
+/// record of the first one with the smallest value.
+fn summarize_group(records: &mut SortedRecords<'_>, group_key: &[u8]) -> Result<(usize, Vec<u8>)> {
+    while records.peek()?.is_some_and(|(key, _)| key < group_key) {
+        records.next()?;
+    }
+    let (mut member_count, mut smallest) = (0, Vec::new());
+    while let Some(record) = take_record(records, group_key)? {
+        if member_count == 0
+            || Member::decode_record(record)?.value < Member::decode_record(&smallest)?.value
+        {
+            record.clone_into(&mut smallest);
+        }
+        member_count += 1;
+    }
+    Ok((member_count, smallest))
 }

@@ -15,6 +15,7 @@ mod meaning;
 mod propagation;
 mod references;
 mod rekey;
+mod resources;
 mod resume;
 mod schema_changes;
 mod vectors;

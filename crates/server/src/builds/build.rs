@@ -30,6 +30,9 @@ pub(crate) struct BuildStatus {
     pub outdated_run: Option<MigrationRun>,
     /// The root of the last head that was tried, and why the migration fails on it.
     pub failure: Option<(RootHash, UpgradeFailure)>,
+    /// Set once a query has exceeded a limit. The builder continues, because a follower must finish
+    /// what its leader has accepted. A leader ends the upgrade instead, which cancels every builder.
+    pub exceeded_limit: Option<UpgradeFailure>,
     /// Set while the builder retries because the disk is full or fails.
     pub disk_error: Option<String>,
 }

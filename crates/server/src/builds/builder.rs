@@ -72,8 +72,17 @@ impl Builder {
         path: &BranchPath,
         upgrade: &PendingUpgrade,
     ) -> Self {
-        let observed = Arc::clone(build);
+        let (observed, limited) = (Arc::clone(build), Arc::clone(build));
+        let report_excess = move |message: String| {
+            let failure = describe_failure(ServerError::refuse(ErrorCode::Limit, message));
+            limited.update_status(|status| status.exceeded_limit = Some(failure));
+        };
+        let mut limits = storage.history.create_limited_context().get_evaluation_limits().cloned();
+        if let Some(limits) = &mut limits {
+            limits.report_excess = Some(Arc::new(report_excess));
+        }
         let bulk = (storage.history.get_context().clone())
+            .with_evaluation_limits(limits)
             .with_scratch_directory(Arc::new(OsFileSystem), build.directory.join("scratch"))
             .with_priority(anabranch_store::BulkPriority::Low)
             .with_cancellation(Arc::clone(&build.is_cancelled))

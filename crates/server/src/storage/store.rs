@@ -10,6 +10,7 @@ use anabranch_store::{
     Chunk, ChunkFetcher, ChunkHash, ChunkStore, CopyOptions, DiskStore, FileSystem, IoResultExt,
     OsFileSystem, PackedChunks, StoreError, StoreKind, copy_missing_chunks,
 };
+use anabranch_tree::bulk::EvaluationLimits;
 use anabranch_tree::{BulkContext, LayeredTree, NodeStore, VisitTrees, persist_trees};
 use parking_lot::Mutex;
 
@@ -54,10 +55,16 @@ impl Storage {
         let default_thread_count = bulk.get_thread_count().div_ceil(2);
         let bulk = bulk
             .with_thread_count(config.limits.upgrade_thread_count.unwrap_or(default_thread_count));
+        let limits = EvaluationLimits {
+            cpu_time: std::time::Duration::from_secs(config.limits.query_cpu_seconds),
+            output_bytes: config.limits.query_output_mib.saturating_mul(1 << 20),
+            report_excess: None,
+        };
         let (leases, checkpoint_root) = Default::default();
         Ok(Self {
             view,
             history: History::new(bulk)
+                .with_evaluation_limits(limits)
                 .with_max_merge_size(config.limits.get_request_memory() / MERGE_MEMORY_DIVISOR),
             repairer,
             leases,

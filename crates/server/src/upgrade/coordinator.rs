@@ -81,7 +81,7 @@ impl UpgradeCoordinator {
             plan => plan?,
         };
         if self.states.find_staged(upgrade.id).is_none() {
-            if let Some((_, failure)) = status.failure {
+            if let Some(failure) = status.failure.map(|it| it.1).or(status.exceeded_limit) {
                 return self.submit_failure(target, failure).await;
             }
             if status.run.is_none() {
@@ -142,7 +142,7 @@ impl UpgradeCoordinator {
         let recompute = move |storage: &Storage| {
             let (history, run) = (&storage.history, builds.wait_for_run(id, None)?);
             let head = history.get_head(&branch)?;
-            let context = history.get_context();
+            let context = &history.create_limited_context();
             let result = match plan.has_strict_conversions() {
                 // The builders' plan has converted the rows that this one rejects.
                 true => plan.run(context, &head),

@@ -80,7 +80,10 @@ impl UpgradeTarget {
         let history = round.history;
         let branch = &round.state.get_log(&self.path)?.branch;
         let (plan, head) = (history.compile_plan(branch, &file)?, history.get_head(branch)?);
-        match plan.propagate(history.get_context(), &run, &head).map_err(ServerError::from) {
+        match plan
+            .propagate(&history.create_limited_context(), &run, &head)
+            .map_err(ServerError::from)
+        {
             Ok(run) => drop(round.staged.insert(self.id, Upgrade { file, run })),
             Err(error) if error.is_local() => return Err(error),
             Err(error) => self.fail_upgrade(round, describe_failure(error))?,

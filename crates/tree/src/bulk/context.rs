@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anabranch_store::{BulkPriority, DiskStore, FileSystem};
 
@@ -43,6 +44,17 @@ pub struct Progress<'a> {
 
 type ProgressCallback = dyn Fn(Progress<'_>) + Send + Sync;
 
+/// What the queries of one task may consume, before an allowance for the size of their input.
+#[derive(Clone)]
+pub struct EvaluationLimits {
+    /// The processor time.
+    pub cpu_time: Duration,
+    /// The bytes of results, and those of temporary files.
+    pub output_bytes: u64,
+    /// If set, it receives the message of an exceeded limit, and the task continues until it is cancelled.
+    pub report_excess: Option<Arc<dyn Fn(String) + Send + Sync>>,
+}
+
 /// The directory that holds one subdirectory for each job that spills.
 #[derive(Clone)]
 pub(super) struct Scratch {
@@ -64,6 +76,7 @@ pub struct BulkContext {
     records_per_task: u64,
     progress_callback: Option<Arc<ProgressCallback>>,
     cancellation_flag: Option<Arc<AtomicBool>>,
+    evaluation_limits: Option<EvaluationLimits>,
 }
 
 impl BulkContext {
@@ -80,6 +93,7 @@ impl BulkContext {
             records_per_task: DEFAULT_RECORDS_PER_TASK,
             progress_callback: None,
             cancellation_flag: None,
+            evaluation_limits: None,
         }
     }
 
@@ -144,6 +158,16 @@ impl BulkContext {
     /// Makes jobs fail with [`TreeError::Cancelled`] once `flag` is true.
     pub fn with_cancellation(self, flag: Arc<AtomicBool>) -> Self {
         Self { cancellation_flag: Some(flag), ..self }
+    }
+
+    /// Sets the limits that tasks which run queries observe. By default there are none.
+    pub fn with_evaluation_limits(self, evaluation_limits: Option<EvaluationLimits>) -> Self {
+        Self { evaluation_limits, ..self }
+    }
+
+    /// Returns the limits of [`BulkContext::with_evaluation_limits`].
+    pub fn get_evaluation_limits(&self) -> Option<&EvaluationLimits> {
+        self.evaluation_limits.as_ref()
     }
 
     /// The node store that jobs read and write.

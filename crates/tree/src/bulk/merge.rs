@@ -38,6 +38,7 @@ struct Contender {
 pub struct SortedRecords<'a> {
     context: &'a BulkContext,
     find_directory: &'a FindDirectory<'a>,
+    segments: &'a [Vec<Segment>],
     range: &'a KeyRange,
     /// The length of the prefix that all keys in the range share.
     window_offset: usize,
@@ -56,7 +57,7 @@ impl<'a> SortedRecords<'a> {
     pub(super) fn open(
         context: &'a BulkContext,
         find_directory: &'a FindDirectory<'a>,
-        runs: &'a [Vec<Segment>],
+        segments: &'a [Vec<Segment>],
         range: &'a KeyRange,
     ) -> Result<Self> {
         let create_reader = |run: &'a Vec<Segment>| {
@@ -64,7 +65,7 @@ impl<'a> SortedRecords<'a> {
             let pending: Vec<_> = blocks.filter(|(_, blocks)| !blocks.is_empty()).collect();
             (!pending.is_empty()).then_some(RunReader { pending, records: Vec::new(), span: None })
         };
-        let runs: Vec<_> = runs.iter().filter_map(create_reader).collect();
+        let runs: Vec<_> = segments.iter().filter_map(create_reader).collect();
         let window_offset = match (&range.start, &range.end) {
             (Some(start), Some(end)) => start.iter().zip(end).take_while(|(a, b)| a == b).count(),
             _ => 0,
@@ -74,6 +75,7 @@ impl<'a> SortedRecords<'a> {
         let mut records = Self {
             context,
             find_directory,
+            segments,
             range,
             window_offset,
             read_size,
@@ -84,6 +86,11 @@ impl<'a> SortedRecords<'a> {
         };
         records.start_tournament()?;
         Ok(records)
+    }
+
+    /// Returns a second reader of the same records, from their start. It has buffers of its own.
+    pub fn reopen(&self) -> Result<Self> {
+        Self::open(self.context, self.find_directory, self.segments, self.range)
     }
 
     /// Returns the key range of these records.

@@ -45,7 +45,7 @@ mod stage;
 mod stream;
 mod writers;
 
-pub use context::{BulkContext, Progress};
+pub use context::{BulkContext, EvaluationLimits, Progress};
 pub use job::Job;
 pub use merge::SortedRecords;
 pub use output::{StreamWriter, TaskOutput};

@@ -118,8 +118,11 @@ impl CauseFinder<'_> {
                 continue;
             };
             let plan = history.get_plan(start, next)?;
-            match plan.propagate(history.get_context(), run, &history.get_head_at(&state, version)?)
-            {
+            match plan.propagate(
+                &history.create_limited_context(),
+                run,
+                &history.get_head_at(&state, version)?,
+            ) {
                 Err(MigrateError::RowsRejected { .. }) => return Ok(None),
                 run => state.set_run(&plan, run?)?,
             }

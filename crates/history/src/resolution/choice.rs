@@ -409,7 +409,7 @@ impl Choice<'_> {
                 return Ok(Decision::SetNull(references, Vec::new()));
             } else if is_moved_by_loser || losing_parent.iter().any(SideWrite::is_removal) {
                 losing = losing_parent;
-            } else if self.winner == Side::Ours {
+            } else if self.winner == Side::Ours && !self.is_undeliverable_parent(&parent.row)? {
                 // Nobody deleted the parent, so its children must not be discarded.
                 return Ok(Decision::Unresolved);
             }
@@ -425,6 +425,27 @@ impl Choice<'_> {
             losing = self.select_newest_writes(losing)?;
         }
         Ok(Decision::Undo(losing))
+    }
+
+    /// Returns whether only the losing side has the absent `parent`, because a graft stands for its insert.
+    fn is_undeliverable_parent(&self, parent: &RowId) -> Result<bool> {
+        let loser = self.winner.to_opposite();
+        let has_parent = |side| {
+            self.merge.find_side_row(side, self.version, parent).map(|it| it.flatten().is_some())
+        };
+        let mut commits = self.merge.request.commits.iter();
+        Ok(loser == self.merge.incoming_side
+            && commits.any(|commit| !commit.omitted_writes.is_empty())
+            && has_parent(loser)?
+            && !has_parent(self.winner)?
+            && self
+                .sides
+                .list_all_writes(
+                    loser,
+                    self.version,
+                    &Cells { row: parent.clone(), columns: None },
+                )?
+                .is_empty())
     }
 
     /// Fails if the winner wrote a row that the loser has moved to another content key. The old key

@@ -19,6 +19,9 @@ the primary key skipped validation, although each index entry ends with that key
 A conflicting row over a size limit keeps the branch's cells. A step that only changes keys checks the size limits, and
 rejects the row by name.
 
+If a published migration rejects the clone's commits, `migrate` also records the failures as the conflicts of a stopped pull, as
+for a staged migration. `resolve --theirs` retracts those writes at the old version, and the next `migrate` succeeds.
+
 ## Attempts that failed
 
 None.
@@ -31,5 +34,5 @@ A change of the primary key sums the cell lengths of each row. It was not timed.
 
 `a_merged_row_whose_index_entry_is_too_long_is_a_conflict` and `a_late_row_whose_index_entry_a_rekey_makes_too_long_is_named`
 in `client/tests/client/migrations/publication.rs`.
-The script of the late row expected `resolve` to work. `migrate` asks for a correcting commit for every row of the clone that it
-rejects, so the script now follows that hint, and only if the row is named.
+`a_late_row_that_a_published_migration_rejects_is_resolved_or_corrected` has the resolution. For a while the script of the late row
+accepted a correcting commit instead. It is the original again.

@@ -87,7 +87,7 @@ impl Conflict {
     }
 
     /// Converts a failure of the migration that follows `version`.
-    pub(crate) fn from_failure(version: SchemaVersion, failure: RowFailure) -> Self {
+    pub fn from_failure(version: SchemaVersion, failure: RowFailure) -> Self {
         let RowFailure { rows, columns, message } = failure;
         let message = format!("migration {} would fail: {message}", version.0 + 1);
         Self {

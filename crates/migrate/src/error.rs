@@ -180,8 +180,8 @@ impl MigrateError {
                 Some("split the file, or load the rows with `anabranch import`")
             }
             Self::RowsRejected { .. } => Some(
-                "correct the rows with an ordinary commit (or pull one), then repeat the \
-                     command; a REKEY accepts duplicates with ON DUPLICATE KEEP or COLLAPSE",
+                "correct the rows with an ordinary commit (or pull one), or resolve what \
+                 `anabranch conflicts` lists, then repeat the command; a REKEY accepts duplicates with ON DUPLICATE KEEP or COLLAPSE",
             ),
             _ => None,
         }

@@ -248,6 +248,22 @@ pub(crate) fn merge_revision(
     result
 }
 
+/// Records a stopped pull of `mirror`, with the `conflicts` that the next migration has with the
+/// clone's commits. A resolution then retracts their causes at the clone's version.
+pub(crate) fn record_migration_conflicts(
+    update: &mut Update,
+    connections: &ConnectionCache,
+    mirror: ChunkHash,
+    conflicts: Vec<Conflict>,
+) -> Result<()> {
+    let source = MergeSource::Remote { mirror, refusals: conflicts, checks_late_commits: true };
+    let mut merging = Merging::new(update, connections, source).without_fetching();
+    match merging.fetch_and_retry(Merging::attempt_merge)? {
+        Attempt::Stopped(stop) => merging.record_stop(&stop),
+        Attempt::Merged(_) => update.discard_unsaved_changes(),
+    }
+}
+
 /// Implements [`crate::Repository::list_conflicts`].
 pub(crate) fn list_conflicts(workspace: &Workspace) -> Result<Vec<ConflictReport>> {
     Ok(workspace.read_stopped_merge()?.map_or(Vec::new(), |stopped| stopped.reports))

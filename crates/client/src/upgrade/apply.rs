@@ -1,18 +1,24 @@
 //! Applies one migration to a clone: marks it, builds it without the lock, and switches.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::HistoryError;
+use anabranch_history::{Branch, Conflict, HistoryError};
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
-use anabranch_mirror::{CachedRun, RunCache, VersionRange};
+use anabranch_mirror::{CachedRun, Mirror, RunCache, VersionRange};
 use anabranch_protocol::Migrations;
+use anabranch_store::ChunkHash;
 use anabranch_table::SchemaVersion;
 
 use super::adoption::{adopt_version, find_publication};
+use super::common_ancestor::ignore_unavailable;
 use super::switch::switch_version;
 use super::{MAX_DROPPED_ROW_COUNT, MigrateReport, MigrationSource, list_unapplied_files};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
+use crate::merging::record_migration_conflicts;
+use crate::pending::list_pending_commits;
+use crate::revisions::merge_selection;
 use crate::storage::{CloneState, CloneStorage, MigrationMarker, Update, Workspace};
+use crate::uncommitted::stash_edits;
 use crate::{Error, Result};
 
 /// One migration of one clone, by the clone's one migrator.
@@ -23,6 +29,15 @@ struct Migrator<'a> {
     plan: &'a Plan,
     /// The clone when the migration started.
     start: Workspace,
+}
+
+/// Runs that were propagated to the clone's work without its lock, because that can repeat a bulk step.
+struct PreparedRuns {
+    run: MigrationRun,
+    /// The run with the uncommitted changes, if the plan recomputes a step.
+    edited_run: Option<MigrationRun>,
+    /// The roots of their chunks in the shared store. A pull may have released some from the clone since.
+    pins: Vec<ChunkHash>,
 }
 
 /// Applies `file` unless the clone has it. With `remote`, the remote has published it.
@@ -126,29 +141,21 @@ impl Migrator<'_> {
             || self.storage.read_state().is_ok_and(|state| !is_marked(&state, self.plan));
         let cache = RunCache::new(&self.start.stores.mirror_store, self.plan)
             .with_cancellation(&is_aborted);
-        let mut propagated = None;
-        let is_published = match is_published.then(|| self.build_published(&cache)) {
+        let previous = match is_published.then(|| self.build_published(&cache)) {
             // The remote no longer serves the rows of a retired version.
-            Some(Err(error)) if error.get_code() == ErrorCode::SchemaVersion => false,
-            built => built.transpose()?.is_some(),
+            Some(Err(error)) if error.get_code() == ErrorCode::SchemaVersion => None,
+            built => built.transpose()?,
         };
-        if !is_published {
-            let (history, mut cached) =
-                (self.start.get_history(), self.start.get_or_compute_run(&cache)?);
-            let input = history.get_head(self.start.get_head())?;
-            cached.run = self.plan.propagate(history.get_context(), &cached.run, &input)?;
-            propagated = Some(cached);
-        }
+        let prepared = match &previous {
+            Some(previous) => self.prepare_pulled_runs(&cache, previous)?,
+            None => Some(self.prepare_runs(&cache, self.start.get_head())?),
+        };
 
         let mut update = Update::begin(self.storage)?;
         self.require_marker(&update)?;
-        // A pull meanwhile has released chunks of `start` that the propagated run may refer to.
-        let propagated =
-            propagated.filter(|_| update.state.branch.pins == self.start.state.branch.pins);
-        let pulled = if is_published { self.pull_and_switch(&mut update)? } else { None };
-        let run = match pulled {
-            Some(run) => run,
-            None => self.switch(&mut update, propagated)?,
+        let run = match &previous {
+            Some(previous) => self.pull_and_switch(&mut update, previous, prepared)?,
+            None => self.switch(&mut update, prepared)?,
         };
         update.state.migration = None;
         let dropped = self.plan.list_dropped_rows(
@@ -175,8 +182,8 @@ impl Migrator<'_> {
     }
 
     /// Migrates the remote's state before the upgrade in the store, and verifies the result against
-    /// the remote's root hash.
-    fn build_published(&self, cache: &RunCache) -> Result<()> {
+    /// the remote's root hash. Returns the state before the upgrade.
+    fn build_published(&self, cache: &RunCache) -> Result<Mirror> {
         let start = &self.start;
         let mirrors = self.connections.open_origin_mirrors(
             &start.stores,
@@ -195,40 +202,135 @@ impl Migrator<'_> {
         if range.oldest < range.newest {
             mirrors.fetch_mirror(range)?;
         }
-        Ok(())
+        Ok(previous)
     }
 
-    /// The store has migrated the state before the upgrade entry. After pulling up to there, only
-    /// the clone's own work remains to be propagated (`journal/upgrading-a-clone.md`). Returns
-    /// `None` and changes nothing if that work conflicts with the pulled commits; a later sync
-    /// then reports the conflicts.
-    fn pull_and_switch(&self, update: &mut Update) -> Result<Option<MigrationRun>> {
+    /// Propagates the stored run to `head`, and to `head` with the clone's uncommitted changes.
+    fn prepare_runs(&self, cache: &RunCache, head: &Branch) -> Result<PreparedRuns> {
+        let (start, factory) = (&self.start, CommitFactory::new(self.storage.get_options()));
+        let (history, CachedRun { run, pin }) =
+            (start.get_history(), start.get_or_compute_run(cache)?);
+        let propagate = |run: &MigrationRun, branch: &Branch| -> Result<MigrationRun> {
+            Ok(self.plan.propagate(history.get_context(), run, &history.get_head(branch)?)?)
+        };
+        let run = propagate(&run, head)?;
+        let mut edited_run = None;
+        if start.get_working_set().is_dirty() && self.plan.needs_recomputation() {
+            let mut edited = start.clone();
+            stash_edits(&factory, &mut edited)?;
+            let commits = edited.get_working_set().get_stashed_commits();
+            let merged = merge_selection(&factory, start, head, head, commits, head.get_version());
+            edited_run = ignore_unavailable(merged.and_then(|(it, _)| propagate(&run, &it)))?;
+        }
+        let pins = start.state.branch.pins.iter().copied().chain(pin).collect();
+        Ok(PreparedRuns { run, edited_run, pins })
+    }
+
+    /// Like [`Self::prepare_runs`], for the clone's work on top of `previous`. Returns `None` if it has
+    /// none, or if that state has a conflict, which the switch will meet too.
+    fn prepare_pulled_runs(
+        &self,
+        cache: &RunCache,
+        previous: &Mirror,
+    ) -> Result<Option<PreparedRuns>> {
+        let (start, factory) = (&self.start, CommitFactory::new(self.storage.get_options()));
+        let (head, state) = (start.get_head(), &start.state.branch);
+        if !start.has_unacknowledged_commits() && !start.get_working_set().is_dirty() {
+            return Ok(None);
+        }
+        let prepare = || {
+            let nodes = start.stores.get_nodes();
+            let pending = list_pending_commits(nodes, head, state, state.progress.common_index)?;
+            let commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
+            let (pulled, _) = merge_selection(
+                &factory,
+                start,
+                &previous.branch,
+                head,
+                &commits,
+                head.get_version(),
+            )?;
+            let mut prepared = self.prepare_runs(cache, &pulled)?;
+            prepared.pins.push(previous.hash);
+            Ok(prepared)
+        };
+        ignore_unavailable(prepare())
+    }
+
+    /// The store has migrated `previous`, the state before the upgrade entry. After pulling up to there,
+    /// only the clone's own work remains to be propagated (`journal/upgrading-a-clone.md`). If that work
+    /// conflicts with the pulled commits, the clone switches without them, and a later sync reports it.
+    fn pull_and_switch(
+        &self,
+        update: &mut Update,
+        previous: &Mirror,
+        prepared: Option<PreparedRuns>,
+    ) -> Result<MigrationRun> {
         let pulled = update.pull_up_to_upgrade(self.connections);
         self.require_marker(update)?;
-        match pulled.and_then(|()| self.switch(update, None)) {
-            Err(Error::Conflict { .. } | Error::Migrate(MigrateError::RowsRejected { .. })) => {}
+        let mut rejected_head = None;
+        match pulled.and_then(|()| self.switch(update, prepared)) {
+            Err(Error::Migrate(MigrateError::RowsRejected { .. })) => {
+                rejected_head = Some(update.get_head().clone());
+            }
+            Err(Error::Conflict { .. }) => {}
             // After a restore, the remote may have the clone's older commits only after the upgrade.
             Err(Error::History(HistoryError::UnknownParent { .. })) => {}
             Err(error) if error.get_code() == ErrorCode::SchemaVersion => {}
-            result => return result.map(Some),
+            result => return result,
         }
-        update.discard_unsaved_changes().map(|()| None)
+        update.discard_unsaved_changes()?;
+        let result = self.switch(update, None);
+        if let (Err(Error::Migrate(MigrateError::RowsRejected { .. })), Some(head)) =
+            (&result, rejected_head)
+        {
+            update.discard_unsaved_changes()?;
+            ignore_unavailable(self.record_conflicts(update, previous, &head))?;
+        }
+        result
     }
 
-    fn switch(&self, workspace: &mut Workspace, cached: Option<CachedRun>) -> Result<MigrationRun> {
-        let CachedRun { run, pin } = match cached {
-            Some(cached) => cached,
-            None => workspace
-                .get_or_compute_run(&RunCache::new(&workspace.stores.mirror_store, self.plan))?,
+    /// If the migration fails on `head`, the clone's commits on top of `previous`, saves those failures as
+    /// the conflicts of a stopped pull. Failures of uncommitted or local rows are none.
+    fn record_conflicts(
+        &self,
+        update: &mut Update,
+        previous: &Mirror,
+        head: &Branch,
+    ) -> Result<()> {
+        let (history, pins) = (update.get_history(), &update.state.branch.pins);
+        let (cache, rows) =
+            (RunCache::new(&update.stores.mirror_store, self.plan), history.get_head(head)?);
+        let propagate = || -> Result<MigrationRun> {
+            let run = cache.get_or_compute_run(history, &rows, pins)?.run;
+            Ok(self.plan.propagate(history.get_context(), &run, &rows)?)
         };
-        let run = switch_version(
-            &CommitFactory::new(self.storage.get_options()),
-            workspace,
-            self.file,
-            self.plan,
-            &run,
-        )?;
-        workspace.add_pins(pin).map(|()| run)
+        let failures = match propagate() {
+            Err(Error::Migrate(MigrateError::RowsRejected { failures, .. })) => failures,
+            result => return result.map(drop),
+        };
+        let convert = |failure| Conflict::from_failure(head.get_version(), failure);
+        let conflicts = failures.into_iter().map(convert).collect();
+        record_migration_conflicts(update, self.connections, previous.hash, conflicts)?;
+        update.save()
+    }
+
+    fn switch(
+        &self,
+        workspace: &mut Workspace,
+        prepared: Option<PreparedRuns>,
+    ) -> Result<MigrationRun> {
+        let PreparedRuns { run, edited_run, pins } = match prepared {
+            Some(prepared) => prepared,
+            None => {
+                let cache = RunCache::new(&workspace.stores.mirror_store, self.plan);
+                let CachedRun { run, pin } = workspace.get_or_compute_run(&cache)?;
+                PreparedRuns { run, edited_run: None, pins: Vec::from_iter(pin) }
+            }
+        };
+        let factory = CommitFactory::new(self.storage.get_options());
+        let run = switch_version(&factory, workspace, self.file, self.plan, &run, edited_run)?;
+        workspace.add_pins(pins).map(|()| run)
     }
 }
 

@@ -14,7 +14,8 @@ use crate::uncommitted::stash_edits;
 use crate::{Error, Result};
 
 /// Migrates the commits, the uncommitted changes and the local tables of `workspace`. `run` is
-/// a run of `plan` on any input. Returns the run on the rows that the user saw.
+/// a run of `plan` on any input, and `edited_run` one whose input has the uncommitted changes.
+/// Returns the run on the rows that the user saw.
 ///
 /// If the migration reads or changes an edited table, the uncommitted changes stay writes of the old
 /// version, so they merge with other clones' work as if they had been committed before it.
@@ -24,6 +25,7 @@ pub(super) fn switch_version(
     file: &MigrationFile,
     plan: &Plan,
     run: &MigrationRun,
+    edited_run: Option<MigrationRun>,
 ) -> Result<MigrationRun> {
     let history = workspace.get_history().clone();
     let upgrade = |branch: &Branch, run: &MigrationRun| -> Result<(Branch, MigrationRun)> {
@@ -34,6 +36,7 @@ pub(super) fn switch_version(
         Ok((merged.map_err(|_| Error::refuse(ErrorCode::Internal, message))?, run))
     };
     let (head, mut run) = upgrade(workspace.get_head(), run)?;
+    run = edited_run.filter(|_| workspace.get_working_set().is_dirty()).unwrap_or(run);
     if !workspace.get_working_set().tables.keys().all(|&table| plan.preserves_rows(table)) {
         stash_edits(factory, workspace)?;
     }
@@ -92,6 +95,6 @@ pub(crate) fn migrate_workspace(
     let plan = Plan::compile(&schema, file)?;
     let cached =
         workspace.get_or_compute_run(&RunCache::new(&workspace.stores.mirror_store, &plan))?;
-    switch_version(factory, workspace, file, &plan, &cached.run)?;
+    switch_version(factory, workspace, file, &plan, &cached.run, None)?;
     workspace.add_pins(cached.pin)
 }

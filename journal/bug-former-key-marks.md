@@ -33,8 +33,6 @@ updates from about 1,000 of them on, instead of about 2,000.
 
 - If a later transaction gives a vacated key another `MERGE SUM` value, the earlier edits become a commit of their own. The temporary
   keys then count as key updates, and conflict.
-- A key that passes to an equal row has no write if the table has only key columns, if the commit changes nothing else, or beyond
-  about 1,000 key updates.
 
 ## Tests
 

@@ -44,11 +44,6 @@ Two equal key updates now conflict; either side resolves it. If a commit updates
 deleted row of the table counts as a former key. Each amended update costs one more scan of its row's writes; this was not measured.
 The kind needs protocol 3.
 
-## Still open
-
-A few key updates inside a bulk write merge by the earlier rules (`key_swap_in_bulk_write_takes_update`).
-The bulk write would need a tree of its former keys.
-
 ## Tests
 
 `crates/client/tests/client/former_keys.rs`, the oracle of `crates/history/tests`, and the six scripts.

@@ -7,8 +7,7 @@ The tester of the core, and for the last script the tester of the key update fix
 ## How it showed
 
 `equal_sql_resolutions_of_counter_count_twice`, `keep_insert_of_sql_resolution_fuses` and
-`losing_parent_delete_restores_directly_deleted_child` give wrong rows. `key_updated_back_conflicts_with_child` is a false
-conflict that 39ea749 introduced; that fix stays, because the earlier bug changed other rows without a conflict.
+`losing_parent_delete_restores_directly_deleted_child` give wrong rows.
 
 ## Cause
 

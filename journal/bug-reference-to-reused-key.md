@@ -28,10 +28,6 @@ None.
 Each merge of a schema with foreign keys makes one more timeline lookup. After a key update or an amendment in a referenced
 table, it makes several for each written child. This was not measured.
 
-## Still open
-
-The check covers references to primary keys, and follows both rows back only to the last migration that changed their keys.
-
 ## Tests
 
 `crates/client/tests/client/former_keys.rs`, `oracle/reference.rs` of the simulation (key updates only), and the two scripts.

@@ -1,6 +1,7 @@
 //! What a commit writes, and what its author saw underneath each write.
 
 mod equal_rows;
+mod key_updates;
 
 use std::collections::BTreeMap;
 
@@ -68,6 +69,7 @@ impl Changeset {
 
 /// The writes of one commit to one table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a changeset has one value for each table")]
 pub enum TableWrites {
     /// One write for each row, ordered by key.
     Rows(Vec<RowWrite>),
@@ -80,7 +82,22 @@ impl TableWrites {
     pub(crate) fn has_former_keys(&self) -> bool {
         match self {
             Self::Rows(writes) => writes.iter().any(|write| write.kind == WriteKind::FormerKey),
-            Self::Bulk(write) => write.read_columns.contains(&ReadColumns::FORMER_KEY),
+            Self::Bulk(write) => write.has_only_key_updates() || !write.key_updates.is_empty(),
+        }
+    }
+
+    /// Returns the keys that have passed to a row with equal cells, or whose passing is amended.
+    pub(crate) fn list_keys_of_equal_rows(
+        &self,
+        nodes: &NodeStore,
+        table: &TableSchema,
+    ) -> Result<Vec<Key>> {
+        match self {
+            Self::Rows(writes) => {
+                let writes = writes.iter().filter(|write| write.delta.is_of_equal_row(table));
+                Ok(writes.map(|write| write.key.clone()).collect())
+            }
+            Self::Bulk(write) => write.list_equal_rows(nodes, table).map_ok(|it| it.0).collect(),
         }
     }
 
@@ -96,11 +113,7 @@ impl TableWrites {
                 let index = writes.binary_search_by(|write| write.key.cmp(key));
                 Ok(index.ok().map(|index| writes[index].delta.clone()))
             }
-            Self::Bulk(write) => {
-                let before = read_row(nodes, table, &write.before, key)?;
-                let after = read_row(nodes, table, &write.after, key)?;
-                Ok(RowDelta::compute(table, before.as_ref(), after.as_ref()))
-            }
+            Self::Bulk(write) => write.find_delta(nodes, table, key),
         }
     }
 
@@ -119,14 +132,20 @@ impl TableWrites {
             ),
             Self::Bulk(write) => {
                 let changes = write.diff_rows(nodes, table);
-                Either::Right(changes.map(|change| Ok(change?)).filter_map_ok(compute_delta))
+                let changes = changes.map(|change| Ok(change?)).filter_map_ok(compute_delta);
+                let is_first =
+                    |left: &Result<(Key, _)>, right: &Result<(Key, _)>| match (left, right) {
+                        (Ok(left), Ok(right)) => left.0 < right.0,
+                        _ => left.is_err(),
+                    };
+                Either::Right(changes.merge_by(write.list_equal_rows(nodes, table), is_first))
             }
         }
     }
 }
 
 /// A large write, given as the table's primary tree before and after it.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct BulkWrite {
     /// Whether release 0.1.0 made the write; see [`WriteKind::is_legacy`].
     pub is_legacy: bool,
@@ -140,6 +159,10 @@ pub struct BulkWrite {
     pub lineage: BTreeMap<SchemaVersion, Lineage>,
     /// The columns that the writing statements read.
     pub read_columns: Vec<ColumnId>,
+    /// The keys whose writes are parts of key updates, each with [`RowWrite::original_key`] or no bytes.
+    /// It includes the keys that have passed to a row with equal cells. If `read_columns` has
+    /// [`ReadColumns::FORMER_KEY`], the keys that differ between `before` and `after` count too.
+    pub key_updates: Tree,
 }
 
 impl BulkWrite {
@@ -154,7 +177,7 @@ impl BulkWrite {
 
     pub(crate) fn list_trees(&self) -> impl Iterator<Item = &Tree> {
         let lineage_trees = self.lineage.values().flat_map(|lineage| lineage.values());
-        [&self.before, &self.after, &self.base].into_iter().chain(lineage_trees)
+        [&self.before, &self.after, &self.base, &self.key_updates].into_iter().chain(lineage_trees)
     }
 }
 
@@ -205,7 +228,7 @@ impl WriteKind {
 }
 
 /// One commit's write to one row.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct RowWrite {
     /// The primary key.
     pub key: Key,
@@ -220,6 +243,8 @@ pub struct RowWrite {
     pub guarded_columns: Vec<ColumnId>,
     /// The migrated row that the author had underneath this one, if there was one.
     pub observed_base: Option<ObservedBase>,
+    /// If a key update has brought a row to `key`, its key before the commit, where that is known.
+    pub original_key: Option<Key>,
 }
 
 impl RowWrite {
@@ -232,6 +257,7 @@ impl RowWrite {
             relative_columns: Vec::new(),
             guarded_columns: Vec::new(),
             observed_base: None,
+            original_key: None,
         }
     }
 
@@ -350,6 +376,24 @@ impl RowDelta {
                 (!cells.is_empty()).then_some(Self::Update(cells))
             }
         }
+    }
+
+    /// Returns the delta of a key that has passed to a row with the cells of `row`. It gives the first
+    /// key column the value that it has.
+    pub(crate) fn from_equal_row(table: &TableSchema, row: &Row) -> Self {
+        let create_cell = |index: usize| CellChange {
+            column: table.columns[index].id,
+            before: row[index].clone(),
+            after: row[index].clone(),
+        };
+        Self::Update(
+            table.get_column_indexes(&table.primary_key).take(1).map(create_cell).collect(),
+        )
+    }
+
+    /// Returns whether [`Self::from_equal_row`] made this delta.
+    fn is_of_equal_row(&self, table: &TableSchema) -> bool {
+        matches!(self, Self::Update(cells) if cells.iter().any(|it| table.primary_key.contains(&it.column)))
     }
 
     /// Returns the delta that undoes this one.

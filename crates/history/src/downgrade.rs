@@ -251,6 +251,7 @@ impl<'a> TableConverter<'a> {
         }
         let [before, after] = trees.map(LayeredTree::from);
         let read_columns = self.select_kept_columns(&write.read_columns);
-        record_bulk_write(&self.target, before, after, read_columns).map(Some)
+        let converted = record_bulk_write(&self.target, before, after, read_columns)?;
+        Ok(Some(BulkWrite { key_updates: write.key_updates.clone(), ..converted }))
     }
 }

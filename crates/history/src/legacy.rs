@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use anabranch_base::{HASH_LENGTH, decode, encode};
 use anabranch_migrate::Lineage;
-use anabranch_table::{ChainHash, ColumnId, SchemaVersion};
+use anabranch_table::{ChainHash, ColumnId, Key, SchemaVersion};
 use anabranch_tree::Tree;
 use bytes::Bytes;
 use serde::de::Error;
@@ -15,6 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     BulkWrite, Changeset, Commit, CommitContent, CommitKind, OmittedWrite, Parent, ReplacedCommit,
+    RowWrite, WriteKind,
 };
 
 /// The fields of a version 1 commit after its kind.
@@ -180,23 +181,29 @@ enum EncodedBulkWrite {
     FromEmptyTree(BulkWriteFields),
     FromRoot(([u8; HASH_LENGTH], u64), BulkWriteFields),
     Version2(Tree, BulkWriteFields),
+    WithKeyUpdates(Tree, BulkWriteFields, Tree),
 }
 
 const BULK_WRITE_VERSION_2_TAG: u8 = 2;
+const KEY_UPDATES_TAG: u8 = 3;
 
 impl Serialize for BulkWrite {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { is_legacy, before, after, base, lineage, read_columns } = self;
+        let Self { is_legacy, before, after, base, lineage, read_columns, key_updates } = self;
         let fields = (before, after, base, lineage, read_columns);
         match is_legacy {
             true => fields.serialize(serializer),
-            false => (BULK_WRITE_VERSION_2_TAG, fields).serialize(serializer),
+            false if key_updates.is_empty() => {
+                (BULK_WRITE_VERSION_2_TAG, fields).serialize(serializer)
+            }
+            false => (KEY_UPDATES_TAG, fields, key_updates).serialize(serializer),
         }
     }
 }
 
 impl<'de> Deserialize<'de> for BulkWrite {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut key_updates = Tree::default();
         let (is_legacy, before, fields) = match EncodedBulkWrite::deserialize(deserializer)? {
             EncodedBulkWrite::FromEmptyTree(fields) => (true, Tree::default(), fields),
             EncodedBulkWrite::FromRoot(root, fields) => {
@@ -204,8 +211,78 @@ impl<'de> Deserialize<'de> for BulkWrite {
                 (true, before.map_err(serde::de::Error::custom)?, fields)
             }
             EncodedBulkWrite::Version2(before, fields) => (false, before, fields),
+            EncodedBulkWrite::WithKeyUpdates(before, fields, keys) => {
+                key_updates = keys;
+                (false, before, fields)
+            }
         };
         let (after, base, lineage, read_columns) = fields;
-        Ok(Self { is_legacy, before, after, base, lineage, read_columns })
+        Ok(Self { is_legacy, before, after, base, lineage, read_columns, key_updates })
+    }
+}
+
+/// The tags of [`WriteKind`], and one for a write that has an original key.
+#[derive(Deserialize)]
+enum EncodedWriteKind {
+    LegacyEdit,
+    LegacyResolution,
+    Edit,
+    Resolution,
+    Copy([u8; 16]),
+    Provisional,
+    KeyUpdate,
+    Replacement,
+    FormerKey,
+    WithOriginalKey(WriteKind, Key),
+}
+
+const ORIGINAL_KEY_TAG: u8 = 9;
+
+impl Serialize for RowWrite {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self {
+            key,
+            delta,
+            kind,
+            relative_columns,
+            guarded_columns,
+            observed_base,
+            original_key,
+        } = self;
+        let rest = (relative_columns, guarded_columns, observed_base);
+        match original_key {
+            None => (key, delta, kind, rest).serialize(serializer),
+            Some(original) => {
+                (key, delta, (ORIGINAL_KEY_TAG, kind, original), rest).serialize(serializer)
+            }
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for RowWrite {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (key, delta, kind, relative_columns, guarded_columns, observed_base) =
+            Deserialize::deserialize(deserializer)?;
+        let (kind, original_key) = match kind {
+            EncodedWriteKind::LegacyEdit => (WriteKind::LegacyEdit, None),
+            EncodedWriteKind::LegacyResolution => (WriteKind::LegacyResolution, None),
+            EncodedWriteKind::Edit => (WriteKind::Edit, None),
+            EncodedWriteKind::Resolution => (WriteKind::Resolution, None),
+            EncodedWriteKind::Copy(identity) => (WriteKind::Copy(identity), None),
+            EncodedWriteKind::Provisional => (WriteKind::Provisional, None),
+            EncodedWriteKind::KeyUpdate => (WriteKind::KeyUpdate, None),
+            EncodedWriteKind::Replacement => (WriteKind::Replacement, None),
+            EncodedWriteKind::FormerKey => (WriteKind::FormerKey, None),
+            EncodedWriteKind::WithOriginalKey(kind, original_key) => (kind, Some(original_key)),
+        };
+        Ok(Self {
+            key,
+            delta,
+            kind,
+            relative_columns,
+            guarded_columns,
+            observed_base,
+            original_key,
+        })
     }
 }

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
-use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_sql::{ReadColumns, ReadLog, RowOrigin};
 use anabranch_table::{
-    ColumnId, ForeignKeyAction, RowChange, RowId, SchemaVersion, Snapshot, TableSchema, diff_rows,
+    ColumnId, ForeignKeyAction, Key, RowChange, RowId, SchemaVersion, Snapshot, TableSchema,
+    diff_rows,
 };
 use anabranch_tree::{LayeredTree, Tree, persist_trees};
 use itertools::Itertools;
@@ -88,14 +89,13 @@ pub(crate) fn list_row_changes(
     Ok(Some(diff_rows(history.get_nodes(), table, before, after).collect::<Result<_, _>>()?))
 }
 
-/// Returns the write that makes `change`, given the columns that the writing statements read.
-pub(crate) fn record_write(
+/// Returns the write of `delta` to `key`, given the columns that the writing statements read.
+pub(crate) fn record_delta(
     base: &BaseView,
-    change: &RowChange,
+    key: &Key,
+    delta: RowDelta,
     read_columns: &[ColumnId],
-) -> Result<Option<RowWrite>> {
-    let (before, after) = (change.before.as_ref(), change.after.as_ref());
-    let Some(delta) = RowDelta::compute(base.table, before, after) else { return Ok(None) };
+) -> Result<RowWrite> {
     let is_logged = |column: &ColumnId| read_columns.contains(column);
     let relative_columns = match delta {
         RowDelta::Delete(_) if is_logged(&ReadColumns::CASCADED_CHILD) => {
@@ -114,22 +114,22 @@ pub(crate) fn record_write(
         _ => WriteKind::Edit,
     };
 
-    Ok(Some(RowWrite {
-        key: change.key.clone(),
+    let observed_base = base.observe(key, &delta)?;
+    Ok(RowWrite {
         kind,
         relative_columns,
-        observed_base: base.observe(&change.key, &delta)?,
-        guarded_columns: Vec::new(),
-        delta,
-    }))
+        observed_base,
+        ..RowWrite::from_delta(key.clone(), delta)
+    })
 }
 
 impl RowWrite {
     /// Returns the entry of a [`ReadLog`] with which the same change is recorded as this write again.
     pub fn list_logged_columns(&self) -> Vec<ColumnId> {
         let pseudocolumn = match (self.kind, &self.delta) {
-            (_, RowDelta::Insert(_)) => None,
-            (WriteKind::FormerKey, _) => Some(ReadColumns::FORMER_KEY),
+            (WriteKind::KeyUpdate, RowDelta::Insert(_)) | (WriteKind::FormerKey, _) => {
+                Some(ReadColumns::FORMER_KEY)
+            }
             (WriteKind::KeyUpdate, _) => Some(ReadColumns::LEGACY_FORMER_KEY),
             (WriteKind::Replacement, _) => Some(ReadColumns::DELETED_PARENT),
             _ => None,
@@ -177,6 +177,7 @@ pub(crate) fn record_bulk_write(
         base: base.rows.clone(),
         lineage,
         read_columns,
+        key_updates: Tree::default(),
     };
     // The log stores only the root hashes of these trees.
     persist_trees(history.get_nodes(), write.list_trees())?;
@@ -201,14 +202,12 @@ impl History {
                 continue;
             }
             let base = BaseView::new(self, branch, version, table)?;
+            let recorder = TableRecorder::new(base, &head, edited, reads);
             let changes = list_row_changes(self, table, &before, &after)?;
-            let listed = changes.map(|it| record_writes(&base, &it, reads)).transpose()?;
+            let listed = changes.map(|it| recorder.record_writes(&it)).transpose()?;
             let writes = match listed.filter(|writes| budget.try_add(writes)) {
                 Some(writes) => TableWrites::Rows(writes),
-                None => {
-                    let read_columns = list_columns(table, &reads.get_table_columns(table.id));
-                    TableWrites::Bulk(record_bulk_write(&base, before, after, read_columns)?)
-                }
+                None => TableWrites::Bulk(recorder.record_bulk_write()?),
             };
             tables.push((table.id, writes));
         }
@@ -260,14 +259,74 @@ impl History {
     }
 }
 
-fn record_writes(base: &BaseView, changes: &[RowChange], reads: &ReadLog) -> Result<Vec<RowWrite>> {
-    let mut writes = Vec::with_capacity(changes.len());
-    for change in changes {
-        let row = RowId { table: base.table.id, key: change.key.clone() };
-        let read = reads.get_read_columns(&row);
-        writes.extend(record_write(base, change, &list_columns(base.table, &read))?);
+/// Turns the edits of one table into writes.
+pub(crate) struct TableRecorder<'a> {
+    base: BaseView<'a>,
+    before: LayeredTree,
+    after: LayeredTree,
+    reads: &'a ReadLog,
+}
+
+impl<'a> TableRecorder<'a> {
+    /// `reads` describes the statements that turned `head` into `edited`.
+    pub fn new(base: BaseView<'a>, head: &Snapshot, edited: &Snapshot, reads: &'a ReadLog) -> Self {
+        let [before, after] = [head, edited].map(|rows| rows.get_rows_tree(base.table.id));
+        Self { base, before, after, reads }
     }
-    Ok(writes)
+
+    pub fn record_write(&self, key: &Key, delta: RowDelta) -> Result<RowWrite> {
+        let (nodes, table) = (self.base.lineage.history.get_nodes(), self.base.table);
+        let row = RowId { table: table.id, key: key.clone() };
+        let mut columns = list_columns(table, &self.reads.get_read_columns(&row));
+        let mut original_key = None;
+        match self.reads.get_origin(&row) {
+            Some(RowOrigin::Key(key)) if self.before.contains_key(nodes, key)? => {
+                original_key = Some(key.clone());
+            }
+            // The row is new, even if it or another row has moved to this key.
+            Some(_) => columns.retain(|column| !table.primary_key.contains(column)),
+            None => {}
+        }
+        let write = record_delta(&self.base, key, delta, &columns)?;
+        let has_moved_row =
+            write.kind.is_key_update() && !matches!(write.delta, RowDelta::Delete(_));
+        Ok(RowWrite { original_key: original_key.filter(|_| has_moved_row), ..write })
+    }
+
+    fn record_writes(&self, changes: &[RowChange]) -> Result<Vec<RowWrite>> {
+        let mut writes = Vec::with_capacity(changes.len());
+        for RowChange { key, before, after } in changes {
+            let delta = RowDelta::compute(self.base.table, before.as_ref(), after.as_ref());
+            writes.extend(delta.map(|delta| self.record_write(key, delta)).transpose()?);
+        }
+        Ok(writes)
+    }
+
+    pub fn record_bulk_write(&self) -> Result<BulkWrite> {
+        let (nodes, table) = (self.base.lineage.history.get_nodes(), self.base.table);
+        let columns = list_columns(table, &self.reads.get_table_columns(table.id));
+        let (before, after) = (self.before.clone(), self.after.clone());
+        let (mut write, mut marked) =
+            (record_bulk_write(&self.base, before, after, columns)?, Vec::new());
+        if write.has_only_key_updates() {
+            return Ok(write);
+        }
+        for key in self.reads.list_former_keys(table.id) {
+            if let Some(delta) = write.find_delta(nodes, table, key)? {
+                // Only the key, the kind and the original key are kept, and rows can be large.
+                let RowWrite { key, kind, original_key, .. } = self.record_write(key, delta)?;
+                let empty = RowWrite::from_delta(key, RowDelta::Update(Vec::new()));
+                marked.push(RowWrite { kind, original_key, ..empty });
+            }
+        }
+        write.add_key_updates(nodes, &marked)?;
+        if write.key_updates.is_empty()
+            && !write.read_columns.contains(&ReadColumns::LEGACY_FORMER_KEY)
+        {
+            write.read_columns.retain(|column| !table.primary_key.contains(column));
+        }
+        Ok(write)
+    }
 }
 
 /// Returns the columns of `read`. A primary key column among them was assigned.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anabranch_sql::ReadColumns;
 use anabranch_table::{Key, RowChange, RowId, SchemaVersion, TableId, TableSchema};
-use anabranch_tree::persist_trees;
+use anabranch_tree::{Edit, persist_trees};
 use itertools::Itertools;
 
 use crate::changeset::{edit_rows, read_row};
@@ -61,9 +61,9 @@ fn list_rekeyed_tables(commit: &Commit) -> impl Iterator<Item = TableId> {
     let tables = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
     let is_rekeying = |writes: &TableWrites| match writes {
         TableWrites::Rows(writes) => writes.iter().any(|it| it.kind.is_key_update()),
-        TableWrites::Bulk(write) => [ReadColumns::FORMER_KEY, ReadColumns::LEGACY_FORMER_KEY]
-            .iter()
-            .any(|it| write.read_columns.contains(it)),
+        TableWrites::Bulk(write) => {
+            writes.has_former_keys() || write.read_columns.contains(&ReadColumns::LEGACY_FORMER_KEY)
+        }
     };
     tables.filter(move |(_, writes)| is_rekeying(writes)).map(|(table, _)| *table)
 }
@@ -184,28 +184,30 @@ fn remove_settled_writes(
                 });
                 let others = others.flat_map(|it| &it.writes.tables).filter(|it| it.0 == table.id);
                 let keys = others.flat_map(|(_, writes)| writes.list_deltas(nodes, table));
-                let mut edits = Vec::new();
+                let (mut edits, mut settled_keys) = (Vec::new(), Vec::new());
                 for key in keys.map_ok(|(key, _)| key).collect::<Result<BTreeSet<_>>>()? {
+                    let Some(delta) = write.find_delta(nodes, table, &key)? else { continue };
                     let before = read_row(nodes, table, &write.before, &key)?;
-                    let after = read_row(nodes, table, &write.after, &key)?;
-                    let Some(delta) = RowDelta::compute(table, before.as_ref(), after.as_ref())
-                    else {
-                        continue;
-                    };
                     let after = match remove_settled(&key, delta)? {
                         Some(delta) => delta.apply(table, &key, before)?,
-                        None => before,
+                        None => {
+                            settled_keys.push(Edit { key: key.0.clone(), value: None });
+                            before
+                        }
                     };
                     edits.push(RowChange { key, before: None, after });
                 }
                 write.after = edit_rows(nodes, table, &write.after, edits)?;
                 persist_trees(nodes, [&write.after])?;
+                write.edit_key_updates(nodes, &settled_keys)?;
             }
         }
     }
     tables.retain(|(_, writes)| match writes {
         TableWrites::Rows(writes) => !writes.is_empty(),
-        TableWrites::Bulk(write) => write.before.root_hash() != write.after.root_hash(),
+        TableWrites::Bulk(write) => {
+            write.before.root_hash() != write.after.root_hash() || !write.key_updates.is_empty()
+        }
     });
     Ok(())
 }

@@ -43,9 +43,9 @@ pub use evaluator::{
 };
 pub use extension::{ExternalFunction, ExternalRows, ExternalTable, UsedColumns};
 pub use range_set::{MAX_RANGE_COUNT, RangeSet};
-pub use read_log::{ReadColumns, ReadLog};
+pub use read_log::{ReadColumns, ReadLog, RowOrigin};
 pub use read_set::{ReadSet, Scan, TableReads};
 pub use result::{Description, Outcome, ResultColumn, ResultSet, RowSink};
 pub use sqlite::DETERMINISTIC_FUNCTIONS;
 pub use statement::{Statement, StatementKind, parse_statements};
-pub use transaction::{Transaction, UnchangedRows};
+pub use transaction::{Transaction, UnchangedRows, UncommittedChanges};

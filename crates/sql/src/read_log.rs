@@ -40,6 +40,11 @@ impl ReadColumns {
         self.filter.is_empty() && self.assignment.is_empty()
     }
 
+    /// Returns whether [`Self::FORMER_KEY`] is logged.
+    pub fn has_former_key(&self) -> bool {
+        self.assignment.contains(&Self::FORMER_KEY)
+    }
+
     /// Adds the columns of `other`.
     pub fn merge(&mut self, other: &Self) {
         self.filter.extend(&other.filter);
@@ -51,8 +56,22 @@ impl ReadColumns {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadLog {
     tables: BTreeMap<TableId, TableLog>,
-    /// For a row that updates have moved, the key that it had when the log began, if that is known.
-    original_keys: BTreeMap<RowId, Key>,
+    /// The origin of the row under a key that has changed rows, if that is known.
+    origins: BTreeMap<RowId, RowOrigin>,
+    /// The keys that have passed to a row with the committed cells. No difference of snapshots shows
+    /// them, so they are never kept for the table as a whole.
+    equal_rows: BTreeSet<RowId>,
+    /// The total length of the keys of `equal_rows`.
+    equal_key_size: usize,
+}
+
+/// Where a row was when a [`ReadLog`] began.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RowOrigin {
+    /// Under this key, unless that was free and a statement has inserted the row there.
+    Key(Key),
+    /// Nowhere: a statement has inserted it.
+    Inserted,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +108,12 @@ impl TableLog {
     }
 }
 
+impl AsRef<Self> for ReadLog {
+    fn as_ref(&self) -> &Self {
+        self
+    }
+}
+
 impl ReadLog {
     /// Returns whether nothing is recorded.
     pub fn is_empty(&self) -> bool {
@@ -109,26 +134,38 @@ impl ReadLog {
         }
     }
 
-    /// Decodes a log of working set version 1, which has no original keys.
+    /// Decodes a log of working set version 1, which has only the reads.
     pub fn deserialize_version_1<'de, D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        Ok(Self { tables: Deserialize::deserialize(input)?, original_keys: BTreeMap::new() })
+        Ok(Self { tables: Deserialize::deserialize(input)?, ..Self::default() })
     }
 
-    /// Records that an update takes `row` from its key, and returns its original key.
-    pub(crate) fn record_key_release(&mut self, row: &RowId) -> Option<Key> {
-        let original_key = self.find_original_key(row);
-        self.original_keys.remove(row);
+    /// Records that an update takes `row` from its key, and returns its origin.
+    pub(crate) fn record_key_release(&mut self, row: &RowId) -> Option<RowOrigin> {
+        let origin = self.find_origin(row);
+        self.origins.remove(row);
         self.record_key_change(row);
-        original_key
+        origin
     }
 
-    /// Records that an update has given the key of `row` to the row with `original_key`.
-    pub(crate) fn record_key_acquisition(&mut self, row: RowId, original_key: Option<Key>) {
+    /// Records that the key of `row` has passed to a row with `origin`.
+    pub fn record_key_acquisition(&mut self, row: RowId, origin: Option<RowOrigin>) {
         self.record_key_change(&row);
-        match original_key {
-            Some(key) => self.original_keys.insert(row, key),
-            None => self.original_keys.remove(&row),
+        match origin {
+            Some(origin) => self.origins.insert(row, origin),
+            None => self.origins.remove(&row),
         };
+    }
+
+    /// Records that the key of `row` has passed to a row with the cells of the committed one.
+    pub fn record_equal_row(&mut self, row: RowId) {
+        let size = row.key.len();
+        if self.equal_rows.insert(row) {
+            self.equal_key_size += size;
+        }
+    }
+
+    pub(crate) fn get_equal_key_size(&self) -> usize {
+        self.equal_key_size
     }
 
     fn record_key_change(&mut self, row: &RowId) {
@@ -137,39 +174,55 @@ impl ReadLog {
         self.record_read(row.table, &row.key, &read);
     }
 
-    fn find_original_key(&self, row: &RowId) -> Option<Key> {
-        let own_key = || (!self.has_key_change(row)).then_some(&row.key);
-        self.original_keys.get(row).or_else(own_key).cloned()
+    fn find_origin(&self, row: &RowId) -> Option<RowOrigin> {
+        let own_key = || (!self.has_key_change(row)).then(|| RowOrigin::Key(row.key.clone()));
+        self.origins.get(row).cloned().or_else(own_key)
     }
 
-    fn has_key_change(&self, row: &RowId) -> bool {
-        let is_marked = |read: &ReadColumns| read.assignment.contains(&ReadColumns::FORMER_KEY);
+    /// Returns the origin of `row`, if its key has passed from another row and the origin is known.
+    pub fn get_origin(&self, row: &RowId) -> Option<&RowOrigin> {
+        self.origins.get(row).filter(|_| !self.has_returned(row))
+    }
+
+    /// Returns whether the log follows the key of `row` individually, because it has changed rows.
+    pub fn is_tracking_key(&self, row: &RowId) -> bool {
+        let mut groups = self.tables.get(&row.table).into_iter().flat_map(|log| &log.groups);
+        (self.origins.contains_key(row)
+            || groups.any(|(read, keys)| read.has_former_key() && keys.contains(&row.key)))
+            && !self.has_returned(row)
+    }
+
+    pub(crate) fn has_key_change(&self, row: &RowId) -> bool {
         self.tables.get(&row.table).is_some_and(|log| {
-            is_marked(&log.all_rows)
-                || log.groups.iter().any(|(read, keys)| is_marked(read) && keys.contains(&row.key))
+            let mut groups = log.groups.iter();
+            log.all_rows.has_former_key()
+                || groups.any(|(read, keys)| read.has_former_key() && keys.contains(&row.key))
         })
     }
 
     fn has_returned(&self, row: &RowId) -> bool {
-        self.original_keys.get(row) == Some(&row.key)
+        matches!(self.origins.get(row), Some(RowOrigin::Key(key)) if *key == row.key)
     }
 
-    /// Returns the keys of `table` for which [`ReadColumns::FORMER_KEY`] is recorded individually.
+    /// Returns the keys of `table` for which [`ReadColumns::FORMER_KEY`] is recorded individually,
+    /// and those of [`Self::record_equal_row`].
     pub fn list_former_keys(&self, table: TableId) -> BTreeSet<&Key> {
         let groups = self.tables.get(&table).into_iter().flat_map(|log| &log.groups);
-        let marked = groups.filter(|(read, _)| read.assignment.contains(&ReadColumns::FORMER_KEY));
-        let keys = marked.flat_map(|(_, keys)| keys);
+        let marked = groups.filter(|(read, _)| read.has_former_key()).flat_map(|(_, keys)| keys);
+        let equal = self.equal_rows.iter().filter(|row| row.table == table).map(|row| &row.key);
+        let keys = marked.chain(equal);
         keys.filter(|&key| !self.has_returned(&RowId { table, key: key.clone() })).collect()
     }
 
     /// Adds the reads of `other`, whose statements ran after those of this log.
     pub fn merge(&mut self, other: &Self) {
-        let moved_rows = Vec::from_iter(other.original_keys.iter().filter_map(|(row, key)| {
-            let previous = RowId { table: row.table, key: key.clone() };
-            Some((row.clone(), self.find_original_key(&previous)?))
+        let origins = Vec::from_iter(other.origins.iter().filter_map(|(row, origin)| {
+            let RowOrigin::Key(key) = origin else { return Some((row.clone(), origin.clone())) };
+            Some((row.clone(), self.find_origin(&RowId { table: row.table, key: key.clone() })?))
         }));
-        self.original_keys.retain(|row, _| !other.has_key_change(row));
-        self.original_keys.extend(moved_rows);
+        self.origins.retain(|row, _| !other.has_key_change(row));
+        self.origins.extend(origins);
+        other.equal_rows.iter().for_each(|row| self.record_equal_row(row.clone()));
         for (&table, reads) in &other.tables {
             self.record_table_read(table, &reads.all_rows);
             for (columns, keys) in &reads.groups {
@@ -195,15 +248,12 @@ impl ReadLog {
         })
     }
 
-    /// Returns the columns that were read for any row of `table`. A few key updates yield
-    /// [`ReadColumns::LEGACY_FORMER_KEY`], so that the table's other writes still merge.
+    /// Returns the columns that were read for any row of `table`. They have
+    /// [`ReadColumns::FORMER_KEY`] only if it counts for every row.
     pub fn get_table_columns(&self, table: TableId) -> ReadColumns {
         let mut columns = self.collect_columns(table, |_| true);
-        let for_all_rows = self.collect_columns(table, |_| false);
-        if !for_all_rows.assignment.contains(&ReadColumns::FORMER_KEY)
-            && columns.assignment.remove(&ReadColumns::FORMER_KEY)
-        {
-            columns.assignment.insert(ReadColumns::LEGACY_FORMER_KEY);
+        if !self.collect_columns(table, |_| false).has_former_key() {
+            columns.assignment.remove(&ReadColumns::FORMER_KEY);
         }
         columns
     }

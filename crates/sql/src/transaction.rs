@@ -6,7 +6,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anabranch_table::{HiddenKeyGenerator, RowId, Snapshot};
 
-use crate::{ReadColumns, ReadLog, ReadSet};
+use crate::{ReadLog, ReadSet};
 
 /// The rows that a transaction has written with the values that they had at its start. No difference
 /// of snapshots shows those writes.
@@ -32,7 +32,14 @@ pub(crate) struct ForkReads {
     pub(crate) running: Vec<Arc<ReadSet>>,
 }
 
-type ReadFinder = dyn Fn(&RowId) -> ReadColumns + Send + Sync;
+/// Describes the earlier transactions that one commit will share with a transaction.
+#[derive(Clone)]
+pub struct UncommittedChanges {
+    /// The rows before those transactions.
+    pub committed_rows: Snapshot,
+    /// What they have read.
+    pub reads: Arc<dyn AsRef<ReadLog> + Send + Sync>,
+}
 
 /// A snapshot and the writes made to it. A statement changes it entirely or not at all, and a clone
 /// of it is a savepoint.
@@ -54,9 +61,8 @@ pub struct Transaction {
     pub has_stored_chunks: bool,
     /// Whether `snapshot` has the rows of local tables. That of a revision lacks them.
     pub has_local_rows: bool,
-    /// Returns the logged reads of a row from the earlier transactions that one commit will share with
-    /// this one.
-    pub find_uncommitted_reads: Option<Arc<ReadFinder>>,
+    /// Set by a caller whose commits can span several transactions.
+    pub uncommitted_changes: Option<UncommittedChanges>,
     /// Recorded only if the caller sets `Some`, and there is a `read_set`.
     pub unchanged_rows: Option<UnchangedRows>,
     fork_reads: Arc<Mutex<ForkReads>>,
@@ -86,7 +92,7 @@ impl Transaction {
             hidden_keys,
             has_stored_chunks: false,
             has_local_rows: true,
-            find_uncommitted_reads: None,
+            uncommitted_changes: None,
             unchanged_rows: None,
             fork_reads: Arc::default(),
             is_recording_fork: false,
@@ -117,11 +123,10 @@ impl Transaction {
         self.fork_reads.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Returns the logged reads of `row` since the last commit.
-    pub(crate) fn get_logged_reads(&self, row: &RowId) -> ReadColumns {
-        let mut columns = self.reads.get_read_columns(row);
-        self.find_uncommitted_reads.iter().for_each(|find_reads| columns.merge(&find_reads(row)));
-        columns
+    /// Returns the logs of the statements since the last commit.
+    pub(crate) fn list_read_logs(&self) -> impl Iterator<Item = &ReadLog> {
+        let earlier = self.uncommitted_changes.iter().map(|it| (*it.reads).as_ref());
+        earlier.chain([&self.reads])
     }
 
     /// Returns the value of `now()`, in microseconds since the Unix epoch.

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_history::{Conflict, ConflictKind, Side};
 use anabranch_sql::{
-    Engine, ReadSet, ResultSet, SqlError, StatementKind, Transaction, parse_statements,
+    Engine, ReadLog, ReadSet, ResultSet, RowOrigin, SqlError, StatementKind, Transaction,
+    UncommittedChanges, parse_statements,
 };
 use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
 use itertools::Itertools;
@@ -93,7 +94,7 @@ impl Merging<'_> {
         let (mut resolved_count, mut rejected_deletes) = (0, BTreeMap::new());
         let mut violations = Vec::new();
         let subjects = BTreeSet::from_iter(stop.conflicts.iter().filter_map(|it| it.rows.first()));
-        let vacated_keys = self.list_resolved_former_keys(stop, &changes)?;
+        let vacated_keys = self.list_resolved_former_keys(stop, &changes, &reads)?;
         for conflict in &stop.conflicts {
             let is_changed = conflict.rows.iter().any(|row| changes.contains_key(row));
             let is_write_conflict = conflict.kind.is_write_conflict();
@@ -214,37 +215,51 @@ impl Merging<'_> {
             let read = reads.get_read_columns(row);
             writes.record_reads(version, row, &read.filter | &read.assignment);
         }
+        let marked = changes.keys().filter(|row| reads.get_read_columns(row).has_former_key());
+        let listed = merged.schema.tables.keys().flat_map(|&table| {
+            reads
+                .list_former_keys(table)
+                .into_iter()
+                .map(move |key| RowId { table, key: key.clone() })
+        });
+        for row in marked.cloned().chain(listed) {
+            resolution.writes.record_key_update(history, &stop.conflicted, version, &row)?;
+        }
         violations.iter().for_each(|conflict| resolution.record_decided_rows(conflict));
         Ok(resolved_count + violations.len())
     }
 
     /// Returns the conflicting keys that neither side has any more and whose conflicts `changes` resolve.
-    /// A key update has moved such a row, so statements can delete it only under its new key. That key is
-    /// unknown, so for each such conflict of a table they must delete a row that only one side has.
+    /// A key update has moved such a row, so statements can delete it only under its new key.
     fn list_resolved_former_keys<'a>(
         &self,
         stop: &'a Stop,
         changes: &BTreeMap<RowId, RowChange>,
+        reads: &ReadLog,
     ) -> Result<BTreeSet<&'a RowId>> {
         let (merge, version) =
             (stop.to_merge(self.update.get_history()), stop.conflicts[0].version);
-        let count_absences = |row: &RowId| -> Result<usize> {
-            let ours = merge.find_side_row(Side::Ours, version, row)?;
-            let theirs = merge.find_side_row(Side::Theirs, version, row)?;
-            Ok([ours, theirs].iter().filter(|it| matches!(it, Some(None))).count())
-        };
-        let (mut keys, mut deleted_tables) = (BTreeSet::new(), Vec::new());
+        let mut keys = Vec::new();
         let conflicts = stop.conflicts.iter().filter(|it| it.kind == ConflictKind::Existence);
         for row in conflicts.filter_map(|conflict| conflict.rows.first()) {
-            keys.extend((count_absences(row)? == 2).then_some(row));
+            let is_absent =
+                |side| Ok::<_, Error>(merge.find_side_row(side, version, row)? == Some(None));
+            keys.extend((is_absent(Side::Ours)? && is_absent(Side::Theirs)?).then_some(row));
         }
-        for (row, _) in changes.iter().filter(|it| it.1.after.is_none() && !keys.is_empty()) {
-            deleted_tables.extend((count_absences(row)? == 1).then_some(row.table));
+        if keys.is_empty() {
+            return Ok(BTreeSet::new());
         }
-        let key_counts = keys.iter().counts_by(|row| row.table);
-        let delete_counts = deleted_tables.into_iter().counts();
-        keys.retain(|row| delete_counts.get(&row.table) >= key_counts.get(&row.table));
-        Ok(keys)
+        let vacated = changes.iter().filter(|(_, change)| change.after.is_none()).map(|it| it.0);
+        // A row that the statements move to yet another key still exists.
+        let moved: BTreeSet<_> = changes
+            .keys()
+            .filter_map(|row| match reads.get_origin(row)? {
+                RowOrigin::Key(key) => Some(RowId { table: row.table, key: key.clone() }),
+                RowOrigin::Inserted => None,
+            })
+            .collect();
+        let deleted = Vec::from_iter(vacated.filter(|row| !moved.contains(row)));
+        Ok(merge.select_former_keys(version, &keys, &deleted)?)
     }
 
     /// Fails if `edited`, which has the row of the `moved` conflict under its former key, also has it
@@ -294,6 +309,8 @@ impl Merging<'_> {
         let mut synced = rows.clone();
         Arc::make_mut(&mut synced.schema).tables.retain(|_, table| !table.is_local);
         let mut transaction = Transaction::new(synced, &self.update.state.id.0);
+        let (committed_rows, reads) = (transaction.snapshot.clone(), Arc::new(ReadLog::default()));
+        transaction.uncommitted_changes = Some(UncommittedChanges { committed_rows, reads });
         transaction.read_set.get_or_insert_default().assigned_cells = Some(BTreeMap::new());
         for statement in parse_statements(sql)? {
             if !matches!(statement.kind(), StatementKind::Dml(_)) {

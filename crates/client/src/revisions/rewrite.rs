@@ -11,7 +11,8 @@ use anabranch_history::{
     MergeOutcome, MergeRequest, Parent, ReplacedCommit, RowDelta, SeparationOptions, TableWrites,
     WriteKind, compute_copy_identity,
 };
-use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_sql::{ReadColumns, ReadLog, RowOrigin};
+use anabranch_table::RowId;
 use itertools::Itertools;
 
 use super::list_shared_commits;
@@ -146,28 +147,52 @@ pub(crate) fn set_uncommitted_changes(
     };
     let (stashed, plain) = commits.split_at(count);
     workspace.set_stashed_commits(stashed.to_vec(), branch);
-    plain.iter().for_each(|commit| record_reads(commit, &mut workspace.edit_working_set().reads));
+    plain.iter().try_for_each(|commit| record_reads(commit, workspace))?;
     let replaced = plain.iter().flat_map(|commit| &commit.replaced_commits);
     workspace.edit_working_set().replaced_commits.extend(replaced);
     workspace.set_synced_rows(&history.get_head(&merged)?).map(Ok)
 }
 
-/// Adds the columns that `commit` both read and wrote, so that writing them again stays relative.
-pub(crate) fn record_reads(commit: &Commit, reads: &mut ReadLog) {
+/// Logs in the working set the columns that `commit` both read and wrote, and the rows that it moved,
+/// so that the same edits are recorded as the same writes.
+pub(crate) fn record_reads(commit: &Commit, workspace: &mut Workspace) -> Result<()> {
     let to_read = |columns: &[_]| ReadColumns {
         assignment: columns.iter().copied().collect(),
         ..ReadColumns::default()
     };
-    for (table, writes) in commit.changesets.iter().flat_map(|changeset| &changeset.tables) {
+    let (nodes, earlier) = (workspace.stores.get_nodes(), &workspace.get_working_set().reads);
+    let mut reads = ReadLog::default();
+    for &(table, ref writes) in commit.changesets.iter().flat_map(|changeset| &changeset.tables) {
         match writes {
             TableWrites::Bulk(write) => {
-                reads.record_table_read(*table, &to_read(&write.read_columns))
+                reads.record_table_read(table, &to_read(&write.read_columns));
+                for entry in write.list_key_updates(nodes) {
+                    let (key, original_key) = entry?;
+                    let row = RowId { table, key };
+                    reads.record_equal_row(row.clone());
+                    reads.record_key_acquisition(row, original_key.map(RowOrigin::Key));
+                }
             }
             TableWrites::Rows(writes) => {
                 for write in writes {
-                    reads.record_read(*table, &write.key, &to_read(&write.list_logged_columns()));
+                    reads.record_read(table, &write.key, &to_read(&write.list_logged_columns()));
+                    let row = RowId { table, key: write.key.clone() };
+                    if write.kind == WriteKind::FormerKey {
+                        reads.record_equal_row(row.clone());
+                    }
+                    if let Some(key) = &write.original_key {
+                        reads.record_key_acquisition(row, Some(RowOrigin::Key(key.clone())));
+                    } else if matches!(
+                        (write.kind, &write.delta),
+                        (WriteKind::Edit, RowDelta::Insert(_))
+                    ) && earlier.is_tracking_key(&row)
+                    {
+                        reads.record_key_acquisition(row, Some(RowOrigin::Inserted));
+                    }
                 }
             }
         }
     }
+    workspace.edit_working_set().reads.merge(&reads);
+    Ok(())
 }

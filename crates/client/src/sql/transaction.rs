@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_sql::{
-    InterruptHandle, ReadLog, ReadSet, SqlError, Transaction, UnchangedRows, find_check_violations,
+    InterruptHandle, ReadLog, ReadSet, SqlError, Transaction, UnchangedRows, UncommittedChanges,
+    find_check_violations,
 };
 use anabranch_store::WriteGuard;
 use anabranch_table::{
@@ -164,9 +165,9 @@ impl OpenTransaction {
 
     /// Must precede each statement that writes.
     pub fn prepare_write(&mut self) -> Result<()> {
-        let start = Arc::clone(&self.start);
-        self.rows.find_uncommitted_reads =
-            Some(Arc::new(move |row| start.get_working_set().reads.get_read_columns(row)));
+        let committed_rows = self.start.get_history().get_head(self.start.get_clean_branch())?;
+        self.rows.uncommitted_changes =
+            Some(UncommittedChanges { committed_rows, reads: self.start.clone() });
         if self.update.is_none() && self.guards.is_empty() {
             self.guards = self.start.stores.begin_write()?;
         }
@@ -456,4 +457,10 @@ pub(crate) fn edit_rows<T>(
     let context = transaction.start.get_history().get_context().clone();
     let result = edit(&context, &mut transaction.rows)?;
     transaction.commit().map(|()| result)
+}
+
+impl AsRef<ReadLog> for Workspace {
+    fn as_ref(&self) -> &ReadLog {
+        &self.get_working_set().reads
+    }
 }

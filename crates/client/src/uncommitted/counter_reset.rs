@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anabranch_history::{BULK_ROW_COUNT, Commit, History, RowDelta};
+use anabranch_sql::{ReadColumns, ReadLog};
 use anabranch_table::{
     Column, Key, MergeRule, Row, RowChange, RowId, Snapshot, TableId, TableSchema,
 };
@@ -81,7 +82,13 @@ impl CounterResets {
             }
             deleted.apply_changes(&nodes, &[(batch[0].table, changes)])?;
         }
-        let reads = workspace.get_working_set().reads.clone();
+        // The first commit takes the key updates, which the second must not repeat.
+        let (all_reads, mut reads) = (&workspace.get_working_set().reads, ReadLog::default());
+        for row in rows {
+            let mut columns = all_reads.get_read_columns(row);
+            columns.assignment.remove(&ReadColumns::FORMER_KEY);
+            reads.record_read(row.table, &row.key, &columns);
+        }
         workspace.set_synced_rows(&deleted)?;
         stash_edits(factory, workspace)?;
         workspace.set_snapshot(&edited, &reads)?;

@@ -147,7 +147,7 @@ fn undo_version(
     }
     if has_skipped_changes || !report.skipped_commits.is_empty() {
         // This writes again what a skipped commit lost when the commit beneath it was retracted.
-        commits.iter().for_each(|commit| record_reads(commit, &mut kept.edit_working_set().reads));
+        commits.iter().try_for_each(|commit| record_reads(commit, &mut kept))?;
         kept.set_synced_rows(&history.get_head(head)?)?;
         commit_workspace(factory, &mut kept, "Keep the changes to replayed rows")?;
     }

@@ -366,3 +366,279 @@ fn update_conflicts_if_a_row_with_equal_cells_takes_its_key() {
         run_scenario_with_migrations(SCHEMA, ROWS, &script);
     }
 }
+
+/// Returns a statement that adds steps with equal cells, from the key 3 to `last_id`.
+fn render_equal_steps(last_id: usize) -> String {
+    format!(
+        "WITH RECURSIVE series(i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM series WHERE i < {last_id}) \
+         INSERT INTO steps SELECT i, 'step', 'open', 0 FROM series"
+    )
+}
+
+#[test]
+fn key_updates_within_a_bulk_write_conflict_only_in_their_rows() {
+    let rows = format!("{ROWS}; {}", render_equal_steps(10_100));
+    let select = "SELECT id, title, state, minutes FROM steps WHERE id < 4 ORDER BY id";
+    let bulk = "UPDATE steps SET minutes = minutes + 1; UPDATE steps SET id = 3 - id WHERE id < 3";
+    let update = "UPDATE steps SET state = 'done' WHERE id IN (1, 3)";
+    let exchanged = "1|test|open|31, 2|build|open|11, 3|step|done|1";
+    let updated = "1|build|done|10, 2|test|open|30, 3|step|done|1";
+    for (theirs, ours, side, expected) in [
+        (bulk, update, "theirs", exchanged),
+        (bulk, update, "ours", updated),
+        (update, bulk, "theirs", updated),
+    ] {
+        let script = format!(
+            "a push {theirs}
+             b commit {ours}
+             b sync => conflict
+             b conflicts => existence
+             b resolve {side}
+             b sync
+             remote {select} => {expected}
+             remote {SELECT_NOTES} => of build|build, of test|test"
+        );
+        run_scenario(SCHEMA, &rows, &script);
+    }
+}
+
+#[test]
+fn long_renumbering_of_equal_rows_conflicts_with_an_update() {
+    for last_id in [3000, 10_100] {
+        let rows = format!(
+            "{ROWS}; {}; INSERT INTO notes VALUES ('of 50', 50)",
+            render_equal_steps(last_id)
+        );
+        let select =
+            "SELECT notes.id, step FROM notes JOIN steps ON step = steps.id WHERE state = 'done'";
+        let script = format!(
+            "a edit UPDATE steps SET id = id + 1
+             c push INSERT INTO steps VALUES (0, 'plan', 'open', 0)
+             a pull
+             a commit
+             a sync
+             b commit UPDATE steps SET state = 'done' WHERE id = 50
+             b sync => conflict
+             b resolve ours
+             b sync
+             remote {select} => of 50|50
+             remote SELECT count(*), max(id) FROM steps => {}|{last_id}",
+            last_id + 1
+        );
+        run_scenario(SCHEMA, &rows, &script);
+    }
+}
+
+#[test]
+fn revert_of_a_bulk_renumbering_conflicts_with_a_later_update_of_an_equal_row() {
+    let script = "a push UPDATE steps SET id = id + 1
+        b sync
+        a revert HEAD
+        a sync
+        c push UPDATE steps SET state = 'done' WHERE id = 60
+        b commit UPDATE steps SET state = 'done' WHERE id = 50
+        b sync => conflict
+        b resolve theirs
+        b sync
+        remote SELECT id FROM steps WHERE state = 'done' => 60";
+    run_scenario(SCHEMA, &format!("{ROWS}; {}", render_equal_steps(10_100)), script);
+}
+
+#[test]
+fn new_child_conflicts_with_an_exchange_in_a_table_of_keys() {
+    let schema = "CREATE TABLE lists (id INTEGER PRIMARY KEY);
+        CREATE TABLE items (id TEXT PRIMARY KEY, list INTEGER REFERENCES lists ON UPDATE CASCADE)";
+    let rows = "INSERT INTO lists VALUES (1), (2); INSERT INTO items VALUES ('x', 1), ('y', 2)";
+    let exchange = ("UPDATE lists SET id = 3 - id", "x|2, y|1");
+    let insert = ("INSERT INTO items VALUES ('z', 2)", "x|1, y|2, z|2");
+    for (theirs, ours) in [(exchange, insert), (insert, exchange)] {
+        for (side, expected) in [("theirs", theirs.1), ("ours", ours.1)] {
+            let script = format!(
+                "a push {}
+                 b commit {}
+                 b choose {side}
+                 remote SELECT * FROM items ORDER BY id => {expected}",
+                theirs.0, ours.0
+            );
+            run_scenario(schema, rows, &script);
+        }
+    }
+}
+
+#[test]
+fn row_that_replaced_a_moved_one_has_not_returned() {
+    for separator in ["; ", "\na edit "] {
+        let statements = [
+            "UPDATE steps SET id = 7 WHERE id = 1",
+            "REPLACE INTO steps VALUES (7, 'plan', 'open', 10)",
+            "UPDATE steps SET id = 1 WHERE id = 7",
+        ];
+        let script = format!(
+            "a edit {}
+             a commit
+             a sync
+             b commit UPDATE steps SET state = 'done' WHERE id = 1
+             b choose ours
+             remote {SELECT_STEPS} => 1|build|done|10, 2|test|open|30",
+            statements.join(separator)
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn new_row_under_the_key_of_a_moved_one_outlives_the_key_update() {
+    for separator in ["; ", "\nb edit ", "\nb pull\nb edit ", "\nb commit\nb edit "] {
+        let statements = [
+            "UPDATE steps SET id = 7 WHERE id = 1",
+            "DELETE FROM steps WHERE id = 7",
+            "INSERT INTO steps VALUES (7, 'plan', 'open', 10)",
+        ];
+        let script = format!(
+            "b edit {}
+             b commit
+             a push UPDATE steps SET state = 'done' WHERE id = 1
+             b choose theirs
+             remote {SELECT_STEPS} => 1|build|done|10, 2|test|open|30, 7|plan|open|10
+             remote {SELECT_NOTES} => of build|build, of test|test",
+            statements.join(separator)
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn delete_of_another_row_does_not_resolve_two_updates_of_one_key() {
+    for sql in ["DELETE FROM steps WHERE id = 9", "UPDATE steps SET id = 6 WHERE id = 8"] {
+        let script = format!(
+            "a push DELETE FROM notes
+             b sync
+             a push UPDATE steps SET id = 7 WHERE id = 1; INSERT INTO steps VALUES (9, 'ship', 'open', 0)
+             b commit UPDATE steps SET id = 8 WHERE id = 1
+             b sync => conflict
+             b attempt {sql}
+             b conflicts => existence"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn new_child_merges_with_key_updates_that_bring_its_parent_back() {
+    let exchange = "UPDATE steps SET id = 3 - id";
+    for (there, back) in [
+        (
+            "UPDATE steps SET id = 7 WHERE id = 2",
+            "UPDATE steps SET id = 2, state = 'done' WHERE id = 7",
+        ),
+        (exchange, exchange),
+    ] {
+        let moves = format!("a commit {there}\na push {back}");
+        let child = format!("b push {INSERT_NOTE}");
+        for (first, second) in [(&moves, &child), (&child, &moves)] {
+            let script = format!(
+                "{first}
+                 {second}
+                 remote {SELECT_NOTES} => new|test, of build|build, of test|test"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn new_child_conflicts_with_a_row_that_moves_to_the_key_of_its_deleted_parent() {
+    for removal in ["DELETE FROM steps WHERE id = 2", "UPDATE steps SET id = 7 WHERE id = 2"] {
+        let script = format!(
+            "a push {removal}
+             a push UPDATE steps SET id = 2 WHERE id = 1
+             b commit {INSERT_NOTE}
+             b choose ours
+             remote {SELECT_NOTES} => new|test, of build|build, of test|test"
+        );
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn key_update_of_a_resolution_conflicts_with_writes_to_the_former_key() {
+    let keep_both =
+        "UPDATE steps SET id = 4 WHERE id = 3; INSERT INTO steps VALUES (3, 'ours', 'open', 0)";
+    for write in
+        ["UPDATE steps SET minutes = 5 WHERE id = 3", "INSERT INTO notes VALUES ('new', 3)"]
+    {
+        let script = format!(
+            "a push INSERT INTO steps VALUES (3, 'theirs', 'open', 0)
+             b commit INSERT INTO steps VALUES (3, 'ours', 'open', 0)
+             b sync => conflict
+             b resolve {keep_both}
+             b sync
+             a commit {write}
+             a sync => conflict
+             a resolve theirs
+             a sync
+             remote SELECT id, title, minutes FROM steps WHERE id > 2 ORDER BY id => 3|ours|0, 4|theirs|0
+             remote {SELECT_NOTES} => of build|build, of test|test"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn new_child_conflicts_with_an_exchange_across_a_migration_that_changes_keys() {
+    let schema = "CREATE TABLE steps (id INTEGER PRIMARY KEY, title TEXT);
+        CREATE TABLE notes (id TEXT PRIMARY KEY, body TEXT, step INTEGER REFERENCES steps ON UPDATE CASCADE)";
+    let select = "SELECT body, title FROM notes JOIN steps ON step = steps.id ORDER BY body";
+    let exchange = "UPDATE steps SET id = 3 - CAST(id AS INTEGER)";
+    let insert =
+        "INSERT INTO notes (id, body, step) SELECT 'n', 'new', id FROM steps WHERE title = 'test'";
+    let update =
+        "UPDATE notes SET step = (SELECT id FROM steps WHERE title = 'test') WHERE body = 'free'";
+    let rows = "INSERT INTO steps VALUES (1, 'build'), (2, 'test');
+        INSERT INTO notes VALUES ('b', 'of build', 1), ('f', 'free', NULL)";
+    let conversion = "ALTER TABLE steps ALTER COLUMN id TYPE TEXT";
+    let rekey = "ALTER TABLE notes REKEY id FROM (body)";
+    let copy = "CREATE TABLE copies (id TEXT PRIMARY KEY, body TEXT, step INTEGER REFERENCES steps ON UPDATE CASCADE); \
+        INSERT INTO copies SELECT * FROM notes; DROP TABLE notes; ALTER TABLE copies RENAME TO notes";
+    for (migration, late, newer) in [
+        (copy, insert, exchange),
+        (conversion, exchange, insert),
+        (conversion, exchange, update),
+        (conversion, insert, exchange),
+        (conversion, update, exchange),
+        (rekey, exchange, update),
+        (rekey, insert, exchange),
+        (rekey, update, exchange),
+    ] {
+        for [first, second] in [["a", "b"], ["b", "a"]] {
+            let script = format!(
+                "b commit {late}
+                 a publish {migration}
+                 a commit {newer}
+                 b migrate
+                 {first} sync
+                 {second} sync => conflict
+                 {second} resolve theirs
+                 {second} sync
+                 remote SELECT count(*) FROM ({select}) WHERE (body = 'of build') != (title = 'build') => 0"
+            );
+            run_scenario(schema, rows, &script);
+        }
+    }
+}
+
+#[test]
+fn key_that_an_uncommitted_insert_has_left_is_no_former_key_of_a_pulled_row() {
+    let script = format!(
+        "a push INSERT INTO steps VALUES (3, 'theirs', 'open', 0)
+         b edit INSERT INTO steps VALUES (3, 'ours', 'open', 0)
+         b edit UPDATE steps SET id = 4 WHERE id = 3
+         b pull
+         b commit
+         b sync
+         a push UPDATE steps SET state = 'done' WHERE id = 3; INSERT INTO notes VALUES ('new', 3)
+         remote SELECT id, title, state FROM steps WHERE id > 2 ORDER BY id => 3|theirs|done, 4|ours|open
+         remote {SELECT_NOTES} => new|theirs, of build|build, of test|test"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}

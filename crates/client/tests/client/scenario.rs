@@ -119,6 +119,8 @@ impl Scenario {
                 }
                 _ => assert_eq!(clone.resolve_with_sql(argument)?.remaining_count, 0),
             },
+            // Unlike `resolve`, the statements need not resolve every conflict.
+            "attempt" => _ = clone.resolve_with_sql(argument)?,
             "conflicts" => {
                 return Ok(clone.list_conflicts()?.iter().map(|it| it.kind.as_str()).join(", "));
             }

@@ -4,13 +4,12 @@ use anabranch_sql::ReadLog;
 use anabranch_table::Snapshot;
 
 use crate::base_view::BaseView;
-use crate::{
-    Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, TableWrites, WriteKind,
-};
+use crate::record::TableRecorder;
+use crate::{Branch, Changeset, History, Result, RowDelta, TableWrites};
 
 impl History {
-    /// Adds to `changeset` a write for each key that has passed to a row with equal cells. It gives one
-    /// cell the value that it has. The other arguments are those of [`History::record_changeset`].
+    /// Adds to `changeset` a write for each key that has passed to a row with equal cells. The other
+    /// arguments are those of [`History::record_changeset`].
     pub fn add_writes_of_equal_rows(
         &self,
         branch: &Branch,
@@ -20,27 +19,40 @@ impl History {
     ) -> Result<()> {
         let (nodes, Changeset { version, tables }) = (self.get_nodes(), changeset);
         for table in edited.schema.tables.values().filter(|table| !table.is_local) {
-            let Some(index) = (0..table.columns.len()).find(|&it| !table.is_key_column(it)) else {
+            let keys = reads.list_former_keys(table.id);
+            if keys.is_empty() {
                 continue;
-            };
-            for key in reads.list_former_keys(table.id) {
-                let Some(row) = edited.get_row(nodes, table.id, key)? else { continue };
-                let table_index = tables.binary_search_by_key(&table.id, |it| it.0);
-                let table_index = table_index.unwrap_or_else(|index| {
-                    tables.insert(index, (table.id, TableWrites::Rows(Vec::new())));
-                    index
-                });
-                if let TableWrites::Rows(writes) = &mut tables[table_index].1
-                    && writes.len() < self.bulk_row_count
-                    && let Err(write_index) = writes.binary_search_by(|write| write.key.cmp(key))
+            }
+            let (head, base) = (
+                self.get_head_at(branch, *version)?,
+                BaseView::new(self, branch, *version, table)?,
+            );
+            let (recorder, mut added) =
+                (TableRecorder::new(base, &head, edited, reads), Vec::new());
+            for key in keys {
+                if let Some(row) = edited.get_row(nodes, table.id, key)?
+                    && head.get_row(nodes, table.id, key)?.as_ref() == Some(&row)
                 {
-                    let (column, value) = (table.columns[index].id, &row[index]);
-                    let cell = CellChange { column, before: value.clone(), after: value.clone() };
-                    let mut write = RowWrite::from_delta(key.clone(), RowDelta::Update(vec![cell]));
-                    write.kind = WriteKind::FormerKey;
-                    write.observed_base =
-                        BaseView::new(self, branch, *version, table)?.observe(key, &write.delta)?;
-                    writes.insert(write_index, write);
+                    added.push(recorder.record_write(key, RowDelta::from_equal_row(table, &row))?);
+                }
+            }
+            if added.is_empty() {
+                continue;
+            }
+            let index = tables.binary_search_by_key(&table.id, |it| it.0).unwrap_or_else(|index| {
+                tables.insert(index, (table.id, TableWrites::Rows(Vec::new())));
+                index
+            });
+            match &mut tables[index].1 {
+                TableWrites::Bulk(write) => write.add_key_updates(nodes, &added)?,
+                TableWrites::Rows(writes) => {
+                    writes.extend_from_slice(&added);
+                    writes.sort_by(|left, right| left.key.cmp(&right.key));
+                    if writes.len() > self.bulk_row_count || self.is_too_long(&added) {
+                        let mut write = recorder.record_bulk_write()?;
+                        write.add_key_updates(nodes, &added)?;
+                        tables[index].1 = TableWrites::Bulk(write);
+                    }
                 }
             }
         }

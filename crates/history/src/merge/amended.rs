@@ -5,11 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_sql::ReadColumns;
 use anabranch_table::{ColumnId, Key, SchemaVersion, TableSchema};
 
 use super::cell::DecodedWrite;
-use crate::changeset::read_row;
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{SkippedCopies, TimelineReader, WriteFilter};
 use crate::{AmendmentKind, CommitId, Result, RowDelta, WriteKind};
@@ -33,7 +31,7 @@ pub(crate) struct AmendedWrite {
     pub is_replaced: bool,
     /// Whether this is a cell of an update by which another row took the key. The key then identifies
     /// a different row with and without the write.
-    is_key_reuse: bool,
+    pub is_key_reuse: bool,
     /// In position order.
     amendments: Vec<(Stamp, AmendmentKind)>,
 }
@@ -188,8 +186,7 @@ impl AmendmentReader<'_> {
         for (stamp, write) in
             reader.list_bulk_writes(version, table.id, first_position, filter.skipped)?
         {
-            let has_key_update = write.read_columns.contains(&ReadColumns::FORMER_KEY);
-            positions.extend(has_key_update.then_some(stamp.position));
+            positions.extend(write.is_key_update(reader.nodes, key)?.then_some(stamp.position));
         }
         for write in writes.iter_mut().filter(|write| write.column.is_some()) {
             write.is_key_reuse = positions.contains(&write.target.position);
@@ -208,10 +205,8 @@ impl AmendmentReader<'_> {
         for (stamp, amendments) in
             reader.list_bulk_amendments(version, table.id, first_position, skipped)?
         {
-            for (target, kind, before, after) in amendments {
-                let get_row = |tree| read_row(reader.nodes, table, tree, key);
-                let (before, after) = (get_row(&before)?, get_row(&after)?);
-                if let Some(delta) = RowDelta::compute(table, before.as_ref(), after.as_ref()) {
+            for (target, kind, write) in amendments {
+                if let Some(delta) = write.find_delta(reader.nodes, table, key)? {
                     records
                         .push((stamp.clone(), vec![(target, kind, delta.list_amendable_parts())]));
                 }

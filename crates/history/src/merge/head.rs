@@ -213,10 +213,12 @@ impl HeadMerger<'_> {
                 return Ok(work);
             }
         }
-        for (table, BulkWrite { before, after, .. }) in
+        for (table, BulkWrite { before, after, key_updates, .. }) in
             differences.into_iter().chain(incoming.bulk_writes)
         {
-            work.entry(table).or_default().add_difference(before, after);
+            let work = work.entry(table).or_default();
+            work.add_difference(before, after);
+            work.add_difference(Tree::default(), key_updates);
         }
         for (table, effect) in self.base.iter().flat_map(|base| &base.tables) {
             if let TreeEffect::Replace { before, after } = effect {

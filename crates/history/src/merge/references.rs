@@ -9,7 +9,9 @@ mod unique_values;
 
 use std::collections::BTreeSet;
 
-use anabranch_table::{ForeignKey, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value};
+use anabranch_table::{
+    ColumnId, ForeignKey, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value,
+};
 use itertools::Itertools;
 
 use self::replaced_inserts::ReplacedInsert;
@@ -18,9 +20,10 @@ use super::amended::AmendedWrite;
 use super::cell::{ColumnReference, DecodedWrite};
 use super::consequence::is_same_key;
 use super::key_writes::KeyWrites;
+use super::row::RowMerger;
 use super::write_check::WriteCheck;
 use crate::history::get_table;
-use crate::stamp::Stamp;
+use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{SkippedCopies, WriteFilter};
 use crate::{AmendmentKind, Conflict, ConflictKind, Result, TableWrites};
 
@@ -29,7 +32,9 @@ use crate::{AmendmentKind, Conflict, ConflictKind, Result, TableWrites};
 struct KeyChanges {
     /// The commits with a live write that moved a row from the key.
     key_updates: Vec<Stamp>,
-    /// Such writes that are amended.
+    /// The commits with a live insert that moved a row to the key.
+    moved_inserts: Vec<Stamp>,
+    /// The writes that moved a row from the key and are amended.
     amended_key_updates: Vec<AmendedWrite>,
     /// The amended inserts of a content key, with their versions.
     amended_inserts: Vec<(SchemaVersion, AmendedWrite)>,
@@ -43,6 +48,7 @@ struct KeyChanges {
 impl KeyChanges {
     fn is_empty(&self) -> bool {
         self.key_updates.is_empty()
+            && self.moved_inserts.is_empty()
             && self.amended_key_updates.is_empty()
             && self.amended_inserts.is_empty()
             && self.replaced_inserts.is_empty()
@@ -140,7 +146,20 @@ impl WriteCheck<'_> {
                     for difference in write.before.diff(self.rows.reader.nodes, &write.after) {
                         visit(&Key(difference?.key))?;
                     }
+                    for entry in write.list_key_updates(self.rows.reader.nodes) {
+                        visit(&entry?.0)?;
+                    }
                 }
+            }
+        }
+        // A late commit names a row by its key before the migrations.
+        let RowMerger { history, branch, reader, version, .. } = *self.rows;
+        if let Some(previous) = reader.branch.versions.get(&version)
+            && history.get_record(branch, version)?.traced_tables.contains(&table)
+        {
+            let base = branch.get_state(version)?.get_base_tree(table);
+            for difference in previous.get_base_tree(table).diff(reader.nodes, &base) {
+                visit(&Key(difference?.key))?;
             }
         }
         listed.into_iter().try_for_each(visit)
@@ -206,6 +225,8 @@ impl ReferenceCheck<'_> {
             for write in live {
                 if write.is_former_key() {
                     changes.key_updates.push(write.stamp);
+                } else if write.write.kind.is_key_update() && write.get_inserted_row().is_some() {
+                    changes.moved_inserts.push(write.stamp);
                 } else if write.write.kind.is_resolution() && write.get_inserted_row().is_some() {
                     changes.resolutions.extend((!write.is_provisional()).then_some(write.stamp));
                 }
@@ -277,7 +298,14 @@ impl ReferenceCheck<'_> {
         let writes =
             KeyWrites::read(rows.get_writes(), row, versions, rows.version, self.first_position)?;
         let heads = writes.find_heads(|write| columns.iter().any(|&id| write.is_writing(id)));
-        let authors = heads.iter().map(|(_, write)| &write.stamp).collect_vec();
+        let mut authors = heads.iter().map(|(_, write)| &write.stamp).collect_vec();
+        let migrated_authors = match authors.is_empty() || !writes.uncopied_updates.is_empty() {
+            true => self.list_migrated_authors(rows.version, row, columns)?,
+            false => Vec::new(),
+        };
+        if !migrated_authors.is_empty() {
+            authors = migrated_authors.iter().collect();
+        }
         // A key update could not cascade to a reference that has returned since.
         let is_missed = |update: &Stamp| {
             !authors.iter().any(|author| author.includes(update))
@@ -320,7 +348,15 @@ impl ReferenceCheck<'_> {
         }
         for &author in &authors {
             let has_met = |stamp: &Stamp| author.includes(stamp) || stamp.includes(author);
-            if changes.key_updates.iter().any(|it| !has_met(it) && !is_resolved(it, author))
+            let is_concurrent = |it: &&Stamp| !has_met(it) && !is_resolved(it, author);
+            let mut is_moved = changes.key_updates.iter().any(|it| is_concurrent(&it));
+            for insert in changes.moved_inserts.iter().filter(is_concurrent) {
+                // An earlier release has accepted such references.
+                is_moved = is_moved
+                    || !(self.check.are_acknowledged(insert, author)
+                        || self.has_joined_insert(parent_key, insert, author)?);
+            }
+            if (is_moved && !self.has_returned(parent_key, author)?)
                 || changes.amended_key_updates.iter().any(|write| {
                     write.is_stale_in_view(|it| author.includes(it) || is_resolved(it, author))
                 })
@@ -339,6 +375,83 @@ impl ReferenceCheck<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Returns the commits with the newest writes to `columns` of the child `row` of `version`, also
+    /// where a migration has converted those columns or changed the child's key.
+    fn list_migrated_authors(
+        &self,
+        mut version: SchemaVersion,
+        row: &RowId,
+        columns: &[ColumnId],
+    ) -> Result<Vec<Stamp>> {
+        let (rows, mut stamps) = (self.check.rows, Vec::new());
+        let mut pending = vec![(row.clone(), columns.to_vec())];
+        while version.0 > 0 && !pending.is_empty() {
+            let schema = rows.history.get_schema(rows.branch, version)?;
+            for (row, columns) in std::mem::take(&mut pending) {
+                let Some(table) = schema.get_table(row.table) else { continue };
+                let (writes, _) = rows.get_writes().list_live(
+                    version,
+                    table,
+                    &row.key,
+                    self.first_position,
+                    |_| true,
+                )?;
+                let is_author = |write: &DecodedWrite| {
+                    !write.is_provisional() && columns.iter().any(|&id| write.is_writing(id))
+                };
+                stamps.extend(writes.into_iter().filter(is_author).map(|write| write.stamp));
+                for source in rows.get_lineage().list_sources(version, &row)? {
+                    let find_source_column = |&column: &ColumnId| {
+                        let copy = source.copied_columns.iter().find(|it| it.0 == column);
+                        copy.map(|it| it.1).or((source.row.table == row.table).then_some(column))
+                    };
+                    let columns = columns.iter().filter_map(find_source_column).collect_vec();
+                    pending.extend((!columns.is_empty()).then_some((source.row, columns)));
+                }
+            }
+            version = SchemaVersion(version.0 - 1);
+        }
+        stamps.sort_by_key(|stamp| stamp.position);
+        stamps.dedup_by_key(|stamp| stamp.position);
+        Ok(find_heads(stamps.iter(), |it| it).into_iter().cloned().collect())
+    }
+
+    /// Returns whether `author` had an insert of the parent's `key` that is concurrent with `insert`, so
+    /// that the two are one row.
+    fn has_joined_insert(&self, key: &Key, insert: &Stamp, author: &Stamp) -> Result<bool> {
+        let (rows, row) = (self.check.rows, RowId { table: self.parent.id, key: key.clone() });
+        let (versions, position) = (SchemaVersion(1)..=rows.version, insert.ancestors.get_prefix());
+        let writes = KeyWrites::read(rows.get_writes(), &row, versions, rows.version, position)?;
+        let mut inserts = writes.list_writes().filter(|it| it.get_inserted_row().is_some());
+        Ok(inserts.any(|it| author.includes(&it.stamp) && !insert.includes(&it.stamp)))
+    }
+
+    /// Returns whether the commits that `author` did not see have taken the parent from `key` and
+    /// brought the same row back.
+    fn has_returned(&self, key: &Key, author: &Stamp) -> Result<bool> {
+        let rows = self.check.rows;
+        let mut row = RowId { table: self.parent.id, key: key.clone() };
+        let mut later_move: Option<Stamp> = None;
+        loop {
+            let (versions, position) =
+                (SchemaVersion(1)..=rows.version, author.ancestors.get_prefix());
+            let writes =
+                KeyWrites::read(rows.get_writes(), &row, versions, rows.version, position)?;
+            let heads = writes.find_heads(|write| {
+                (!write.is_update() || write.is_former_key())
+                    && !author.includes(&write.stamp)
+                    && later_move.as_ref().is_none_or(|it| it.descends_from(&write.stamp))
+            });
+            match heads[..] {
+                [] => return Ok(later_move.is_some() && row.key == *key),
+                [(_, write)] if let Some(original_key) = &write.write.original_key => {
+                    (row.key, later_move) = (original_key.clone(), Some(write.stamp.clone()));
+                }
+                _ => return Ok(false),
+            }
+        }
     }
 
     /// Returns whether the row that `insert` made at `version` had, for `author`, other values in the

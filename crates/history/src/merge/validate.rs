@@ -17,8 +17,8 @@ use crate::memory::{BATCH_ITEM_COUNT, list_batches};
 use crate::stamp::Stamp;
 use crate::timeline::TimelineReader;
 use crate::{
-    Amendment, Branch, BulkWrite, Changeset, Commit, CommitKind, History, HistoryError, Result,
-    RowDelta, RowWrite, TableWrites,
+    Amendment, Branch, BulkWrite, CellChange, Changeset, Commit, CommitKind, History, HistoryError,
+    Result, RowDelta, RowWrite, TableWrites,
 };
 
 /// The log's commits that write to an older version, from some position on and ordered by that
@@ -220,15 +220,17 @@ impl Validator<'_> {
                     let index = validate_cell(table, cell.column, &cell.before)?;
                     validate_cell(table, cell.column, &cell.after)?;
                     let column = &table.columns[index];
-                    require(!table.is_key_column(index), || {
-                        format!("an update sets the key column {}.{}", table.name, column.name)
-                    })?;
+                    require(
+                        !table.is_key_column(index) || is_key_value(table, &write.key, cell),
+                        || format!("an update sets the key column {}.{}", table.name, column.name),
+                    )?;
                     require(column.is_nullable || cell.after != Value::Null, || {
                         format!("an update sets {}.{} to NULL", table.name, column.name)
                     })?;
                 }
             }
         }
+        write.original_key.iter().try_for_each(|key| validate_key(table, key))?;
         for &column in write.relative_columns.iter().chain(&write.guarded_columns) {
             validate_cell(table, column, &Value::Null)?;
         }
@@ -286,6 +288,12 @@ impl Validator<'_> {
         self.validate_rows_tree(table, &write.before, &head)?;
         self.validate_rows_tree(table, &write.after, &write.before)?;
         self.validate_rows_tree(table, &write.base, &state.get_base_tree(table.id))?;
+        let nodes = self.history.get_nodes();
+        write.key_updates.validate(nodes, &Tree::default()).map_err(reject)?;
+        for entry in write.list_key_updates(nodes) {
+            let (key, original_key) = entry?;
+            [key].iter().chain(&original_key).try_for_each(|key| validate_key(table, key))?;
+        }
         for (&version, lineage) in &write.lineage {
             self.validate_lineage(version, lineage)?;
         }
@@ -358,6 +366,12 @@ fn validate_encoded_row(
     }
     validate_key(table, key)?;
     table.decode_row(key, encoded).map(drop).map_err(reject)
+}
+
+/// Returns whether `cell` keeps the value that `key` has in its column; see [`RowDelta::from_equal_row`].
+fn is_key_value(table: &TableSchema, key: &Key, cell: &CellChange) -> bool {
+    let mut cells = table.primary_key.iter().zip(table.decode_key(key).unwrap_or_default());
+    cell.before == cell.after && cells.any(|(id, value)| *id == cell.column && value == cell.after)
 }
 
 fn validate_key(table: &TableSchema, key: &Key) -> Validation {

@@ -1,12 +1,10 @@
 //! Reads the history of one row, with bulk writes expanded.
 
-use anabranch_table::{Key, RowChange, SchemaVersion, TableSchema};
+use anabranch_table::{Key, SchemaVersion, TableSchema};
 
 use super::amended::{AmendedWrite, list_amended_writes, remove_retracted};
 use super::cell::DecodedWrite;
 use crate::base_view::{BaseView, LineageView};
-use crate::changeset::read_row;
-use crate::record::record_write;
 use crate::stamp::Stamp;
 use crate::timeline::{TimelineReader, WriteFilter};
 use crate::{Branch, History, Result, WriteKind};
@@ -82,18 +80,12 @@ impl WriteReader<'_> {
             if !(filter.is_included)(stamp.position, stamp.sequence) {
                 continue;
             }
-            let get_row = |tree| read_row(self.reader.nodes, table, tree, key);
-            let (before, after) = (get_row(&bulk.before)?, get_row(&bulk.after)?);
             let lineage = LineageView {
                 lineage: &bulk.lineage,
                 ..LineageView::new(self.history, self.branch)
             };
             let base = BaseView { lineage, version, table, rows: bulk.base.clone() };
-            let change = RowChange { key: key.clone(), before, after };
-            if let Some(mut write) = record_write(&base, &change, &bulk.read_columns)? {
-                if bulk.is_legacy {
-                    write.kind = WriteKind::LegacyEdit;
-                }
+            if let Some(write) = bulk.find_write(&base, key)? {
                 let index = writes.partition_point(|other| other.stamp.position < stamp.position);
                 writes.insert(index, DecodedWrite::new(table, stamp, write, true)?);
             }

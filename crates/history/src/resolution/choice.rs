@@ -46,7 +46,8 @@ pub(super) enum Decision {
     /// Older updates have moved the row. Those that do not affect its key stand.
     UndoMove(Vec<SideWrite>),
     Supersede,
-    /// The loser's resolution has restored the row, and this is that row with the winner's updates.
+    /// The row is written again: one that the loser's resolution has restored, with the winner's
+    /// updates, or one that does not depend on the writes undone so far.
     Reapply(Row),
     /// Some children outlive their parent, and the writes that gave it the others are undone.
     SetNull(NullReferences, Vec<SideWrite>),
@@ -376,6 +377,9 @@ impl Choice<'_> {
             {
                 return Ok(Decision::Supersede);
             }
+        }
+        if let Some(row) = self.find_independent_row(conflict, &losing)? {
+            return Ok(Decision::Reapply(row));
         }
         if let Some(row) = self.update_restored_row(conflict, &losing)? {
             return Ok(Decision::Reapply(row));

@@ -1,8 +1,6 @@
 //! Stores large amendments and superseding writes as trees, like the bulk writes that they resolve, so
 //! that a resolving commit fits in a push however many conflicts it resolves.
 
-use std::collections::BTreeMap;
-
 use anabranch_base::encode;
 use anabranch_table::{
     Column, ColumnType, MergeRule, Row, RowChange, Snapshot, TableSchema, Value,
@@ -78,7 +76,7 @@ impl History {
         Ok(())
     }
 
-    fn is_too_long(&self, writes: &[RowWrite]) -> bool {
+    pub(crate) fn is_too_long(&self, writes: &[RowWrite]) -> bool {
         writes.len() > self.bulk_row_count || encode(&writes).len() > BULK_BYTE_COUNT
     }
 }
@@ -144,8 +142,7 @@ fn create_bulk_write(
         edits.map(|it| edit_rows(history.get_nodes(), table, &Tree::default(), it));
     let (before, after) = (before?, after?);
     persist_trees(history.get_nodes(), [&before, &after])?;
-    let (base, lineage, read_columns) = (Tree::default(), BTreeMap::new(), Vec::new());
-    Ok(Some(BulkWrite { is_legacy: false, before, after, base, lineage, read_columns }))
+    Ok(Some(BulkWrite { before, after, ..BulkWrite::default() }))
 }
 
 /// Returns a row with `key` to which an update can be applied.

@@ -1,6 +1,6 @@
 //! Pairs the delete and the insert that an update of a primary key is stored as.
 //!
-//! A commit records the former keys and the new keys, but not which belong together. An insert whose
+//! A commit records which belong together only if it updates few keys. Otherwise an insert whose
 //! origin is ambiguous stays unpaired, because retracting it with another row's delete loses a row.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,13 +18,19 @@ pub(super) fn find_key_updates(
     writes: &TableWrites,
     get_cascaded_key: impl Fn(&Row) -> Key,
 ) -> Result<Vec<(Key, Key)>> {
-    let (mut assigned_columns, keys): (BTreeSet<ColumnId>, Option<BTreeSet<_>>) = match writes {
+    // The keys of the key updates with their original keys, if they can be told from other writes.
+    let (mut assigned_columns, keys): (BTreeSet<ColumnId>, Option<BTreeMap<_, _>>) = match writes {
         TableWrites::Bulk(write) if write.is_legacy => return Ok(Vec::new()),
-        TableWrites::Bulk(write) => (write.read_columns.iter().copied().collect(), None),
+        TableWrites::Bulk(write) => {
+            let is_listed = !write.key_updates.is_empty() && !write.has_only_key_updates();
+            let keys = is_listed.then(|| write.list_key_updates(nodes).collect::<Result<_>>());
+            (write.read_columns.iter().copied().collect(), keys.transpose()?)
+        }
         TableWrites::Rows(writes) => {
             let updates = writes.iter().filter(|write| write.kind.is_key_update());
             let columns = updates.clone().flat_map(|write| &write.relative_columns);
-            (columns.copied().collect(), Some(updates.map(|write| &write.key).collect()))
+            let keys = updates.map(|write| (write.key.clone(), write.original_key.clone()));
+            (columns.copied().collect(), Some(keys.collect()))
         }
     };
     assigned_columns.retain(|column| table.primary_key.contains(column));
@@ -35,7 +41,7 @@ pub(super) fn find_key_updates(
     let (mut old_rows, mut new_rows, mut has_update) = (BTreeMap::new(), BTreeMap::new(), false);
     for item in writes.list_deltas(nodes, table) {
         let (key, delta) = item?;
-        if keys.as_ref().is_some_and(|keys| !keys.contains(&key)) {
+        if keys.as_ref().is_some_and(|keys| !keys.contains_key(&key)) {
             continue;
         }
         let (rows, encoded) = match delta {
@@ -49,6 +55,15 @@ pub(super) fn find_key_updates(
         rows.insert(key.clone(), table.decode_row(&key, &encoded)?);
     }
     let mut pairs = Vec::new();
+    for (new_key, old_key) in keys.into_iter().flatten() {
+        if let Some(old_key) = old_key
+            && new_rows.contains_key(&new_key)
+            && old_rows.remove(&old_key).is_some()
+        {
+            new_rows.remove(&new_key);
+            pairs.push((old_key, new_key));
+        }
+    }
     old_rows.retain(|old_key, row| {
         let Some((new_key, _)) = new_rows.remove_entry(&get_cascaded_key(row)) else { return true };
         pairs.push((old_key.clone(), new_key));

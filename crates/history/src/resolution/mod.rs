@@ -13,6 +13,7 @@ mod compaction;
 mod dependents;
 mod effects;
 mod flatten;
+mod former_keys;
 mod increments;
 mod key_updates;
 mod null_references;

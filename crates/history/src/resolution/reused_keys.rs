@@ -5,12 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_sql::ReadColumns;
 use anabranch_table::{
     ColumnId, ForeignKey, ForeignKeyAction, Key, RowId, Schema, TableId, TableSchema,
 };
 use anabranch_tree::NodeStore;
-use itertools::Itertools;
 
 use super::cascades::is_writing;
 use super::choice::{Choice, Decision};
@@ -43,6 +41,7 @@ impl Choice<'_> {
             let mut writes = self.sides.list_writes(side, self.version, &parent)?;
             writes.retain(|it| {
                 it.kind == WriteKind::FormerKey
+                    || (it.kind == WriteKind::KeyUpdate && matches!(it.delta, RowDelta::Insert(_)))
                     || (!it.is_own && matches!(it.delta, RowDelta::Insert(_)))
             });
             Ok(writes)
@@ -224,7 +223,7 @@ fn find_detached_parent(
     Ok(values.map(|values| Key::from_values(&values)))
 }
 
-/// Returns the writes of `changeset` to `table`. In a bulk write with a key update, each row counts as one.
+/// Returns the writes of `changeset` to `table`.
 fn list_table_writes(
     nodes: &NodeStore,
     schema: &Schema,
@@ -237,10 +236,12 @@ fn list_table_writes(
             Ok(writes.iter().map(|it| (it.key.clone(), it.kind, it.delta.clone())).collect())
         }
         Some(writes @ TableWrites::Bulk(write)) => {
-            let has_key_update = write.read_columns.contains(&ReadColumns::FORMER_KEY);
-            let kind = if has_key_update { WriteKind::FormerKey } else { WriteKind::Edit };
-            let deltas = writes.list_deltas(nodes, get_table(schema, table)?);
-            deltas.map_ok(|(key, delta)| (key, kind, delta)).collect()
+            let add_kind = |item: Result<(Key, RowDelta)>| {
+                let (key, delta) = item?;
+                let is_key_update = write.is_key_update(nodes, &key)?;
+                Ok((key, if is_key_update { WriteKind::FormerKey } else { WriteKind::Edit }, delta))
+            };
+            writes.list_deltas(nodes, get_table(schema, table)?).map(add_kind).collect()
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
-use anabranch_table::{ColumnId, RowId, SchemaVersion};
+use anabranch_table::{ColumnId, Key, RowId, SchemaVersion};
 
 use super::{AmendedPart, ConflictedMerge, Side};
 use crate::base_view::LineageView;
@@ -30,6 +30,8 @@ pub(super) struct SideWrite {
     /// Whether its statements read one of the requested cells.
     pub is_relative: bool,
     pub kind: WriteKind,
+    /// See [`crate::RowWrite::original_key`].
+    pub original_key: Option<Key>,
     /// Whether the side made the write. Otherwise it amended a write that both sides have.
     pub is_own: bool,
     /// The amendment that undoes what the side did.
@@ -283,6 +285,7 @@ impl<'a> Sides<'a> {
                         delta,
                         is_relative: write.write.relative_columns.iter().copied().any(is_requested),
                         kind: write.write.kind,
+                        original_key: write.write.original_key.clone(),
                         is_own: is_own(&write.stamp),
                         undo,
                         amended: amended

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use anabranch_sql::ReadColumns;
 use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,7 @@ use crate::base_view::BaseView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::add_difference;
+use crate::record::record_delta;
 use crate::{Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, WriteKind};
 
 /// The writes collected so far, at any versions.
@@ -140,6 +142,7 @@ impl ResolvingWrites {
         let table = get_table(&head.schema, row.table)?;
         let merged = head.get_row(history.get_nodes(), row.table, &row.key)?;
         let writes = self.writes.entry(version).or_default();
+        let is_former_key = writes.get(row).is_some_and(|it| it.kind == WriteKind::FormerKey);
         let (earlier, relative_columns) =
             writes.remove(row).map(|write| (write.delta, write.relative_columns)).unzip();
         let delta = match (merged, chosen, columns) {
@@ -156,9 +159,10 @@ impl ResolvingWrites {
         let base = BaseView::new(history, conflicted, version, table)?;
         let write = RowWrite {
             key: row.key.clone(),
-            kind: WriteKind::Resolution,
+            kind: if is_former_key { WriteKind::FormerKey } else { WriteKind::Resolution },
             relative_columns: delta.select_written_columns(&relative_columns.unwrap_or_default()),
             guarded_columns: Vec::new(),
+            original_key: None,
             observed_base: base.observe(&row.key, &delta)?,
             delta,
         };
@@ -178,6 +182,39 @@ impl ResolvingWrites {
             let columns = write.relative_columns.drain(..).chain(columns).sorted().dedup();
             write.relative_columns = write.delta.select_written_columns(&columns.collect_vec());
         }
+    }
+
+    /// Records that statements have updated a primary key from or to the key of `row`, after
+    /// [`Self::set_row`] has recorded their changes. `conflicted` is the same as there.
+    pub fn record_key_update(
+        &mut self,
+        history: &History,
+        conflicted: &Branch,
+        version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<()> {
+        let head = history.get_head_at(conflicted, version)?;
+        let table = get_table(&head.schema, row.table)?;
+        let merged = head.get_row(history.get_nodes(), row.table, &row.key)?;
+        let write = self.writes.get_mut(&version).and_then(|writes| writes.get_mut(row));
+        match (write, merged) {
+            (Some(write), Some(_)) => write.kind = WriteKind::FormerKey,
+            (Some(write), None) => {
+                if write.relative_columns.iter().any(|it| table.primary_key.contains(it)) {
+                    write.kind = WriteKind::KeyUpdate;
+                }
+            }
+            (None, Some(cells)) => {
+                let (base, delta) = (
+                    BaseView::new(history, conflicted, version, table)?,
+                    RowDelta::from_equal_row(table, &cells),
+                );
+                let write = record_delta(&base, &row.key, delta, &[ReadColumns::FORMER_KEY])?;
+                self.writes.entry(version).or_default().insert(row.clone(), write);
+            }
+            (None, None) => {}
+        }
+        Ok(())
     }
 
     /// Returns the writes as a commit's changesets.

@@ -11,9 +11,10 @@ use serde::de::DeserializeOwned;
 
 use super::copies::CopiedRanges;
 use super::records::{
-    BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, KEY_CHANGE_SUBJECT, RECOVERY_GRAFT_SUBJECT,
-    RowAmendment, encode_amendment_subject, encode_bulk_subject, encode_commit_subject,
-    encode_copy_subject, encode_delete_subject, encode_observer_subject, encode_omission_subject,
+    AmendedBulkWrite, BulkAmendment, COPIED_RANGE_SUBJECT, GRAFT_SUBJECT, KEY_CHANGE_SUBJECT,
+    RECOVERY_GRAFT_SUBJECT, RowAmendment, encode_amendment_subject, encode_bulk_subject,
+    encode_commit_subject, encode_copy_subject, encode_delete_subject,
+    encode_key_update_amendment_subject, encode_observer_subject, encode_omission_subject,
     encode_redirect_subject, encode_relocation_subject, encode_replacement_subject,
     encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
 };
@@ -239,8 +240,20 @@ impl<'a> TimelineReader<'a> {
         table: TableId,
         first_position: u64,
         skipped: &SkippedCopies,
-    ) -> Result<Vec<(Stamp, Vec<BulkAmendment>)>> {
-        self.scan_bulk(&encode_amendment_subject(version, table, None), first_position, skipped)
+    ) -> Result<Vec<(Stamp, Vec<AmendedBulkWrite>)>> {
+        let subject = encode_amendment_subject(version, table, None);
+        let plain =
+            self.scan_bulk::<(Stamp, Vec<BulkAmendment>)>(&subject, first_position, skipped)?;
+        let subject = encode_key_update_amendment_subject(version, table);
+        let mut records = self.scan_bulk(&subject, first_position, skipped)?;
+        let convert = |(target, kind, before, after)| {
+            (target, kind, BulkWrite { before, after, ..BulkWrite::default() })
+        };
+        for (stamp, amendments) in plain {
+            records.push((stamp, amendments.into_iter().map(convert).collect()));
+        }
+        records.sort_by_key(|(stamp, _): &(Stamp, _)| stamp.position);
+        Ok(records)
     }
 
     /// Finds a commit, or else its graft. A clone reads its log as far back as a lookup reaches, so

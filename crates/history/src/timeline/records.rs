@@ -15,6 +15,7 @@
 //! | `N`                           | A source, and the range of its commits from here   |
 //! | `A` version table key         | The stamp and a commit's amendments of that row    |
 //! | `D` version table             | The same for its amendments of whole bulk writes   |
+//! | `H` version table             | The same, for bulk writes that list key updates    |
 //! | `K` version identity          | The stamp and the key of a copy of that row        |
 //! | `S` sequence                  | None: the sequence has a commit at this position   |
 //! | `O` version table key         | The written rows that had that row as an origin    |
@@ -36,7 +37,8 @@ use super::layer::RecordBlock;
 use crate::effect::Observer;
 use crate::stamp::Stamp;
 use crate::{
-    Amendment, AmendmentKind, Commit, CommitId, CommitKind, Entry, RowDelta, TableWrites, WriteKind,
+    Amendment, AmendmentKind, BulkWrite, Commit, CommitId, CommitKind, Entry, RowDelta,
+    TableWrites, WriteKind,
 };
 
 /// The target, the kind and [`crate::RowDelta::list_amendable_parts`] of an amendment of one row.
@@ -44,6 +46,9 @@ pub(super) type RowAmendment = (CommitId, AmendmentKind, Vec<Option<ColumnId>>);
 
 /// The target, the kind and the trees before and after an amended bulk write.
 pub(super) type BulkAmendment = (CommitId, AmendmentKind, Tree, Tree);
+
+/// The target, the kind and the amended bulk write.
+pub(super) type AmendedBulkWrite = (CommitId, AmendmentKind, BulkWrite);
 
 /// The written rows, with their versions, for each observer subject.
 type ObserverLists = BTreeMap<Vec<u8>, Vec<(SchemaVersion, RowId)>>;
@@ -98,6 +103,13 @@ pub(super) fn encode_amendment_subject(
         Some(key) => encode_subject(b'A', version, table, &key.0),
         None => encode_subject(b'D', version, table, &[]),
     }
+}
+
+pub(super) fn encode_key_update_amendment_subject(
+    version: SchemaVersion,
+    table: TableId,
+) -> Vec<u8> {
+    encode_subject(b'H', version, table, &[])
 }
 
 /// Without `key`, the subject is that of bulk writes. No schema has validated `key`, so it is hashed.
@@ -242,6 +254,7 @@ fn list_omission_records(stamp: &Stamp, graft: &Commit, records: &mut RecordBloc
 fn list_amendment_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBlock) {
     let mut listed: BTreeMap<_, Vec<RowAmendment>> = BTreeMap::new();
     let mut bulk: BTreeMap<_, Vec<BulkAmendment>> = BTreeMap::new();
+    let mut with_key_updates: BTreeMap<_, Vec<AmendedBulkWrite>> = BTreeMap::new();
     for &Amendment { target, kind, ref writes } in &commit.amendments {
         for (table, table_writes) in &writes.tables {
             let encode_subject = |key| encode_amendment_subject(writes.version, *table, key);
@@ -251,6 +264,14 @@ fn list_amendment_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBl
                         let amendment = (target, kind, write.delta.list_amendable_parts());
                         listed.entry(encode_subject(Some(&write.key))).or_default().push(amendment);
                     }
+                }
+                TableWrites::Bulk(write) if !write.key_updates.is_empty() => {
+                    let subject = encode_key_update_amendment_subject(writes.version, *table);
+                    with_key_updates.entry(subject).or_default().push((
+                        target,
+                        kind,
+                        write.clone(),
+                    ));
                 }
                 TableWrites::Bulk(write) => {
                     let amendment = (target, kind, write.before.clone(), write.after.clone());
@@ -263,6 +284,9 @@ fn list_amendment_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBl
         .iter()
         .for_each(|(subject, it)| records.add_record(subject, stamp.position, &(stamp, it)));
     bulk.iter().for_each(|(subject, it)| records.add_record(subject, stamp.position, &(stamp, it)));
+    for (subject, amendments) in &with_key_updates {
+        records.add_record(subject, stamp.position, &(stamp, amendments));
+    }
 }
 
 /// Appends the records of one entry.

@@ -8,9 +8,11 @@ use anabranch_table::{
 };
 use anabranch_tree::NodeStore;
 
+use crate::limits::MAX_EQUAL_ROW_KEY_BYTES;
 use crate::sqlite::Context;
 use crate::{
-    RangeSet, ReadColumns, ReadLog, ReadSet, Scan, SqlError, TableReads, Transaction, UnchangedRows,
+    RangeSet, ReadColumns, ReadLog, ReadSet, RowOrigin, Scan, SqlError, TableReads, Transaction,
+    UnchangedRows,
 };
 
 pub(super) struct ReadTracker<'a> {
@@ -115,8 +117,8 @@ impl<'a> ReadTracker<'a> {
         after: &Row,
     ) {
         let row = RowId { table: table.id, key: key.clone() };
-        let mut read = self.log.get_read_columns(&row);
-        read.merge(&self.transaction.get_logged_reads(&row));
+        let mut read = ReadColumns::default();
+        self.list_logs().for_each(|log| read.merge(&log.get_read_columns(&row)));
         let is_ordinary = |id: &ColumnId| {
             !table.primary_key.contains(id) && !ReadColumns::PSEUDOCOLUMNS.contains(id)
         };
@@ -130,6 +132,46 @@ impl<'a> ReadTracker<'a> {
         if !unchanged.is_empty() {
             self.record_row(table.id, new_key, &unchanged);
         }
+    }
+
+    /// Records that a new row takes `key`, which a moved row can have had.
+    pub(super) fn record_insert(&mut self, table: TableId, key: &Key) {
+        let row = RowId { table, key: key.clone() };
+        if self.list_logs().any(|log| log.is_tracking_key(&row)) {
+            self.log.record_key_acquisition(row, Some(RowOrigin::Inserted));
+        }
+    }
+
+    /// Records `key` if it has changed rows, and `cells` equal those of the committed row with it.
+    fn record_equal_row(
+        &mut self,
+        table: &TableSchema,
+        key: &Key,
+        cells: &Row,
+    ) -> Result<(), SqlError> {
+        let Some(changes) = &self.transaction.uncommitted_changes else { return Ok(()) };
+        let row = RowId { table: table.id, key: key.clone() };
+        if table.is_local
+            || !self.list_logs().any(|log| log.has_key_change(&row))
+            || changes.committed_rows.get_row(self.nodes, table.id, key)?.as_ref() != Some(cells)
+        {
+            return Ok(());
+        }
+        self.log.record_equal_row(row);
+        let size: usize = self.list_logs().map(ReadLog::get_equal_key_size).sum();
+        if size > MAX_EQUAL_ROW_KEY_BYTES {
+            return Err(SqlError::Limit(format!(
+                "the uncommitted changes pass more than {MAX_EQUAL_ROW_KEY_BYTES} bytes of primary \
+                keys to rows whose other cells are equal; update fewer keys of {} in one commit",
+                table.name
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the logs of this statement and of the others since the last commit.
+    fn list_logs(&self) -> impl Iterator<Item = &ReadLog> {
+        self.transaction.list_read_logs().chain([&self.log])
     }
 
     /// Returns the columns that earlier statements have read in `row`, whose key is `key`.
@@ -153,6 +195,9 @@ impl<'a> ReadTracker<'a> {
         before: Option<&Row>,
         after: Option<&Row>,
     ) -> Result<(), SqlError> {
+        if let Some(cells) = after.filter(|_| before != after) {
+            self.record_equal_row(table, key, cells)?;
+        }
         let Some(earlier_reads) = self.earlier_reads else { return Ok(()) };
         let earlier_reads = earlier_reads.tables.get(&table.id);
         // A scan that would have returned an inserted row has read its absence.

@@ -20,7 +20,7 @@ use super::write_buffer::WriteBuffer;
 use crate::evaluator::find_row_violations;
 use crate::sqlite::Connection;
 use crate::violation::{create_not_null_violation, create_unique_violation};
-use crate::{ConflictPolicy, InterruptHandle, SqlError, Transaction};
+use crate::{ConflictPolicy, InterruptHandle, RowOrigin, SqlError, Transaction};
 
 /// The smallest number of waiting rows at which they are tried again.
 const MIN_RETRY_COUNT: usize = 1024;
@@ -37,8 +37,8 @@ struct UpdatedRow {
     id: Option<OriginId>,
     /// Whether the update changes its primary key.
     is_moved: bool,
-    /// The key that a moved row had before the statement, if that is known.
-    original_key: Option<Key>,
+    /// Where a moved row was before the statement, if that is known.
+    origin: Option<RowOrigin>,
 }
 
 pub(super) struct RowWriter<'a> {
@@ -242,11 +242,11 @@ impl<'a> RowWriter<'a> {
         key: Key,
         before: Option<Row>,
         after: Row,
-        UpdatedRow { id, is_moved, original_key }: UpdatedRow,
+        UpdatedRow { id, is_moved, origin }: UpdatedRow,
     ) -> Result<(), SqlError> {
         if is_moved {
             let row = RowId { table: table.id, key: key.clone() };
-            self.reads.log.record_key_acquisition(row, original_key);
+            self.reads.log.record_key_acquisition(row, origin);
         }
         if let Some(id) = id {
             self.references.origins.set_key(id, table.id, &key);
@@ -262,6 +262,7 @@ impl<'a> RowWriter<'a> {
         row: Row,
     ) -> Result<(), SqlError> {
         self.references.record_insert(table);
+        self.reads.record_insert(table.id, &key);
         self.write_row(table, key, None, Some(row))
     }
 
@@ -324,10 +325,10 @@ impl<'a> RowWriter<'a> {
         }
         let id =
             self.references.record_update(self.connection.schema(), table, &key, &before, &after);
-        let mut updated = UpdatedRow { id, is_moved, original_key: None };
+        let mut updated = UpdatedRow { id, is_moved, origin: None };
         if is_moved {
             let row = RowId { table: table.id, key: key.clone() };
-            updated.original_key = self.reads.log.record_key_release(&row);
+            updated.origin = self.reads.log.record_key_release(&row);
             self.reads.record_key_update(table, &key, &new_key, &before, &after);
         }
         if policy == ConflictPolicy::Abort && !conflicts.is_empty() {

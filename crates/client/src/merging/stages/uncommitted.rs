@@ -1,9 +1,11 @@
 //! The second and third stages of a merge.
 
 use anabranch_history::{CommitKind, Side};
+use anabranch_sql::ReadLog;
 
 use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::Result;
+use crate::revisions::record_reads;
 use crate::storage::Workspace;
 use crate::uncommitted::are_plain_edits;
 
@@ -61,6 +63,10 @@ pub(super) fn merge_uncommitted(merger: &StageMerger, new: &mut Workspace) -> Re
                 let stashed = [new.get_working_set().get_stashed_commits(), &commits].concat();
                 new.edit_working_set().clear();
                 new.set_stashed_commits(stashed, branch);
+            } else if !new.get_working_set().tables.is_empty() {
+                // The former log can name keys that pulled rows have taken.
+                new.edit_working_set().reads = ReadLog::default();
+                record_reads(&commit, new)?;
             }
             Ok(Ok(()))
         }

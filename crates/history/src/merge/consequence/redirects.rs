@@ -55,6 +55,7 @@ impl RedirectFinder<'_> {
         self.add_inherited_rows()?;
         self.add_untraced_rows()?;
         self.add_traced_rows()?;
+        self.add_rows_of_reused_keys()?;
         self.add_renumbered_rows()?;
 
         let (schema, mut redirects) = (history.get_schema(after, version)?, Vec::new());
@@ -251,6 +252,41 @@ impl RedirectFinder<'_> {
         Ok(())
     }
 
+    /// Adds the copies of the rows whose key an incoming key update, or its amendment, has given to a
+    /// row with equal cells. No base differs for those.
+    fn add_rows_of_reused_keys(&mut self) -> Result<()> {
+        let ConsequenceCheck { history, before, after, version } = self.check;
+        let lineage_map = &history.get_record(after, version)?.lineage_map;
+        let commits = self.entry.commits.iter();
+        let changesets = commits.flat_map(|accepted| accepted.commit.list_affected_changesets());
+        for changeset in changesets.filter(|it| it.version < version) {
+            let schema = history.get_schema(after, changeset.version)?;
+            for (table, writes) in
+                changeset.tables.iter().filter(|it| !lineage_map.is_identity(it.0))
+            {
+                for key in writes
+                    .list_keys_of_equal_rows(history.get_nodes(), get_table(&schema, *table)?)?
+                {
+                    for row in self.find_targets(before, &RowId { table: *table, key })? {
+                        self.add_replaced_row(row)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether an incoming commit makes or amends a key update that takes a row from the key
+    /// of `row`, at its version.
+    fn is_former_key(&self, (version, row): &VersionedRow) -> Result<bool> {
+        let schema = self.check.history.get_schema(self.check.after, *version)?;
+        let (table, position) = (get_table(&schema, row.table)?, self.reader.branch.end_position);
+        let (live, amended) =
+            self.get_writes().list_live(*version, table, &row.key, position, |_| true)?;
+        Ok(live.iter().any(|write| write.write.kind.is_key_update())
+            || amended.iter().any(|write| write.is_key_reuse))
+    }
+
     /// Adds the changed `row` if a list of its source has changed, so that its position may now be
     /// that of another element.
     fn add_shifted_row(&mut self, row: &RowId, key: &PositionalKey) -> Result<()> {
@@ -434,7 +470,7 @@ impl RedirectFinder<'_> {
                 && (cells.is_none() || cells == history.get_base_row(before, old.0, &old.1)?));
         }
         for (old, new) in old_sources.iter().cartesian_product(&new_sources) {
-            if self.is_same_row(old, new)? {
+            if self.is_same_row(old, new)? && !(old == new && self.is_former_key(old)?) {
                 return Ok(true);
             }
         }

@@ -417,8 +417,7 @@ impl TablePlanner<'_> {
         let (key, delta) =
             (self.table.encode_key(row), RowDelta::Insert(self.table.encode_row(row)));
         let observed_base = self.base.observe(&key, &delta)?;
-        let (relative_columns, guarded_columns) = Default::default();
         let row = RowId { table: self.table.id, key: key.clone() };
-        Ok((row, RowWrite { key, delta, kind, relative_columns, guarded_columns, observed_base }))
+        Ok((row, RowWrite { kind, observed_base, ..RowWrite::from_delta(key, delta) }))
     }
 }

@@ -56,6 +56,8 @@ pub struct RowWrite {
     pub is_key_update: bool,
     /// Whether a statement moved the row that had this key to another key.
     pub is_former_key: bool,
+    /// The row that a statement moved to this key, as it was named before the commit.
+    pub original_row: Option<RowName>,
     /// For a delete that a cascade made, the columns of the foreign keys that cascade.
     pub cascading_columns: BTreeSet<ColumnNumber>,
 }

@@ -23,7 +23,7 @@ impl Oracle {
                 for (child, cells) in state.rows.iter().filter(|it| it.0.0 == child_table) {
                     let parent = (table, vec![cells[&column].clone()]);
                     if state.rows.contains_key(&parent)
-                        && self.has_other_parent(commits, state.version, child, column, &parent)
+                        && self.has_other_parent(commits, state, child, column, &parent)
                     {
                         conflicts.insert(Conflict::new(
                             ConflictKind::ReusedKey,
@@ -39,24 +39,29 @@ impl Oracle {
     fn has_other_parent(
         &self,
         commits: &CommitSet,
-        version: u32,
+        state: &State,
         child: &RowName,
         column: ColumnNumber,
         parent: &RowName,
     ) -> bool {
+        let version = state.version;
         let all_writes = commits.iter().flat_map(|&it| self.commits[it].writes.values());
         let mut all_writes = all_writes.filter_map(|rows| rows.get(parent));
         let is_insert = |kind| matches!(kind, WriteKind::Insert | WriteKind::Restore);
         if all_writes.clone().filter(|it| is_insert(it.kind)).count() < 2
-            && !all_writes.any(|it| it.is_former_key)
+            && !all_writes.any(|it| it.is_former_key || it.is_key_update)
         {
             return false;
         }
         let (mut key_updates, mut amended_key_updates, mut resolutions) = (vec![], vec![], vec![]);
+        let mut inserts = Vec::new();
         let older_count = self.collect_older_writes(commits, version, parent).0.len() as u32;
         for version in version - older_count..=version {
             for it in self.collect_writes(commits, version).remove(parent).unwrap_or_default() {
                 key_updates.extend(it.write.is_former_key.then_some(it.commit));
+                if is_insert(it.write.kind) && !it.write.is_provisional {
+                    inserts.push((it.commit, it.write.is_key_update));
+                }
                 let is_resolution = it.write.kind == WriteKind::Restore && !it.write.is_provisional;
                 resolutions.extend(is_resolution.then(|| it.commit.list_seen()));
             }
@@ -79,6 +84,12 @@ impl Oracle {
             seen.extend(authors.iter().flat_map(|commit| commit.list_seen()));
         }
 
+        let migrated_authors = self.list_migrated_authors(commits, state, child, column);
+        if migrated_authors.iter().any(|it| !seen.contains(&it.number)) {
+            authors = migrated_authors;
+            seen = authors.iter().flat_map(|commit| commit.list_seen()).collect();
+        }
+
         let has_returned_reference = key_updates.iter().any(|update| {
             !resolutions.iter().chain([&seen]).any(|it| it.contains(&update.number))
                 && amended.iter().any(|it| it.is_stale(&self.commits, &update.list_seen()))
@@ -92,11 +103,84 @@ impl Oracle {
                 // A resolution that writes the parent accepts the references that it had.
                 let later = resolutions.iter().filter(|it| it.contains(&author.number));
                 let view: CommitSet = later.flatten().copied().chain(author.list_seen()).collect();
-                key_updates
-                    .iter()
-                    .any(|it| !view.contains(&it.number) && !it.ancestors.contains(&author.number))
+                let is_concurrent = |it: &Commit| {
+                    !view.contains(&it.number) && !it.ancestors.contains(&author.number)
+                };
+                // The row of a key update is the author's parent if their inserts are concurrent.
+                let is_other_row = |moved: &Commit| {
+                    !inserts.iter().any(|(it, _)| {
+                        author.list_seen().contains(&it.number)
+                            && !moved.list_seen().contains(&it.number)
+                    })
+                };
+                let is_moved = key_updates.iter().any(|it| is_concurrent(it))
+                    || inserts
+                        .iter()
+                        .any(|&(it, is_moved)| is_moved && is_concurrent(it) && is_other_row(it));
+                let versions = version - older_count..=version;
+                (is_moved && !self.has_returned(commits, versions, parent, author))
                     || amended_key_updates.iter().any(|it| it.is_stale(&self.commits, &view))
             })
+    }
+
+    /// Returns the commits with the newest writes to `column` of `child` or of the rows that it is a copy of.
+    fn list_migrated_authors(
+        &self,
+        commits: &CommitSet,
+        state: &State,
+        child: &RowName,
+        column: ColumnNumber,
+    ) -> Vec<&Commit> {
+        let (mut cells, mut authors) = (vec![(child.clone(), column)], CommitSet::new());
+        for version in (1..=state.version).rev() {
+            let older = (version < state.version).then(|| self.compute_state(commits, version));
+            let migrated = &older.as_deref().unwrap_or(state).base;
+            let (writes, mut sources) = (self.collect_writes(commits, version), Vec::new());
+            for (row, column) in cells {
+                let writes = writes.get(&row).into_iter().flatten();
+                let writes = writes.filter(|it| it.is_writing(column) && !it.write.is_provisional);
+                authors.extend(writes.map(|it| it.commit.number));
+                for source in migrated.sources.get(&row).into_iter().flatten() {
+                    let copied = source.copied_columns.get(&column).copied();
+                    let column = copied.or((source.row.0 == row.0).then_some(column));
+                    sources.extend(column.map(|column| (source.row.clone(), column)));
+                }
+            }
+            cells = sources;
+        }
+        let authors = authors.iter().map(|&number| &self.commits[number]);
+        let is_newest =
+            |it: &&Commit| !authors.clone().any(|other| other.ancestors.contains(&it.number));
+        authors.clone().filter(is_newest).collect()
+    }
+
+    /// Returns whether the key updates that `author` did not see end with its row under `parent` again.
+    fn has_returned(
+        &self,
+        commits: &CommitSet,
+        versions: RangeInclusive<u32>,
+        parent: &RowName,
+        author: &Commit,
+    ) -> bool {
+        let (mut row, mut earlier, mut move_count) =
+            (parent.clone(), commits - &author.list_seen(), 0);
+        loop {
+            let list_writes = |version| self.collect_writes(commits, version).remove(&row);
+            let mut writes = Vec::from_iter(versions.clone().filter_map(list_writes).flatten());
+            writes.retain(|it| {
+                earlier.contains(&it.commit.number)
+                    && !it.write.is_provisional
+                    && (it.write.kind != WriteKind::Update || it.write.is_former_key)
+            });
+            match find_heads(writes.iter())[..] {
+                [] => return move_count > 0 && row == *parent,
+                [head] if let Some(original) = &head.write.original_row => {
+                    earlier = &earlier & &head.commit.ancestors;
+                    (row, move_count) = (original.clone(), move_count + 1);
+                }
+                _ => return false,
+            }
+        }
     }
 
     /// Returns whether `author` had an insert of `parent` that has lost to a different one.

@@ -6,7 +6,7 @@ use anabranch_history::{
     Branch, Commit, CommitContent, CommitKind, ConflictedMerge, HistoryError, LogTimeline,
     MergeOutcome, MergeRequest, Parent, SeparationOptions, Side, TableWrites, Upgrade,
 };
-use anabranch_sql::{Engine, ReadColumns, Transaction};
+use anabranch_sql::{Engine, ReadColumns, RowOrigin, Transaction};
 use anabranch_table::{ColumnId, ForeignKeyAction, MergeRule, SchemaVersion, Value};
 use itertools::Itertools;
 use rand::RngExt;
@@ -84,6 +84,7 @@ pub fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
         is_resolution: false,
         is_key_update: false,
         is_former_key: false,
+        original_row: None,
         cascading_columns: BTreeSet::new(),
     }
 }
@@ -177,11 +178,25 @@ impl Replica {
                     create_write(WriteKind::Update, cells.collect())
                 }
             };
-            let read = match bulk_tables.contains(&row.table) {
-                true => reads.get_table_columns(row.table),
-                false => reads.get_read_columns(&row),
-            };
+            let mut read = reads.get_read_columns(&row);
             let definition = snapshot.schema.require_table(row.table).unwrap();
+            let origin = reads.get_origin(&row).map(|origin| match origin {
+                RowOrigin::Key(key) => {
+                    let has_key = |it: &&(_, _)| {
+                        it.0 == name.0 && checker.get_row_id(version, it).key == *key
+                    };
+                    before.rows.keys().find(has_key).cloned()
+                }
+                RowOrigin::Inserted => None,
+            });
+            let is_moved =
+                read.has_former_key() && (write.kind != WriteKind::Insert || origin != Some(None));
+            if bulk_tables.contains(&row.table) {
+                read = reads.get_table_columns(row.table);
+                read.assignment.extend(is_moved.then_some(ReadColumns::FORMER_KEY));
+            }
+            read.assignment.retain(|id| is_moved || !definition.primary_key.contains(id));
+            write.original_row = origin.flatten().filter(|_| write.kind != WriteKind::Delete);
             let get_number =
                 |id: &ColumnId| find_column(table, &definition.get_column(*id).unwrap().name);
             let columns = read.filter.iter().chain(&read.assignment);

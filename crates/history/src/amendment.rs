@@ -4,11 +4,9 @@
 //! of one write supersede each other by ancestry, like the writes of one cell, so their effect
 //! depends only on the set of commits.
 
-use std::borrow::Cow;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{Changeset, Commit, CommitId, TableWrites};
+use crate::{Changeset, CommitId, TableWrites};
 
 /// What an amendment does to the writes that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,29 +43,5 @@ impl Amendment {
             }
         }
         Self { target, kind, writes }
-    }
-
-    /// Returns the change that this amendment would make if the rows had no other writes.
-    fn to_changeset(&self) -> Option<Changeset> {
-        let mut changeset = (self.kind != AmendmentKind::Confirm).then(|| self.writes.clone())?;
-        for (_, writes) in
-            changeset.tables.iter_mut().filter(|_| self.kind == AmendmentKind::Retract)
-        {
-            match writes {
-                TableWrites::Rows(writes) => {
-                    writes.iter_mut().for_each(|it| it.delta = it.delta.clone().invert())
-                }
-                TableWrites::Bulk(write) => std::mem::swap(&mut write.before, &mut write.after),
-            }
-        }
-        Some(changeset)
-    }
-}
-
-impl Commit {
-    /// Returns the changes to show to a user: the amendments as writes, and then the writes.
-    pub fn list_displayed_changesets(&self) -> impl DoubleEndedIterator<Item = Cow<'_, Changeset>> {
-        let amendments = self.amendments.iter().filter_map(Amendment::to_changeset);
-        amendments.map(Cow::Owned).chain(self.changesets.iter().map(Cow::Borrowed))
     }
 }

@@ -139,12 +139,14 @@ fn print_update(
     output: &mut Output,
 ) -> Result<()> {
     output.print_spans(&[(YELLOW, &format!("~ {name}"))])?;
-    before.iter().zip(after).try_for_each(|((column, old_value), (_, new_value))| {
+    before.iter().try_for_each(|(column, old_value)| {
+        let new_cell = after.iter().find(|(name, _)| name == column);
+        let new_value = new_cell.map_or("(undone)".to_owned(), |(_, value)| value.to_sql_literal());
         output.print_spans(&[
             (PLAIN, &format!("    {column}: ")),
             (RED, &old_value.to_sql_literal()),
             (PLAIN, " -> "),
-            (GREEN, &new_value.to_sql_literal()),
+            (GREEN, &new_value),
         ])
     })
 }

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Commit, CommitKind, RowDelta};
+use anabranch_history::{AmendmentKind, Commit, CommitKind, Entry, RowDelta};
 use anabranch_mirror::Downloader;
 use anabranch_sql::SqlError;
 use anabranch_table::{Key, Schema, SchemaVersion, Snapshot, TableSchema};
 use anabranch_tree::{Difference, NodeStore};
 
+use super::amendments::AmendedRows;
 use super::checkout::{Checkout, FoundCommit};
+use super::entries::EntryReader;
 use super::{CommitInfo, ReadView};
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
@@ -29,7 +31,8 @@ pub struct RowDifference {
     pub key: NamedRow,
     /// `None` for an insert, the whole row for a delete, and the changed cells for an update.
     pub before: Option<NamedRow>,
-    /// `None` for a delete, the whole row for an insert, and the changed cells for an update.
+    /// `None` for a delete, the whole row for an insert, and the changed cells for an update. If the
+    /// commit undoes a write that is not the only one to a cell, that cell is absent.
     pub after: Option<NamedRow>,
 }
 
@@ -178,21 +181,48 @@ pub(crate) fn show_commit(view: &ReadView, revision: &str, visit: Visitor) -> Re
     );
     let branch = found.source.branch.clone();
     let mut kept_parts = list_kept_parts(workspace, found.get_commit())?;
+    let (entry, older_entries) = (found.entry.clone(), found.older_entries.fork()?);
     let parts = list_commit_parts(&view.connections, workspace, found)?;
     kept_parts.retain(|kept| parts.iter().all(|part| part.id() != kept.id()));
     for commit in kept_parts.into_iter().chain(parts) {
-        for changeset in commit.list_displayed_changesets() {
+        let amendments = commit.amendments.iter().filter(|it| it.kind != AmendmentKind::Confirm);
+        let amended_rows = match amendments.clone().next() {
+            Some(_) => read_amended_rows(&commit, entry.clone(), older_entries.fork()?)?,
+            None => AmendedRows::default(),
+        };
+        let written = commit.changesets.iter().map(|it| (None, it));
+        for (amendment, changeset) in amendments.map(|it| (Some(it), &it.writes)).chain(written) {
             let schema = workspace.get_history().get_schema(&branch, changeset.version)?;
             for (table, writes) in &changeset.tables {
                 let table = schema.require_table(*table)?;
                 for item in writes.list_deltas(workspace.stores.get_nodes(), table) {
                     let (key, delta) = item?;
-                    visit(RowDifference::new(changeset.version, table, &key, delta)?)?;
+                    visit(match amendment {
+                        Some(amendment) => {
+                            amended_rows.describe_change(amendment, table, &key, delta)?
+                        }
+                        None => RowDifference::new(changeset.version, table, &key, delta)?,
+                    })?;
                 }
             }
         }
     }
     Ok(info)
+}
+
+/// Reads the rows that `commit` amends. It is in `entry` or in one of `older_entries`, or else in no log.
+fn read_amended_rows(
+    commit: &Commit,
+    entry: Entry,
+    older_entries: EntryReader,
+) -> Result<AmendedRows> {
+    let mut entries = [Ok(entry)].into_iter().chain(older_entries);
+    while let Some(entry) = entries.next().transpose()? {
+        if let Some(offset) = entry.commits.iter().position(|it| it.commit.id() == commit.id()) {
+            return AmendedRows::read(&entry, offset, entries);
+        }
+    }
+    Ok(AmendedRows::default())
 }
 
 /// Returns the stashed changes of the commit, oldest first, and then the commit. The chunks

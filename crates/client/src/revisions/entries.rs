@@ -17,6 +17,7 @@ const PAGE_ENTRY_COUNT: u64 = 4096;
 pub(super) struct EntryReader {
     connections: ConnectionCache,
     workspace: Arc<Workspace>,
+    branch: Branch,
     state: BranchState,
     held: Box<dyn Iterator<Item = anabranch_history::Result<Entry>>>,
     /// Oldest first.
@@ -36,10 +37,29 @@ impl EntryReader {
         Ok(Self {
             connections: connections.clone(),
             workspace: Arc::new(workspace.clone()),
+            branch: branch.clone(),
             state: state.clone(),
             held: Box::new(branch.read_entries(nodes, indexes, Direction::Backward)?),
             fetched: Vec::new(),
             next: branch.get_tip(),
+        })
+    }
+
+    /// Returns another reader of the entries that this one has yet to yield.
+    pub fn fork(&self) -> Result<Self> {
+        let nodes = self.workspace.stores.get_nodes();
+        let indexes = self.branch.find_first_held_index(nodes)?..=self.next.index;
+        Ok(Self {
+            connections: self.connections.clone(),
+            workspace: Arc::clone(&self.workspace),
+            branch: self.branch.clone(),
+            state: self.state.clone(),
+            held: match indexes.is_empty() {
+                true => Box::new(std::iter::empty()),
+                false => Box::new(self.branch.read_entries(nodes, indexes, Direction::Backward)?),
+            },
+            fetched: self.fetched.clone(),
+            next: self.next,
         })
     }
 

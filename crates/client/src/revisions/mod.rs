@@ -4,6 +4,7 @@
 //! by `~N` or `^`, which leave out its last `N` commits. A commit names the rows that its author
 //! saw: the commit and its ancestors.
 
+mod amendments;
 mod branches;
 mod checkout;
 mod diff;

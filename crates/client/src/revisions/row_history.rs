@@ -7,12 +7,15 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Changeset, CommitId, CommitKind, Entry, Parent, TableWrites};
+use anabranch_history::{
+    AmendmentKind, Branch, Changeset, CommitId, CommitKind, Entry, Parent, RowDelta, TableWrites,
+};
 use anabranch_store::{Chunk, ChunkFetcher, ChunkHash, ChunkStore, StoreError};
-use anabranch_table::{RowId, SchemaVersion};
+use anabranch_table::{Key, RowId, SchemaVersion, TableSchema};
 use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
+use super::amendments::AmendedRows;
 use super::diff::find_table;
 use super::entries::EntryReader;
 use super::{CommitInfo, ReadView, RowDifference};
@@ -46,7 +49,7 @@ pub(crate) fn read_row_history(
         return Err(Error::refuse(ErrorCode::Usage, message));
     }
     let row = RowId { table: table.id, key: table.parse_key(key)? };
-    let entries =
+    let mut entries =
         EntryReader::new(&view.connections, workspace, &checkout.branch, &checkout.state)?;
     let store = FetchingStore {
         connections: view.connections.clone(),
@@ -62,7 +65,8 @@ pub(crate) fn read_row_history(
         children: HashMap::new(),
     };
     tracer.add_row(version, row)?;
-    Ok(Box::new(entries.map(move |entry| tracer.read_entry(&entry?)).flatten_ok()))
+    let read_entry = move || Some(entries.next()?.and_then(|it| tracer.read_entry(&it, &entries)));
+    Ok(Box::new(std::iter::from_fn(read_entry).flatten_ok()))
 }
 
 /// Finds the writes to one row in entries that arrive newest first.
@@ -91,7 +95,11 @@ impl RowTracer {
         Ok(())
     }
 
-    fn read_entry(&mut self, entry: &Entry) -> Result<Vec<RowRevision>> {
+    fn read_entry(
+        &mut self,
+        entry: &Entry,
+        older_entries: &EntryReader,
+    ) -> Result<Vec<RowRevision>> {
         let mut revisions = Vec::new();
         for (offset, accepted) in entry.commits.iter().enumerate().rev() {
             let child = self.children.remove(&accepted.commit.id());
@@ -104,19 +112,43 @@ impl RowTracer {
                     self.children.insert(*id, commit.clone());
                 }
             }
-            for changeset in accepted.commit.list_displayed_changesets().rev() {
-                for difference in self.read_changeset(&changeset)? {
-                    revisions.push(RowRevision { commit: commit.clone(), difference });
-                }
+            let mut differences = Vec::new();
+            for changeset in accepted.commit.changesets.iter().rev() {
+                self.visit_deltas(changeset, |table, key, delta| {
+                    differences.push(RowDifference::new(changeset.version, table, key, delta)?);
+                    Ok(())
+                })?;
             }
+            let (amendments, mut amended_rows) = (accepted.commit.amendments.iter().rev(), None);
+            for amendment in amendments.filter(|it| it.kind != AmendmentKind::Confirm) {
+                self.visit_deltas(&amendment.writes, |table, key, delta| {
+                    let rows = match &mut amended_rows {
+                        Some(rows) => rows,
+                        None => amended_rows.insert(AmendedRows::read(
+                            entry,
+                            offset,
+                            older_entries.fork()?,
+                        )?),
+                    };
+                    differences.push(rows.describe_change(amendment, table, key, delta)?);
+                    Ok(())
+                })?;
+            }
+            let create_revision = |difference| RowRevision { commit: commit.clone(), difference };
+            revisions.extend(differences.into_iter().map(create_revision));
         }
         Ok(revisions)
     }
 
-    fn read_changeset(&mut self, changeset: &Changeset) -> Result<Vec<RowDifference>> {
+    /// Visits the writes of `changeset` to the row.
+    fn visit_deltas(
+        &mut self,
+        changeset: &Changeset,
+        mut visit: impl FnMut(&TableSchema, &Key, RowDelta) -> Result<()>,
+    ) -> Result<()> {
         let version = changeset.version;
         let schema = self.workspace.get_history().get_schema(&self.branch, version)?;
-        let (mut differences, mut origins) = (Vec::new(), Vec::new());
+        let mut origins = Vec::new();
         let rows = self.rows.iter().filter(|(row_version, _)| *row_version == version);
         for ((_, row), (table, writes)) in rows.cartesian_product(&changeset.tables) {
             if row.table != *table {
@@ -127,21 +159,20 @@ impl RowTracer {
                 TableWrites::Rows(writes) => {
                     let index = writes.binary_search_by(|write| write.key.cmp(key));
                     let Ok(write) = index.map(|index| &writes[index]) else { continue };
-                    differences.push(RowDifference::new(version, table, key, write.delta.clone())?);
+                    visit(table, key, write.delta.clone())?;
                     origins.extend(write.observed_base.iter().flat_map(|base| &base.origins));
                 }
                 TableWrites::Bulk(write) => {
-                    let before = write.before.get(&self.nodes, key)?;
-                    let after = write.after.get(&self.nodes, key)?;
-                    let (before, after) = (before.as_deref(), after.as_deref());
-                    differences.extend(RowDifference::compute(version, table, key, before, after)?);
+                    if let Some(delta) = write.find_delta(&self.nodes, table, key)? {
+                        visit(table, key, delta)?;
+                    }
                 }
             }
         }
         for origin in origins {
             self.add_row(SchemaVersion(origin.version.0.saturating_sub(1)), origin.source.clone())?;
         }
-        Ok(differences)
+        Ok(())
     }
 }
 

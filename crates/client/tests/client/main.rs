@@ -40,5 +40,6 @@ mod system_tables;
 mod transactions;
 mod uncommitted;
 mod undo;
+mod undone_values;
 mod untraced_moves;
 mod versions;

@@ -28,7 +28,3 @@ The tables that are stored as trees merge like other bulk writes: a column that 
 ## Tests
 
 `commit_of_many_tables_lists_a_bounded_size`, and the scripts `merge/oversized_commit_blocks_sync` and `merge/small_rows_commit_exceeds_decode_limit`.
-
-## Still open
-
-The remote still loads every concurrent write of a row; see the script `merge/row_history_blocks_small_commit`.

@@ -75,9 +75,10 @@ fn add_size_hint(error: Error, batch: &[PendingCommit]) -> Error {
         false => "LAST_PUSHED_COMMIT".to_owned(),
     };
     let hint = format!(
-        "if the commit is too large, `anabranch reset {revision}` keeps its changes and the later \
-         ones, and `anabranch commit` records them in a form that fits; an operator can also raise \
-         the nodes' limits"
+        "if the commit is too large or meets too many other writes, run `anabranch pull`; \
+         `anabranch reset {revision}` then keeps its changes and the later ones, and \
+         `anabranch commit` records them in a form that fits; an operator can also raise the \
+         nodes' limits"
     );
     Error::refuse_with_hint(ErrorCode::Limit, format!("commit {id:.12}: {error}"), hint)
 }

@@ -221,3 +221,27 @@ fn superseding_writes_that_exceed_one_request_are_delivered() {
         assert_eq!(rows, format!("{length}|2"));
     }
 }
+
+#[test]
+fn small_commit_is_delivered_after_many_rewrites_of_a_large_cell() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, status TEXT, body TEXT)";
+    let select = "SELECT status, substr(body, 1, 2), length(body) FROM t";
+    let remote = start_small_remote(schema, "INSERT INTO t VALUES (1, 'open', '')");
+    let [other, status_writer, body_writer] =
+        ["other", "status", "body"].map(|name| remote.create_clone(name));
+    status_writer.commit_sql("UPDATE t SET status = 'closed'");
+    body_writer.commit_sql("UPDATE t SET body = 'ours'");
+    for index in 10..35 {
+        other.commit_sql(&format!("UPDATE t SET body = printf('{index}%.*c', 1000000, 'x')"));
+        other.sync();
+    }
+    status_writer.sync();
+    assert_eq!(status_writer.query(select), "closed|34|1000002");
+    // The value that the revert exposes is one that a later write had superseded.
+    other.revert("HEAD").unwrap();
+    other.sync();
+    assert_fails(body_writer.try_sync(), ErrorCode::Conflict);
+    body_writer.resolve(Side::Theirs, None, &[]).unwrap();
+    assert_converged(&remote, &[&body_writer, &status_writer, &other]);
+    assert_eq!(other.query(select), "closed|33|1000002");
+}

@@ -180,7 +180,7 @@ impl AmendmentReader<'_> {
             ..WriteFilter::from_position(first_position)
         };
         let mut positions = BTreeSet::new();
-        for (stamp, write) in reader.list_row_writes(version, table.id, key, filter)? {
+        for (stamp, write) in reader.list_row_writes(version, table, key, filter)? {
             positions.extend((write.kind == WriteKind::FormerKey).then_some(stamp.position));
         }
         for (stamp, write) in

@@ -68,7 +68,7 @@ impl WriteReader<'_> {
         key: &Key,
         filter: WriteFilter,
     ) -> Result<Vec<DecodedWrite>> {
-        let listed = self.reader.list_row_writes(version, table.id, key, filter)?;
+        let listed = self.reader.list_row_writes(version, table, key, filter)?;
         let decode = |(stamp, write)| DecodedWrite::new(table, stamp, write, false);
         let mut writes = listed.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
         for (stamp, bulk) in self.reader.list_bulk_writes(

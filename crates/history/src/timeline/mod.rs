@@ -11,6 +11,7 @@ mod partition;
 mod reader;
 mod records;
 mod recovery_grafts;
+mod superseded_values;
 mod write_index;
 
 pub(crate) use copies::{Excerpt, SkippedCopies};

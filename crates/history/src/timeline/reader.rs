@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use anabranch_base::{decode, decode_prefix};
-use anabranch_table::{Key, RowId, SchemaVersion, TableId};
+use anabranch_table::{Key, RowId, SchemaVersion, TableId, TableSchema};
 use anabranch_tree::NodeStore;
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
@@ -19,7 +19,8 @@ use super::records::{
     encode_sequence_subject, encode_unlisted_subject, encode_write_subject,
 };
 use super::recovery_grafts::RecoveryGraft;
-use super::{Layer, Lookup, SkippedCopies, Timeline, scan_layers};
+use super::superseded_values::WriteList;
+use super::{Layer, Lookup, RecordVisitor, SkippedCopies, Timeline, scan_layers};
 use crate::commit::Replacement;
 use crate::effect::Redirect;
 use crate::memory::MemoryBudget;
@@ -28,6 +29,9 @@ use crate::stamp::{Sequence, Stamp};
 use crate::{Ancestors, Branch, BulkWrite, CommitId, History, Result, RowWrite};
 
 const RECORD_NAME: &str = "history record";
+
+/// The writes of one row keep all of their values up to this size.
+const MIN_DROPPING_SIZE: usize = 1 << 20;
 
 /// Selects some of the writes to one row.
 #[derive(Clone, Copy)]
@@ -68,6 +72,8 @@ pub(crate) struct TimelineReader<'a> {
     pub recovery_grafts: Vec<RecoveryGraft>,
     /// The budget of the merge that the lookups belong to.
     pub budget: MemoryBudget,
+    /// Whether [`Self::list_row_writes`] may omit large values that later writes have superseded.
+    pub drops_superseded_values: bool,
     copied_ranges: RwLock<CopiedRanges>,
 }
 
@@ -81,33 +87,16 @@ impl<'a> TimelineReader<'a> {
             recovery_grafts: Vec::new(),
             allows_repetitions: history.allows_repetitions,
             budget: MemoryBudget::new(history.max_merge_size),
+            drops_superseded_values: false,
             copied_ranges: RwLock::new(CopiedRanges::new(branch.end_position, Vec::new())),
         }
     }
 
-    /// Returns the values that `lookup` and `is_included` select.
-    fn select_values<T: DeserializeOwned>(
-        &self,
-        lookup: Lookup,
-        is_included: impl Fn(&[u8]) -> Result<bool>,
-    ) -> Result<Vec<T>> {
-        let (mut values, mut total_size) = (Vec::new(), 0);
-        let visit = &mut |value: &[u8]| {
-            if is_included(value)? {
-                let size = size_of::<T>() + value.len();
-                total_size += size;
-                self.budget.reserve(size)?;
-                values.push(decode(RECORD_NAME, value)?);
-            }
-            Ok(())
-        };
+    fn visit_values(&self, lookup: Lookup, visit: RecordVisitor) -> Result<()> {
         if lookup.first_position < self.branch.end_position {
             self.timeline.scan(self.nodes, self.branch, &lookup, visit)?;
         }
-        scan_layers([&self.incoming], &lookup, visit)?;
-        // The caller drops the values when it has evaluated one row.
-        self.budget.release(total_size);
-        Ok(values)
+        scan_layers([&self.incoming], &lookup, visit)
     }
 
     fn scan<T: DeserializeOwned>(&self, subject: &[u8], first_position: u64) -> Result<Vec<T>> {
@@ -120,7 +109,17 @@ impl<'a> TimelineReader<'a> {
         first_position: u64,
         skipped: &SkippedCopies,
     ) -> Result<Vec<T>> {
-        self.select_values(Lookup { subject, first_position, skipped }, |_| Ok(true))
+        let (mut values, mut total_size) = (Vec::new(), 0);
+        self.visit_values(Lookup { subject, first_position, skipped }, &mut |value| {
+            let size = size_of::<T>() + value.len();
+            total_size += size;
+            self.budget.reserve(size)?;
+            values.push(decode(RECORD_NAME, value)?);
+            Ok(())
+        })?;
+        // The caller drops the values when it has evaluated one row.
+        self.budget.release(total_size);
+        Ok(values)
     }
 
     /// Returns copied commits of the log that each of `sets` contains.
@@ -144,24 +143,76 @@ impl<'a> TimelineReader<'a> {
     pub fn list_row_writes(
         &self,
         version: SchemaVersion,
-        table: TableId,
+        table: &TableSchema,
         key: &Key,
         filter: WriteFilter,
     ) -> Result<Vec<(Stamp, RowWrite)>> {
         let mut writes = Vec::<(Stamp, RowWrite)>::new();
         for is_overwrite in [false].into_iter().chain(filter.includes_overwrites.then_some(true)) {
-            let subject = encode_write_subject(version, table, key, is_overwrite);
-            let WriteFilter { first_position, skipped, .. } = filter;
-            let lookup = Lookup { subject: &subject, first_position, skipped };
-            let found = self.select_values(lookup, |value| {
-                // These are the first fields of the stamp.
-                let (position, sequence) = decode_prefix(RECORD_NAME, value)?;
-                Ok((filter.is_included)(position, sequence))
-            })?;
-            if writes.is_empty() { writes = found } else { writes.extend(found) }
+            let subject = encode_write_subject(version, table.id, key, is_overwrite);
+            let mut found = self.read_writes(&subject, table, filter, BTreeSet::new())?;
+            if !found.superseding_commits.is_empty() {
+                let amended =
+                    self.list_amended_commits(version, table.id, key, filter.first_position)?;
+                if !amended.is_disjoint(&found.superseding_commits) {
+                    found = self.read_writes(&subject, table, filter, amended)?;
+                }
+            }
+            if writes.is_empty() { writes = found.writes } else { writes.extend(found.writes) }
         }
         writes.sort_by_key(|(stamp, _)| stamp.position);
         Ok(writes)
+    }
+
+    fn read_writes(
+        &self,
+        subject: &[u8],
+        table: &TableSchema,
+        WriteFilter { first_position, skipped, is_included, .. }: WriteFilter,
+        amended_commits: BTreeSet<CommitId>,
+    ) -> Result<WriteList> {
+        // The rules on content keys and on lost commits compare earlier values too.
+        let drops_values = self.drops_superseded_values
+            && table.content_key.is_none()
+            && self.recovery_grafts.is_empty();
+        let (mut list, mut total_size) = (WriteList::default(), 0);
+        list.amended_commits = amended_commits;
+        self.visit_values(Lookup { subject, first_position, skipped }, &mut |value| {
+            // These are the first fields of the stamp.
+            let (position, sequence) = decode_prefix(RECORD_NAME, value)?;
+            if is_included(position, sequence) {
+                let size = size_of::<(Stamp, RowWrite)>() + value.len();
+                total_size += size;
+                self.budget.reserve(size)?;
+                let (stamp, write) = decode(RECORD_NAME, value)?;
+                if drops_values && total_size > MIN_DROPPING_SIZE {
+                    let freed_size = list.add_write(stamp, write);
+                    self.budget.release(freed_size);
+                    total_size -= freed_size;
+                } else {
+                    list.writes.push((stamp, write));
+                }
+            }
+            Ok(())
+        })?;
+        // The caller drops the writes when it has evaluated one row.
+        self.budget.release(total_size);
+        Ok(list)
+    }
+
+    /// Returns the commits whose writes to the row with `key` may be amended.
+    fn list_amended_commits(
+        &self,
+        version: SchemaVersion,
+        table: TableId,
+        key: &Key,
+        first_position: u64,
+    ) -> Result<BTreeSet<CommitId>> {
+        let skipped = &SkippedCopies::None;
+        let listed = self.list_row_amendments(version, table, key, first_position, skipped)?;
+        let bulk = self.list_bulk_amendments(version, table, first_position, skipped)?;
+        let bulk = bulk.iter().flat_map(|it| &it.1).map(|it| it.0);
+        Ok(listed.iter().flat_map(|it| &it.1).map(|it| it.0).chain(bulk).collect())
     }
 
     pub fn list_bulk_writes(

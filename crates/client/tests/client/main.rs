@@ -7,6 +7,7 @@ mod claims;
 mod conflicts;
 mod copied_rows;
 mod copies;
+mod corrected_conflicts;
 mod crashes;
 mod daemon;
 mod deferred_edits;

@@ -79,7 +79,7 @@ pub enum TableWrites {
 
 impl TableWrites {
     /// Returns whether a write has the kind [`WriteKind::FormerKey`].
-    pub(crate) fn has_former_keys(&self) -> bool {
+    pub fn has_former_keys(&self) -> bool {
         match self {
             Self::Rows(writes) => writes.iter().any(|write| write.kind == WriteKind::FormerKey),
             Self::Bulk(write) => write.has_only_key_updates() || !write.key_updates.is_empty(),

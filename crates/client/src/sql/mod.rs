@@ -7,6 +7,7 @@
 mod concurrent_changes;
 mod connection;
 mod json;
+mod moved_rows;
 mod procedures;
 mod script;
 mod system_tables;

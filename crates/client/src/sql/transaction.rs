@@ -17,6 +17,7 @@ use anabranch_tree::{BulkContext, NodeStore};
 use itertools::Itertools;
 
 use super::concurrent_changes::ConcurrentChanges;
+use super::moved_rows::MovedRows;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneLock, CloneStorage, Update, Workspace};
@@ -253,7 +254,15 @@ impl OpenTransaction {
     /// Fails if `current` has changed a row that the transaction wrote without changing it.
     fn check_unchanged_rows(&self, current: &Workspace) -> Result<()> {
         let (original, latest) = (self.start.get_snapshot()?, current.get_snapshot()?);
-        for RowId { table, key } in self.list_unchanged_rows() {
+        // The log would mark another transaction's row under a key that this one used and left.
+        let tables = original.schema.tables.keys();
+        let former_keys = tables.flat_map(|&table| {
+            self.rows.reads.list_former_keys(table).into_iter().map(move |key| (table, key))
+        });
+        for (table, key) in
+            self.list_unchanged_rows().iter().map(|row| (row.table, &row.key)).chain(former_keys)
+        {
+            let table = &table;
             if original.get_row(self.start.stores.get_nodes(), *table, key)?
                 != latest.get_row(current.stores.get_nodes(), *table, key)?
             {
@@ -393,6 +402,7 @@ fn rebase(start: &Workspace, edited: &Snapshot, current: &Workspace) -> Result<S
     // Rows are copied, not trees: the state that the edited trees share chunks with may be unpinned.
     let (old_nodes, nodes) = (start.stores.get_nodes(), current.stores.get_nodes());
     let mut rebased = latest.clone();
+    let mut moved_rows = MovedRows::new([start, current], [&original, &latest]);
     for table in edited.schema.tables.values() {
         let content_key = table.content_key.as_ref();
         let content_key = content_key.filter(|it| it.on_duplicate != DuplicateRule::Keep);
@@ -413,6 +423,7 @@ fn rebase(start: &Workspace, edited: &Snapshot, current: &Workspace) -> Result<S
                     }
                 }
             }
+            moved_rows.check_references(table, &batch)?;
             rebased.apply_changes(nodes, &[(table.id, batch)])?;
         }
     }

@@ -281,3 +281,34 @@ fn commit_of_a_forked_reader_stores_nothing() {
     connection.query("ROLLBACK", &[]).unwrap();
     assert_eq!(clone.query("SELECT balance FROM accounts"), "100");
 }
+
+#[test]
+fn new_child_of_an_open_transaction_keeps_its_parent_or_fails() {
+    let schema = "CREATE TABLE steps (id INTEGER PRIMARY KEY, title TEXT);
+        CREATE TABLE notes (id TEXT PRIMARY KEY, step INTEGER REFERENCES steps ON UPDATE CASCADE)";
+    let (shift, rename) = ("UPDATE steps SET id = id + 1", "UPDATE steps SET title = upper(title)");
+    for (sql, expected) in [(shift, ""), (rename, "DEPLOY")] {
+        for delivery in ["edit", "commit", "pull"] {
+            let remote =
+                Remote::start(&[schema], "INSERT INTO steps VALUES (1, 'build'), (2, 'deploy')");
+            let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+            let mut connection = clone.connect_sql().unwrap();
+            connection.query("BEGIN", &[]).unwrap();
+            connection.query("INSERT INTO notes VALUES ('of deploy', 2)", &[]).unwrap();
+            match delivery {
+                "edit" => clone.run_sql(sql),
+                "commit" => _ = clone.commit_sql(sql),
+                _ => _ = (other.commit_sql(sql), other.sync(), clone.sync()),
+            }
+            let result = connection.query("COMMIT", &[]);
+            match expected {
+                "" => assert_fails(result, ErrorCode::Conflict),
+                _ => drop(result.unwrap()),
+            }
+            assert_eq!(
+                clone.query("SELECT title FROM notes JOIN steps ON step = steps.id"),
+                expected
+            );
+        }
+    }
+}

@@ -17,7 +17,7 @@ impl BulkWrite {
     }
 
     /// Returns whether a write to `key` is a part of a key update, as far as the format tells.
-    pub(crate) fn is_key_update(&self, nodes: &NodeStore, key: &Key) -> Result<bool> {
+    pub fn is_key_update(&self, nodes: &NodeStore, key: &Key) -> Result<bool> {
         Ok(self.has_only_key_updates() || self.key_updates.contains_key(nodes, key)?)
     }
 

@@ -390,3 +390,58 @@ fn unique_conflict_retracts_only_the_newest_increment() {
         );
     }
 }
+
+#[test]
+fn resolve_lists_a_unique_conflict_that_an_undone_delete_hid() {
+    let script = "
+        a push DELETE FROM issues WHERE id = 1; INSERT INTO issues (id, slug) VALUES (3, 'x')
+        b commit UPDATE issues SET slug = 'x' WHERE id = 1
+        b sync => conflict
+        b resolve ours
+        b conflicts => unique
+        b resolve theirs
+        b sync
+        remote SELECT slug FROM issues ORDER BY id => first, second, x";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+const PROJECT_SCHEMA: &str =
+    "CREATE TABLE projects (id INTEGER PRIMARY KEY, views INTEGER NOT NULL DEFAULT 0 MERGE SUM);
+    CREATE TABLE issues (project INTEGER REFERENCES projects ON DELETE CASCADE ON UPDATE CASCADE,
+      number INTEGER, title TEXT, PRIMARY KEY (project, number))";
+const PROJECT_ROWS: &str =
+    "INSERT INTO projects VALUES (1, 0); INSERT INTO issues VALUES (1, 1, 'one'), (1, 2, 'two')";
+
+#[test]
+fn resolve_lists_the_later_delete_of_the_parent_of_a_restored_row() {
+    for (choice, rest) in [
+        (
+            "b sync => conflict\nb resolve ours\nb conflicts => foreign_key",
+            "b resolve ours\nb sync",
+        ),
+        ("b choose ours", "b conflicts"),
+    ] {
+        let script = format!(
+            "a push DELETE FROM issues WHERE number = 1
+             a push DELETE FROM projects
+             b commit UPDATE issues SET title = 'b' WHERE number = 1
+             {choice}
+             {rest}
+             remote SELECT title FROM issues ORDER BY number => b, two"
+        );
+        run_scenario(PROJECT_SCHEMA, PROJECT_ROWS, &script);
+    }
+}
+
+#[test]
+fn ours_stops_before_a_restored_key_update_discards_an_increment() {
+    let script = "
+        a push UPDATE projects SET id = 6
+        b commit UPDATE projects SET views = views + 1
+        b choose ours
+        a commit UPDATE issues SET number = 3 WHERE number = 1
+        a choose ours => conflict
+        a conflicts => existence
+        remote SELECT * FROM projects => 1|1";
+    run_scenario(PROJECT_SCHEMA, PROJECT_ROWS, script);
+}

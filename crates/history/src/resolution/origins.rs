@@ -10,15 +10,15 @@ use anabranch_table::{ColumnId, RowId};
 use super::choice::{Choice, Decision};
 use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution, Side, parents};
-use crate::{AmendmentKind, Conflict, ConflictKind, Result, RowDelta, WriteKind};
+use crate::{AmendmentKind, CommitId, Conflict, ConflictKind, Result, RowDelta, WriteKind};
 
 /// How a conflict relates to the resolution so far.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ConflictOrigin {
-    /// The resolution has undone no write to the conflicting cells.
+    /// The writes of the two sides conflict by themselves, although an undone write may have hidden that.
     Sides,
-    /// The same winner completes its choice: the losing writes build on an undone write, or undoing
-    /// them discards no value.
+    /// The same winner completes its choice: the losing writes build on an undone write, or belong
+    /// to its commit.
     Dependency,
     /// The resolution has caused the conflict, and the same winner would discard further values.
     SideEffect,
@@ -32,29 +32,41 @@ impl Resolution {
         conflicts: &[Conflict],
         winner: Side,
     ) -> Result<Vec<ConflictOrigin>> {
-        let mut undone_columns = BTreeMap::<_, Vec<_>>::new();
-        for ((_, _, row, column), (kind, _)) in &self.amendments {
+        let mut undone_writes = BTreeMap::<_, Vec<_>>::new();
+        let mut undone_commits = BTreeSet::new();
+        for ((_, id, row, column), (kind, delta)) in &self.amendments {
             if *kind != AmendmentKind::Confirm {
-                undone_columns.entry(row).or_default().push(*column);
+                undone_writes.entry(row).or_default().push((*column, *kind, delta));
+                undone_commits.insert(*id);
             }
         }
-        let Some(first) = conflicts.first().filter(|_| !undone_columns.is_empty()) else {
+        let Some(first) = conflicts.first().filter(|_| !undone_writes.is_empty()) else {
             return Ok(vec![ConflictOrigin::Sides; conflicts.len()]);
         };
         Choice::run(merge, first.version, winner, |choice| {
             let decided_rows = self.decided_rows.iter().map(|(_, row)| row).collect();
-            let search = OriginSearch { choice, resolution: self, undone_columns, decided_rows };
+            let search = OriginSearch {
+                choice,
+                resolution: self,
+                undone_writes,
+                undone_commits,
+                decided_rows,
+            };
             let find_origin = |it| search.find_origin(&parents::add_parent_row(merge, it)?);
             conflicts.iter().map(find_origin).collect()
         })
     }
 }
 
+/// An updated column or `None` for the row, the amendment, and the write.
+type UndoneWrite<'a> = (Option<ColumnId>, AmendmentKind, &'a RowDelta);
+
 struct OriginSearch<'a> {
     choice: &'a Choice<'a>,
     resolution: &'a Resolution,
-    /// The undone parts of each row at any version: an updated column, or `None` for the row.
-    undone_columns: BTreeMap<&'a RowId, Vec<Option<ColumnId>>>,
+    /// The undone parts of each row at any version.
+    undone_writes: BTreeMap<&'a RowId, Vec<UndoneWrite<'a>>>,
+    undone_commits: BTreeSet<CommitId>,
     /// The rows that a decided conflict has named, at any version.
     decided_rows: BTreeSet<&'a RowId>,
 }
@@ -98,6 +110,11 @@ impl OriginSearch<'_> {
                 (ConflictKind::Existence, Undo::KeyUpdate) => {
                     !self.decided_rows.contains(&cells.row)
                 }
+                // The loser had restored the row for its writes, and now the row leaves its key again.
+                (ConflictKind::Existence, Undo::Existence) => {
+                    !self.decided_rows.contains(&cells.row)
+                        && self.has_only_undone_deletes(&cells.row, AmendmentKind::Restore)
+                }
                 _ if is_about_existence => undo != Undo::Existence,
                 // The cells have a value again that the winner did not choose.
                 _ => sides.list_writes(*winner, *version, &cells)?.is_empty(),
@@ -106,7 +123,40 @@ impl OriginSearch<'_> {
         Ok(match is_caused {
             false => ConflictOrigin::Sides,
             true if is_side_effect && self.discards_values(conflict)? => ConflictOrigin::SideEffect,
+            true if self.is_revealed(conflict)? => ConflictOrigin::Sides,
             true => ConflictOrigin::Dependency,
+        })
+    }
+
+    /// Returns whether the resolution has undone only deletes of `row`, with amendments of `kind`.
+    fn has_only_undone_deletes(&self, row: &RowId, kind: AmendmentKind) -> bool {
+        let writes = self.undone_writes.get(row).into_iter().flatten();
+        let mut writes = writes.filter(|(column, ..)| column.is_none()).peekable();
+        writes.peek().is_some()
+            && writes.all(|&(_, it, delta)| it == kind && matches!(delta, RowDelta::Delete(_)))
+    }
+
+    /// Returns whether the loser of `conflict` loses writes that need none of the undone ones. An
+    /// undone write has then only hidden the conflict.
+    fn is_revealed(&self, conflict: &Conflict) -> Result<bool> {
+        Ok(match conflict.kind {
+            ConflictKind::Unique => true,
+            ConflictKind::Existence => {
+                let row = &conflict.rows[0];
+                !self.decided_rows.contains(row)
+                    && self.has_only_undone_deletes(row, AmendmentKind::Retract)
+                    && self.discards_values(conflict)?
+            }
+            // The winner's child needs a parent that another commit has removed.
+            ConflictKind::ForeignKey => match self.choice.decide_conflict(conflict, &mut 0)? {
+                Decision::Undo(writes) => writes.iter().any(|it| {
+                    it.is_removal()
+                        && !self.undone_commits.contains(&it.stamp.id)
+                        && conflict.rows.last() == Some(&it.row)
+                }),
+                _ => false,
+            },
+            _ => false,
         })
     }
 
@@ -122,7 +172,8 @@ impl OriginSearch<'_> {
         if inserts.clone().any(|write| write.kind == WriteKind::KeyUpdate) {
             return Ok(Some(Undo::KeyUpdate));
         }
-        let columns = self.undone_columns.get(&cells.row).map_or(&[][..], Vec::as_slice);
+        let undone = self.undone_writes.get(&cells.row).into_iter().flatten();
+        let columns = Vec::from_iter(undone.map(|(column, ..)| *column));
         if columns.contains(&None) || !traced.iter().all(SideWrite::is_update) {
             return Ok(Some(Undo::Existence));
         }

@@ -4,7 +4,7 @@
 
 The oracle of the history tests implements the same rules as the engine, so it cannot find a wrong rule, and it runs no
 client command. The model test drives real clones and checks only what users did and what they then read.
-[Merging](../docs/merging.md#how-this-is-tested) lists its properties.
+[Testing](../docs/testing.md#model-tests) lists its properties.
 
 ## Each assertion can fail
 
@@ -60,3 +60,28 @@ The target of 20,000 clean histories was not met. In both remaining seeds an unr
 |---|---|
 | 6870 | `ours`, `theirs` and `ours` in one merge undo a move and restore it. An increment that lost the first round returns only if the third round's write is at the same version |
 | 9102 | One clone retracts two updates in favor of a move, and another then undoes the move. The update that this clone had not pulled returns only with the migration |
+
+## The token model
+
+The first model never updated a key, had one foreign key, and excused all of a losing side's writes to a named row and its comments. A
+[second one](../docs/testing.md#model-tests) follows rows by tokens. The parent's token is kept in the test's record and not in a second cell
+of the child, because a resolution retracts single cells and would separate the two.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| f550863 | `0..400` | 157 |
+| b0d921e | `0..400` | 31 |
+
+On f550863, 90 failed property 3, 30 property 1, 14 property 2, 13 property 4 and 10 property 5. None failed property 8.
+
+The first model lost these excuses:
+
+| Excuse | Now |
+|---|---|
+| A delete and a reinsert in one commit | The insert has a count of its own, so both must merge as what they are |
+| No reinserts under a rekey by title | Generated. That migration adds a unique index of the name |
+| A delete beneath a newer version's insert | Removed. Seed 46 now fails, because of [an open bug](bug-late-delete-misses-insert-after-rekey.md) |
+| All losing writes to a named row and its comments | Comments are excused only with a lost parent, and a foreign key conflict excuses no update of the parent |
+| Any write that an earlier resolution had decided | Removed |
+| Overruled and reverted writes might stay visible | They must not |
+| A refused sync of a branch after a forced retirement | The user follows the hint, and the work must arrive |

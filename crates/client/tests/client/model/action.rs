@@ -12,10 +12,16 @@ const ACTION_COUNT: usize = 60;
 pub enum Edit {
     Set(&'static str),
     Increment,
+    /// Inserts an initial issue that the clone lacks, or else a new one.
     InsertIssue,
+    InsertNewIssue,
     DeleteIssue,
-    InsertComment { is_spam: bool },
-    UpdateComment { is_spam: bool },
+    InsertComment {
+        is_spam: bool,
+    },
+    UpdateComment {
+        is_spam: bool,
+    },
     DeleteComment,
 }
 

@@ -79,9 +79,7 @@ pub fn write_row(
     let mut row = selected.unwrap_or_default();
     let connection = &mut user.clone.connect_sql().unwrap();
     let has_notes = has_notes_table(connection);
-    let increments =
-        user.record.ledger.writes.values().filter(|it| matches!(it.effect, Effect::Increment(_)));
-    let exponent = increments.count() as u32;
+    let exponent = user.record.amount_count;
     assert!(exponent < MAX_INCREMENT_COUNT);
     let (effect, mut sql) = match edit {
         Edit::Set(column) => {
@@ -98,19 +96,16 @@ pub fn write_row(
             );
             (Effect::Increment(exponent), sql)
         }
-        Edit::InsertIssue => {
-            // An initial issue that the clone lacks is inserted again under its old key.
+        Edit::InsertIssue | Edit::InsertNewIssue => {
             let absent =
                 ["a", "b", "c"].into_iter().find(|name| !contents.rows.contains_key(*name));
-            row = absent
-                .filter(|_| user.record.allows_reinserts)
-                .map_or(format!("i{id}"), str::to_owned);
+            let absent = absent.filter(|_| matches!(edit, Edit::InsertIssue));
+            row = absent.map_or(format!("i{id}"), str::to_owned);
+            // With another count, it merges as an insert even in the commit that deleted the row.
+            let (key, views) = (format_key(connection, "issues", &row), 4i64.pow(exponent));
             (
                 Effect::Insert,
-                format!(
-                    "INSERT INTO issues (id, name) VALUES ({}, '{row}');",
-                    format_key(connection, "issues", &row)
-                ),
+                format!("INSERT INTO issues (id, name, views) VALUES ({key}, '{row}', {views});"),
             )
         }
         Edit::DeleteIssue => (Effect::Delete, format!("DELETE FROM issues WHERE name = '{row}';")),
@@ -134,7 +129,7 @@ pub fn write_row(
         }
     };
     match edit {
-        Edit::InsertIssue if has_notes => {
+        Edit::InsertIssue | Edit::InsertNewIssue if has_notes => {
             sql += &format!(
                 " INSERT INTO notes VALUES ('{row}', NULL) ON CONFLICT (name) DO UPDATE SET note = NULL;"
             )
@@ -148,6 +143,8 @@ pub fn write_row(
         }
         _ => {}
     }
+    user.record.amount_count +=
+        u32::from(matches!(edit, Edit::Increment | Edit::InsertIssue | Edit::InsertNewIssue));
     user.record.add_event("write", &sql);
     sql += &user.record_write(&row, effect, contents.receipts);
     let message = format!("commit {id:03}");
@@ -198,16 +195,22 @@ pub fn claim_issue(
 
 pub fn sync_branch(user: &mut User, state: &mut RemoteState) -> Result<(), String> {
     let branch = user.clone.get_status().unwrap().branch;
-    // After a forced retirement, a new branch may be deliverable only by its later merge into `main`.
-    let (was_forced, needs_merge) = (user.record.forcibly_retired_version > 0, Cell::new(false));
+    let needs_merge = Cell::new(false);
     user.run_to_completion("sync", &state.list_writes(&branch), |clone, policy| {
         let Err(error) = clone.sync(None, policy) else { return Ok(()) };
         let hint = error.get_hint().unwrap_or_default();
-        needs_merge.set(was_forced && hint.contains(&format!("`anabranch merge {branch}`")));
+        needs_merge.set(hint.contains(&format!("`anabranch merge {branch}`")));
         if needs_merge.get() { Ok(()) } else { Err(error) }
     })?;
+    // The hint says to deliver the branch through `main`, which must then succeed.
     if needs_merge.get() {
-        return Ok(());
+        if user.record.forcibly_retired_version == 0 {
+            return Err(format!(
+                "stranded branch: the remote refuses {branch} without a forced retirement"
+            ));
+        }
+        merge_into_main(user, state, &branch)?;
+        return sync_branch(user, state);
     }
     let connection = &mut user.clone.connect_sql_at("HEAD").unwrap();
     let committed = Contents::read(connection, &mut user.record.names_by_key)?.receipts;

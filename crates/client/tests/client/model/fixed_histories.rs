@@ -123,7 +123,7 @@ const SEED_9102: &[Step] = &[
     (0, Write { edit: UpdateComment { is_spam: true }, should_commit: true }, 999, Resolution::Command(Ours)),
     (0, Write { edit: Set("title"), should_commit: true }, 396, Resolution::Command(Ours)),
     (3, ToggleExperiment, 431, Sql(Theirs)),
-    (0, Write { edit: InsertIssue, should_commit: false }, 366, Resolution::Command(Ours)),
+    (0, Write { edit: InsertNewIssue, should_commit: false }, 366, Resolution::Command(Ours)),
     (2, Write { edit: UpdateComment { is_spam: false }, should_commit: false }, 98, Sql(Ours)),
     (1, Reset { is_hard: true }, 518, Policy(Ours)),
     (2, Claim, 337, Sql(Theirs)),

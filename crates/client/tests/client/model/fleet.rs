@@ -55,12 +55,7 @@ impl Fleet {
             observer: remote.create_clone("observer"),
             remote,
             state: RemoteState::default(),
-            record: Record {
-                allows_reinserts: !plan
-                    .migrations
-                    .contains(&Migration::RekeyIssues { uses_title: true }),
-                ..Record::default()
-            },
+            record: Record::default(),
             remaining_migrations: plan.migrations.clone(),
             staged_migrations: Vec::new(),
             old_versions: Vec::new(),

@@ -29,11 +29,6 @@ pub struct Write {
 }
 
 impl Write {
-    /// Returns whether this delete cannot concern the row that a concurrent `insert` made.
-    fn is_independent_of(&self, insert: &Self) -> bool {
-        self.cancels_insert || insert.version > self.version
-    }
-
     pub fn get_column(&self) -> Option<&'static str> {
         match self.effect {
             Effect::Set(column) => Some(column),
@@ -89,13 +84,33 @@ impl Ledger {
                 && !self.is_excused(*id, contents)
                 && !self.is_visible_or_replaced(*id, contents)
             {
-                return fail("lost write");
+                return fail(if write.effect == Effect::Delete {
+                    "lost delete"
+                } else {
+                    "lost write"
+                });
+            }
+            if !is_present && !self.restored.contains(id) && self.is_visible(*id, contents) {
+                return fail("visible write of an absent transaction");
             }
             if is_present && self.has_changed_reinserted_row(*id, contents) {
                 return fail("update of a deleted row");
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `contents` has the value or the new row of the write `id`.
+    pub fn is_visible(&self, id: WriteId, contents: &Contents) -> bool {
+        let write = &self.writes[&id];
+        let Some(cells) = contents.rows.get(&write.row) else { return false };
+        match write.effect {
+            Effect::Set(column) => cells.get(column) == Some(&id),
+            Effect::Increment(_) => count_increments(write, contents) != Some(0),
+            // A new row has the ID of its insert in its name.
+            Effect::Insert => write.row.ends_with(&id.to_string()),
+            Effect::Delete => false,
+        }
     }
 
     fn is_excused(&self, id: WriteId, contents: &Contents) -> bool {
@@ -113,11 +128,11 @@ impl Ledger {
         let cell = write.get_column().and_then(|column| contents.rows.get(&write.row)?.get(column));
         let is_concurrent_delete = |other_id: &WriteId| {
             let other = &self.writes[other_id];
-            let is_newer_insert = |it: &Write| {
-                (it.effect, &it.row) == (Effect::Insert, &write.row) && other.is_independent_of(it)
+            let is_other_insert = |it: &Write| {
+                (it.effect, &it.row) == (Effect::Insert, &write.row) && other.cancels_insert
             };
             (other.effect, &other.row) == (Effect::Delete, &write.row)
-                && !write.seen.iter().map(|id| &self.writes[id]).any(is_newer_insert)
+                && !write.seen.iter().map(|id| &self.writes[id]).any(is_other_insert)
                 && !(self.is_excused(*other_id, contents)
                     || other.seen.contains(&id)
                     || write.seen.contains(other_id))
@@ -138,7 +153,7 @@ impl Ledger {
         let is_reinserted = |delete: &Write| {
             let mut unseen = contents.receipts.difference(&delete.seen).map(|id| &self.writes[id]);
             unseen.any(|it| {
-                (it.effect, &it.row) == (Effect::Insert, &write.row) && delete.is_independent_of(it)
+                (it.effect, &it.row) == (Effect::Insert, &write.row) && delete.cancels_insert
             })
         };
         let removes_row = |other: &Write| {
@@ -162,7 +177,7 @@ impl Ledger {
         };
         match write.effect {
             Effect::Insert => true,
-            // It merged with another delete, and a newer version has an independent row.
+            // It cancelled an uncommitted insert, and another clone has inserted the row.
             Effect::Delete => is_reinserted(write),
             Effect::Increment(_) => count_increments(write, contents) == Some(1),
             Effect::Set(column) => cells.get(column).is_some_and(|&value| {

@@ -44,7 +44,9 @@ impl Migration {
         match self {
             Self::RekeyIssues { uses_title: false } => "ALTER TABLE issues REKEY id FROM (name);",
             Self::RekeyIssues { uses_title: true } => {
-                "ALTER TABLE issues REKEY id FROM (name, title);"
+                // Without the index, an issue that is inserted again could exist beside its former self.
+                "ALTER TABLE issues REKEY id FROM (name, title);
+                 CREATE UNIQUE INDEX issues_by_name ON issues (name);"
             }
             Self::RekeyComments => {
                 "ALTER TABLE comments REKEY id FROM (name, body);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_client::{
     ConflictKind, ConflictPolicy, ConflictReport, Error, ErrorCode, MigrationSource, Repository,
-    Side,
+    Side, Value,
 };
 use itertools::Itertools;
 
@@ -26,14 +26,16 @@ pub struct Record {
     pub decided: BTreeSet<WriteId>,
     /// Those of them that a revert has undone in some clone.
     pub reverted: BTreeSet<WriteId>,
+    /// The updates that have lost a conflict of the current merge, and must not be visible after it.
+    pub defeated: BTreeSet<WriteId>,
     /// The number of the current action, without an inserted migration.
     pub action_number: i64,
     /// Each action that had conflicts, with the issues that they concerned.
     pub conflicted_rows: BTreeSet<(i64, String)>,
     /// The newest version that was retired by force, or 0.
     pub forcibly_retired_version: u32,
-    /// Whether an issue's name decides its key, so that a deleted name may be used again.
-    pub allows_reinserts: bool,
+    /// The number of powers of 4 that inserts and increments have added to `views`.
+    pub amount_count: u32,
     pub counts: Counts,
     pub transcript: Vec<String>,
 }
@@ -61,19 +63,11 @@ impl User<'_> {
         Ok(Contents::read(connection, &mut self.record.names_by_key)?.receipts)
     }
 
-    /// Records each delete and insert of one row that are both missing from `committed`. They share
-    /// a commit, which records only the net change.
+    /// Records each delete that cancels an insert which is missing from `committed`. They share a
+    /// commit, which records only the net change.
     pub fn record_net_changes(&mut self, committed: &BTreeSet<WriteId>) -> Result<(), String> {
         let (uncommitted, ledger) =
             (&self.read_contents()?.receipts - committed, &mut self.record.ledger);
-        for pair in uncommitted.iter().copied().array_combinations::<2>() {
-            let [delete, insert] = pair.map(|id| &ledger.writes[&id]);
-            if (delete.effect, insert.effect) == (Effect::Delete, Effect::Insert)
-                && delete.row == insert.row
-            {
-                ledger.overruled.extend(pair);
-            }
-        }
         let mut first_effects = BTreeMap::new();
         for (_, write) in ledger.writes.iter_mut().filter(|(id, _)| uncommitted.contains(id)) {
             let first_effect = *first_effects.entry(write.row.clone()).or_insert(write.effect);
@@ -116,10 +110,11 @@ impl User<'_> {
                 && !self.record.ledger.writes.values().any(|write| write.effect == Effect::Delete);
             match (error.get_code(), self.resolution) {
                 (ErrorCode::Conflict, Resolution::Policy(side)) if is_predictable => {
+                    self.record.defeated.clear();
                     self.record_choice(&conflicts, side, their_writes)?;
                     if command(self.clone, ConflictPolicy::Choose(side)).is_ok() {
                         self.record.add_event("policy", "");
-                        return Ok(());
+                        return self.check_defeated_writes();
                     }
                 }
                 _ => self.follow_hint(&error, their_writes)?,
@@ -180,13 +175,14 @@ impl User<'_> {
     ) -> Result<Result<(), Error>, String> {
         let (Resolution::Policy(side) | Resolution::Command(side) | Resolution::Sql(side)) =
             self.resolution;
+        self.record.defeated.clear();
         for _ in 0..MAX_ATTEMPT_COUNT {
             let conflicts = self
                 .clone
                 .list_conflicts()
                 .map_err(|error| format!("no conflict list: {error}"))?;
             if conflicts.is_empty() {
-                return Ok(Ok(()));
+                return self.check_defeated_writes().map(Ok);
             }
             self.record_choice(&conflicts, side, their_writes)?;
             // Without a table, `resolve` would also decide the conflicts that it reveals.
@@ -207,6 +203,7 @@ impl User<'_> {
             {
                 self.record.add_event("impossible side", error);
                 self.record_choice(&conflicts, side.to_opposite(), their_writes)?;
+                self.record.defeated.clear();
                 result = self.clone.resolve(side.to_opposite(), table, &[]).or_else(|_| {
                     self.clone.resolve_with_sql(
                         "DELETE FROM comments WHERE issue_id NOT IN (SELECT id FROM issues)",
@@ -218,6 +215,15 @@ impl User<'_> {
             }
         }
         Err("stranded clone: resolving reveals conflicts without end".into())
+    }
+
+    fn check_defeated_writes(&mut self) -> Result<(), String> {
+        let contents = self.read_contents()?;
+        match self.record.defeated.iter().find(|&&id| self.record.ledger.is_visible(id, &contents))
+        {
+            Some(id) => Err(format!("visible loser of a conflict: write {id}, in {contents:?}")),
+            None => Ok(()),
+        }
     }
 
     /// Records that the writes which `conflicts` name, and which `winner` lacks, are overruled.
@@ -243,6 +249,23 @@ impl User<'_> {
             record.add_event(&format!("{:?} conflict", conflict.kind), details);
             let issues = rows.iter().map(|row| row.split('/').next().unwrap().to_owned());
             record.conflicted_rows.extend(issues.map(|issue| (record.action_number, issue)));
+            let (winning_row, losing_row) = match winner {
+                Side::Ours => (&conflict.ours, &conflict.theirs),
+                Side::Theirs => (&conflict.theirs, &conflict.ours),
+            };
+            let unshared = Vec::from_iter(
+                losing_writes.difference(winning_writes).map(|id| &record.ledger.writes[id]),
+            );
+            let has_losing = |effect, row: &String| {
+                unshared.iter().any(|it| it.effect == effect && it.row == *row)
+            };
+            // The winner lacks them, or has another row of that name.
+            let lost_rows =
+                rows.iter().filter(|&row| winning_row.is_none() || has_losing(Effect::Insert, row));
+            let lost_rows = lost_rows.cloned().collect_vec();
+            // If a delete loses, the updates that preceded it return.
+            let deletes = unshared.iter().filter(|it| it.effect == Effect::Delete);
+            let restored_rows = deletes.map(|it| it.row.clone()).collect_vec();
             for id in our_writes.union(their_writes).chain(&previously_decided) {
                 let write = &record.ledger.writes[id];
                 let is_named = |row: &String| match (conflict.kind, write.get_column()) {
@@ -250,14 +273,20 @@ impl User<'_> {
                         *row == write.row && conflict.columns.iter().any(|it| it == column)
                     }
                     (ConflictKind::Cell, None) => false,
-                    // A comment cannot outlive its issue, so a conflict about either concerns both.
+                    (_, Some(column)) if conflict.table == "notes" && column != "note" => false,
                     _ => {
-                        // So does a title, which can change the key that the comment references.
+                        // A title can change the key that the issue's comments reference.
                         let moves_issue = write.effect == Effect::Set("title")
                             && write.version < conflict.schema_version.0;
-                        is_within(&write.row, row)
-                            || (write.effect == Effect::Delete || moves_issue)
-                                && is_within(row, &write.row)
+                        let is_cause = (write.effect == Effect::Delete || moves_issue)
+                            && is_within(row, &write.row);
+                        // A foreign key conflict is about the existence of its parent alone.
+                        let is_subject = *row == write.row
+                            && (conflict.kind != ConflictKind::ForeignKey
+                                || row.contains('/')
+                                || write.effect == Effect::Insert);
+                        let has_lost_parent = is_within(&write.row, row) && lost_rows.contains(row);
+                        is_cause || is_subject || has_lost_parent
                     }
                 };
                 // The winner can have a write and a concurrent delete that a second delete covered.
@@ -284,10 +313,23 @@ impl User<'_> {
                         record.ledger.restored.remove(id);
                     }
                     record.decided.insert(*id);
-                    record
-                        .ledger
-                        .overruled
-                        .extend((has_lost || previously_decided.contains(id)).then_some(id));
+                    record.ledger.overruled.extend(has_lost.then_some(id));
+                    let is_defeated = !winning_writes.contains(id)
+                        && write.get_column().is_some()
+                        && rows.contains(&write.row)
+                        && match conflict.kind {
+                            ConflictKind::Cell => losing_row
+                                .iter()
+                                .flatten()
+                                .any(|(_, it)| *it == Value::Integer(*id)),
+                            ConflictKind::Existence => {
+                                !restored_rows.iter().any(|row| is_within(&write.row, row))
+                            }
+                            _ => false,
+                        };
+                    if is_defeated {
+                        record.defeated.insert(*id);
+                    }
                 }
             }
         }
@@ -332,9 +374,8 @@ fn list_named_rows(
 fn format_resolution(conflict: &ConflictReport, side: Side) -> Option<String> {
     let row = if side == Side::Ours { &conflict.ours } else { &conflict.theirs };
     let row = row.as_ref().filter(|_| conflict.kind == ConflictKind::Cell)?;
-    let format_cell = |(column, value): &(String, anabranch_client::Value)| {
-        format!("{column} = {}", value.to_sql_literal())
-    };
+    let format_cell =
+        |(column, value): &(String, Value)| format!("{column} = {}", value.to_sql_literal());
     let cells = row
         .iter()
         .filter(|(column, _)| conflict.columns.contains(column))

@@ -120,6 +120,10 @@ pub enum HistoryError {
     /// The earlier pushes of a batch have used its memory. The push can be repeated.
     #[error("the other pushes of the batch have used its memory")]
     BatchFull,
+    /// A CHECK constraint may take long on the merged rows. The push needs
+    /// [`crate::History::prepare_push`].
+    #[error("checking the merged rows would delay the other pushes of the batch")]
+    ExpensiveCheck,
     /// A migration does not give the result that the entry of its upgrade records.
     #[error("migration {version} does not give the result that the log records: {cause}")]
     DivergedMigration {
@@ -147,7 +151,7 @@ impl HistoryError {
             Self::Decode(error) => error.get_code(),
             Self::MemoryLimit { .. } => ErrorCode::Limit,
             Self::RepeatedCommit { .. } => ErrorCode::Conflict,
-            Self::BatchFull => ErrorCode::Unavailable,
+            Self::BatchFull | Self::ExpensiveCheck => ErrorCode::Unavailable,
             Self::RefusedChoice(_) => ErrorCode::Conflict,
             Self::InvalidCommit { .. } => ErrorCode::InvalidInput,
             Self::ChainMismatch { .. }

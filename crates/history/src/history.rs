@@ -77,6 +77,7 @@ pub struct History {
     cache: Arc<VersionCache>,
     pub(crate) bulk_row_count: usize,
     pub(crate) max_merge_size: usize,
+    pub(crate) max_check_cost: Option<u64>,
     pub(crate) allows_repetitions: bool,
     evaluation_limits: Option<EvaluationLimits>,
 }
@@ -89,9 +90,15 @@ impl History {
             cache: Arc::default(),
             bulk_row_count: BULK_ROW_COUNT,
             max_merge_size: usize::MAX,
+            max_check_cost: None,
             allows_repetitions: false,
             evaluation_limits: None,
         }
+    }
+
+    /// Returns a history whose merges fail with `ExpensiveCheck` above `max_check_cost`.
+    pub(crate) fn with_max_check_cost(&self, max_check_cost: Option<u64>) -> Self {
+        Self { max_check_cost, ..self.clone() }
     }
 
     /// Returns a history whose merges do not fail with `RepeatedCommit`. It is for a part of a log,

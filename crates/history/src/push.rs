@@ -18,6 +18,9 @@ use crate::{
 /// A push with more listed row writes than this delays other pushes noticeably.
 const EXPENSIVE_WRITE_COUNT: usize = 1000;
 
+/// So does one whose CHECK constraints may compare more bytes than this.
+const EXPENSIVE_CHECK_COST: u64 = 1 << 24;
+
 /// The encoded length at which the conflicts of a result end.
 const MAX_CONFLICT_LIST_LENGTH: usize = 1 << 20;
 
@@ -203,13 +206,14 @@ impl History {
             checks_late_commits: true,
             ..MergeRequest::default()
         };
-        let (outcome, _) = self.merge_and_separate(branch, index, request)?;
+        let history = self.with_max_check_cost((!is_expensive).then_some(EXPENSIVE_CHECK_COST));
+        let (outcome, _) = history.merge_and_separate(branch, index, request)?;
         if let (MergeOutcome::Merged(_), Some((claim, commits))) = (&outcome, commits.split_last())
             && request.claim_guard.is_some_and(|guard| !guard.has_matched_rows)
             && claim.changesets.is_empty()
         {
             let request = MergeRequest { commits, claim_guard: None, ..request };
-            return Ok(self.merge_and_separate(branch, index, request)?.0);
+            return Ok(history.merge_and_separate(branch, index, request)?.0);
         }
         Ok(outcome)
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anabranch_frontend::{
     Expression, ExpressionKind, Operator, Select, ValueType, resolve_constant, resolve_stored_check,
 };
-use anabranch_table::{Key, Row, RowChange, TableId, TableSchema, Value, Violation};
+use anabranch_table::{ColumnId, Key, Row, RowChange, TableId, TableSchema, Value, Violation};
 
 use crate::SqlError;
 use crate::sqlite::{Connection, ConnectionOptions, Mode, Query};
@@ -96,6 +96,42 @@ impl CheckEvaluator {
         }
         Ok(violations)
     }
+
+    /// See [`estimate_check_cost`].
+    fn estimate_cost(&self, row: &[Value]) -> u64 {
+        let get_length =
+            |column: &ColumnId| match self.table.get_column_index(*column).map(|index| &row[index])
+            {
+                Some(Value::Text(text)) => text.len() as u64,
+                Some(Value::Blob(bytes)) => bytes.len() as u64,
+                _ => 0,
+            };
+        let checks = self.table.checks.iter().zip(&self.queries);
+        let checks = checks.filter(|(check, _)| may_search_text(&check.expression));
+        checks
+            .map(|(_, query)| query.info.reads.values().flatten().map(get_length).sum::<u64>())
+            .fold(0, |cost, length| cost.saturating_add(length.saturating_pow(2)))
+    }
+}
+
+/// Returns whether `expression` may call a function whose time is the product of two lengths.
+fn may_search_text(expression: &str) -> bool {
+    const NAMES: [&str; 8] =
+        ["like", "glob", "instr", "replace", "trim", "ltrim", "rtrim", "unhex"];
+    let mut words = expression.split(|it: char| !it.is_alphanumeric() && it != '_');
+    words.any(|word| NAMES.iter().any(|name| word.eq_ignore_ascii_case(name)))
+}
+
+/// Returns the approximate number of bytes that [`find_check_violations`] compares in the worst case,
+/// for the constraints whose time grows faster than the rows.
+pub fn estimate_check_cost(table: &TableSchema, changes: &[RowChange]) -> Result<u64, SqlError> {
+    if !table.checks.iter().any(|check| may_search_text(&check.expression)) {
+        return Ok(0);
+    }
+    use_evaluator(table, |evaluator| {
+        let rows = changes.iter().filter_map(|change| change.after.as_ref());
+        Ok(rows.map(|row| evaluator.estimate_cost(row)).fold(0, u64::saturating_add))
+    })
 }
 
 /// Returns the CHECK violations of the rows that `changes` write.
@@ -118,22 +154,30 @@ pub(crate) fn find_row_violations(
     key: &Key,
     row: &[Value],
 ) -> Result<Vec<Violation>, SqlError> {
+    if table.checks.is_empty() {
+        return Ok(Vec::new());
+    }
+    use_evaluator(table, |evaluator| evaluator.find_violations(key, row))
+}
+
+/// Calls `operation` with the thread's evaluator of `table`.
+fn use_evaluator<T>(
+    table: &TableSchema,
+    operation: impl FnOnce(&CheckEvaluator) -> Result<T, SqlError>,
+) -> Result<T, SqlError> {
     /// Enough for the live versions of one table.
     const MAX_VERSION_COUNT: usize = 8;
     thread_local! {
         static EVALUATORS: RefCell<BTreeMap<TableId, Vec<CheckEvaluator>>> = const { RefCell::new(BTreeMap::new()) };
     }
-    if table.checks.is_empty() {
-        return Ok(Vec::new());
-    }
     EVALUATORS.with_borrow_mut(|evaluators| {
         let versions = evaluators.entry(table.id).or_default();
         if let Some(evaluator) = versions.iter().rfind(|evaluator| *evaluator.table == *table) {
-            return evaluator.find_violations(key, row);
+            return operation(evaluator);
         }
         if versions.len() == MAX_VERSION_COUNT {
             versions.remove(0);
         }
-        versions.push_mut(CheckEvaluator::new(table)?).find_violations(key, row)
+        operation(versions.push_mut(CheckEvaluator::new(table)?))
     })
 }

@@ -39,7 +39,8 @@ pub use deterministic::{DeterministicEngine, QueryInfo, QueryLimits, RowSelectio
 pub use engine::{Engine, InterruptHandle, describe_views, require_synced_table};
 pub use error::SqlError;
 pub use evaluator::{
-    CheckEvaluator, evaluate_constant, evaluate_expression, find_check_violations,
+    CheckEvaluator, estimate_check_cost, evaluate_constant, evaluate_expression,
+    find_check_violations,
 };
 pub use extension::{ExternalFunction, ExternalRows, ExternalTable, UsedColumns};
 pub use range_set::{MAX_RANGE_COUNT, RangeSet};

@@ -320,3 +320,18 @@ fn error_reports_the_conflicts_that_the_policy_resolved_before_it() {
     assert_eq!(clone.sync().resolved_conflict_count, 0);
     assert_eq!(clone.query("SELECT title FROM issues WHERE id = 'a'"), "ours");
 }
+
+#[test]
+fn merged_row_whose_check_is_expensive_is_accepted_or_conflicts_like_any_other() {
+    let schema = "CREATE TABLE rules (id INTEGER PRIMARY KEY, pattern TEXT, example TEXT,
+        CHECK (example NOT LIKE pattern))";
+    let remote = Remote::start(&[schema], "INSERT INTO rules VALUES (1, 'x', 'y'), (2, 'x', 'y')");
+    let [first, second] = ["first", "second"].map(|name| remote.create_clone(name));
+    first.commit_sql("UPDATE rules SET example = printf('%.*c', 9000, 'a')");
+    first.sync();
+    second.commit_sql("UPDATE rules SET pattern = '%ab' WHERE id = 1");
+    second.push(Default::default()).unwrap();
+    second.commit_sql("UPDATE rules SET pattern = '%aa' WHERE id = 2");
+    assert_fails(second.try_sync(), ErrorCode::Conflict);
+    assert_eq!(remote.create_clone("other").query("SELECT pattern FROM rules"), "%ab, x");
+}

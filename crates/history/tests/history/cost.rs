@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use anabranch_base::encode;
 use anabranch_history::{
     Branch, Commit, CommitContent, History, HistoryError, LogTimeline, Lookup, MergeOutcome,
-    MergeRequest, Parent, PushResult, RecordVisitor, Side, Timeline,
+    MergeRequest, Parent, Push, PushResult, RecordVisitor, Side, Timeline,
 };
 use anabranch_store::MemoryStore;
 use anabranch_tree::{BulkContext, NodeStore};
@@ -201,4 +201,30 @@ fn revert_needs_no_entry_from_before_the_reverted_commit() {
             |it: &Database| it.history.get_head(&it.branch).unwrap().get_root_hash().unwrap();
         assert_eq!(compute_root(&after), compute_root(&before));
     }
+}
+
+#[test]
+fn push_whose_merged_row_has_an_expensive_check_is_merged_only_after_a_preparation() {
+    let start = Database::new(
+        "CREATE TABLE rules (id INTEGER PRIMARY KEY, pattern TEXT, example TEXT, note TEXT,
+             CHECK (example NOT LIKE pattern), CHECK (length(note) < 100000))",
+    )
+    .execute("INSERT INTO rules VALUES (1, 'x', 'y', ''), (2, 'x', 'y', '')");
+    let database = start.execute(
+        "UPDATE rules SET note = printf('%.*c', 9000, 'a'),
+             example = iif(id = 1, printf('%.*c', 9000, 'a'), 'y')",
+    );
+    let (Database { history, branch }, index) = (&database, database.build_write_index());
+    let mut pushes = [1, 2].map(|id| Push {
+        commits: vec![start.commit(&format!("UPDATE rules SET pattern = '%ab' WHERE id = {id}"))],
+        ..Push::default()
+    });
+    let results = history.merge_pushes(branch, &index, &pushes, None, 0).results;
+    assert!(matches!(
+        results[..],
+        [PushResult::Failed(HistoryError::ExpensiveCheck), PushResult::Accepted { .. }]
+    ));
+    pushes[0].prepared = Some(history.prepare_push(branch, &index, &pushes[0], None).unwrap());
+    let results = history.merge_pushes(branch, &index, &pushes, None, 0).results;
+    assert!(results.iter().all(|result| matches!(result, PushResult::Accepted { .. })));
 }

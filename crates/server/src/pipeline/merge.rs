@@ -4,16 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use anabranch_history::Push;
+use anabranch_history::{HistoryError, Push};
 use anabranch_protocol::{BranchPath, Failure, PushStatus};
 use anabranch_tree::Direction;
 use rayon::ThreadPool;
 
-use super::push::{PushJob, PushRequest, convert_result};
+use super::push::{PushJob, PushOutcome, PushRequest, convert_result};
 use super::round::Round;
 use crate::backlog::CheckpointBacklog;
 use crate::clock::get_wall_time;
-use crate::error::Result;
+use crate::error::{Result, ServerError};
 use crate::metrics::Metrics;
 use crate::state::{Command, EncodedEntries, UpgradeId};
 use crate::task::catch_panic;
@@ -32,7 +32,10 @@ impl PushMerger {
         let mut batches: BTreeMap<BranchPath, Vec<PushJob>> = BTreeMap::new();
         for job in jobs.into_iter().filter(|job| !job.reply.is_closed()) {
             match job.request.find_refusal(&round.state, round.history, &self.backlog).transpose() {
-                Some(refusal) => round.add_result(job.reply, refusal.map_err(Failure::from)),
+                Some(refusal) => round.add_result(
+                    job.reply,
+                    refusal.map(PushOutcome::Decided).map_err(Failure::from),
+                ),
                 None => batches.entry(job.request.path.clone()).or_default().push(job),
             }
         }
@@ -47,13 +50,11 @@ impl PushMerger {
         let upgrade_id = round.state.find_active_upgrade(path).map(|upgrade| upgrade.id);
         let log_id = round.state.get_log(path).map(|log| log.id).ok();
         let (mut pushes, mut replies) = (Vec::new(), Vec::new());
-        for PushJob { request: PushRequest { mut push, reservation, .. }, basis, reply, .. } in jobs
-        {
-            // Replication holds copies of the commits until the round is committed.
-            round.completions.push(Box::new(|_| drop(reservation)));
+        for PushJob { mut request, basis, reply, .. } in jobs {
+            let mut push = std::mem::take(&mut request.push);
             push.prepared.take_if(|_| basis != log_id.map(|log_id| (log_id, upgrade_id)));
             pushes.push(push);
-            replies.push(reply);
+            replies.push((reply, request));
         }
         let statuses = catch_panic(|| self.merge_into_log(round, path, upgrade_id, &pushes));
         // After a panic, merging each push alone confines the failure to the one that causes it.
@@ -63,8 +64,15 @@ impl PushMerger {
             };
             pushes.chunks(1).map(merge_alone).collect()
         });
-        for (reply, status) in replies.into_iter().zip(statuses) {
-            round.add_result(reply, status.map_err(Failure::from));
+        for (((reply, request), push), status) in replies.into_iter().zip(pushes).zip(statuses) {
+            if let Err(ServerError::History(HistoryError::ExpensiveCheck)) = status {
+                let request = Box::new(PushRequest { push, ..request });
+                round.add_result(reply, Ok(PushOutcome::Unprepared(request)));
+                continue;
+            }
+            // Replication holds copies of the commits until the round is committed.
+            round.completions.push(Box::new(|_| drop(request.reservation)));
+            round.add_result(reply, status.map(PushOutcome::Decided).map_err(Failure::from));
         }
     }
 

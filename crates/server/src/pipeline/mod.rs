@@ -13,7 +13,7 @@ mod round;
 mod runner;
 
 pub(crate) use self::merge::PushMerger;
-pub(crate) use self::push::{PushRequest, convert_result};
+pub(crate) use self::push::{PushOutcome, PushRequest, convert_result};
 pub(crate) use self::queue::{JobQueue, Pipeline};
 pub(crate) use self::round::Round;
 pub(crate) use self::runner::RoundRunner;

@@ -23,13 +23,20 @@ pub(crate) struct PushRequest {
     pub reservation: Reservation,
 }
 
+/// What the pipeline did with a push.
+pub(crate) enum PushOutcome {
+    Decided(PushStatus),
+    /// Its merge has turned out to be expensive, and nothing was merged.
+    Unprepared(Box<PushRequest>),
+}
+
 /// The log and the staged upgrade that a push was prepared with.
 pub(crate) type PreparationBasis = (BranchLogId, Option<UpgradeId>);
 
 pub(super) struct PushJob {
     pub request: PushRequest,
     pub basis: Option<PreparationBasis>,
-    pub reply: Reply<PushStatus>,
+    pub reply: Reply<PushOutcome>,
     pub _permit: OwnedSemaphorePermit,
 }
 

@@ -4,11 +4,11 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anabranch_consensus::BusyPoller;
-use anabranch_protocol::{Failure, PushStatus};
+use anabranch_protocol::Failure;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::push::{PreparationBasis, PushJob, PushRequest};
+use super::push::{PreparationBasis, PushJob, PushOutcome, PushRequest};
 use super::round::Round;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
@@ -89,14 +89,14 @@ impl Pipeline {
         wait_for_result(result).await
     }
 
-    /// Merges `request` into the speculative head, and returns its status once that is committed.
+    /// Merges `request` into the speculative head, and returns its outcome once that is committed.
     /// `permit` is a result of [`Self::admit_job`].
     pub async fn submit_push(
         &self,
         request: PushRequest,
         basis: Option<PreparationBasis>,
         permit: OwnedSemaphorePermit,
-    ) -> Result<PushStatus> {
+    ) -> Result<PushOutcome> {
         let (reply, result) = oneshot::channel();
         let job = Job::Push(Box::new(PushJob { request, basis, reply, _permit: permit }));
         self.queue_job(job)?;

@@ -16,7 +16,7 @@ use self::throttle::throttle_push;
 use crate::backlog::CheckpointBacklog;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::Result;
-use crate::pipeline::{Pipeline, PushRequest};
+use crate::pipeline::{Pipeline, PushOutcome, PushRequest};
 use crate::state::{BranchLog, State};
 use crate::state_store::StateStore;
 use crate::storage::Storage;
@@ -56,11 +56,15 @@ impl PushScheduler {
 
     /// Returns the status of a push, once the head that it rests on is committed. `state` is any
     /// committed state.
-    pub async fn process_push(&self, state: &State, request: PushRequest) -> Result<PushStatus> {
+    pub async fn process_push(
+        &self,
+        state: &State,
+        mut request: PushRequest,
+    ) -> Result<PushStatus> {
         self.cluster.get_leadership()?;
         throttle_push(&self.cluster, &self.backlog, request.reservation.decoded_size).await?;
         self.backlog.require_free_memory()?;
-        let permit = self.pipeline.admit_job()?;
+        let mut permit = self.pipeline.admit_job()?;
         let BranchLog { branch, preparation_lock, switch_lock, .. } =
             &**state.get_log(&request.path)?;
         // Versions only advance, so any committed state proves that a client is too old.
@@ -77,7 +81,11 @@ impl PushScheduler {
                 )),
                 false => None,
             };
-            return self.pipeline.submit_push(request, None, permit).await;
+            match self.pipeline.submit_push(request, None, permit).await? {
+                PushOutcome::Decided(status) => return Ok(status),
+                PushOutcome::Unprepared(returned) => request = *returned,
+            }
+            permit = self.pipeline.admit_job()?;
         }
         // A task keeps the preparation's locks until its commit, even if the client disconnects.
         let (preparer, lock) = (Arc::clone(&self.preparer), Arc::clone(preparation_lock));

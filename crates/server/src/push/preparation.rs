@@ -1,4 +1,5 @@
-//! The path of expensive pushes: bulk commits, and late commits that need recomputation.
+//! The path of expensive pushes: bulk commits, late commits that need recomputation, and commits whose
+//! merged rows make a CHECK constraint slow.
 //!
 //! Such a push is merged into the committed state on its own thread and its chunks are copied to
 //! the followers. That thread then catches up with the commits that were accepted meanwhile, so the
@@ -15,9 +16,9 @@ use tokio::sync::{OwnedSemaphorePermit, RwLock, Semaphore};
 
 use crate::backlog::CheckpointBacklog;
 use crate::cluster_handle::ClusterHandle;
-use crate::error::Result;
+use crate::error::{Result, ServerError};
 use crate::peer::CopyScope;
-use crate::pipeline::{Pipeline, PushRequest, convert_result};
+use crate::pipeline::{Pipeline, PushOutcome, PushRequest, convert_result};
 use crate::state::State;
 use crate::state_store::StateStore;
 use crate::storage::Storage;
@@ -122,7 +123,12 @@ impl Preparer {
                 break;
             }
         }
-        self.pipeline.submit_push(request, Some(basis), permit).await
+        match self.pipeline.submit_push(request, Some(basis), permit).await? {
+            PushOutcome::Decided(status) => Ok(status),
+            PushOutcome::Unprepared(_) => Err(ServerError::create_unavailable(
+                "the branch or its staged upgrade changed while the push was prepared",
+            )),
+        }
     }
 
     /// `state` is committed and newer than the request, so a status on it can be released at once.

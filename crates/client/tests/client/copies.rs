@@ -8,8 +8,8 @@ use std::time::Duration;
 use anabranch_client::{ErrorCode, Options, Repository};
 
 use crate::support::{
-    INCREMENT, Remote, TRACKER_MIGRATIONS, TRACKER_ROWS, TestClone, assert_converged, assert_fails,
-    copy_directory, format_event_insert, run_with_both_stores,
+    INCREMENT, Remote, SWITCH, TRACKER_MIGRATIONS, TRACKER_ROWS, TestClone, assert_converged,
+    assert_fails, copy_directory, format_event_insert, run_with_both_stores,
 };
 
 const ISSUE_IDS: &str = "SELECT id FROM issues ORDER BY id";
@@ -124,6 +124,37 @@ fn migration_ignores_a_result_whose_chunks_a_restore_has_removed() {
         assert_eq!(clone.query(EVENT_COUNT), "3002");
         assert_eq!(remote.create_clone("new").query(ISSUE_IDS), "a, b, pending");
     }
+}
+
+/// Like `rsync`, restores the files of `snapshot` that `directory` lacks or has with other contents.
+fn restore_changed_files(snapshot: &Path, directory: &Path) {
+    for entry in fs::read_dir(snapshot).unwrap().map(Result::unwrap) {
+        let (source, target) = (entry.path(), directory.join(entry.file_name()));
+        if source.is_dir() {
+            fs::create_dir_all(&target).unwrap();
+            restore_changed_files(&source, &target);
+        } else if fs::read(&source).ok() != fs::read(&target).ok() {
+            fs::remove_file(&target).ok();
+            fs::copy(&source, &target).unwrap();
+        }
+    }
+}
+
+#[test]
+fn new_clone_downloads_what_a_restore_of_only_the_changed_files_has_removed() {
+    let remote = start_remote();
+    let (store, snapshot) = (remote.get_store_directory().unwrap(), remote.get_path("snapshot"));
+    let clone = remote.create_clone("clone");
+    copy_directory(&store, &snapshot);
+    clone.migrate_to(2);
+    clone.push(SWITCH).unwrap();
+    clone.commit_sql("UPDATE events SET kind = hex(randomblob(50))");
+    clone.sync();
+    drop(clone);
+    restore_changed_files(&snapshot, &store);
+    let clone = remote.create_clone("new");
+    assert_eq!(clone.query(EVENT_COUNT), "3002");
+    clone.verify().unwrap();
 }
 
 #[test]

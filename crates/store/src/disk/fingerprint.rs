@@ -4,6 +4,9 @@
 //! chunks that are gone. It also changes the inode or the change time of the polled lock file, which
 //! stores of every release have, and which nothing else modifies.
 //!
+//! A tool that skips unchanged files leaves that file as it is. But each new reference renames the
+//! generation file, so a restore from before that reference adds a second one.
+//!
 //! A copy into a new directory is complete, and every start of a container makes one. It is told
 //! from a restore, so that it is not read in full. See `journal/leases.md`.
 
@@ -23,6 +26,9 @@ use crate::{FileIdentity, FileMetadata, IoResultExt, OpenMode, Result};
 /// Starts the name of a file with a [`Verification`]. The rest is a hash of the contents, so a
 /// restore adds such a file instead of replacing one.
 const VERIFICATION_PREFIX: &str = "verified-";
+
+/// Starts the name of the generation file, which is empty.
+const GENERATION_PREFIX: &str = "generation-";
 
 /// Where the references were known to be complete.
 #[derive(Serialize, Deserialize)]
@@ -64,6 +70,7 @@ impl DiskStore {
         let Some(fingerprint) = self.read_fingerprint()? else { return Ok(None) };
         let current = self.create_verification(fingerprint)?;
         let is_verified = match &self.read_verifications()?[..] {
+            _ if self.list_files_with_prefix(GENERATION_PREFIX)?.len() > 1 => false,
             [] => !has_sentinel,
             all if all.iter().any(|old| fingerprint.matches(&old.fingerprint)) => true,
             [old] => {
@@ -81,13 +88,28 @@ impl DiskStore {
             (&self.shared.file_system, encode(&self.create_verification(fingerprint)?));
         let name = format!("{VERIFICATION_PREFIX}{:.16}", format_hash(&compute_hash(&bytes)));
         let path = self.directory().join(name);
-        if file_system.read_file(&path).is_ok_and(|existing| existing == bytes) {
+        let generations = self.list_files_with_prefix(GENERATION_PREFIX)?;
+        if generations.len() == 1
+            && file_system.read_file(&path).is_ok_and(|existing| existing == bytes)
+        {
             return Ok(());
         }
         // A power loss must not restore a reference that was removed as incomplete.
         self.sync_subdirectory(REFERENCES_DIRECTORY)?;
+        match &generations[..] {
+            [] => {
+                // Concurrent first users of the store create the same file.
+                let first = self.get_generation_path(0);
+                file_system.open(&first, OpenMode::OpenOrCreate).with_path("create", &first)?;
+            }
+            [_] => {}
+            [_, others @ ..] => {
+                others.iter().try_for_each(|other| self.remove_file(other))?;
+                self.advance_generation()?;
+            }
+        }
         file_system.write_file_atomically(&path, &bytes).with_path("write", &path)?;
-        let paths = self.list_verification_files()?;
+        let paths = self.list_files_with_prefix(VERIFICATION_PREFIX)?;
         paths.iter().filter(|other| **other != path).try_for_each(|other| self.remove_file(other))
     }
 
@@ -106,6 +128,21 @@ impl DiskStore {
             self.write_verified_fingerprint(fingerprint)?;
         }
         Ok(fingerprint)
+    }
+
+    /// Gives the generation file a name that no earlier copy of the store has, if there is one.
+    pub(super) fn advance_generation(&self) -> Result<()> {
+        let Some(old) = self.list_files_with_prefix(GENERATION_PREFIX)?.pop() else {
+            return Ok(());
+        };
+        let file_system = &self.shared.file_system;
+        let new = self.get_generation_path(file_system.generate_nonce());
+        // Another process may just have renamed it.
+        ignore_not_found(file_system.rename(&old, &new)).map(drop).with_path("rename", &old)
+    }
+
+    fn get_generation_path(&self, generation: u64) -> PathBuf {
+        self.directory().join(format!("{GENERATION_PREFIX}{generation:016x}"))
     }
 
     /// Durably creates the sentinel unless it exists.
@@ -128,7 +165,7 @@ impl DiskStore {
     /// Returns the verifications that are intact.
     fn read_verifications(&self) -> Result<Vec<Verification>> {
         let mut verifications = Vec::new();
-        for path in self.list_verification_files()? {
+        for path in self.list_files_with_prefix(VERIFICATION_PREFIX)? {
             let bytes = ignore_not_found(self.shared.file_system.read_file(&path));
             let bytes = bytes.with_path("read", &path)?.unwrap_or_default();
             verifications.extend(decode::<Verification>("verification", &bytes).ok());
@@ -136,12 +173,10 @@ impl DiskStore {
         Ok(verifications)
     }
 
-    fn list_verification_files(&self) -> Result<Vec<PathBuf>> {
+    fn list_files_with_prefix(&self, prefix: &str) -> Result<Vec<PathBuf>> {
         let mut files = self.list_subdirectory("")?;
         // A file with an extension is still being written.
-        files.retain(|(name, path)| {
-            name.starts_with(VERIFICATION_PREFIX) && path.extension().is_none()
-        });
+        files.retain(|(name, path)| name.starts_with(prefix) && path.extension().is_none());
         Ok(files.into_iter().map(|(_, path)| path).collect())
     }
 

@@ -42,7 +42,14 @@ impl DiskStore {
         let _guard = self.begin_write()?;
         self.sync()?;
         self.retain_during_scan(&[*hash])?;
-        let file = file_system.open(&path, OpenMode::OpenOrCreate).with_path("write", &path)?;
+        let file = ignore_not_found(file_system.open(&path, OpenMode::ReadWrite));
+        let file = match file.with_path("write", &path)? {
+            Some(file) => file,
+            None => {
+                self.advance_generation()?;
+                file_system.open(&path, OpenMode::OpenOrCreate).with_path("write", &path)?
+            }
+        };
         // A copy that has replaced the store lacks the chunks that this handle has put.
         self.shared.control.check_identity()?;
         file.write_all_at(&envelope::encode(MAGIC, &hash.0), 0).with_path("write", &path)

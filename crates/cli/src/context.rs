@@ -9,7 +9,7 @@ use anabranch_client::{ClientFactory, GarbageCollector, Options, Repository};
 use anabranch_protocol::{ClientOptions, RemoteClient};
 
 use crate::arguments::CommandLine;
-use crate::commands::spawn_garbage_collector;
+use crate::commands::BackgroundCollections;
 use crate::config::load_author;
 use crate::error::Result;
 use crate::output::Output;
@@ -19,6 +19,7 @@ pub struct Context {
     retry_timeout: Option<Duration>,
     /// The handles that the shell's subcommands open later are not kept, and so close their files.
     first_repository: OnceLock<Repository>,
+    collections: Arc<BackgroundCollections>,
     /// The `ANABRANCH_AUTHOR` of a forwarded command.
     pub author: Option<String>,
     /// Supplies the credentials and the connections of a forwarded command.
@@ -32,6 +33,7 @@ impl Context {
             directory: command_line.clone_directory.clone(),
             retry_timeout: command_line.retry_timeout,
             first_repository: OnceLock::new(),
+            collections: Arc::default(),
             author: None,
             client_factory: None,
             output: Output::new(command_line.json, command_line.color),
@@ -44,13 +46,15 @@ impl Context {
     }
 
     pub fn create_options(&self) -> Result<Options> {
+        let collections = Arc::clone(&self.collections);
+        let spawn_collector = move |directory: &Path| collections.spawn_collector(directory);
         Ok(Options {
             author: if self.author.is_some() { self.author.clone() } else { load_author()? },
             client_factory: self.client_factory.clone(),
             retry_timeout: self.retry_timeout,
             warnings: Some(self.output.create_warning_callback()),
             progress: self.output.create_progress_callback(),
-            garbage_collector: GarbageCollector::External(Arc::new(spawn_garbage_collector)),
+            garbage_collector: GarbageCollector::External(Arc::new(spawn_collector)),
             ..Options::default()
         })
     }
@@ -67,7 +71,10 @@ impl Context {
 
     /// Delivers the output or reports the error, and returns the exit status.
     pub fn finish(&mut self, result: Result<()>) -> u8 {
-        self.output.finish(result, self.first_repository.get().is_some_and(Repository::has_written))
+        let has_written = self.first_repository.get().is_some_and(Repository::has_written);
+        let status = self.output.finish(result, has_written);
+        self.collections.wait_for_stable_clone();
+        status
     }
 
     /// Returns a client of `remote`, which is a URL or the name of one of the clone's remotes. By

@@ -34,7 +34,7 @@ mod sync;
 mod token;
 mod verify;
 
-pub use self::gc::spawn_garbage_collector;
+pub use self::gc::BackgroundCollections;
 use crate::context::Context;
 use crate::error::Result;
 use crate::forwarding::Idempotence;

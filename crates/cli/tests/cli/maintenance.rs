@@ -1,5 +1,9 @@
 //! Garbage collection and repair, when every client is a short-lived process.
 
+use std::sync::Arc;
+
+use anabranch_store::{DiskStore, OsFileSystem};
+
 use crate::support::{Sandbox, wait_until};
 
 #[test]
@@ -19,6 +23,23 @@ fn writes_start_a_collection_that_outlives_them() {
         kibibyte_count << 10 < WRITE_COUNT * ROW_SIZE / 2
     });
     assert_eq!(clone.query_cell("SELECT length(data) FROM t WHERE id = 1"), ROW_SIZE);
+}
+
+#[test]
+fn collection_has_removed_the_segments_of_a_clone_when_the_write_that_started_it_exits() {
+    let sandbox = Sandbox::new();
+    let clone = sandbox.init_clone("db", "CREATE TABLE t (id INTEGER PRIMARY KEY, data BLOB)");
+    let directory = sandbox.get_directory().join("db/.anabranch/store");
+    let list_segments = || sandbox.run_shell("ls db/.anabranch/store/segments").stdout;
+    for _ in 0..12 {
+        clone.run_json(&["sql", "REPLACE INTO t VALUES (1, randomblob(1000000))"]);
+        let segments = list_segments();
+        wait_until("no collection is due or running", || {
+            let store = DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap();
+            !store.should_collect_garbage().unwrap() && !store.is_collecting_garbage().unwrap()
+        });
+        assert_eq!(list_segments(), segments);
+    }
 }
 
 #[test]

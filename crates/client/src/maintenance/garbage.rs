@@ -1,10 +1,10 @@
-//! Removes the chunks that no clone needs. Writers start it when it is due; it blocks nobody.
+//! Removes the chunks that no clone needs. Writers start it when it is due; it blocks no read or write.
 
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_mirror::{RunCache, remove_mirrors, remove_superseded_mirrors};
-use anabranch_store::{ChunkStore, GcOptions, Pin};
+use anabranch_store::{ChunkStore, GcOptions, Pin, StoreError};
 
 use crate::storage::{
     CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_oldest_version, require_own_files,
@@ -16,6 +16,8 @@ use crate::{Error, Result};
 const AUTOMATIC_BYTES_PER_SECOND: u64 = 100 << 20;
 /// How long an automatic collection waits for commands and fetch daemons to close removed segments.
 const AUTOMATIC_READER_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a collection that a command waits for itself waits for the write guards of other commands.
+const AWAITED_WRITER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a garbage collection did, or would do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,24 +37,28 @@ pub(crate) fn collect_garbage(storage: &CloneStorage, is_dry_run: bool) -> Resul
         collector_timeout: storage.get_options().lock_timeout,
         ..GcOptions::default()
     };
-    collect_stores(storage, options, false)
+    collect_stores(storage, options, false, &|| ())
 }
 
 /// Implements [`crate::Repository::collect_due_garbage`].
-pub(crate) fn collect_due_garbage(storage: &CloneStorage) -> Result<GarbageReport> {
+pub(crate) fn collect_due_garbage(
+    storage: &CloneStorage,
+    on_clone_stable: &(dyn Fn() + Sync),
+) -> Result<GarbageReport> {
     let max_bytes_per_second = Some(AUTOMATIC_BYTES_PER_SECOND);
     let options = GcOptions {
         max_bytes_per_second,
         reader_timeout: AUTOMATIC_READER_TIMEOUT,
         ..GcOptions::default()
     };
-    collect_stores(storage, options, true)
+    collect_stores(storage, options, true, on_clone_stable)
 }
 
 fn collect_stores(
     storage: &CloneStorage,
     options: GcOptions,
     is_automatic: bool,
+    on_clone_stable: &(dyn Fn() + Sync),
 ) -> Result<GarbageReport> {
     // An earlier release may have created this clone on the store of a node or of a backup.
     let directory = storage.get_stores().shared.directory().to_owned();
@@ -67,15 +73,35 @@ fn collect_stores(
     }
     let read_roots = || storage.get_state_file().read_roots();
     let mut report = GarbageReport::default();
-    for store in stores.list_stores() {
+    // The store inside the clone is the first.
+    for (index, store) in stores.list_stores().enumerate() {
+        if index > 0 {
+            on_clone_stable();
+        }
         if is_automatic && !store.reopen()?.should_collect_garbage()? {
             continue;
         }
         let is_private = !std::ptr::eq(store, &*stores.shared);
         let lower_layer = is_private.then_some(&*stores.shared as &dyn ChunkStore);
-        let options =
-            GcOptions { extra_roots: Some(&read_roots), lower_layer, lease_timeout, ..options };
-        let collected = store.collect_garbage(&options)?;
+        let options = GcOptions {
+            extra_roots: Some(&read_roots),
+            lower_layer,
+            lease_timeout,
+            // Only files without a name change after that.
+            release_views: Some(on_clone_stable),
+            ..options
+        };
+        // A command may wait for `on_clone_stable`, and must not thereby wait for another process.
+        let is_awaited = is_automatic && index == 0;
+        let writer_timeout =
+            if is_awaited { AWAITED_WRITER_TIMEOUT } else { options.writer_timeout };
+        let collected = match store.collect_garbage(&GcOptions { writer_timeout, ..options }) {
+            Err(StoreError::Busy(_)) if is_awaited && !store.is_collecting_garbage()? => {
+                on_clone_stable();
+                store.collect_garbage(&options)?
+            }
+            result => result?,
+        };
         report.bytes_before += collected.bytes_before;
         report.bytes_after += collected.bytes_after;
     }

@@ -33,6 +33,6 @@ impl Maintenance for RemoteMaintenance {
     }
 
     fn collect_due_garbage(&self, storage: &CloneStorage) -> Result<()> {
-        collect_due_garbage(storage).map(drop)
+        collect_due_garbage(storage, &|| ()).map(drop)
     }
 }

@@ -23,8 +23,8 @@ None.
 
 ## Cost
 
-Two requests for a pushed branch that is not merged. Offline, the command waits for a short timeout and deletes the
-branch as before. After a restore, an unmerged branch that a user has deleted on the remote needs `-D`.
+Two requests for a pushed branch that is not merged. The offline case is in `bug-branch-d-without-confirmation.md`.
+After a restore, an unmerged branch that a user has deleted on the remote needs `-D`.
 
 ## Tests
 

@@ -45,19 +45,35 @@ pub(crate) fn require_complete_merge(
 }
 
 /// Fails if the branch `name` with `state` has commits that the current branch lacks, and its upstream
-/// has lost an entry that it had acknowledged. A remote that does not answer is taken to have it.
+/// has lost an entry that it had acknowledged, or does not tell whether it has.
 pub(super) fn require_no_lost_commits(
     update: &Update,
     name: &str,
     state: &BranchState,
 ) -> Result<()> {
     let nodes = update.stores.get_nodes();
-    if state.upstream.is_none()
-        || has_all_held_commits(nodes, update.get_head(), &nodes.get_object(&state.head)?)?
-        || !is_upstream_entry_lost(update, state)
-            .unwrap_or_else(|error| error.get_code() == ErrorCode::NotFound)
-    {
+    let branch: Branch = nodes.get_object(&state.head)?;
+    if state.upstream.is_none() || has_all_held_commits(nodes, update.get_head(), &branch)? {
         return Ok(());
+    }
+    let is_recovery_unfinished = state.progress.common_index < state.published.index
+        && state.progress.pushed_position < branch.get_end_position();
+    match if is_recovery_unfinished { Ok(true) } else { is_upstream_entry_lost(update, state) } {
+        Ok(false) => return Ok(()),
+        Err(error) if error.get_code() != ErrorCode::NotFound => {
+            return Err(Error::refuse_with_hint(
+                error.get_code(),
+                format!(
+                    "the branch {name:?} is not merged, and the remote did not confirm that it \
+                     still has its commits: {error}"
+                ),
+                format!(
+                    "repeat the command when the remote answers, or run `anabranch branch -D \
+                     {name}` to delete the branch without asking"
+                ),
+            ));
+        }
+        _ => {}
     }
     Err(Error::refuse_with_hint(
         ErrorCode::Usage,

@@ -146,10 +146,9 @@ fn create_request(exchange: &Exchange, batch: &[PendingCommit], plan: PushPlan) 
     if let (Some(identity), Some(schema)) = (&mut clone, plan.schema) {
         (identity.version, identity.chain_hash) = schema;
     }
-    // The remote accepts commits only if it has their ancestors, which is the same check.
-    let last_entry = exchange.update.state.branch.get_last_upstream_entry();
     SyncRequest {
-        required_entry: last_entry.filter(|_| commits.is_empty()),
+        // A restored remote can have the parents of the commits behind a graft, without their ancestors.
+        required_entry: exchange.update.state.branch.get_last_upstream_entry(),
         clone,
         commits,
         claim_guard: plan.claim.map(|claim| claim.guard.clone()),

@@ -59,10 +59,12 @@ pub(super) fn find_backup_end(
 }
 
 /// Returns a graft for each of `lost_parents`. They form one sequence, which keeps the ancestors of
-/// their descendants compact. Only a lost entry is known to descend from `backup_end`.
+/// their descendants compact. Only a lost entry is known to descend from `backup_end`. Each
+/// graft has `loss_time`, the time of an entry that was written after the lost commits and lost too.
 pub(super) fn create_grafts(
     mut lost_parents: Vec<Parent>,
     backup_end: EntryReference,
+    loss_time: i64,
 ) -> Vec<Commit> {
     let is_entry = |parent: &Parent| matches!(parent, Parent::Entry(_));
     lost_parents.sort_by_key(is_entry);
@@ -72,6 +74,7 @@ pub(super) fn create_grafts(
         grafts.push(Commit::new(CommitContent {
             kind: CommitKind::Graft { missing: lost.get_id() },
             parents: base.into_iter().chain(grafts.last().map(Commit::to_parent)).collect(),
+            time: loss_time,
             ..CommitContent::default()
         }));
     }

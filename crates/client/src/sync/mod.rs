@@ -28,6 +28,7 @@ mod upstream;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::HistoryError;
+use anabranch_mirror::MissingHistory;
 
 pub use self::clone::CloneRequest;
 pub(crate) use self::clone::create_clone;
@@ -40,9 +41,9 @@ pub use self::push::PushOptions;
 use self::push::{PushResult, push_commits};
 pub use self::remote_upgrade::UpgradeMode;
 pub use self::report::SyncReport;
-use self::upstream::Attachment;
+use self::upstream::{Attachment, attach_upstream};
 use crate::connections::ConnectionCache;
-use crate::merging::keep_repeated_commits;
+use crate::merging::{MergeSource, Merging, keep_repeated_commits};
 use crate::storage::{CloneStorage, Update};
 use crate::{ConflictPolicy, Error, Result, VersionError};
 
@@ -82,6 +83,22 @@ pub(crate) fn pull_branch(
 }
 
 impl Update {
+    /// Makes the entries that the upstream has lost the branch's own work, without saving that. Its
+    /// lost migrations are then unpublished, and it holds the rows from before them.
+    pub(crate) fn rewind_to_common_entry(&mut self, connections: &ConnectionCache) -> Result<()> {
+        let remote = self.state.branch.upstream.as_ref().map(|upstream| upstream.remote.clone());
+        let mut exchange = Exchange::new(self, connections, remote.as_deref(), LockPolicy::Keep)?;
+        exchange.run_with_restarts(|it| attach_upstream(it, Attachment::Rewind).map(drop))?;
+        let (head, index) =
+            (exchange.update.get_head(), exchange.update.state.branch.progress.common_index);
+        let entry = exchange.remote.to_log().fetch_entry_reference(index)?;
+        let mirrors = exchange.remote.open_mirrors(&exchange.update.stores)?;
+        let mirror =
+            mirrors.load_state(entry, head.get_version_at(index), MissingHistory::default())?;
+        let source = MergeSource::from_mirror(mirror.hash);
+        Merging::new(self, connections, source).run(ConflictPolicy::Stop).map(drop)
+    }
+
     /// Pulls the entries before the remote's next upgrade into the workspace, without saving them.
     /// Other processes can change the clone before that.
     pub(crate) fn pull_up_to_upgrade(&mut self, connections: &ConnectionCache) -> Result<()> {

@@ -95,10 +95,18 @@ fn get_failure_hint(code: ErrorCode) -> &'static str {
 
 /// Pushes the leading commits that were written at `version` or earlier, as a clone of that
 /// version would. If they are refused, this fails unless a pull shows that a later commit resolves
-/// that, and they then go with the later commits.
+/// that, and they then go with the later commits. If the remote has lost the next upgrade, the
+/// commits that followed it in the lost log follow it again.
 fn push_older_commits(exchange: &mut Exchange, version: SchemaVersion) -> StepResult<()> {
     let mut pending = exchange.update.list_unacknowledged_commits()?;
-    let older = pending.iter().take_while(|it| it.commit.get_required_version() <= version);
+    let (head, next) = (exchange.update.get_head(), SchemaVersion(version.0 + 1));
+    let is_published = next <= exchange.update.state.branch.published_version;
+    let end_position =
+        head.get_version_info(next).filter(|_| is_published).map(|it| it.first_position);
+    let older = pending.iter().take_while(|it| {
+        it.commit.get_required_version() <= version
+            && end_position.is_none_or(|end| it.end_position <= end)
+    });
     pending.truncate(older.count());
     // Stashed changes leave only together with the commit that the user made of them.
     while pending.pop_if(|last| last.commit.kind == CommitKind::Stashed).is_some() {}

@@ -7,11 +7,11 @@
 mod branch_creation;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{EntryReference, HistoryError};
-use anabranch_mirror::MissingHistory;
+use anabranch_history::{EntryReference, HistoryError, Parent};
+use anabranch_mirror::{Downloader, MissingHistory};
 use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncReply, SyncRequest};
 use anabranch_table::SchemaVersion;
-use anabranch_tree::Direction;
+use anabranch_tree::{Direction, Tree};
 
 use self::branch_creation::create_remote_branch;
 use super::exchange::{Exchange, StepResult};
@@ -23,7 +23,7 @@ use crate::merging::widen_branch;
 use crate::pending::list_pending_commits;
 use crate::remote::create_version_error;
 use crate::revisions::{RECOVERY_BRANCH, record_pushed_commits};
-use crate::storage::PushProgress;
+use crate::storage::{PushProgress, is_data_loss};
 use crate::{Error, Result};
 
 /// Why a branch is attached.
@@ -34,6 +34,8 @@ pub(super) enum Attachment {
     Push,
     /// Like `Push`, and the common prefix is searched even for the branch's own upstream.
     Recover,
+    /// Like `Pull`, and the common prefix is searched even for the branch's own upstream.
+    Rewind,
 }
 
 /// Makes the remote branch the upstream. Returns whether its log is empty, as far as is known.
@@ -41,18 +43,21 @@ pub(super) enum Attachment {
 pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -> StepResult<bool> {
     let state = &exchange.update.state.branch;
     if state.upstream.as_ref() == Some(&exchange.remote.upstream)
-        && attachment != Attachment::Recover
+        && matches!(attachment, Attachment::Pull | Attachment::Push)
     {
         return Ok(state.published.index == 0 && state.progress.upstream_version.0 == 0);
     }
     let (state, head) = (state.clone(), exchange.update.get_head().clone());
     let reply = exchange.call_remote(|remote, stores| match remote.request_status(stores) {
-        Err(error) if error.get_code() == ErrorCode::NotFound && attachment != Attachment::Pull => {
+        Err(error)
+            if error.get_code() == ErrorCode::NotFound
+                && matches!(attachment, Attachment::Push | Attachment::Recover) =>
+        {
             create_remote_branch(remote, stores, &state, &head, attachment)
         }
         reply => reply,
     })?;
-    let mut missing = MissingHistory::default();
+    let (mut missing, mut is_grafted) = (MissingHistory::default(), false);
     let index = loop {
         match find_common_index(exchange, reply.tip) {
             Ok(index) => break index,
@@ -66,7 +71,11 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
                         ErrorCode::HistoryMismatch | ErrorCode::Missing
                     ) =>
             {
-                break graft_log(exchange, &reply)?;
+                if !retain_lost_trees(exchange, reply.tip)? {
+                    is_grafted = true;
+                    break graft_log(exchange, &reply)?;
+                }
+                missing = MissingHistory::default();
             }
             result => result?,
         }
@@ -88,12 +97,50 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
     let version = SchemaVersion(reply.chain.len() as u32);
     let mut progress = PushProgress::new(index, position, commit_count, version);
     // Commits that were sent to another upstream are not in doubt on this one.
-    if attachment == Attachment::Recover {
+    if matches!(attachment, Attachment::Recover | Attachment::Rewind) {
         progress.copy_commits_in_doubt(&state.progress);
+    }
+    // No entry follows the graft, so no push would replace the lost entry that requests require.
+    if is_grafted && index == state.published.index {
+        progress.set_acknowledging_entry(reply.tip);
     }
     (state.upstream, state.progress) = (Some(exchange.remote.upstream.clone()), progress);
     exchange.remote.record_contact(exchange.update);
     Ok(reply.tip.index == 0)
+}
+
+/// A downloaded log lacks the trees of bulk commits. This collects those of the last entries that the
+/// remote has lost from the clone's stores and from the remote. Returns whether it found any.
+fn retain_lost_trees(exchange: &mut Exchange, remote_tip: EntryReference) -> Result<bool> {
+    let (stores, old_head) = (exchange.update.stores.clone(), exchange.update.get_head().clone());
+    let (log, nodes, state) =
+        (exchange.remote.to_log(), stores.get_nodes(), &exchange.update.state.branch);
+    let max_index = state.published.index.min(remote_tip.index);
+    let first_index = match find_held_common_entry(&log, nodes, &old_head, max_index)? {
+        Some(entry) => entry.index + 1,
+        None => old_head.find_first_held_index(nodes)?,
+    };
+    let downloader = Downloader { store: &stores.mirror_store, remote: &log };
+    let (mut head, mut retained_roots) = (old_head.clone(), Vec::new());
+    for entry in old_head.read_entries(nodes, first_index..=u64::MAX, Direction::Backward)? {
+        let entry = entry?;
+        if head.require_trees(&entry).is_ok() {
+            continue;
+        }
+        let roots = Vec::from_iter(entry.list_trees().iter().filter_map(Tree::root_hash));
+        match downloader.download_chunks(&roots, &[]) {
+            Err(error) if is_data_loss(error.get_code()) => break,
+            result => result?,
+        }
+        head.retain_trees(&entry);
+        retained_roots.extend(roots);
+    }
+    if retained_roots.is_empty() {
+        return Ok(false);
+    }
+    exchange.update.add_pins([stores.put_pins(&retained_roots)?])?;
+    exchange.update.set_head(head);
+    Ok(true)
 }
 
 /// Gives the remote, whose state is `status`, a graft for each lost parent of the commits that the
@@ -103,7 +150,11 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
     let index = find_last_absent_index(stores.get_nodes(), head)?;
     let held =
         list_pending_commits(stores.get_nodes(), head, &exchange.update.state.branch, index)?;
+    let published = exchange.update.state.branch.published;
     let mut parents = list_outside_parents(&held);
+    if held.is_empty() {
+        parents.push(Parent::Entry(published));
+    }
     let present_ids = exchange.remote.settle_commits(&parents)?;
     parents.retain(|parent| !present_ids.contains(&parent.get_id()));
     if parents.is_empty() {
@@ -123,6 +174,12 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
         Some(entry) => entry,
         None => find_backup_end(&log, nodes, head, max_index)?,
     };
+    let loss_time = match head.get_entry(nodes, published.index) {
+        // A clone that has lost its store holds no entry.
+        Err(HistoryError::EntryNotHeld(_)) => held.first().map_or(0, |it| it.commit.time),
+        entry => entry?.time,
+    };
+    let commits = create_grafts(parents, backup_end, loss_time);
 
     // The remote may have lost migrations too, and a graft fits every version.
     let mut remote = exchange.remote.clone();
@@ -130,8 +187,7 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
         identity.version = SchemaVersion(status.chain.len() as u32);
         identity.chain_hash = status.chain.last().map(|it| it.chain_hash).unwrap_or_default();
     }
-    let request =
-        SyncRequest { commits: create_grafts(parents, backup_end), ..SyncRequest::default() };
+    let request = SyncRequest { commits, ..SyncRequest::default() };
     let reply = remote.send_request(&stores, request)?.reply;
     if !matches!(reply.push_status, Some(PushStatus::Accepted(..))) {
         return Err(create_version_error(exchange.update.get_head(), &reply.chain));

@@ -9,11 +9,13 @@ use anabranch_history::{
     SeparationOptions, Side,
 };
 use anabranch_mirror::{MissingHistory, RunCache, find_upgrades};
+use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_table::SchemaVersion;
 
 use super::get_migration_branch;
 use super::local_tables::restore_local_tables;
 use super::replay::{CommitGroup, Replay, skip_conflicting_groups};
+use crate::announcement::create_short_timeout_connections;
 use crate::commit::commit_workspace;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
@@ -59,13 +61,17 @@ pub(crate) fn abort_migration(
             .finish()
             .map(|()| AbortReport { aborted_version: marker.version, ..AbortReport::default() });
     }
-    require_unpublished(connections, &update)?;
+    require_unpublished(storage, connections, &update)?;
     update.settle_before_discard(connections, "`migrate abort`")?;
+    if update.get_version() == update.state.branch.published_version {
+        rewind_lost_migration(&mut update, connections)?;
+    }
     let (keeping_branches, mut missing) =
         (list_keeping_branches(&update)?, MissingHistory::default());
-    let factory = CommitFactory::new(storage.get_options());
+    let (factory, is_lost) =
+        (CommitFactory::new(storage.get_options()), is_version_lost(connections, &update)?);
     let (workspace, report) = loop {
-        match undo_version(&factory, &update, &keeping_branches) {
+        match undo_version(&factory, &update, &keeping_branches, is_lost) {
             Ok(result) => break result,
             Err(error) if error.get_code() == ErrorCode::Conflict => {
                 break rewind_to_older_commits(&factory, connections, &update)?.ok_or(error)?;
@@ -78,15 +84,25 @@ pub(crate) fn abort_migration(
     update.finish().map(|()| report)
 }
 
-fn require_unpublished(connections: &ConnectionCache, workspace: &Workspace) -> Result<()> {
+fn require_unpublished(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    workspace: &Workspace,
+) -> Result<()> {
     let (version, state) = (workspace.get_version(), &workspace.state.branch);
-    let mut is_published = version == state.published_version;
-    if !is_published && state.upstream.is_some() {
+    let has_remote_version = |connections| -> Result<bool> {
         let chain =
             get_migration_branch(connections, workspace)?.request_status(&workspace.stores)?.chain;
         let remote_hash = chain.get(version.0 as usize - 1).map(|info| info.chain_hash);
-        is_published = remote_hash == Some(workspace.get_head().get_chain_hash());
-    }
+        Ok(remote_hash == Some(workspace.get_head().get_chain_hash()))
+    };
+    let short_connections = create_short_timeout_connections(storage);
+    let is_published = match version == state.published_version {
+        was_published if version.0 == 0 || state.upstream.is_none() => was_published,
+        // A restore from a backup can have lost it, but only the remote's answer shows that.
+        true => has_remote_version(&short_connections).unwrap_or(true),
+        false => has_remote_version(connections)?,
+    };
     match (is_published, version.0) {
         (false, _) => Ok(()),
         (true, 0) => Err(Error::refuse(ErrorCode::Usage, "there is no migration to abort")),
@@ -98,12 +114,48 @@ fn require_unpublished(connections: &ConnectionCache, workspace: &Workspace) -> 
     }
 }
 
+/// Makes the newest migration of `update`, which its upstream has lost, an unpublished one.
+fn rewind_lost_migration(update: &mut Update, connections: &ConnectionCache) -> Result<()> {
+    let version = update.get_version();
+    update.rewind_to_common_entry(connections).map_err(|error| match error.get_code() {
+        ErrorCode::HistoryMismatch | ErrorCode::Missing => Error::refuse_with_hint(
+            ErrorCode::HistoryMismatch,
+            format!(
+                "the remote has lost migration {version}, and this clone lacks the commits that \
+                 give the rows from before it: {error}"
+            ),
+            "run `anabranch migrate abort` and `anabranch push` in an older clone; print the \
+             unpushed commits of this one with `anabranch show`, and write them again in a new clone",
+        ),
+        _ => error,
+    })
+}
+
+/// Returns whether a remote had published the newest version of `workspace`, and has no branch with
+/// it since a restore.
+fn is_version_lost(connections: &ConnectionCache, workspace: &Workspace) -> Result<bool> {
+    let (version, state) = (workspace.get_version(), &workspace.state.branch);
+    let commits = list_commits_after(workspace, state.published.index)?;
+    if state.upstream.is_none()
+        || !commits.iter().any(|commit| commit.is_header() && commit.schema_version >= version)
+    {
+        return Ok(false);
+    }
+    let client = get_migration_branch(connections, workspace)?.client;
+    let branches = client.get_database_status()?.branches;
+    let mut chains = branches.iter().flat_map(|branch| &branch.chain);
+    Ok(branches.iter().any(|it| it.name == DEFAULT_BRANCH && !it.resumption_indexes.is_empty())
+        && !chains.any(|info| info.chain_hash == workspace.get_head().get_chain_hash()))
+}
+
 /// Returns `old` at the previous version, with copies of the commits that fit it. A commit is
 /// copied even if one of `keeping_branches` has it, and that branch then retracts the original.
+/// If the version `is_lost`, every clone copies its commits, and a merge keeps one copy of each.
 fn undo_version(
     factory: &CommitFactory,
     old: &Workspace,
     keeping_branches: &[String],
+    is_lost: bool,
 ) -> Result<(Workspace, AbortReport)> {
     let (history, head, version) = (old.get_history(), old.get_head(), old.get_version());
     let index = find_last_older_index(old)?;
@@ -112,7 +164,10 @@ fn undo_version(
     let mut uncommitted = old.get_working_set().get_stashed_commits().to_vec();
     uncommitted.extend(old.record_commit(header.clone())?);
     let originals = [&commits[..], &uncommitted].concat();
-    let shared_ids = list_shared_commits(old, &originals, keeping_branches)?;
+    let shared_ids = match is_lost {
+        true => HashSet::new(),
+        false => list_shared_commits(old, &originals, keeping_branches)?,
+    };
     let groups = commits.split_inclusive(|commit| commit.kind != CommitKind::Stashed);
     let mut groups: Vec<_> = groups.map(|it| CommitGroup::new(it, &shared_ids, version)).collect();
 
@@ -165,7 +220,7 @@ fn undo_version(
     }
     for name in keeping_branches {
         if !retract_on_branch(factory, &mut new, name, &originals, &replay.retractions)? {
-            return undo_version(factory, old, &[]);
+            return undo_version(factory, old, &[], is_lost);
         }
     }
     record_pushed_commits(&mut new, old.get_clean_branch(), &old.state.branch)?;

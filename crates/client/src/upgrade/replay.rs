@@ -277,11 +277,19 @@ impl<'a> Replay<'a> {
                 return Ok(());
             }
         }
-        let content = self.describe_copy(branch, converted)?;
+        let mut content = self.describe_copy(branch, converted)?;
         // The copy of a row must not outlive its skipped insert.
         if commit.moves_rows() && content.amendments.len() < commit.amendments.len() {
             self.omit_separation(commit);
             return Ok(());
+        }
+        // The copy of an exact copy is exact too, although its writes are to another version.
+        let [old_digest, new_digest] =
+            [&**commit, &content].map(|it| Some(it.compute_writes_digest()));
+        for original in
+            content.replaced_commits.iter_mut().filter(|it| it.writes_digest == old_digest)
+        {
+            original.writes_digest = new_digest;
         }
         self.commits.push(self.rewriter.replace_commit(commit.id(), content));
         self.retract_originals(commit, &commit.changesets);

@@ -6,11 +6,11 @@ use anabranch_server::{back_up_database, restore_database};
 
 use crate::support::{
     Remote, SWITCH, TRACKER_MIGRATIONS, TRACKER_ROWS, TestClone, assert_converged, assert_fails,
-    format_event_insert,
+    create_migrations, format_event_insert,
 };
 
 const INCREMENT: &str = "UPDATE issues SET view_count = view_count + 1 WHERE id = 'a'";
-const RECOVER: PushOptions = PushOptions { recovers_lost_commits: true, ..SWITCH };
+pub const RECOVER: PushOptions = PushOptions { recovers_lost_commits: true, ..SWITCH };
 
 /// Returns the IDs of the commits of `clone`, oldest first.
 fn list_commits(clone: &TestClone) -> Vec<CommitId> {
@@ -20,7 +20,7 @@ fn list_commits(clone: &TestClone) -> Vec<CommitId> {
 }
 
 /// Replaces the cluster of `remote` by one that has only the backup, and points `clones` at it.
-fn restore_backup(remote: &mut Remote, clones: &mut [&mut TestClone]) {
+pub fn restore_backup(remote: &mut Remote, clones: &mut [&mut TestClone]) {
     remote.cluster = TestCluster::start(1);
     restore_database(&remote.get_path("backup"), &remote.cluster.create_client("tracker")).unwrap();
     for clone in clones {
@@ -260,14 +260,14 @@ fn clone_recovers_its_commit_without_the_trees_of_a_lost_bulk_commit() {
 }
 
 /// Pushes more entries than a new clone holds, each with one comment.
-fn push_long_history(clone: &TestClone, first_id: u32) {
+pub fn push_long_history(clone: &TestClone, first_id: u32) {
     for id in first_id..first_id + 270 {
         clone.commit_sql(&format!("INSERT INTO comments VALUES ({id}, 'a')"));
         clone.sync();
     }
 }
 
-fn back_up(remote: &Remote) {
+pub fn back_up(remote: &Remote) {
     let client = remote.cluster.create_client("tracker");
     back_up_database(&client, &remote.get_path("backup"), &|_| {}).unwrap();
 }
@@ -490,5 +490,155 @@ fn maximum_that_was_never_lost_merges_after_a_complete_recovery() {
         (if is_offline_first { &offline } else { &recent }).sync();
         assert_converged(&remote, &[&offline, &recent, &old]);
         assert_eq!(old.query("SELECT priority FROM jobs"), "9");
+    }
+}
+
+#[test]
+fn older_clone_does_not_sync_past_a_partial_recovery() {
+    let format_sql = |number| format!("INSERT INTO comments VALUES ({number}, 'a')");
+    let (remote, old, recent) = lose_more_than_a_new_clone_holds(false, format_sql);
+    recent.push(RECOVER).unwrap();
+    old.commit_sql("INSERT INTO comments VALUES (0, 'a')");
+    assert_fails(old.push(PushOptions::default()), ErrorCode::HistoryMismatch);
+    assert_fails(old.try_sync(), ErrorCode::HistoryMismatch);
+    old.push(RECOVER).unwrap();
+    assert_converged(&remote, &[&old, &recent]);
+    assert_eq!(recent.query(COMMENT_COUNT), "301");
+}
+
+#[test]
+fn clone_that_can_push_no_lost_entry_continues_with_the_remote() {
+    for is_old_first in [true, false] {
+        let mut remote = Remote::start_tracker();
+        back_up(&remote);
+        let mut old = remote.create_clone("old");
+        push_long_history(&old, 1);
+        old.commit_sql(&format_event_insert(11_000));
+        old.sync();
+        let mut recent = remote.create_clone("recent");
+        recent.commit_sql("DELETE FROM events");
+        recent.sync();
+        let mut reader = remote.create_clone("reader");
+        restore_backup(&mut remote, &mut [&mut old, &mut recent, &mut reader]);
+        if !is_old_first {
+            let branch = reader.push(RECOVER).unwrap().recovery_branch.unwrap();
+            reader.sync();
+            assert_eq!(reader.query_at(&branch, COMMENT_COUNT), "270");
+        }
+        for clone in [&old, &recent, &reader] {
+            clone.push(RECOVER).unwrap();
+        }
+        assert_converged(&remote, &[&old, &recent, &reader]);
+        let counts = reader.query("SELECT count(*), (SELECT count(*) FROM events) FROM comments");
+        assert_eq!(counts, "270|0");
+    }
+}
+
+#[test]
+fn author_recovers_a_bulk_commit_of_a_branch_whose_log_it_has_downloaded() {
+    let mut remote = Remote::start_tracker();
+    back_up(&remote);
+    let mut author = remote.create_clone("author");
+    author.create_branch("task", None, true).unwrap();
+    author.commit_sql(&format_event_insert(11_000));
+    author.sync();
+    restore_backup(&mut remote, &mut [&mut author]);
+    assert_eq!(author.push(RECOVER).unwrap().recovery_branch, None);
+    author.collect_garbage(false).unwrap();
+    author.verify().unwrap();
+    let other = remote.create_clone("other");
+    assert_eq!(other.query_at("origin/task", "SELECT count(*) FROM events"), "11002");
+}
+
+#[test]
+fn late_commits_follow_a_lost_migration_again() {
+    let migrations = [
+        "CREATE TABLE items (id INTEGER PRIMARY KEY, code TEXT)",
+        "ALTER TABLE items ALTER COLUMN code TYPE INTEGER; CREATE UNIQUE INDEX codes ON items (code)",
+    ];
+    let mut remote = Remote::start(&migrations, "INSERT INTO items VALUES (1, '5')");
+    back_up(&remote);
+    let authors = ["first", "second"].map(|name| remote.create_clone(name));
+    let mut admin = remote.upgrade_to(2);
+    for (id, author) in (2..).zip(&authors) {
+        author.commit_sql(&format!("INSERT INTO items VALUES ({id}, '007')"));
+        author.migrate_from_remote();
+        author.repository.sync(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+    }
+    admin.commit_sql("INSERT INTO items VALUES (4, 4)");
+    admin.sync();
+    restore_backup(&mut remote, &mut [&mut admin]);
+    admin.push(RECOVER).unwrap();
+    assert_converged(&remote, &[&admin]);
+    assert_eq!(admin.query("SELECT * FROM items"), "1|5, 2|7, 4|4");
+}
+
+#[test]
+fn branch_is_not_deleted_unless_the_remote_confirms_its_commits() {
+    let mut remote = Remote::start_tracker();
+    let mut clone = remote.create_clone("clone");
+    clone.create_branch("task", None, true).unwrap();
+    clone.sync();
+    back_up(&remote);
+    clone.commit_sql("UPDATE issues SET title = 'lost'");
+    clone.sync();
+    clone.switch_branch("main").unwrap();
+    let former_options = remote.get_options();
+    restore_backup(&mut remote, &mut [&mut clone]);
+    remote.open_clone("clone", former_options).delete_branch("task", false).unwrap_err();
+
+    let other = remote.create_clone("other");
+    other.create_branch("task", Some("origin/task"), true).unwrap();
+    other.commit_sql("UPDATE issues SET title = 'restored'");
+    other.sync();
+    clone.switch_branch("task").unwrap();
+    assert_fails(clone.push(RECOVER), ErrorCode::Conflict);
+    clone.switch_branch("main").unwrap();
+    assert_fails(clone.delete_branch("task", false), ErrorCode::Usage);
+    assert_eq!(clone.query_at("task", "SELECT DISTINCT title FROM issues"), "lost");
+}
+
+#[test]
+fn lost_migrations_are_aborted_and_their_commits_follow_the_one_that_replaces_them() {
+    let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY, total INTEGER MERGE SUM);
+        CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY)";
+    let lost = [schema, "DELETE FROM items WHERE id > 1", "ALTER TABLE items ADD COLUMN note TEXT"];
+    let increment = "UPDATE items SET total = total + 1 WHERE id = 1";
+    for last_version in [2, 3] {
+        let mut remote = Remote::start(&lost, "INSERT INTO items VALUES (1, 0), (2, 0)");
+        back_up(&remote);
+        let [mut first, mut second] = ["first", "second"].map(|name| remote.create_clone(name));
+        first.run_sql("INSERT INTO notes VALUES (7)");
+        first.commit_sql(increment);
+        first.sync();
+        for version in 2..=last_version {
+            remote.upgrade_to(version);
+            for clone in [&first, &second, &first] {
+                clone.migrate_to(version);
+                clone.commit_sql(increment);
+                clone.sync();
+            }
+        }
+        assert_fails(first.abort_migration(), ErrorCode::Usage);
+        second.commit_sql(increment);
+        second.run_sql(increment);
+
+        restore_backup(&mut remote, &mut [&mut first, &mut second]);
+        remote.migrations = create_migrations(&[schema, "DELETE FROM items WHERE id < 0"]);
+        let admin = remote.create_clone("admin");
+        admin.migrate_to(2);
+        admin.push(SWITCH).unwrap();
+        assert_fails(first.push(RECOVER), ErrorCode::SchemaVersion);
+        for clone in [&first, &second] {
+            for _ in 2..=last_version {
+                assert_eq!(clone.abort_migration().unwrap().skipped_commits, []);
+            }
+            clone.migrate_from_remote();
+            clone.sync();
+        }
+        second.commit("Count").unwrap();
+        assert_converged(&remote, &[&first, &second]);
+        assert_eq!(first.query("SELECT * FROM items"), format!("1|{}, 2|0", 3 * last_version));
+        assert_eq!(first.query("SELECT * FROM notes"), "7");
     }
 }

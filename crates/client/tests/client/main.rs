@@ -24,6 +24,7 @@ mod migration_shapes;
 mod migrations;
 mod model;
 mod permanent_moves;
+mod recovered_rows;
 mod refused_upgrades;
 mod reinserts;
 mod replaced_parents;

@@ -103,6 +103,11 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
+    /// Returns the candidate for a base cell that no known write has set.
+    pub fn from_computed_value(value: Value) -> Self {
+        Self { stamp: None, is_update: false, is_resolution: false, value, is_relative: true }
+    }
+
     /// Returns whether the value comes from a descendant of the newer `write`: from a resolution.
     pub fn descends_from(&self, write: &DecodedWrite) -> bool {
         self.stamp.as_ref().is_some_and(|stamp| stamp.descends_from(&write.stamp))
@@ -210,13 +215,7 @@ impl<'a> CellHeads<'a> {
             && !is_base_amended
             && !self.has_observed(base)
         {
-            candidates.push(Candidate {
-                stamp: None,
-                is_update: false,
-                is_resolution: false,
-                value: base.clone(),
-                is_relative: true,
-            });
+            candidates.push(Candidate::from_computed_value(base.clone()));
         }
         candidates.extend(unseen);
         select_value(&candidates, self.at.column.merge_rule)

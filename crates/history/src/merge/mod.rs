@@ -51,6 +51,7 @@ use self::head::HeadMerger;
 pub(crate) use self::key_writes::{KeyWrites, VersionedWrite};
 pub use self::pool::run_both;
 use self::rebase::{RebasedRows, Rebaser};
+pub(crate) use self::recovery::LostAncestors;
 use self::retired_writes::restore_conflicting_cells;
 use self::rewound::RewoundRows;
 use self::row::RowMerger;

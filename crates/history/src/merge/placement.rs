@@ -14,7 +14,7 @@ use anabranch_tree::map_batch;
 use self::repetitions::{Repetition, RepetitionFinder};
 use super::PARALLEL_ROW_COUNT;
 use crate::stamp::{Sequence, Stamp};
-use crate::timeline::{Timeline, TimelineReader};
+use crate::timeline::{Timeline, TimelineReader, get_loss_time};
 use crate::{
     AcceptedCommit, Ancestors, Branch, Commit, CommitId, CommitKind, EntryReference, History,
     HistoryError, Parent, Result,
@@ -117,10 +117,10 @@ struct Parents {
 impl Parents {
     fn collect_ancestors(&self) -> Ancestors {
         let mut ancestors = Ancestors::from_prefix(self.prefix);
-        for ParentCommit { stamp, is_header } in &self.commits {
-            match is_header {
-                true => ancestors.add_copied(stamp),
-                false => ancestors.add_sequence(stamp),
+        for parent in &self.commits {
+            match parent.is_header && !parent.has_lost_ancestors {
+                true => ancestors.add_copied(&parent.stamp),
+                false => ancestors.add_sequence(&parent.stamp),
             }
         }
         ancestors
@@ -130,6 +130,9 @@ impl Parents {
 struct ParentCommit {
     stamp: Stamp,
     is_header: bool,
+    /// Whether `stamp` is that of a graft for commits that a restore has lost. The prefix of a
+    /// descendant ends before it, so that each merge of the descendant finds the graft.
+    has_lost_ancestors: bool,
 }
 
 struct PositionAssigner<'a> {
@@ -215,7 +218,12 @@ impl<'a> PositionAssigner<'a> {
         earlier.retain(|parent| parent.stamp.position < start);
         earlier.sort_by_key(|parent| (!parent.is_header, parent.stamp.position));
         let mut ancestors = Ancestors::from_prefix(parents.prefix);
-        earlier.iter().for_each(|parent| ancestors.add_copied(&parent.stamp));
+        for parent in earlier {
+            match parent.has_lost_ancestors {
+                true => ancestors.add_sequence(&parent.stamp),
+                false => ancestors.add_copied(&parent.stamp),
+            }
+        }
 
         let first_index = self.accepted.len() - (end - start) as usize;
         let preceding = &mut self.accepted[first_index..];
@@ -248,7 +256,7 @@ impl<'a> PositionAssigner<'a> {
             self.reader.budget.reserve(stamp.ancestors.get_size())?;
             return Ok(Lookup::Present(stamp));
         }
-        for ParentCommit { stamp, is_header } in &parents.commits {
+        for ParentCommit { stamp, is_header, .. } in &parents.commits {
             let can_continue = match commit.is_header() {
                 true => {
                     stamp.sequence.is_source()
@@ -303,7 +311,8 @@ impl<'a> PositionAssigner<'a> {
             self.reader.budget.reserve(stamp.ancestors.get_size())?;
             search_position.get_or_insert(stamp.position);
             let is_header = matches!(parent, Parent::Entry(_));
-            parents.commits.push(ParentCommit { stamp, is_header });
+            let has_lost_ancestors = stamp.id != id && get_loss_time(&stamp).is_some();
+            parents.commits.push(ParentCommit { stamp, is_header, has_lost_ancestors });
         }
         Ok(parents)
     }

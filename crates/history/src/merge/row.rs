@@ -17,7 +17,7 @@ use super::counter::{add_increments, has_key_update_across_versions, merge_count
 use super::existence::RowHeads;
 use super::former_keys::{has_concurrent_key_update, has_outdated_key_update};
 use super::key_writes::KeyWrites;
-use super::recovery::list_possibly_replaced_values;
+use super::recovery::{has_insert_over_lost_row, list_possibly_replaced_values};
 use super::reinsert::{
     find_concurrent_counters, has_reinsert_over_updated_base, has_restored_update_of_deleted_row,
     has_update_of_deleted_row, may_delete_older_row, remove_updates_of_deleted_row,
@@ -207,6 +207,9 @@ impl RowMerger<'_> {
         {
             return report_conflict(ConflictKind::Existence, vec![row_id], REINSERT_REASON);
         }
+        if has_insert_over_lost_row(grafts, table, &writes, base_row.is_some() && !is_base_seen) {
+            return report_conflict(ConflictKind::Existence, vec![row_id], LOST_ROW_REASON);
+        }
 
         let is_reset = evaluated.iter().any(|write| !write.is_update());
         let inserted_row = || evaluated.iter().find_map(DecodedWrite::get_inserted_row).cloned();
@@ -277,8 +280,12 @@ impl RowMerger<'_> {
                             Some(current[index].clone())
                         }
                         _ => {
-                            let replaced =
-                                list_possibly_replaced_values(grafts, &writes, at, &inherited);
+                            let replaced = list_possibly_replaced_values(
+                                grafts,
+                                &writes,
+                                at,
+                                (base_cell, &inherited),
+                            );
                             heads
                                 .merge(base_cell.filter(|_| is_base_final), inherited)
                                 .filter(|it| !replaced.contains(it))
@@ -387,6 +394,8 @@ const KEY_UPDATE_REASON: &str =
     "was given another primary key by one side, and written under this key by the other";
 const REINSERT_REASON: &str =
     "was deleted and inserted again on one side, and updated on the other";
+const LOST_ROW_REASON: &str =
+    "was inserted after commits that a restore lost, and has other values from before them";
 const MOVED_REASON: &str = "was written or deleted while an older schema version changed its key";
 const UNTRACED_MOVE_REASON: &str = "was written or deleted, but may have another key because of an \
     older schema version that can no longer be traced";

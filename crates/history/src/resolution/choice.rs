@@ -29,7 +29,7 @@ use crate::{
 
 pub(super) struct Choice<'a> {
     pub merge: &'a ConflictedMerge<'a>,
-    incoming: &'a Entry,
+    pub incoming: &'a Entry,
     pub sides: Sides<'a>,
     /// The version of the conflicts.
     pub version: SchemaVersion,
@@ -76,8 +76,9 @@ impl Choice<'_> {
         winner: Side,
         operation: impl FnOnce(&Choice) -> Result<T>,
     ) -> Result<T> {
-        let (reader, entry) =
+        let (mut reader, entry) =
             index_commits(merge.history, merge.branch, merge.timeline, merge.request)?;
+        reader.load_recovery_grafts(&entry)?;
         let mut commits = entry.commits.iter().map(|accepted| &accepted.commit);
         operation(&Choice {
             merge,
@@ -105,6 +106,9 @@ impl Choice<'_> {
             (self.winner.to_opposite(), Vec::new(), Vec::new());
         let mut counter_conflicts = Vec::new();
         for conflict in conflicts {
+            if self.write_recovered_rows(resolution, conflict)? {
+                continue;
+            }
             match self.decide_conflict(conflict, &mut byte_budget)? {
                 Decision::Undo(writes) if Self::needs_trials(conflict) => {
                     ambiguous.push((conflict, writes))

@@ -21,6 +21,7 @@ mod obsolete;
 mod origins;
 mod parents;
 mod permanent_moves;
+mod recovered_rows;
 mod reused_keys;
 mod sides;
 mod successors;

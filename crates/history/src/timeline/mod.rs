@@ -21,7 +21,7 @@ pub use log_timeline::LogTimeline;
 pub use partition::IndexPartition;
 pub(crate) use reader::{TimelineReader, WriteFilter};
 pub(crate) use records::{list_commit_records, list_effect_records, list_entry_records};
-pub(crate) use recovery_grafts::RecoveryGraft;
+pub(crate) use recovery_grafts::{RecoveryGraft, get_loss_time};
 pub use write_index::{StoredWriteIndex, WriteIndex};
 
 use crate::{Branch, Result};

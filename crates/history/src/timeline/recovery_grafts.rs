@@ -11,6 +11,12 @@ pub(crate) struct RecoveryGraft {
     pub recovered: Option<Stamp>,
 }
 
+/// Returns a time that follows the lost commits for which `graft` stands, and precedes the restore.
+/// The grafts of undeliverable or repeated commits have none, nor have those of earlier releases.
+pub(crate) fn get_loss_time(graft: &Stamp) -> Option<i64> {
+    (graft.time != 0).then_some(graft.time)
+}
+
 impl History {
     /// Returns whether `branch`, which `timeline` describes, has only a graft for some lost commit.
     pub fn has_lost_commits(&self, branch: &Branch, timeline: &dyn Timeline) -> Result<bool> {

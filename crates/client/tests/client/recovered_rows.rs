@@ -1,0 +1,194 @@
+//! The rows after a recent clone and an older one have each recovered a part of a lost history.
+
+use anabranch_client::{ErrorCode, PushOptions, Side};
+
+use crate::backups::{RECOVER, back_up, push_long_history, restore_backup};
+use crate::support::{Remote, SWITCH, TestClone, assert_converged};
+
+const MIGRATIONS: [&str; 3] = [
+    "CREATE TABLE jobs (id INTEGER PRIMARY KEY, name TEXT UNIQUE, priority INTEGER MERGE MAX,
+         runs INTEGER MERGE SUM);
+     CREATE TABLE steps (id INTEGER PRIMARY KEY, job_id INTEGER
+         REFERENCES jobs (id) ON DELETE CASCADE ON UPDATE CASCADE);
+     CREATE TABLE comments (id INTEGER PRIMARY KEY, job_id TEXT)",
+    "ALTER TABLE jobs ADD COLUMN note TEXT",
+    "ALTER TABLE jobs ADD COLUMN owner TEXT",
+];
+const JOBS: &str = "SELECT id, name, priority, runs FROM jobs";
+const STEPS: &str = "SELECT id, job_id FROM steps";
+
+/// Statements for the jobs `{a}` and `{b}`, of which the backup has the first. Each keeps the constraints.
+const OPERATIONS: [&str; 9] = [
+    "",
+    "DELETE FROM jobs WHERE id IN ({a}, {b})",
+    "INSERT OR IGNORE INTO jobs (id, name, priority, runs) VALUES ({a}, 'a{a}.{part}', 9 - {part}, 1)",
+    "INSERT OR IGNORE INTO jobs (id, name, priority, runs) VALUES ({b}, 'name{a}', 9 - {part}, 2)",
+    "INSERT OR IGNORE INTO jobs (id, name, priority, runs) VALUES ({b}, 'b{a}.{part}', 9 - {part}, 3)",
+    "UPDATE jobs SET runs = runs + 100 * {part} WHERE id IN ({a}, {b})",
+    "UPDATE jobs SET name = id || '.{part}', priority = priority - 1 WHERE id IN ({a}, {b})",
+    "UPDATE OR IGNORE jobs SET id = {b} WHERE id = {a}",
+    "INSERT INTO steps SELECT id * 10 + {part}, id FROM jobs WHERE id IN ({a}, {b})",
+];
+
+/// Commits, for each combination of `part_count` operations, the one of `part`, which counts from 1.
+fn commit_part(clone: &TestClone, part: u32, part_count: u32) {
+    let mut sql = String::new();
+    for case in 0..OPERATIONS.len().pow(part_count) {
+        let operation = OPERATIONS[case / OPERATIONS.len().pow(part - 1) % OPERATIONS.len()];
+        sql += &operation
+            .replace("{a}", &(2 * case).to_string())
+            .replace("{b}", &(2 * case + 1).to_string())
+            .replace("{part}", &part.to_string());
+        sql += if operation.is_empty() { "" } else { ";" };
+    }
+    clone.commit_sql(&sql);
+    clone.sync();
+}
+
+fn start_remote(case_count: usize) -> Remote {
+    let rows_sql = format!(
+        "WITH RECURSIVE series(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM series LIMIT {case_count})
+         INSERT INTO jobs SELECT 2 * i, 'name' || (2 * i), 9, 10 FROM series;
+         INSERT INTO steps SELECT id * 10, id FROM jobs"
+    );
+    let remote = Remote::start(&MIGRATIONS, &rows_sql);
+    back_up(&remote);
+    remote
+}
+
+fn upgrade(clone: &TestClone, version: u32) {
+    clone.migrate_to(version);
+    clone.push(SWITCH).unwrap();
+    clone.sync();
+}
+
+/// Recovers the commits of `clone`, and makes `side` win every conflict.
+fn recover(clone: &TestClone, side: Side) {
+    let mut result = clone.push(RECOVER);
+    while result.as_ref().is_err_and(|error| error.get_code() == ErrorCode::Conflict) {
+        while clone.resolve(side, None, &[]).unwrap().remaining_count > 0 {}
+        result = clone.push(PushOptions { recovers_lost_commits: false, ..RECOVER });
+    }
+    result.unwrap();
+}
+
+#[track_caller]
+fn assert_rows(clone: &TestClone, expected: &[String; 2]) {
+    for (query, expected) in [JOBS, STEPS].into_iter().zip(expected) {
+        let actual = clone.query(query);
+        let [actual, expected] = [&actual, expected].map(|rows| Vec::from_iter(rows.split(", ")));
+        let surplus = Vec::from_iter(actual.iter().filter(|row| !expected.contains(row)));
+        let missing = Vec::from_iter(expected.iter().filter(|row| !actual.contains(row)));
+        assert_eq!((surplus, missing), Default::default(), "{query}");
+    }
+}
+
+/// Parts 1 and 2 are lost to the recent clone, which has part 3. `upgrades` are the parts after
+/// which a migration is published.
+fn check_recovery(upgrades: &[u32]) {
+    [false, true]
+        .into_iter()
+        .for_each(|has_final_update| check_history(upgrades, has_final_update));
+}
+
+fn check_history(upgrades: &[u32], has_final_update: bool) {
+    let mut remote = start_remote(OPERATIONS.len().pow(3));
+    let mut old = remote.create_clone("old");
+    for part in 1..=3 {
+        if part == 3 {
+            push_long_history(&old, 1);
+        }
+        commit_part(&old, part, 3);
+        if let Some(index) = upgrades.iter().position(|it| *it == part) {
+            upgrade(&old, index as u32 + 2);
+        }
+    }
+    if has_final_update {
+        old.commit_sql("UPDATE jobs SET priority = priority - 1, runs = runs + 1000");
+        old.sync();
+    }
+    let mut recent = remote.create_clone("recent");
+    let expected = [JOBS, STEPS].map(|query| recent.query(query));
+    old.commit_sql("INSERT INTO comments VALUES (0, 'unpushed')");
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    recover(&recent, Side::Ours);
+    recover(&old, Side::Theirs);
+    assert_converged(&remote, &[&old, &recent]);
+    assert_rows(&recent, &expected);
+}
+
+#[test]
+fn both_parts_of_a_lost_history_give_its_rows() {
+    check_recovery(&[]);
+}
+
+#[test]
+fn both_parts_of_a_lost_history_give_its_rows_with_a_migration_between_them() {
+    check_recovery(&[2]);
+}
+
+#[test]
+fn both_parts_of_a_lost_history_give_its_rows_with_a_migration_after_them() {
+    check_recovery(&[3]);
+}
+
+#[test]
+fn both_parts_of_a_lost_history_give_its_rows_with_a_migration_in_each() {
+    check_recovery(&[1, 3]);
+}
+
+/// The commits of part 2 stay lost, so only the rows that part 3 inserted have a known state.
+#[test]
+fn inserted_row_takes_no_value_from_an_older_row_whose_delete_stays_lost() {
+    for (is_recent_first, version) in [(true, 1), (false, 1), (true, 2), (false, 2)] {
+        let mut remote = start_remote(2);
+        let mut old = remote.create_clone("old");
+        old.commit_sql(
+            "UPDATE jobs SET runs = runs + 5; UPDATE jobs SET id = 3 WHERE id = 2;
+             INSERT INTO jobs VALUES (1, 'one', 9, 10)",
+        );
+        old.sync();
+        let lost = remote.create_clone("lost");
+        lost.commit_sql("DELETE FROM jobs");
+        upgrade(&lost, version);
+        push_long_history(&lost, 1);
+        let mut recent = remote.create_clone("recent");
+        recent.commit_sql(
+            "INSERT INTO jobs (id, name, priority, runs)
+             VALUES (0, 'name0', 3, 1), (1, 'one', 3, 1), (3, 'name2', 3, 1)",
+        );
+        recent.sync();
+        let expected = recent.query(JOBS);
+        restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+        if is_recent_first {
+            recover(&recent, Side::Ours);
+            assert_eq!(remote.create_clone("observer").query(JOBS), expected);
+        }
+        old.migrate_to(if is_recent_first { version } else { 1 });
+        recover(&old, Side::Theirs);
+        recover(&recent, Side::Ours);
+        old.migrate_to(version);
+        assert_converged(&remote, &[&old, &recent]);
+        assert_eq!(old.query(JOBS), expected);
+    }
+}
+
+#[test]
+fn recent_clone_supplies_the_rows_that_its_commits_of_older_versions_depend_on() {
+    let mut remote = start_remote(1);
+    let lost = remote.create_clone("lost");
+    lost.commit_sql("INSERT INTO jobs VALUES (1, 'updated', 9, 10), (2, 'parent', 9, 10)");
+    push_long_history(&lost, 1);
+    lost.commit_sql("INSERT INTO steps VALUES (20, 2)");
+    for version in 1..=3 {
+        upgrade(&lost, version);
+        lost.commit_sql("UPDATE jobs SET runs = runs + 1, priority = priority - 1 WHERE id = 1");
+        lost.sync();
+    }
+    let mut recent = remote.create_clone("recent");
+    restore_backup(&mut remote, &mut [&mut recent]);
+    recover(&recent, Side::Ours);
+    assert_converged(&remote, &[&recent]);
+    assert_eq!(recent.query(JOBS), "0|name0|9|10, 1|updated|6|13, 2|parent|9|10");
+    assert_eq!(recent.query(STEPS), "0|0, 20|2");
+}

@@ -1,0 +1,215 @@
+//! Resolves the conflicts between two parts of a history that a restore has separated.
+//!
+//! The authors of the newer part had the older one. If they win, the result of both parts in that
+//! order is written again, and supersedes them. A retraction would also undo what
+//! else those writes did, such as removing a row's former key. While the older part is lost, the
+//! rows of the newer part also supply what its commits depend on.
+
+use anabranch_table::{Column, MergeRule, Row, RowId, SchemaVersion, TableSchema};
+
+use super::choice::Choice;
+use super::sides::{Cells, SideWrite};
+use super::{ConflictedMerge, Resolution, Side};
+use crate::changeset::get_column_index;
+use crate::history::get_table;
+use crate::merge::{DecodedWrite, LostAncestors, WriteReader, add_difference};
+use crate::stamp::Stamp;
+use crate::{Conflict, ConflictKind, HistoryError, Result, RowDelta, WriteKind};
+
+impl Choice<'_> {
+    /// Writes the rows of `conflict` as the lost history had them, if the winner's writes succeed the
+    /// loser's in it. Returns whether that changed `resolution`.
+    pub fn write_recovered_rows(
+        &self,
+        resolution: &mut Resolution,
+        conflict: &Conflict,
+    ) -> Result<bool> {
+        if self.sides.get_reader().recovery_grafts.is_empty() || !conflict.consequences.is_empty() {
+            return Ok(false);
+        }
+        let rows = match conflict.kind {
+            _ if self.winner == self.merge.incoming_side => self.list_incoming_rows(conflict)?,
+            ConflictKind::Cell | ConflictKind::Existence if conflict.rows.len() == 1 => {
+                Vec::from_iter(self.replay_row(&conflict.rows[0])?)
+            }
+            _ => Vec::new(),
+        };
+        let (ConflictedMerge { history, merged, .. }, mut is_changed) = (*self.merge, false);
+        for (row, chosen) in conflict.rows.iter().zip(rows) {
+            let current = self.merged_rows.get_row(history.get_nodes(), row.table, &row.key)?;
+            if conflict.kind.is_write_conflict() || chosen != current {
+                let writes = &mut resolution.writes;
+                writes.set_row(history, merged, self.version, row, chosen.as_ref(), None)?;
+                is_changed = true;
+            }
+        }
+        Ok(is_changed)
+    }
+
+    fn list_side_writes(&self, side: Side, rows: &[RowId]) -> Result<Vec<SideWrite>> {
+        let mut writes = Vec::new();
+        for row in rows {
+            let cells = Cells { row: row.clone(), columns: None };
+            writes.extend(self.sides.list_writes(side, self.version, &cells)?);
+        }
+        Ok(writes)
+    }
+
+    /// Returns the rows of `conflict` as the branch of the incoming commits has them, if those are the
+    /// newer part and the log has only older writes to the rows. Otherwise it returns none.
+    fn list_incoming_rows(&self, conflict: &Conflict) -> Result<Vec<Option<Row>>> {
+        let (grafts, version) = (&self.sides.get_reader().recovery_grafts, self.version);
+        let is_reset = |write: &SideWrite| write.is_own && !write.is_update();
+        let concerns_whole_rows = match conflict.kind {
+            ConflictKind::Existence | ConflictKind::Unique | ConflictKind::ForeignKey => true,
+            ConflictKind::Cell => {
+                self.list_side_writes(self.winner, &conflict.rows)?.iter().any(is_reset)
+            }
+            _ => false,
+        };
+        let mut stamps = self.incoming.list_stamped_commits().map(|(stamp, _)| stamp);
+        let lost = stamps.find_map(|stamp| LostAncestors::find(grafts, &stamp, WriteKind::Edit));
+        let Some(lost) = lost.filter(|_| concerns_whole_rows) else { return Ok(Vec::new()) };
+        let losing = self.list_side_writes(self.winner.to_opposite(), &conflict.rows)?;
+        if self.merge.incoming_branch.is_none()
+            || !losing.iter().all(|write| lost.may_contain(&write.stamp))
+        {
+            return Ok(Vec::new());
+        }
+        let get_row = |row| match self.merge.find_side_row(self.winner, version, row)? {
+            Some(cells) => Ok(cells),
+            None => self.derive_older_row(row)?.ok_or_else(|| {
+                HistoryError::RefusedChoice(format!(
+                    "the rows of schema version {version} depend on commits that a restore lost, \
+                     which `anabranch push --recover` in an older clone delivers: {}",
+                    conflict.message
+                ))
+            }),
+        };
+        conflict.rows.iter().map(get_row).collect()
+    }
+
+    /// Returns the result of the incoming writes to `row` followed by those of the log, if the former
+    /// are the older part. Returns `None` if the row has other writes, or if its start is unknown.
+    fn replay_row(&self, row: &RowId) -> Result<Option<Option<Row>>> {
+        let ConflictedMerge { history, branch, merged, resolving_commit, .. } = *self.merge;
+        let (reader, table) =
+            (self.sides.get_reader(), get_table(&self.merged_rows.schema, row.table)?);
+        let prefixes = self.incoming.commits.iter().map(|it| it.ancestors.get_prefix());
+        let position = prefixes.min().unwrap_or(0);
+        let (mut writes, _) = WriteReader { history, branch: merged, reader }.list_live(
+            self.version,
+            table,
+            &row.key,
+            position,
+            |_| true,
+        )?;
+        writes.retain(|write| Some(write.stamp.id) != resolving_commit);
+        let find_lost = |write: &DecodedWrite| {
+            LostAncestors::find(&reader.recovery_grafts, &write.stamp, write.write.kind)
+        };
+        let is_logged = |write: &DecodedWrite| write.stamp.position < branch.end_position;
+        let lost = Vec::from_iter(writes.iter().filter(|it| is_logged(it)).filter_map(find_lost));
+        let may_be_lost = |stamp: &Stamp| lost.iter().any(|it| it.may_contain(stamp));
+        let losing = self.list_side_writes(self.winner.to_opposite(), std::slice::from_ref(row))?;
+        let (older, newer): (Vec<_>, Vec<_>) = writes.iter().partition(|write| {
+            may_be_lost(&write.stamp) && !(is_logged(write) && find_lost(write).is_some())
+        });
+        let last_reset = newer.iter().rposition(|write| !write.is_update());
+        let is_explained = |write: &&DecodedWrite| {
+            lost.iter().any(|it| it.precedes(&write.stamp))
+                || last_reset.is_some_and(|index| {
+                    is_logged(newer[index]) && newer[index].stamp.descends_from(&write.stamp)
+                })
+        };
+        if !losing.iter().any(|write| may_be_lost(&write.stamp)) || !newer.iter().all(is_explained)
+        {
+            return Ok(None);
+        }
+        let writes = [older, newer].concat();
+        let (start, mut cells) = match writes.iter().rposition(|write| !write.is_update()) {
+            Some(index) => (index + 1, writes[index].get_inserted_row().cloned()),
+            None if position <= merged.get_first_position(self.version) => {
+                (0, history.get_base_row(merged, self.version, row)?)
+            }
+            None => return Ok(None),
+        };
+        for write in &writes[start..] {
+            let Some(cells) = &mut cells else { return Ok(None) };
+            apply_update(table, &write.write.delta, cells)?;
+        }
+        Ok(Some(cells))
+    }
+
+    /// Returns `row` at the version of the conflicts, which the winner's branch does not hold, from
+    /// that branch's oldest base. Returns `None` unless the migrations between them copy the row.
+    fn derive_older_row(&self, row: &RowId) -> Result<Option<Option<Row>>> {
+        let ConflictedMerge { history, incoming_branch, .. } = *self.merge;
+        let Some(branch) = incoming_branch else { return Ok(None) };
+        let held_version = branch.get_oldest_held_version();
+        if history.get_schema(branch, held_version)?.get_table(row.table).is_none() {
+            return Ok(None);
+        }
+        let mut derived = history.get_base_row(branch, held_version, row)?;
+        for version in (self.version.0..held_version.0).rev().map(SchemaVersion) {
+            let plan = history.get_plan(branch, SchemaVersion(version.0 + 1))?;
+            let schema = history.get_schema(branch, version)?;
+            let (table, newer) =
+                (get_table(&schema, row.table)?, get_table(plan.schema(), row.table)?);
+            let is_derivable = |column: &Column| match newer.get_column(column.id) {
+                Some(_) => !plan.lineage_map().is_computed(table.id, column.id),
+                None => !plan.get_data_flow().is_reading_column(table.id, column.id),
+            };
+            if !plan.lineage_map().is_identity(table.id)
+                || !table.columns.iter().all(is_derivable)
+                || (derived.is_none() && plan.get_data_flow().can_drop_rows())
+            {
+                return Ok(None);
+            }
+            derived = derived.map(|cells| {
+                let get_cell = |column: &Column| match newer.get_column_index(column.id) {
+                    Some(index) => cells[index].clone(),
+                    None => column.absent_value.clone(),
+                };
+                table.columns.iter().map(get_cell).collect()
+            });
+            if version > self.version {
+                derived = self.undo_writes(version, table, row, derived)?;
+            }
+        }
+        let table = get_table(&self.merged_rows.schema, row.table)?;
+        Ok(derived.iter().all(|cells| table.validate_row(cells).is_ok()).then_some(derived))
+    }
+
+    /// Returns `cells` of `row` without the writes that the winner made at `version`.
+    fn undo_writes(
+        &self,
+        version: SchemaVersion,
+        table: &TableSchema,
+        row: &RowId,
+        mut cells: Option<Row>,
+    ) -> Result<Option<Row>> {
+        let selection = Cells { row: row.clone(), columns: None };
+        let writes = self.sides.list_writes(self.winner, version, &selection)?;
+        for write in writes.into_iter().rev().filter(|it| it.version == version && it.is_own) {
+            match (write.delta.invert(), &mut cells) {
+                (delta @ RowDelta::Update(_), Some(cells)) => apply_update(table, &delta, cells)?,
+                (RowDelta::Update(_), None) => {}
+                (delta, _) => cells = delta.apply(table, &row.key, None)?,
+            }
+        }
+        Ok(cells)
+    }
+}
+
+/// Changes `cells` as the update `delta` does: a counter by its difference, and the others to its values.
+fn apply_update(table: &TableSchema, delta: &RowDelta, cells: &mut Row) -> Result<()> {
+    let RowDelta::Update(changes) = delta else { return Ok(()) };
+    for change in changes {
+        let index = get_column_index(table, change.column)?;
+        let is_counter = table.columns[index].merge_rule == Some(MergeRule::Sum);
+        let sum = add_difference(&cells[index], &change.before, &change.after);
+        cells[index] = sum.filter(|_| is_counter).unwrap_or_else(|| change.after.clone());
+    }
+    Ok(())
+}

@@ -21,7 +21,7 @@ manual. The exceptions without a fix were not tested again.
 | EXC-35 | A push is not checked against a staged migration | [Fixed](bug-new-leader-skips-staged-check.md) for a new leader. Open for a recomputed migration, whose switch then fails and changes nothing |
 | EXC-36 | A node of 0.1.0 refuses to start after the upgrade | [Fixed](bug-unstored-switch.md) |
 | EXC-37 | An unforced retirement knows only each clone's last report | Impossible: an offline clone cannot be asked. Its work stays on a branch |
-| EXC-38 | `migrate abort` replays a resolution without its increments | [Fixed](bug-abort-loses-or-reorders-writes.md) |
+| EXC-38 | `migrate abort` replays a resolution without its increments | [Fixed](bug-abort-of-conflicting-commits.md) |
 | EXC-40 | A wrong result that 0.1.0 published stays | Impossible without changing released root hashes. `remote status` lists it |
 | EXC-41 | A column that an earlier migration numbered becomes a key | [Fixed](bug-late-commit-redirects-key.md): the late commit conflicts |
 | EXC-42 | Rows that collide in one key exceed the memory limit | See the script `migration/colliding_rows_exceed_memory_limit` |

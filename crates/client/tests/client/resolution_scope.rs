@@ -445,3 +445,25 @@ fn ours_stops_before_a_restored_key_update_discards_an_increment() {
         remote SELECT * FROM projects => 1|1";
     run_scenario(PROJECT_SCHEMA, PROJECT_ROWS, script);
 }
+
+#[test]
+fn increments_lose_only_the_conflict_of_their_own_column() {
+    let columns = "id INTEGER PRIMARY KEY, slug TEXT UNIQUE,
+        m INTEGER MERGE SUM CHECK (m >= 0), n INTEGER MERGE SUM CHECK (n BETWEEN 0 AND 100)";
+    let mut loser =
+        vec!["UPDATE t SET n = n - 95 WHERE id = 1", "UPDATE t SET n = n + 90 WHERE id = 1"];
+    loser.extend(["UPDATE t SET m = m - 5, n = n - 5 WHERE id = 1"; 12]);
+    loser.push("UPDATE t SET slug = 'x' WHERE id = 1");
+    let winner =
+        "UPDATE t SET m = m - 45, n = n - 80 WHERE id = 1; UPDATE t SET slug = 'x' WHERE id = 2";
+    for side in ["ours", "theirs"] {
+        run_scenario(
+            &format!("CREATE TABLE t ({columns})"),
+            "INSERT INTO t VALUES (1, 'a', 100, 100), (2, 'b', 0, 0)",
+            &format!(
+                "{}\nremote SELECT * FROM t => 1|a|0|0, 2|x|0|0",
+                format_choice(&loser, winner, side)
+            ),
+        );
+    }
+}

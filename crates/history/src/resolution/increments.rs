@@ -1,18 +1,20 @@
 //! Selects the increments of `MERGE SUM` cells that lose a conflict with a constraint or a migration.
 //!
 //! No increment replaces another, so none of them is the only write that the cell shows. Those with
-//! the sign of their side's net change lose, newest first, until a trial merge lacks the conflict.
+//! the sign of their side's net change lose, newest first, until the conflict is gone. A CHECK
+//! constraint is evaluated for that, and any other cause needs trial merges.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use anabranch_table::{MergeRule, Value};
+use anabranch_sql::find_check_violations;
+use anabranch_table::{MergeRule, RowChange, Value};
 use itertools::Itertools;
 
 use super::choice::Choice;
 use super::sides::SideWrite;
 use crate::history::get_table;
-use crate::{AmendmentKind, Conflict, Result, RowDelta};
+use crate::{AmendmentKind, Conflict, ConflictKind, Result, RowDelta};
 
 /// Each count of increments up to this one is tried. Larger ones are found by a binary search.
 const MAX_LINEAR_COUNT: usize = 8;
@@ -80,6 +82,7 @@ impl Choice<'_> {
             let remaining = self.list_remaining_conflicts(
                 &open.clone().map(|(index, search, _)| (index, search.conflict)).collect_vec(),
                 open.flat_map(|(_, it, count)| &it.candidates[..it.other_write_count + count]),
+                |left, right| (left.kind, &left.columns) == (right.kind, &right.columns),
             )?;
             for (index, (search, count)) in searches.iter_mut().zip(counts).enumerate() {
                 match count {
@@ -97,7 +100,6 @@ impl Choice<'_> {
         losing: Vec<SideWrite>,
     ) -> Result<IncrementSearch<'c>> {
         let (mut candidates, mut increments) = (Vec::new(), Vec::new());
-        // A column keeps its name, but not its ID, when a migration copies its table.
         let mut net_changes = BTreeMap::<_, i128>::new();
         for write in losing {
             match self.find_increment(&write)? {
@@ -116,17 +118,60 @@ impl Choice<'_> {
                 false => opposite_increments.push(write),
             }
         }
+        let sufficient_count = self.evaluate_check(conflict, &candidates, other_write_count)?;
         Ok(IncrementSearch {
             conflict,
             candidates,
             other_write_count,
             opposite_increments,
-            insufficient_count: 0,
-            sufficient_count: None,
+            insufficient_count: sufficient_count.map_or(0, |count| count - 1),
+            sufficient_count,
         })
     }
 
+    /// Returns the smallest positive number of increments among `candidates` without which the row of
+    /// `conflict` satisfies its CHECK constraint, if all candidates are writes to that row's table.
+    fn evaluate_check(
+        &self,
+        conflict: &Conflict,
+        candidates: &[SideWrite],
+        other_write_count: usize,
+    ) -> Result<Option<usize>> {
+        let (ConflictKind::Check, [id]) = (conflict.kind, &conflict.rows[..]) else {
+            return Ok(None);
+        };
+        let (nodes, rows) = (self.merge.history.get_nodes(), &self.merged_rows);
+        let table = get_table(&rows.schema, id.table)?;
+        let Some(mut row) = rows.get_row(nodes, id.table, &id.key)? else { return Ok(None) };
+        for (count, write) in (1usize..).zip(candidates) {
+            let RowDelta::Update(cells) = &write.delta else { return Ok(None) };
+            let index = table.get_column_index(cells[0].column);
+            let Some(index) = index.filter(|_| write.row.table == id.table) else {
+                return Ok(None);
+            };
+            row[index] = match (self.find_increment(write)?, &row[index], write.undo) {
+                (Some((_, difference)), Value::Integer(value), _) => {
+                    let Ok(value) = (i128::from(*value) - difference).try_into() else { break };
+                    Value::Integer(value)
+                }
+                (None, _, AmendmentKind::Retract) if write.version == self.version => {
+                    cells[0].before.clone()
+                }
+                _ => break,
+            };
+            let change = RowChange { key: id.key.clone(), before: None, after: Some(row.clone()) };
+            let violations = find_check_violations(table, &[change])?;
+            if count > other_write_count
+                && violations.iter().all(|it| it.columns != conflict.columns)
+            {
+                return Ok(Some(count - other_write_count));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the name of the `MERGE SUM` column that `write` updates, and what its side added to it.
+    /// A renamed column has its merged name. One of a copied table keeps its name, but not its ID.
     fn find_increment(&self, write: &SideWrite) -> Result<Option<(String, i128)>> {
         let RowDelta::Update(cells) = &write.delta else { return Ok(None) };
         let schema = self.merge.history.get_schema(self.merge.merged, write.version)?;
@@ -139,6 +184,8 @@ impl Choice<'_> {
             return Ok(None);
         };
         let sign = if write.undo == AmendmentKind::Retract { 1 } else { -1 };
+        let merged_table = self.merged_rows.schema.get_table(write.row.table);
+        let column = merged_table.and_then(|table| table.get_column(column.id)).unwrap_or(column);
         Ok(Some((column.name.clone(), sign * (i128::from(*after) - i128::from(*before)))))
     }
 }

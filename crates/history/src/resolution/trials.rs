@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, RowId, TableId};
+use anabranch_table::{ColumnId, TableId};
+use itertools::Itertools;
 
 use super::choice::Choice;
 use super::sides::SideWrite;
@@ -88,15 +89,17 @@ impl Choice<'_> {
         self.list_remaining_conflicts(
             &Vec::from_iter(open.iter().map(|(index, it)| (*index, it.conflict))),
             updates.flat_map(|(_, writes)| writes),
+            |_, _| true,
         )
     }
 
     /// Merges without the `undone` writes. Returns the indexes of the `open` conflicts that remain, or
-    /// that another conflict may hide.
+    /// that another conflict may hide. `is_same` tells whether two conflicts of one row are the same.
     pub fn list_remaining_conflicts<'w>(
         &self,
         open: &[(usize, &Conflict)],
         undone: impl Iterator<Item = &'w SideWrite>,
+        is_same: impl Fn(&Conflict, &Conflict) -> bool,
     ) -> Result<BTreeSet<usize>> {
         let Some((_, first)) = open.first() else { return Ok(BTreeSet::new()) };
         let mut trial = Resolution::default();
@@ -108,8 +111,11 @@ impl Choice<'_> {
             ConflictKind::Migration => it.kind != ConflictKind::Migration,
             _ => false,
         });
-        let rows: BTreeSet<&RowId> = conflicts.iter().flat_map(|it| it.rows.first()).collect();
-        let remains = |it: &Conflict| is_hidden || it.rows.iter().any(|it| rows.contains(it));
+        let by_row = conflicts.iter().into_group_map_by(|it| it.rows.first());
+        let remains = |conflict: &Conflict| {
+            let others = conflict.rows.iter().filter_map(|row| by_row.get(&Some(row)));
+            is_hidden || others.flatten().any(|other| is_same(conflict, other))
+        };
         Ok(open.iter().filter(|(_, it)| remains(it)).map(|(index, _)| *index).collect())
     }
 }

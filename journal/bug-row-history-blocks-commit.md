@@ -22,11 +22,16 @@ amended (`timeline/superseded_values.rs`). The hint of a refusal now starts with
 
 Loading only the written columns was rejected on paper, because a commit to the large cell itself would stay blocked.
 
+The first version that landed dropped values in every lookup of a merge. The history simulation was then run with a patch that drops
+every superseded value, whatever its size. It failed on about 1 seed in 120: the updates of one push to a `MAX` or `MIN` cell are applied
+one by one and gave a wrong value, and the check for replaced inserts compares earlier values. Incoming writes now keep their values, and
+a lookup must ask for the dropping.
+
 ## Cost
 
-Such a row is read twice if one of its updates is amended. Whole rows of inserts and deletes, and tables with a content key, still count
+Such a row is read twice if one of its updates is amended. Whole rows of inserts and deletes, tables with a content key and the checks of references still count
 in full, and need the hint.
 
 ## Tests
 
-`small_commit_is_delivered_after_many_rewrites_of_a_large_cell` and the script.
+`small_commit_is_delivered_after_many_rewrites_of_a_large_cell`, `large_values_of_one_push_all_count_under_a_merge_rule` and the script.

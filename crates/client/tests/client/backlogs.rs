@@ -273,3 +273,21 @@ fn conflict_that_a_commit_in_a_later_request_removes_is_not_reported() {
         assert_eq!(other.query("SELECT slug, n FROM s ORDER BY id"), expected, "{correction}");
     }
 }
+
+#[test]
+fn large_values_of_one_push_all_count_under_a_merge_rule() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT MERGE MAX)";
+    let remote = Remote::start(&[schema], "INSERT INTO t VALUES (1, '')");
+    let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+    other.commit_sql("UPDATE t SET body = '5'");
+    other.sync();
+    clone.sync();
+    // The last value is below the one that the clone had pulled, and still replaces it.
+    for digit in [6, 7, 8, 1] {
+        clone.commit_sql(&format!("UPDATE t SET body = printf('{digit}%.*c', 600000, 'x')"));
+    }
+    other.commit_sql("INSERT INTO t VALUES (2, '')");
+    other.sync();
+    assert_converged(&remote, &[&clone, &other]);
+    assert_eq!(other.query("SELECT substr(body, 1, 2) FROM t WHERE id = 1"), "1x");
+}

@@ -176,6 +176,7 @@ impl AmendmentReader<'_> {
         let Some(&first_position) = targets.first() else { return Ok(()) };
         let filter = WriteFilter {
             includes_overwrites: false,
+            drops_superseded_values: true,
             is_included: &|position, _| targets.contains(&position),
             ..WriteFilter::from_position(first_position)
         };

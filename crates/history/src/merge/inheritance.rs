@@ -69,8 +69,12 @@ impl RowMerger<'_> {
             let schema = self.history.get_schema(self.branch, version)?;
             let table = get_table(&schema, row.table)?;
             let index = get_column_index(table, column)?;
-            let (mut writes, mut amended) =
-                self.get_writes().list_live(version, table, &row.key, first_position, |_| true)?;
+            let (mut writes, mut amended) = self.get_writes().list_live_with_newest_values(
+                version,
+                table,
+                &row.key,
+                first_position,
+            )?;
             writes.retain(|write| !write.is_provisional());
             let at = ColumnReference { column: &table.columns[index], index };
             let mut inherited =

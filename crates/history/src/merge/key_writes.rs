@@ -19,7 +19,8 @@ use crate::stamp::{Stamp, find_heads};
 
 pub(crate) type VersionedWrite = (SchemaVersion, DecodedWrite);
 
-/// The inserts and deletes of one key, and the updates of its copied cells.
+/// The inserts and deletes of one key, and the updates of its copied cells. A large value that a later
+/// update has superseded may read as NULL.
 #[derive(Default)]
 pub(crate) struct KeyWrites {
     /// The writes that are not retracted. Newer versions are first, and each is in position order.
@@ -52,8 +53,12 @@ impl KeyWrites {
             let record = history.get_record(branch, version)?;
             let Some(table) = record.schema.get_table(row.table) else { break };
             if versions.contains(&version) {
-                let (mut writes, mut amended) =
-                    reader.list_live(version, table, &row.key, first_position, |_| true)?;
+                let (mut writes, mut amended) = reader.list_live_with_newest_values(
+                    version,
+                    table,
+                    &row.key,
+                    first_position,
+                )?;
                 let provisional = writes.extract_if(.., |it| it.is_provisional());
                 let (updates, others): (Vec<_>, Vec<_>) =
                     provisional.partition(|it| it.is_update());

@@ -223,7 +223,6 @@ impl History {
         let records = RecordBlock::concatenate(&records?);
         reader.incoming = Layer::new(records, entry.get_end_position());
         reader.load_recovery_grafts(&entry)?;
-        reader.drops_superseded_values = true;
         validate::validate_amendment_targets(&reader, &stamped)?;
 
         let mut merger = Merger {

@@ -114,7 +114,12 @@ impl RowMerger<'_> {
         let mut first_position = end_position.saturating_sub(MIN_WINDOW_LENGTH);
         loop {
             first_position = first_position.max(version_position);
-            let writes = self.list_writes(self.version, table, &row.key, first_position)?;
+            let (writes, _) = self.get_writes().list_live_with_newest_values(
+                self.version,
+                table,
+                &row.key,
+                first_position,
+            )?;
             let heads = CellHeads::find(&writes, at);
             let seen_prefix = heads.get_seen_prefix();
             if first_position <= seen_prefix.max(version_position) {

@@ -174,7 +174,8 @@ fn has_unseen_removal(
         return Ok(false);
     }
     let is_unseen = |stamp| updates.iter().any(|update| !update.stamp.includes(stamp));
-    let writes = rows.list_writes(version, table, &row.key, prefix)?;
+    let (writes, _) =
+        rows.get_writes().list_live_with_newest_values(version, table, &row.key, prefix)?;
     Ok(writes.iter().any(|write| is_removal(write) && is_unseen(&write.stamp)))
 }
 

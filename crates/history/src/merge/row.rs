@@ -149,7 +149,13 @@ impl RowMerger<'_> {
         let includes_overwrites = current.is_some() || !amended.is_empty();
         let skipped =
             if is_partial && start_position == end_position { &seen } else { &SkippedCopies::None };
-        let filter = WriteFilter { first_position, includes_overwrites, is_included, skipped };
+        let filter = WriteFilter {
+            first_position,
+            includes_overwrites,
+            is_included,
+            skipped,
+            drops_superseded_values: true,
+        };
         let mut writes = self.get_writes().select_all(self.version, table, key, filter)?;
         writes.extend(incoming);
         remove_retracted(&mut writes, &amended, |_| true);

@@ -29,9 +29,38 @@ impl WriteReader<'_> {
         first_position: u64,
         has_seen: impl Fn(&Stamp) -> bool,
     ) -> Result<(Vec<DecodedWrite>, Vec<AmendedWrite>)> {
+        self.select_live(version, table, key, WriteFilter::from_position(first_position), has_seen)
+    }
+
+    /// Like [`Self::list_live`] with every commit seen, for a caller that uses only the newest values of
+    /// each cell. Its memory does not grow with the large values that those have superseded.
+    pub fn list_live_with_newest_values(
+        &self,
+        version: SchemaVersion,
+        table: &TableSchema,
+        key: &Key,
+        first_position: u64,
+    ) -> Result<(Vec<DecodedWrite>, Vec<AmendedWrite>)> {
         let filter = WriteFilter::from_position(first_position);
+        self.select_live(
+            version,
+            table,
+            key,
+            WriteFilter { drops_superseded_values: true, ..filter },
+            |_| true,
+        )
+    }
+
+    fn select_live(
+        &self,
+        version: SchemaVersion,
+        table: &TableSchema,
+        key: &Key,
+        filter: WriteFilter,
+        has_seen: impl Fn(&Stamp) -> bool,
+    ) -> Result<(Vec<DecodedWrite>, Vec<AmendedWrite>)> {
         let mut writes = self.select_all(version, table, key, filter)?;
-        let amended = list_amended_writes(self.reader, version, table, key, first_position)?;
+        let amended = list_amended_writes(self.reader, version, table, key, filter.first_position)?;
         remove_retracted(&mut writes, &amended, has_seen);
         Ok((writes, amended))
     }
@@ -49,7 +78,7 @@ impl WriteReader<'_> {
         let Some(position) = updates.iter().map(|it| it.target.position).min() else {
             return Ok(());
         };
-        let (mut inserts, _) = self.list_live(version, table, key, position, |_| true)?;
+        let (mut inserts, _) = self.list_live_with_newest_values(version, table, key, position)?;
         inserts.retain(|it| {
             it.get_inserted_row().is_some()
                 && matches!(it.write.kind, WriteKind::Edit | WriteKind::LegacyEdit)

@@ -44,6 +44,8 @@ pub(crate) struct WriteFilter<'a> {
     pub is_included: &'a dyn Fn(u64, Sequence) -> bool,
     /// Commits whose writes `is_included` rejects anyway.
     pub skipped: &'a SkippedCopies,
+    /// Whether the caller uses only the newest values of each cell, so that others may read as NULL.
+    pub drops_superseded_values: bool,
 }
 
 impl WriteFilter<'_> {
@@ -54,6 +56,7 @@ impl WriteFilter<'_> {
             includes_overwrites: true,
             is_included: &|_, _| true,
             skipped: &SkippedCopies::None,
+            drops_superseded_values: false,
         }
     }
 }
@@ -72,8 +75,6 @@ pub(crate) struct TimelineReader<'a> {
     pub recovery_grafts: Vec<RecoveryGraft>,
     /// The budget of the merge that the lookups belong to.
     pub budget: MemoryBudget,
-    /// Whether [`Self::list_row_writes`] may omit large values that later writes have superseded.
-    pub drops_superseded_values: bool,
     copied_ranges: RwLock<CopiedRanges>,
 }
 
@@ -87,7 +88,6 @@ impl<'a> TimelineReader<'a> {
             recovery_grafts: Vec::new(),
             allows_repetitions: history.allows_repetitions,
             budget: MemoryBudget::new(history.max_merge_size),
-            drops_superseded_values: false,
             copied_ranges: RwLock::new(CopiedRanges::new(branch.end_position, Vec::new())),
         }
     }
@@ -168,11 +168,12 @@ impl<'a> TimelineReader<'a> {
         &self,
         subject: &[u8],
         table: &TableSchema,
-        WriteFilter { first_position, skipped, is_included, .. }: WriteFilter,
+        filter: WriteFilter,
         amended_commits: BTreeSet<CommitId>,
     ) -> Result<WriteList> {
+        let WriteFilter { first_position, skipped, is_included, .. } = filter;
         // The rules on content keys and on lost commits compare earlier values too.
-        let drops_values = self.drops_superseded_values
+        let drops_values = filter.drops_superseded_values
             && table.content_key.is_none()
             && self.recovery_grafts.is_empty();
         let (mut list, mut total_size) = (WriteList::default(), 0);
@@ -185,7 +186,9 @@ impl<'a> TimelineReader<'a> {
                 total_size += size;
                 self.budget.reserve(size)?;
                 let (stamp, write) = decode(RECORD_NAME, value)?;
-                if drops_values && total_size > MIN_DROPPING_SIZE {
+                // The incoming updates of a `MAX` or `MIN` cell are applied one by one, with their values.
+                let is_logged = position < self.branch.end_position;
+                if drops_values && is_logged && total_size > MIN_DROPPING_SIZE {
                     let freed_size = list.add_write(stamp, write);
                     self.budget.release(freed_size);
                     total_size -= freed_size;

@@ -21,7 +21,8 @@ provisional write, and the conflict returns.
 
 ## Attempts that failed
 
-An ordinary resolving write was rejected on paper, because it would hide a revert of the correction.
+An ordinary resolving write was rejected on paper, because it would hide a revert of the correction. The first version that landed
+also moved a delete to the old version if a migration had counted the row, so a counter that the user had decremented lost it twice.
 
 ## Cost
 

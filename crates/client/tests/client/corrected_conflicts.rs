@@ -90,3 +90,18 @@ fn corrected_violation_returns_with_a_revert_and_allows_later_writes() {
     );
     run_scenario(USERS, USER_ROWS, &script);
 }
+
+#[test]
+fn violating_row_that_a_migration_has_counted_is_not_removed_from_the_count() {
+    let script = format!(
+        "a push {TAKE_LOGIN}
+         b commit {INSERT_USER}
+         a publish ALTER TABLE teams ADD COLUMN size INTEGER NOT NULL DEFAULT 0 MERGE SUM; \
+           UPDATE teams SET size = (SELECT count(*) FROM users WHERE team = teams.id)
+         b migrate
+         b commit DELETE FROM users WHERE id = 2; UPDATE teams SET size = size - 1 WHERE id = 1
+         b sync => conflict
+         b conflicts => unique"
+    );
+    run_scenario(USERS, USER_ROWS, &script);
+}

@@ -136,6 +136,14 @@ impl AgreementSearch<'_> {
     fn find_agreement(&self, conflict: &Conflict, row: &RowId) -> Result<Option<Agreement>> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
         let (version, rows) = (conflict.version, history.get_head_at(merged, conflict.version)?);
+        // Deleting a row that no side has deleted at this version must not change what migrations derive.
+        if matches!(conflict.kind, ConflictKind::Unique | ConflictKind::Check) {
+            for next in (version.0 + 1..=merged.get_version().0).map(SchemaVersion) {
+                if history.get_plan(merged, next)?.get_data_flow().is_input(row.table) {
+                    return Ok(None);
+                }
+            }
+        }
         let (table, writes) =
             (get_table(&rows.schema, row.table)?, self.read_writes(version, row)?);
         let indexes =

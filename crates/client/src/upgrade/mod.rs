@@ -12,6 +12,7 @@ mod check;
 mod common_ancestor;
 mod local_tables;
 mod older_local_tables;
+mod reassigned_keys;
 mod replay;
 mod switch;
 

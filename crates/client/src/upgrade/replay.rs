@@ -9,6 +9,7 @@ use anabranch_history::{
 use anabranch_table::{RowId, SchemaVersion};
 use anabranch_tree::NodeStore;
 
+use super::reassigned_keys::ReassignedKeys;
 use crate::Result;
 use crate::revisions::CommitRewriter;
 
@@ -167,6 +168,8 @@ pub(super) struct Replay<'a> {
     /// Makes the copies differ from those of an earlier abort.
     nonce: u64,
     rewriter: CommitRewriter,
+    /// Those of the groups that are skipped so far.
+    reassigned_keys: ReassignedKeys,
     /// The commits for the older version so far: the copies, and those that need no change.
     pub commits: Vec<Commit>,
     /// The retractions of the original writes that have a copy.
@@ -175,12 +178,14 @@ pub(super) struct Replay<'a> {
 
 impl<'a> Replay<'a> {
     pub fn new(history: &'a History, nonce: u64) -> Self {
-        let (rewriter, commits, retractions) = Default::default();
-        Self { history, nonce, rewriter, commits, retractions }
+        let (rewriter, reassigned_keys, commits, retractions) = Default::default();
+        Self { history, nonce, rewriter, reassigned_keys, commits, retractions }
     }
 
     /// Adds `group`, or marks it as skipped. `branch` has it, and its newest version is aborted.
     pub fn add_group(&mut self, branch: &Branch, group: &mut CommitGroup) -> Result<()> {
+        group.is_skipped |=
+            self.reassigned_keys.is_used_by(self.history, branch, &group.commits)?;
         let mut converted = Vec::new();
         for commit in group.commits.iter().take_while(|_| !group.is_skipped) {
             let is_replayed = |id| self.rewriter.has_copy(id);
@@ -204,6 +209,7 @@ impl<'a> Replay<'a> {
             }
             None => {
                 group.is_skipped = true;
+                self.reassigned_keys.add_commits(self.history, branch, &group.commits)?;
                 group.commits.iter().try_for_each(|it| self.skip_commit(branch, it, group))
             }
         }

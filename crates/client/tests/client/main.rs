@@ -1,5 +1,6 @@
 //! Tests of the library against a remote with real sockets and disks.
 
+mod aborted_keys;
 mod backlogs;
 mod backups;
 mod branches;

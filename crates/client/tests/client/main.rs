@@ -13,6 +13,7 @@ mod crashes;
 mod daemon;
 mod deferred_edits;
 mod duplicates;
+mod equal_moves;
 mod former_keys;
 mod garbage;
 mod key_updates;

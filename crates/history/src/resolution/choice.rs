@@ -104,7 +104,7 @@ impl Choice<'_> {
         let (mut moves, mut won_moves, mut byte_budget) = (Vec::new(), Vec::new(), BULK_BYTE_COUNT);
         let (loser, mut ambiguous, mut null_references) =
             (self.winner.to_opposite(), Vec::new(), Vec::new());
-        let mut counter_conflicts = Vec::new();
+        let (mut counter_conflicts, mut repeated_inserts) = (Vec::new(), Vec::new());
         for conflict in conflicts {
             if self.write_recovered_rows(resolution, conflict)? {
                 continue;
@@ -128,9 +128,12 @@ impl Choice<'_> {
                             resolution.writes.take_update(self.version, row);
                         }
                     }
+                    let inserts = self.list_repeated_inserts(conflict, &writes)?;
                     if (conflict.kind, self.winner) == (ConflictKind::Moved, Side::Ours) {
-                        won_moves.push((conflict, writes.iter().map(SideWrite::to_part).collect()));
+                        let parts = writes.iter().chain(&inserts).map(SideWrite::to_part);
+                        won_moves.push((conflict, parts.collect()));
                     }
+                    repeated_inserts.extend(inserts);
                     undone.extend(writes);
                 }
                 Decision::UndoMove(updates) => moves.push((conflict, updates)),
@@ -189,6 +192,8 @@ impl Choice<'_> {
         }
         let cause_count = undone.len();
         let cascading_ids = self.add_effects(resolution, &mut undone, replaced, keeps_children)?;
+        // The migration's copy is the same row, so the children of such an insert stay.
+        undone.extend(repeated_inserts);
         // No update may outlive the row beneath it. If its conflict remains, the next round has it.
         let effects = undone[cause_count..].iter().filter(|write| !write.is_update());
         let mut removed_rows = BTreeSet::new();

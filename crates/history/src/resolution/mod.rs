@@ -12,6 +12,7 @@ mod choice;
 mod compaction;
 mod dependents;
 mod effects;
+mod equal_moves;
 mod flatten;
 mod former_keys;
 mod increments;

@@ -1,0 +1,81 @@
+//! A late commit and a newer one both move a row to another table.
+
+use crate::scenario::run_scenario;
+
+const COLUMNS: &str = "(id TEXT PRIMARY KEY, state TEXT, views INTEGER MERGE SUM)";
+const CLOSE: &str = "UPDATE issues SET state = 'closed' WHERE id = 'a-1'";
+const COPY: &str = "INSERT INTO archive SELECT * FROM issues WHERE state = 'closed'";
+const DELETE: &str = "DELETE FROM issues WHERE state = 'closed'";
+
+#[test]
+fn counter_of_a_row_that_both_sides_archive_counts_once() {
+    for newer in
+        [format!("{CLOSE}; {COPY}; {DELETE}"), format!("{CLOSE}; {COPY}\na commit {DELETE}")]
+    {
+        for (first, second) in [("a", "b"), ("b", "a")] {
+            for side in ["ours", "theirs"] {
+                let script = format!(
+                    "a publish CREATE TABLE archive {COLUMNS}; {COPY}; {DELETE}
+                    a commit {newer}
+                    b commit {CLOSE}
+                    b migrate
+                    {first} sync
+                    {second} sync => conflict
+                    {second} choose {side}
+                    remote SELECT * FROM archive => a-1|closed|10
+                    remote SELECT * FROM issues => a-2|open|5"
+                );
+                run_scenario(
+                    &format!("CREATE TABLE issues {COLUMNS}"),
+                    "INSERT INTO issues VALUES ('a-1', 'open', 10), ('a-2', 'open', 5)",
+                    &script,
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn ours_does_not_discard_a_later_increment_of_the_archived_row() {
+    let script = format!(
+        "a publish CREATE TABLE archive {COLUMNS}; {COPY}; {DELETE}
+        a push {CLOSE}; {COPY}; {DELETE}
+        a push UPDATE archive SET views = views + 1
+        b commit {CLOSE}
+        b migrate
+        b sync => conflict
+        b pull ours => conflict
+        b pull theirs
+        b sync
+        remote SELECT * FROM archive => a-1|closed|11"
+    );
+    let rows = "INSERT INTO issues VALUES ('a-1', 'open', 10)";
+    run_scenario(&format!("CREATE TABLE issues {COLUMNS}"), rows, &script);
+}
+
+#[test]
+fn row_that_both_sides_archive_keeps_its_children() {
+    let notes = "(id TEXT PRIMARY KEY, issue TEXT REFERENCES";
+    let archive = format!(
+        "{COPY}; INSERT INTO archived_notes SELECT * FROM notes \
+         WHERE issue IN (SELECT id FROM issues WHERE state = 'closed'); {DELETE}"
+    );
+    let script = format!(
+        "a publish CREATE TABLE archive {COLUMNS}; CREATE TABLE archived_notes {notes} archive); {archive}
+        b commit {CLOSE}
+        a push {CLOSE}; {archive}
+        a push INSERT INTO archived_notes VALUES ('n-2', 'a-1')
+        b migrate
+        b sync => conflict
+        b choose ours
+        remote SELECT * FROM archive => a-1|closed|10
+        remote SELECT * FROM archived_notes => n-1|a-1, n-2|a-1"
+    );
+    run_scenario(
+        &format!(
+            "CREATE TABLE issues {COLUMNS}; CREATE TABLE notes {notes} issues ON DELETE CASCADE)"
+        ),
+        "INSERT INTO issues VALUES ('a-1', 'open', 10); INSERT INTO notes VALUES ('n-1', 'a-1')",
+        &script,
+    );
+}

@@ -21,6 +21,9 @@ const EXPENSIVE_WRITE_COUNT: usize = 1000;
 /// So does one whose CHECK constraints may compare more bytes than this.
 const EXPENSIVE_CHECK_COST: u64 = 1 << 24;
 
+/// So do late commits whose migrations take more [work](anabranch_tree::BulkContext::add_work) than this.
+const EXPENSIVE_MIGRATION_WORK: u32 = 1 << 15;
+
 /// The encoded length at which the conflicts of a result end.
 const MAX_CONFLICT_LIST_LENGTH: usize = 1 << 20;
 
@@ -206,14 +209,24 @@ impl History {
             checks_late_commits: true,
             ..MergeRequest::default()
         };
-        let history = self.with_max_check_cost((!is_expensive).then_some(EXPENSIVE_CHECK_COST));
-        let (outcome, _) = history.merge_and_separate(branch, index, request)?;
+        let mut history = self.with_max_check_cost((!is_expensive).then_some(EXPENSIVE_CHECK_COST));
+        if !is_expensive && pushes.iter().any(|push| push.is_late(branch)) {
+            let context = self.get_context().clone().with_work_limit(EXPENSIVE_MIGRATION_WORK);
+            history = history.with_context(context);
+        }
+        let merge = |request| match history.merge_and_separate(branch, index, request) {
+            _ if history.get_context().is_work_limit_exceeded() => {
+                Err(HistoryError::ExpensiveCheck)
+            }
+            result => result.map(|(outcome, _)| outcome),
+        };
+        let outcome = merge(request)?;
         if let (MergeOutcome::Merged(_), Some((claim, commits))) = (&outcome, commits.split_last())
             && request.claim_guard.is_some_and(|guard| !guard.has_matched_rows)
             && claim.changesets.is_empty()
         {
             let request = MergeRequest { commits, claim_guard: None, ..request };
-            return Ok(history.merge_and_separate(branch, index, request)?.0);
+            return merge(request);
         }
         Ok(outcome)
     }

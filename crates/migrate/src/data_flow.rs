@@ -145,6 +145,49 @@ impl<'a> DataFlow<'a> {
         targets
     }
 
+    /// Returns the columns whose values can decide which rows an input row becomes. An update of
+    /// other columns changes only the cells of those rows.
+    pub fn list_selecting_columns(self) -> BTreeSet<(TableId, ColumnId)> {
+        let mut selecting = BTreeSet::new();
+        for step in Vec::from_iter(self.list_writing_steps()).into_iter().rev() {
+            let table = &step.table;
+            let is_assigning_selecting = |rewrite: &Rewrite| {
+                rewrite.assigned_columns.iter().any(|&it| selecting.contains(&(table.id, it)))
+            };
+            // The survivor of a collision, and a row's ordinal, depend on all of its cells.
+            let compares_cells = match &step.operation {
+                Operation::Regroup(regroup) => regroup.on_collision != CollisionRule::Fail,
+                Operation::Rewrite(it) if it.deletes || is_assigning_selecting(it) => false,
+                _ => continue,
+            };
+            let mut found = Vec::new();
+            for producer in step.list_producers() {
+                for reference in &producer.references {
+                    found.extend(
+                        reference.selecting_columns.iter().map(|&it| (reference.table, it)),
+                    );
+                }
+                for (cell, column) in producer.cells.iter().zip(&table.columns) {
+                    if compares_cells
+                        || table.primary_key.contains(&column.id)
+                        || producer
+                            .content_key
+                            .iter()
+                            .any(|it| it.source_columns.contains(&column.id))
+                        || selecting.contains(&(table.id, column.id))
+                    {
+                        let inputs = producer.get_provenance(step, cell).columns.into_iter();
+                        found.extend(
+                            inputs.map(|(index, id)| (producer.references[index].table, id)),
+                        );
+                    }
+                }
+            }
+            selecting.extend(found);
+        }
+        selecting
+    }
+
     /// Describes the primary key of the output `table`, if it may come from a position in a list.
     pub fn find_positional_key(self, table: TableId) -> Option<PositionalKey> {
         let mut expansions = BTreeMap::<_, Expansion>::new();

@@ -13,6 +13,8 @@ pub(crate) struct RowIdentity {
     pub tables: BTreeSet<TableId>,
     /// The indexes of the non-key cells that come from those rows, and are not aggregates.
     pub own_cells: Vec<usize>,
+    /// Those of `own_cells` that no lookup can change.
+    pub copied_cells: Vec<usize>,
 }
 
 impl RowIdentity {
@@ -41,10 +43,17 @@ impl RowIdentity {
                     .iter()
                     .any(|it| references.contains(&it.0))
         };
-        let own_cells = (0..producer.cells.len()).filter(is_own).collect();
+        let own_cells: Vec<_> = (0..producer.cells.len()).filter(is_own).collect();
+        let is_copied = |&index: &usize| {
+            let provenance = producer.get_provenance(step, &producer.cells[index]);
+            !provenance.has_unlisted_inputs
+                && provenance.columns.iter().all(|it| references.contains(&it.0))
+                && !producer.query.as_ref().is_some_and(|query| query.is_recursive)
+        };
+        let copied_cells = own_cells.iter().copied().filter(is_copied).collect();
         let is_traced = matches!(producer.origin, Origin::Row(_));
         references.retain(|&index| !(is_traced && producer.references[index].is_source));
-        Self { tables: references.into_iter().map(get_table).collect(), own_cells }
+        Self { tables: references.into_iter().map(get_table).collect(), own_cells, copied_cells }
     }
 }
 

@@ -67,13 +67,19 @@ impl Passage<'_> {
 
     /// Returns the rows of the output that an `INSERT` makes of some of `sources` and of no other
     /// rows, where the lineage does not record that. Each comes with those sources.
-    pub fn find_untraced_copies(&self, sources: &[RowId]) -> Result<BTreeMap<RowId, SourceSets>> {
+    /// With `old`, it adds the rows that a changed lookup makes of other rows, with unknown sources.
+    pub fn find_untraced_copies(
+        &self,
+        sources: &[RowId],
+        old: Option<&Passage>,
+    ) -> Result<BTreeMap<RowId, SourceSets>> {
         let mut tables = self.run.input.clone();
+        let mut old = old.map(|old| (old.run.input.clone(), &old.run.steps));
         let create_sets = |row: &RowId| (row.clone(), SourceSets::from([[row.clone()].into()]));
         let mut traced: BTreeMap<_, _> = sources.iter().map(create_sets).collect();
         let mut untraced = BTreeMap::<_, SourceSets>::new();
         self.remove_absent(&tables, &mut traced)?;
-        for (step, state) in self.data_flow.steps.iter().zip(&self.run.steps) {
+        for (index, (step, state)) in self.data_flow.steps.iter().zip(&self.run.steps).enumerate() {
             if step.is_local {
                 continue;
             }
@@ -84,6 +90,10 @@ impl Passage<'_> {
                     let rows = BTreeSet::from_iter(traced.keys().chain(untraced.keys()));
                     for (copy, sets) in executor.attribute_rows(producer, state, rows)? {
                         inserted.push((copy, substitute_sources(sets, [&traced, &untraced])));
+                    }
+                    if let Some((old_tables, _)) = &old {
+                        let rows = executor.list_reselected_rows(producer, state, old_tables)?;
+                        inserted.extend(rows.into_iter().map(|row| (row, SourceSets::new())));
                     }
                 }
                 for rows in [&mut traced, &mut untraced].into_iter().filter(|_| regroup.is_traced) {
@@ -99,6 +109,9 @@ impl Passage<'_> {
                 }
             }
             apply_state(&mut tables, step, state);
+            if let Some((old_tables, old_states)) = &mut old {
+                apply_state(old_tables, step, &old_states[index]);
+            }
             if step.operation.frees_keys() {
                 self.remove_absent(&tables, &mut traced)?;
                 self.remove_absent(&tables, &mut untraced)?;

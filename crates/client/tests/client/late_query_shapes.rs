@@ -90,6 +90,88 @@ fn key_that_passes_to_another_row_conflicts() {
     }
 }
 
+const COPY_BY_ID: &str = "CREATE TABLE accounts (id INTEGER PRIMARY KEY, name TEXT, is_admin INTEGER); \
+    INSERT INTO accounts (id, name) WITH u AS (SELECT * FROM users) SELECT id, name FROM u; \
+    DROP TABLE users";
+
+/// Returns the lines that publish [`COPY_BY_ID`], alone and after each kind of earlier migration.
+fn list_copy_chains() -> [String; 4] {
+    let rebuild = |query| {
+        format!(
+            "a publish CREATE TABLE next (id INTEGER PRIMARY KEY, name TEXT); \
+                INSERT INTO next {query}; DROP TABLE users; ALTER TABLE next RENAME TO users\n"
+        )
+    };
+    [
+        String::new(),
+        "a publish ALTER TABLE users ADD COLUMN note TEXT\n".into(),
+        rebuild("SELECT id, name FROM users"),
+        rebuild("WITH u AS (SELECT * FROM users) SELECT id, name FROM u"),
+    ]
+    .map(|earlier| format!("{earlier}a publish {COPY_BY_ID}"))
+}
+
+#[test]
+fn primary_key_update_of_a_source_conflicts_with_a_write_to_its_copy() {
+    let (grant, delete) = ("UPDATE accounts SET is_admin = 1", "DELETE FROM accounts");
+    let (swap, renumber) = ("SET id = 11 - id WHERE id > 4", "SET id = 9 WHERE id = 5");
+    for migrations in list_copy_chains() {
+        for (late, newer, newer_rows, late_rows) in [
+            (swap, grant, "4|Root|0, 5|Ann|1, 6|Bob|0", "4|Root|0, 5|Bob|0, 6|Ann|0"),
+            (swap, delete, "4|Root|0, 6|Bob|0", "4|Root|0, 5|Bob|0, 6|Ann|0"),
+            (renumber, delete, "4|Root|0, 6|Bob|0", "4|Root|0, 6|Bob|0, 9|Ann|0"),
+        ] {
+            for (first, second, expected) in [("a", "b", newer_rows), ("b", "a", late_rows)] {
+                let script = format!(
+                    "{migrations}
+                    a commit {newer} WHERE name = 'Ann'
+                    b commit UPDATE users {late}
+                    b migrate
+                    {first} sync
+                    {second} sync => conflict
+                    {second} pull theirs
+                    {second} sync
+                    remote SELECT id, name, is_admin IS 1 FROM accounts => {expected}"
+                );
+                run_scenario(SCHEMA, ROWS, &script);
+            }
+        }
+    }
+}
+
+#[test]
+fn late_revert_of_a_key_swap_conflicts_with_a_write_to_a_copy() {
+    let script = format!(
+        "b push UPDATE users SET id = 11 - id WHERE id > 4
+        a sync
+        b revert HEAD
+        a publish {COPY_BY_ID}
+        a push UPDATE accounts SET is_admin = 1 WHERE name = 'Ann'
+        b migrate
+        b sync => conflict
+        b pull theirs
+        b sync
+        remote SELECT id, name FROM accounts WHERE is_admin => 6|Ann"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn deletes_of_a_source_and_of_its_copy_merge() {
+    for migrations in list_copy_chains() {
+        let script = format!(
+            "{migrations}
+            a commit DELETE FROM accounts WHERE id = 5
+            b commit DELETE FROM users WHERE id = 5; UPDATE users SET id = 9 WHERE id = 6
+            b migrate
+            b sync
+            a sync
+            remote SELECT id FROM accounts => 4, 9"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
 #[test]
 fn row_that_keeps_its_key_merges() {
     for query in list_copies() {
@@ -131,6 +213,57 @@ fn row_that_loses_a_deduplication_conflicts() {
             run_scenario(SCHEMA, ROWS, &script);
         }
     }
+}
+
+#[test]
+fn lookup_that_selects_another_winner_of_a_deduplication_conflicts() {
+    let rows = format!("{ROWS}, (7, 'ann', 'Cy', 2, 4)");
+    let query = "WITH u AS (SELECT login, name, title, \
+        row_number() OVER (PARTITION BY login ORDER BY title, users.id) AS n \
+        FROM users JOIN teams t ON t.id = team) SELECT login, name, title FROM u WHERE n = 1";
+    check_grant(&rows, query, "UPDATE teams SET title = 'base' WHERE id = 1", Some("Ann"));
+    for other_write in ["", "; UPDATE users SET name = 'BOB' WHERE id = 6"] {
+        let script = format!(
+            "a publish {}
+            a push UPDATE accounts SET is_admin = 1 WHERE name = 'Ann'
+            b commit UPDATE teams SET title = 'api' WHERE id = 2{other_write}
+            b migrate
+            b sync => conflict
+            b pull theirs
+            b sync
+            remote SELECT name FROM accounts WHERE is_admin => Ann",
+            create_migration(query)
+        );
+        run_scenario(SCHEMA, &rows, &script);
+    }
+}
+
+#[test]
+fn cell_that_depends_on_a_lookup_changes_without_a_conflict() {
+    for note in [
+        "EXISTS (SELECT 1 FROM teams WHERE id = team AND title = 'core')",
+        "name || coalesce(flag, '')",
+        "team IN (SELECT id FROM teams WHERE title = 'core')",
+    ] {
+        let query = format!(
+            "WITH u AS (SELECT * FROM users) SELECT login, name, {note} FROM u \
+             LEFT JOIN (SELECT id, '*' AS flag FROM teams WHERE title = 'core') t ON t.id = team"
+        );
+        check_grant(ROWS, &query, "UPDATE teams SET title = 'base' WHERE id = 1", Some("Ann"));
+    }
+}
+
+#[test]
+fn key_that_an_earlier_statement_computes_passes_to_another_row() {
+    let script = format!(
+        "a publish UPDATE users SET login = lower(name); {}
+        a push UPDATE accounts SET is_admin = 1 WHERE login = 'ann'
+        b commit UPDATE users SET name = iif(id = 5, 'Anne', 'ANN') WHERE id > 4
+        b migrate
+        b sync => conflict",
+        create_migration("WITH u AS (SELECT * FROM users) SELECT login, name, '' FROM u")
+    );
+    run_scenario(SCHEMA, ROWS, &script);
 }
 
 #[test]

@@ -89,6 +89,11 @@ impl AmendedWrite {
         self.amendments.last().is_some_and(|(stamp, _)| stamp.position >= position)
     }
 
+    /// Returns whether the key identifies another row, or none, without this write.
+    pub fn is_replacing_row(&self) -> bool {
+        self.column.is_none() || self.is_key_reuse
+    }
+
     pub fn is_writing(&self, column: ColumnId) -> bool {
         self.column.is_none_or(|amended| amended == column)
     }

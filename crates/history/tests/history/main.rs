@@ -7,6 +7,7 @@ mod deltas;
 mod fixture;
 mod hostile;
 mod large;
+mod late_work;
 mod legacy_writes;
 mod moves;
 mod oracle;

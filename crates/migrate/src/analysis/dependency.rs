@@ -12,6 +12,8 @@ pub(crate) struct Reference {
     pub is_source: bool,
     /// A change to a row that leaves these columns as they were cannot affect the result.
     pub read_columns: BTreeSet<ColumnId>,
+    /// The columns that can decide which rows the query selects, joins, groups or ranks first.
+    pub selecting_columns: BTreeSet<ColumnId>,
     /// Without a link, a change to the table may affect the result for any source row.
     pub link: Option<Link>,
     /// Columns that the query equates with values that vary by row.
@@ -22,8 +24,17 @@ pub(crate) struct Reference {
 
 impl Reference {
     pub fn new(table: TableId, is_source: bool) -> Self {
-        let [read_columns, lookup_columns, constant_columns] = Default::default();
-        Self { table, is_source, read_columns, link: None, lookup_columns, constant_columns }
+        let [read_columns, selecting_columns, lookup_columns, constant_columns] =
+            Default::default();
+        Self {
+            table,
+            is_source,
+            read_columns,
+            selecting_columns,
+            link: None,
+            lookup_columns,
+            constant_columns,
+        }
     }
 
     /// Returns whether a change to the table can be traced to the source rows that it affects.

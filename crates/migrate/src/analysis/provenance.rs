@@ -6,7 +6,8 @@ use anabranch_frontend::ValueType;
 use anabranch_table::ColumnId;
 
 use super::closure::Prover;
-use super::term::{Term, TermKind};
+use super::query::Analyzer;
+use super::term::{Core, RelationColumn, Term, TermKind};
 
 /// What a value is computed from. The conditions that select its row do not count.
 #[derive(Clone, Debug, Default)]
@@ -15,6 +16,8 @@ pub(crate) struct Provenance {
     pub columns: BTreeSet<(usize, ColumnId)>,
     /// It has passed through `GROUP BY`, `DISTINCT` or `UNION`, and belongs to no single row.
     pub is_grouped: bool,
+    /// It can also depend on whether other rows exist, as `EXISTS` does.
+    pub has_unlisted_inputs: bool,
     pub expansion: Expansion,
 }
 
@@ -33,7 +36,32 @@ impl Provenance {
     pub fn add_inputs(&mut self, other: &Self) {
         self.columns.extend(&other.columns);
         self.is_grouped |= other.is_grouped;
+        self.has_unlisted_inputs |= other.has_unlisted_inputs;
         self.expansion = self.expansion.max(other.expansion);
+    }
+}
+
+impl Analyzer<'_> {
+    /// Records the [selecting columns](super::Reference::selecting_columns) of one SELECT.
+    pub fn add_selecting_terms(&mut self, core: &Core) {
+        let arguments = core.items.iter().flat_map(|&it| &self.items[it].arguments).flatten();
+        let outputs = core.outputs.iter().flat_map(Term::list_subterms).filter(|term| {
+            core.is_distinct || matches!(term.kind, TermKind::Window(_) | TermKind::Aggregate(_))
+        });
+        let clauses = core.conditions.iter().chain(core.grouping.iter().flatten());
+        let terms = clauses.chain(&core.having).chain(&core.order).chain(arguments).chain(outputs);
+        let columns = terms.flat_map(Term::list_subterms).filter_map(|term| match term.kind {
+            TermKind::Column(it) | TermKind::Subquery(it) => Some(self.get_column(it).clone()),
+            _ => None,
+        });
+        self.add_selecting_columns(&Vec::from_iter(columns));
+    }
+
+    /// Records that the values of `columns` can decide which rows are selected.
+    pub fn add_selecting_columns(&mut self, columns: &[RelationColumn]) {
+        for &(reference, column) in columns.iter().flat_map(|it| &it.provenance.columns) {
+            self.references[reference].selecting_columns.insert(column);
+        }
     }
 }
 
@@ -43,6 +71,11 @@ impl Prover<'_> {
         let is_grouped = self.core.grouping.is_some() || self.core.is_distinct;
         let mut provenance = Provenance { is_grouped, ..Provenance::default() };
         for subterm in term.list_subterms() {
+            provenance.has_unlisted_inputs |= match subterm.kind {
+                TermKind::Column(column) => self.get_column(column).provenance.columns.is_empty(),
+                TermKind::Subquery(_) | TermKind::Window(_) | TermKind::Aggregate(_) => true,
+                _ => false,
+            };
             let expansion = match subterm.kind {
                 TermKind::Column(column) | TermKind::Subquery(column) => {
                     let (item, input) =

@@ -108,7 +108,9 @@ impl<'a> Analyzer<'a> {
         };
         let mut is_search = core.is_none() && !matches!(usage, Usage::Result | Usage::Item);
         if let Some(limit) = &query.limit {
-            self.analyze_row([limit].into_iter().chain(&query.offset).map(|bound| &**bound))?;
+            let bounds = [limit].into_iter().chain(&query.offset).map(|bound| &**bound);
+            let bounds = self.analyze_row(bounds)?;
+            self.add_selecting_columns(&bounds);
             let takes_one = matches!(&limit.kind, ExpressionKind::Number(text) if &**text == "1");
             let has_several_rows = relation.keys.iter().all(|key| !key.columns.is_empty());
             is_search |= has_several_rows
@@ -161,7 +163,9 @@ impl<'a> Analyzer<'a> {
         let order = self.analyze_order(&query.order_by)?;
         let Scope { core, .. } = self.scopes.pop().expect("the FROM clause pushed a scope");
         let (grouping, is_distinct) = (select.is_aggregate.then_some(grouping), select.is_distinct);
-        Ok(Core { grouping, having, order, is_distinct, ..core })
+        let core = Core { grouping, having, order, is_distinct, ..core };
+        self.add_selecting_terms(&core);
+        Ok(core)
     }
 
     fn analyze_arm(&mut self, arm: &Arm) -> Result<Relation> {
@@ -214,6 +218,10 @@ impl<'a> Analyzer<'a> {
             merge_columns(&mut relation.columns, other.columns);
         }
         self.anchors.truncate(anchor_count);
+        // The anchor's provenance lacks the later arms, which can pass any column to a condition.
+        if keeps_one || recursion.is_some() {
+            self.add_selecting_columns(&relation.columns);
+        }
 
         let is_collated_text = |column: &RelationColumn| {
             column.has_collation && column.value_type.intersects(ValueType::ANY_TEXT)

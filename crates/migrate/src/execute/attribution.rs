@@ -3,22 +3,25 @@
 //! The query is evaluated again on its real input, less some of the rows in question. That works for
 //! every shape of query, since all other rows stay in place for its joins, groups and recursions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use anabranch_table::{Key, RowChange, RowId, Snapshot, TableId};
+use anabranch_table::{CanonicalTables, Key, RowChange, RowId, Snapshot, TableId};
 use itertools::Itertools;
 
-use super::StepExecutor;
 use super::changes::Changes;
-use super::evaluator::Evaluator;
+use super::evaluator::{Evaluator, Sink};
 use super::row_builder::Entry;
+use super::{Previous, StepExecutor};
 use crate::Result;
 use crate::identity::RowIdentity;
 use crate::run::StepState;
-use crate::step::Producer;
+use crate::step::{Origin, Producer};
 
-/// Each source has its own trial as long as all trials of a whole query read at most this many rows.
+/// Each source has its own trial as long as all trials read at most this many rows.
+const CHEAP_TRIAL_ROW_COUNT: u64 = 1 << 14;
+
+/// The same for the rows of a whole query that have several sources, which no other test finds.
 const TRIAL_ROW_COUNT: u64 = 1 << 20;
 
 /// The alternative sets of sources that yield a row. Without any, its sources are unknown.
@@ -26,6 +29,18 @@ pub type SourceSets = BTreeSet<BTreeSet<RowId>>;
 
 /// A hash of the key and the [own cells](RowIdentity::own_cells) of a row.
 type Fingerprint = u64;
+
+/// A stored row that the producer does not yield without the sources.
+#[derive(Clone)]
+struct DependentRow {
+    key: Key,
+    origins: Vec<Key>,
+}
+
+type DependentRows = BTreeMap<Fingerprint, DependentRow>;
+
+/// The index of a source, and the origins of dependent rows that it can affect, or `None` for all.
+type Trial = (usize, Option<BTreeSet<Key>>);
 
 /// The evaluations of one producer without subsets of `sources`, which are given by their indexes.
 struct Trials<'a> {
@@ -55,28 +70,121 @@ impl StepExecutor<'_> {
         }
         Trials { executor: self, producer, identity, sources: deletions }.attribute_rows(state)
     }
+
+    /// Returns the rows that `state` stores and that `producer` copies from another row if the
+    /// tables that it only looks up are those of `old_tables`, as a deduplication can.
+    pub fn list_reselected_rows(
+        &self,
+        producer: &Producer,
+        state: &StepState,
+        old_tables: &CanonicalTables,
+    ) -> Result<Vec<RowId>> {
+        let identity = RowIdentity::new(self.step, producer);
+        if identity.tables.is_empty() || identity.copied_cells.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (mut tables, mut has_changed_lookup) = (self.tables.clone(), false);
+        let old_input = Snapshot::from_canonical(self.step.input_schema.clone(), old_tables);
+        let is_lookup =
+            |table| !identity.tables.contains(&table) && producer.origin != Origin::Row(table);
+        for reference in producer.references.iter().filter(|it| is_lookup(it.table)) {
+            let table = self.input.schema.require_table(reference.table)?;
+            let columns = Vec::from_iter(reference.selecting_columns.iter().copied());
+            let changes = old_input.diff_table(self.nodes, table, &self.input);
+            has_changed_lookup = has_changed_lookup
+                || changes
+                    .process_results(|mut all| all.any(|it| it.affects_columns(table, &columns)))?;
+            tables.insert(table.id, old_tables.get(&table.id).cloned().unwrap_or_default());
+        }
+        if !has_changed_lookup {
+            return Ok(Vec::new());
+        }
+        let input = Snapshot::from_canonical(self.step.input_schema.clone(), &tables);
+        let previous = Previous { tables: &tables, input, state, states: &[] };
+        let origins = match self.list_changes(&previous)? {
+            Some(changes) => self.find_affected_origins(producer, &changes)?,
+            None => None,
+        };
+        let output = state.trees.clone().unwrap_or_default().rows;
+        let compute_fingerprint =
+            |entry: Entry<'_>| self.compute_fingerprint(entry, &identity.copied_cells);
+        // Several rows can have one key, of which a collision rule stores one.
+        let (mut keys, mut kept) = (BTreeSet::new(), HashSet::new());
+        self.evaluate_valid_rows(producer, &previous.input, origins.as_ref(), &mut |_, entry| {
+            if let Some(stored) = output.get(self.nodes, entry.0)? {
+                match compute_fingerprint((entry.0, &stored))? == compute_fingerprint(entry)? {
+                    true => kept.insert(Key::from_slice(entry.0)),
+                    false => keys.insert(Key::from_slice(entry.0)),
+                };
+            }
+            Ok(())
+        })?;
+        keys.retain(|key| !kept.contains(key));
+        Ok(keys.into_iter().map(|key| RowId { table: self.step.table.id, key }).collect())
+    }
+
+    /// A row that is invalid on `input` is skipped, so it counts as dependent on what `input` lacks.
+    fn evaluate_valid_rows(
+        &self,
+        producer: &Producer,
+        input: &Snapshot,
+        origins: Option<&BTreeSet<Key>>,
+        sink: Sink<'_>,
+    ) -> Result<()> {
+        let mut evaluator = Evaluator::new(self.context, input, producer, &self.step.table)?;
+        match origins {
+            Some(origins) => evaluator.evaluate_origins(origins, sink)?,
+            None => evaluator.evaluate_all(sink)?,
+        }
+        evaluator.finish();
+        Ok(())
+    }
+
+    fn compute_fingerprint(
+        &self,
+        (key, value): Entry<'_>,
+        indexes: &[usize],
+    ) -> Result<Fingerprint> {
+        let cells = self.step.table.decode_row(&Key::from_slice(key), value)?;
+        let mut hasher = DefaultHasher::new();
+        (key, &Key::from_values(indexes.iter().map(|&it| &cells[it]))[..]).hash(&mut hasher);
+        Ok(hasher.finish())
+    }
 }
 
 impl Trials<'_> {
     fn attribute_rows(&self, state: &StepState) -> Result<BTreeMap<RowId, SourceSets>> {
         let (StepExecutor { input, step, .. }, source_count) = (self.executor, self.sources.len());
-        let origins = self.find_origins(0..source_count)?;
+        let deletions = self.list_deletions(0..source_count);
+        let origins = self.executor.find_affected_origins(self.producer, &deletions)?;
         let remainder = self.delete_sources(0..source_count)?;
         let rows = self.list_dependent_rows(state, &remainder, origins.as_ref())?;
-        let references = self.producer.references.iter();
-        let row_count: u64 = references.clone().map(|it| input.get_rows_tree(it.table).len()).sum();
-        let bit_count = source_count.next_power_of_two().ilog2();
-        let mut sets = if source_count == 1 || rows.is_empty() {
-            rows.keys().map(|&row| (row, [[self.get_source(0)].into()].into())).collect()
-        } else if references.into_iter().all(|it| it.is_traceable())
-            || source_count <= 2 * bit_count as usize
-            || row_count.saturating_mul(source_count as u64) <= TRIAL_ROW_COUNT
-        {
-            self.test_each_source(&rows, &remainder)?
-        } else {
-            self.test_index_bits(&rows, origins.as_ref(), bit_count)?
-        };
-        let attribute = |(row, key)| {
+        let mut sets = BTreeMap::new();
+        if source_count == 1 {
+            sets.extend(rows.keys().map(|&row| (row, [[self.get_source(0)].into()].into())));
+        } else if !rows.is_empty() {
+            let references = self.producer.references.iter();
+            let row_count: u64 =
+                references.clone().map(|it| input.get_rows_tree(it.table).len()).sum();
+            let bit_count = source_count.next_power_of_two().ilog2();
+            let (mut remaining, mut trials) = (rows.clone(), self.plan_trials(&rows)?);
+            let are_few = |trials: &[Trial], max_row_count| {
+                let pass_count = count_passes(trials) as u64;
+                pass_count <= 2 * u64::from(bit_count)
+                    || row_count.saturating_mul(pass_count) <= max_row_count
+            };
+            if !are_few(&trials, CHEAP_TRIAL_ROW_COUNT) {
+                sets = self.test_index_bits(&rows, bit_count)?;
+                remaining.retain(|row, _| !sets.contains_key(row));
+                trials = self.plan_trials(&remaining)?;
+            }
+            if references.into_iter().all(|it| it.is_traceable())
+                || are_few(&trials, TRIAL_ROW_COUNT)
+            {
+                sets.extend(self.test_each_source(&remaining, &trials, &remainder)?);
+            }
+        }
+        let attribute = |(row, DependentRow { key, .. })| {
             (RowId { table: step.table.id, key }, sets.remove(&row).unwrap_or_default())
         };
         Ok(rows.into_iter().map(attribute).collect())
@@ -88,51 +196,68 @@ impl Trials<'_> {
         state: &StepState,
         remainder: &Snapshot,
         origins: Option<&BTreeSet<Key>>,
-    ) -> Result<BTreeMap<Fingerprint, Key>> {
+    ) -> Result<DependentRows> {
         let (remaining, mut rows) = (self.list_fingerprints(remainder, origins)?, BTreeMap::new());
         let output = state.trees.clone().unwrap_or_default().rows;
-        self.visit_rows(&self.executor.input, origins, |row, key| {
+        self.visit_rows(&self.executor.input, origins, |row, origin, key| {
             if remaining.binary_search(&row).is_err()
                 && let Some(stored) = output.get(self.executor.nodes, key)?
                 && self.compute_fingerprint((key, &stored))? == row
             {
-                rows.insert(row, Key::from_slice(key));
+                let key = Key::from_slice(key);
+                let listed = rows.entry(row).or_insert(DependentRow { key, origins: Vec::new() });
+                listed.origins.push(Key::from_slice(origin));
             }
             Ok(())
         })?;
         Ok(rows)
     }
 
+    /// Returns a trial for each source that can affect an origin of `rows`.
+    fn plan_trials(&self, rows: &DependentRows) -> Result<Vec<Trial>> {
+        let (all, mut trials) = (list_origins(rows), Vec::new());
+        for index in (0..self.sources.len()).filter(|_| !all.is_empty()) {
+            let deletions = self.list_deletions([index]);
+            let linked = self.executor.find_linked_origins(self.producer, &deletions)?;
+            let origins = linked.map(|linked| &linked & &all);
+            if origins.as_ref().is_none_or(|it| !it.is_empty()) {
+                trials.push((index, origins));
+            }
+        }
+        Ok(trials)
+    }
+
     /// Gives each of `rows` the sources that suffice to yield it, or else those that it requires.
     fn test_each_source(
         &self,
-        rows: &BTreeMap<Fingerprint, Key>,
+        rows: &DependentRows,
+        trials: &[Trial],
         remainder: &Snapshot,
     ) -> Result<BTreeMap<Fingerprint, SourceSets>> {
         let mut sets = BTreeMap::<_, SourceSets>::new();
-        for (index, (table, RowChange { key, before, .. })) in self.sources.iter().enumerate() {
+        let all = list_origins(rows);
+        for (index, origins) in trials {
+            let (table, RowChange { key, before, .. }) = &self.sources[*index];
             let insertion = RowChange { key: key.clone(), before: None, after: before.clone() };
             let mut input = remainder.clone();
             input.apply_changes(self.executor.nodes, &[(*table, [insertion])])?;
-            let executor = StepExecutor { input, ..*self.executor };
-            let origins =
-                executor.find_affected_origins(self.producer, &self.list_deletions([index]))?;
-            for row in self.list_fingerprints(&executor.input, origins.as_ref())? {
+            for row in self.list_fingerprints(&input, origins.as_ref().or(Some(&all)))? {
                 if rows.contains_key(&row) {
-                    sets.entry(row).or_default().insert([self.get_source(index)].into());
+                    sets.entry(row).or_default().insert([self.get_source(*index)].into());
                 }
             }
         }
-        let joined = rows.keys().filter(|row| !sets.contains_key(row)).collect_vec();
-        let mut required = BTreeMap::<_, BTreeSet<_>>::new();
-        for index in (0..self.sources.len()).filter(|_| !joined.is_empty()) {
-            let (input, origins) = (self.delete_sources([index])?, self.find_origins([index])?);
-            let all = match &origins {
-                Some(origins) => self.list_fingerprints(&self.executor.input, Some(origins))?,
-                None => joined.iter().copied().copied().collect(),
-            };
-            let remaining = self.list_fingerprints(&input, origins.as_ref())?;
-            for row in all.into_iter().filter(|row| joined.binary_search(&row).is_ok()) {
+        let mut joined = rows.clone();
+        joined.retain(|row, _| !sets.contains_key(row));
+        let pairs = joined.iter().flat_map(|(row, it)| it.origins.iter().map(move |it| (it, row)));
+        let (rows_by_origin, mut required) =
+            (pairs.into_group_map(), BTreeMap::<_, BTreeSet<_>>::new());
+        let all = list_origins(&joined);
+        for (index, origins) in self.plan_trials(&joined)? {
+            let origins = origins.as_ref().unwrap_or(&all);
+            let remaining =
+                self.list_fingerprints(&self.delete_sources([index])?, Some(origins))?;
+            for &&row in origins.iter().filter_map(|it| rows_by_origin.get(it)).flatten() {
                 if remaining.binary_search(&row).is_err() {
                     required.entry(row).or_default().insert(self.get_source(index));
                 }
@@ -145,15 +270,15 @@ impl Trials<'_> {
     /// Finds those of `rows` that have one source, with two trials for each bit of its index.
     fn test_index_bits(
         &self,
-        rows: &BTreeMap<Fingerprint, Key>,
-        origins: Option<&BTreeSet<Key>>,
+        rows: &DependentRows,
         bit_count: u32,
     ) -> Result<BTreeMap<Fingerprint, SourceSets>> {
+        let origins = list_origins(rows);
         let mut indexes: BTreeMap<_, _> = rows.keys().map(|&row| (row, 0)).collect();
         for bit in 0..bit_count {
             let keep_sources = |value| {
                 let others = (0..self.sources.len()).filter(|index| (index >> bit) & 1 != value);
-                self.list_fingerprints(&self.delete_sources(others)?, origins)
+                self.list_fingerprints(&self.delete_sources(others)?, Some(&origins))
             };
             let results = [keep_sources(0)?, keep_sources(1)?];
             indexes.retain(|row, index| {
@@ -188,14 +313,6 @@ impl Trials<'_> {
         Ok(input)
     }
 
-    /// Returns the origins that the sources can affect, or `None` for all.
-    fn find_origins(
-        &self,
-        indexes: impl IntoIterator<Item = usize>,
-    ) -> Result<Option<BTreeSet<Key>>> {
-        self.executor.find_affected_origins(self.producer, &self.list_deletions(indexes))
-    }
-
     /// Returns the sorted fingerprints of the rows of `origins`.
     fn list_fingerprints(
         &self,
@@ -203,7 +320,7 @@ impl Trials<'_> {
         origins: Option<&BTreeSet<Key>>,
     ) -> Result<Vec<Fingerprint>> {
         let mut rows = Vec::new();
-        self.visit_rows(input, origins, |row, _| {
+        self.visit_rows(input, origins, |row, _, _| {
             rows.push(row);
             Ok(())
         })?;
@@ -211,30 +328,29 @@ impl Trials<'_> {
         Ok(rows)
     }
 
-    /// A row that is invalid on `input` is skipped, so it counts as dependent on what `input` lacks.
     fn visit_rows(
         &self,
         input: &Snapshot,
         origins: Option<&BTreeSet<Key>>,
-        mut visit: impl FnMut(Fingerprint, &[u8]) -> Result<()>,
+        mut visit: impl FnMut(Fingerprint, &[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
-        let StepExecutor { context, step, .. } = self.executor;
-        let mut evaluator = Evaluator::new(context, input, self.producer, &step.table)?;
-        let sink =
-            &mut |_: &[u8], entry: Entry<'_>| visit(self.compute_fingerprint(entry)?, entry.0);
-        match origins {
-            Some(origins) => evaluator.evaluate_origins(origins, sink)?,
-            None => evaluator.evaluate_all(sink)?,
-        }
-        evaluator.finish();
-        Ok(())
+        self.executor.evaluate_valid_rows(self.producer, input, origins, &mut |origin, entry| {
+            visit(self.compute_fingerprint(entry)?, origin, entry.0)
+        })
     }
 
-    fn compute_fingerprint(&self, (key, value): Entry<'_>) -> Result<Fingerprint> {
-        let cells = self.executor.step.table.decode_row(&Key::from_slice(key), value)?;
-        let own_cells = Key::from_values(self.identity.own_cells.iter().map(|&it| &cells[it]));
-        let mut hasher = DefaultHasher::new();
-        (key, &own_cells[..]).hash(&mut hasher);
-        Ok(hasher.finish())
+    fn compute_fingerprint(&self, entry: Entry<'_>) -> Result<Fingerprint> {
+        self.executor.compute_fingerprint(entry, &self.identity.own_cells)
     }
+}
+
+fn list_origins(rows: &DependentRows) -> BTreeSet<Key> {
+    rows.values().flat_map(|row| &row.origins).cloned().collect()
+}
+
+/// Returns the most times that `trials` evaluate one origin.
+fn count_passes(trials: &[Trial]) -> usize {
+    let linked = trials.iter().flat_map(|(_, origins)| origins).flatten();
+    trials.iter().filter(|(_, origins)| origins.is_none()).count()
+        + linked.counts().into_values().max().unwrap_or(0)
 }

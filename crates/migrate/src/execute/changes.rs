@@ -57,6 +57,28 @@ impl StepExecutor<'_> {
         producer: &Producer,
         changes: &Changes,
     ) -> Result<Option<BTreeSet<Key>>> {
+        let Some(origins) = self.find_linked_origins(producer, changes)? else { return Ok(None) };
+        let mut remaining_count = self.get_row_limit();
+        for origin in origins.iter().filter(|_| matches!(producer.origin, Origin::Partition(..))) {
+            let rows = list_origin_rows(
+                self.context,
+                &self.input,
+                producer.origin,
+                origin,
+                remaining_count + 1,
+            )?;
+            let Some(count) = remaining_count.checked_sub(rows.len()) else { return Ok(None) };
+            remaining_count = count;
+        }
+        Ok(Some(origins))
+    }
+
+    /// Like [`Self::find_affected_origins`], however many rows those origins have.
+    pub(super) fn find_linked_origins(
+        &self,
+        producer: &Producer,
+        changes: &Changes,
+    ) -> Result<Option<BTreeSet<Key>>> {
         let mut origins = BTreeSet::new();
         for reference in &producer.references {
             let table = self.input.schema.require_table(reference.table)?;
@@ -82,18 +104,6 @@ impl StepExecutor<'_> {
                 }
                 _ => source.encode_key(row),
             }));
-        }
-        let mut remaining_count = self.get_row_limit();
-        for origin in origins.iter().filter(|_| matches!(producer.origin, Origin::Partition(..))) {
-            let rows = list_origin_rows(
-                self.context,
-                &self.input,
-                producer.origin,
-                origin,
-                remaining_count + 1,
-            )?;
-            let Some(count) = remaining_count.checked_sub(rows.len()) else { return Ok(None) };
-            remaining_count = count;
         }
         Ok(Some(origins))
     }

@@ -34,6 +34,8 @@ const INSTRUCTION_LIMIT: (u64, u64) = (100_000_000, 5_000);
 const RECURSION_BYTE_LIMIT: u64 = 512 << 20;
 /// The most rows that the failure of a partition names.
 const PARTITION_ROW_COUNT: usize = 100;
+/// The [work](BulkContext::add_work) of starting a query, and that between two of its progress checks.
+const QUERY_WORK: u32 = 16;
 
 /// Receives the origin, then the key and value, of each row. For row origins, origins ascend.
 pub(super) type Sink<'a> = &'a mut dyn FnMut(&[u8], Entry<'_>) -> Result<()>;
@@ -181,6 +183,7 @@ impl<'a> Evaluator<'a> {
         results: Option<&mut [Value]>,
         sink: Sink<'_>,
     ) -> Result<()> {
+        self.context.add_work(1)?;
         match self.builder.build_row(source, results)? {
             BuiltRow::Valid(entry) => sink(origin, entry)?,
             BuiltRow::Omitted => {}
@@ -310,6 +313,7 @@ impl<'a> Evaluator<'a> {
         visit: &mut dyn FnMut(&mut Self, Row) -> Result<ControlFlow<()>>,
     ) -> Result<Completion> {
         let Self { context, input, producer, .. } = *self;
+        context.add_work(QUERY_WORK)?;
         let row_count: u64 = producer
             .references
             .iter()
@@ -330,6 +334,7 @@ impl<'a> Evaluator<'a> {
             recursion_byte_limit: self.recursion_byte_limit,
             is_cancelled: Some(Arc::new(move || {
                 owned_context.check_cancellation().is_err()
+                    || owned_context.add_work(QUERY_WORK).is_err()
                     || owned_space.lock().is_exhausted()
                     || owned_usage.as_ref().is_some_and(|usage| usage.lock().is_exhausted())
             })),

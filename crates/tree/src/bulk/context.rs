@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use anabranch_store::{BulkPriority, DiskStore, FileSystem};
@@ -77,6 +77,8 @@ pub struct BulkContext {
     progress_callback: Option<Arc<ProgressCallback>>,
     cancellation_flag: Option<Arc<AtomicBool>>,
     evaluation_limits: Option<EvaluationLimits>,
+    /// The rest of the limit of [`Self::with_work_limit`].
+    remaining_work: Option<Arc<AtomicI64>>,
 }
 
 impl BulkContext {
@@ -94,6 +96,7 @@ impl BulkContext {
             progress_callback: None,
             cancellation_flag: None,
             evaluation_limits: None,
+            remaining_work: None,
         }
     }
 
@@ -168,6 +171,25 @@ impl BulkContext {
     /// Returns the limits of [`BulkContext::with_evaluation_limits`].
     pub fn get_evaluation_limits(&self) -> Option<&EvaluationLimits> {
         self.evaluation_limits.as_ref()
+    }
+
+    /// Makes [`Self::add_work`] fail once this context and its clones have counted `row_count` rows.
+    pub fn with_work_limit(self, row_count: u32) -> Self {
+        Self { remaining_work: Some(Arc::new(AtomicI64::new(row_count.into()))), ..self }
+    }
+
+    /// Counts work that takes as long as processing `row_count` rows. Fails with
+    /// [`TreeError::Cancelled`] if that exceeds the limit.
+    pub fn add_work(&self, row_count: u32) -> Result<()> {
+        if let Some(remaining) = &self.remaining_work {
+            remaining.fetch_sub(row_count.into(), Ordering::Relaxed);
+        }
+        if self.is_work_limit_exceeded() { Err(TreeError::Cancelled) } else { Ok(()) }
+    }
+
+    /// Returns whether a call of [`Self::add_work`] has failed.
+    pub fn is_work_limit_exceeded(&self) -> bool {
+        self.remaining_work.as_ref().is_some_and(|it| it.load(Ordering::Relaxed) < 0)
     }
 
     /// The node store that jobs read and write.

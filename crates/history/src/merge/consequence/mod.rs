@@ -38,6 +38,9 @@ const MESSAGE_ROW_COUNT: usize = 5;
 /// The number of other rows that [`Conflict::rows`] lists.
 const LISTED_ROW_COUNT: usize = 100;
 
+/// The most candidates that a check remembers, so as not to trace them again.
+const VISITED_ROW_COUNT: usize = 1 << 16;
+
 /// A row of one schema version.
 type VersionedRow = (SchemaVersion, RowId);
 
@@ -75,8 +78,14 @@ impl<'a> ConsequenceCheck<'a> {
 
         let (finder, bystanders) = (CauseFinder(self), Bystanders(self));
         let (mut affected, mut baseline) = (BTreeSet::new(), None);
+        let mut visited = BTreeSet::new();
         bystanders.visit_candidates(&mut |row| {
-            if acceptances.covers_row(&row)?
+            if visited.len() == VISITED_ROW_COUNT {
+                visited.clear();
+            }
+            // A row is a candidate for each of its changed copies, and a trace evaluates all of them.
+            if !visited.insert(row.clone())
+                || acceptances.covers_row(&row)?
                 || writes.is_written(&row)?
                 || !bystanders.is_affected(&row)?
                 || bystanders.is_harmless_move(&row)?

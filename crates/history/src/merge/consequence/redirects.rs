@@ -28,7 +28,7 @@ use crate::{Branch, Entry, History, Result, TableWrites};
 const LISTED_ROW_FACTOR: usize = 10;
 
 /// The redirects of the versions that one merge has passed.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(in crate::merge) struct RedirectedRows {
     /// The rows whose primary key is redirected, each with its causes.
     rows: BTreeMap<VersionedRow, (RedirectScope, Vec<VersionedRow>)>,
@@ -135,7 +135,10 @@ impl RedirectFinder<'_> {
     /// Adds the changed rows without lineage that are not known to have kept their source.
     fn add_untraced_rows(&mut self) -> Result<()> {
         let (check, previous) = (self.check, self.get_previous_version());
-        check.visit_untraced_copies(|copy| {
+        // The rows of the previous version are final, so a copy of them can decide what is replaced.
+        let finder = RedirectFinder { found: &mut self.found.clone(), ..*self };
+        let is_replaced = |row: &RowId| finder.is_replaced(&(previous, row.clone()));
+        check.visit_untraced_copies(is_replaced, |copy| {
             if self.has_same_source(&copy)? {
                 return Ok(());
             }
@@ -174,6 +177,9 @@ impl RedirectFinder<'_> {
     /// Returns whether `source`, whose copy is removed, has another one instead.
     fn is_moved(&self, source: &VersionedRow) -> Result<bool> {
         let ConsequenceCheck { history, before, after, version } = self.check;
+        if self.has_other_key(source)? {
+            return Ok(true);
+        }
         if self.check.create_tracer(after).read_head_value(source)?.is_none() {
             return Ok(!Bystanders(self.check).list_survivors(source.clone())?.is_empty());
         }
@@ -186,23 +192,41 @@ impl RedirectFinder<'_> {
         Ok(list_rows(after)?.iter().any(|row| !old_rows.contains(row)))
     }
 
+    /// Returns whether `source`, or a row that it is a copy of, lives on under another key.
+    fn has_other_key(&self, source: &VersionedRow) -> Result<bool> {
+        self.has_matching_origin(source, &|row, writes| {
+            self.found.rows.get(row).is_some_and(|(scope, _)| *scope == RedirectScope::Writes)
+                || writes.list_writes().any(|write| write.is_former_key())
+        })
+    }
+
     /// Returns whether the key of `source` has passed to another row, or an incoming commit has
-    /// deleted it or the row that it is a copy of.
+    /// deleted or rekeyed it or the row that it is a copy of, or has undone such a write.
     fn is_replaced(&self, source: &VersionedRow) -> Result<bool> {
-        if self.found.rows.contains_key(source) {
+        let position = self.reader.branch.end_position;
+        self.has_matching_origin(source, &|row, writes| {
+            self.found.rows.contains_key(row)
+                || writes.list_writes().any(|write| write.is_delete() || write.is_former_key())
+                || writes.amended.iter().any(|it| {
+                    it.is_replacing_row() && it.is_stale_in_view(|it| it.position < position)
+                })
+        })
+    }
+
+    /// Returns whether `predicate` accepts `row` or a row that it was a copy of, given the incoming
+    /// writes to that row.
+    fn has_matching_origin(
+        &self,
+        row: &VersionedRow,
+        predicate: &impl Fn(&VersionedRow, &KeyWrites) -> bool,
+    ) -> Result<bool> {
+        let (versions, position) = (self.oldest_version..=row.0, self.reader.branch.end_position);
+        let writes = KeyWrites::read(self.get_writes(), &row.1, versions, row.0, position)?;
+        if predicate(row, &writes) {
             return Ok(true);
         }
-        let (versions, position) =
-            (self.oldest_version..=source.0, self.reader.branch.end_position);
-        let writes = KeyWrites::read(self.get_writes(), &source.1, versions, source.0, position)?;
-        if writes.list_writes().any(|write| write.is_delete()) {
-            return Ok(true);
-        }
-        if source.0 <= self.oldest_version {
-            return Ok(false);
-        }
-        for older in self.list_sources(self.check.before, source)? {
-            if self.is_replaced(&older)? {
+        for older in self.list_sources(self.check.before, row)? {
+            if self.has_matching_origin(&older, predicate)? {
                 return Ok(true);
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_migrate::SourceSets;
-use anabranch_table::{Key, RowId, SchemaVersion, TableId};
+use anabranch_table::{RowId, SchemaVersion, TableId, diff_rows};
 use itertools::Itertools;
 
 use super::ConsequenceCheck;
@@ -22,8 +22,11 @@ pub(super) struct UntracedCopy {
 }
 
 impl ConsequenceCheck<'_> {
+    /// An update that writes no selecting column leaves each copy with its source, and counts as a
+    /// change only if the row `is_replaced`.
     pub(super) fn visit_untraced_copies(
         self,
+        is_replaced: impl Fn(&RowId) -> Result<bool>,
         mut visit: impl FnMut(UntracedCopy) -> Result<()>,
     ) -> Result<()> {
         let Self { history, before, after, version } = self;
@@ -31,20 +34,41 @@ impl ConsequenceCheck<'_> {
             return Ok(());
         };
         let (plan, previous) = (history.get_plan(after, version)?, SchemaVersion(version.0 - 1));
-        let (context, mut differences) = (history.get_context(), Vec::new());
-        for &table in plan.previous_schema().tables.keys() {
-            if self.has_changed_base_rows(plan.get_data_flow().list_untraced_targets(table))? {
-                let old_rows = before.get_state(previous)?.get_head_tree(table);
-                let rows = after.get_state(previous)?.get_head_tree(table);
-                let changes = old_rows.diff(history.get_nodes(), &rows);
-                differences.push(changes.map_ok(move |it| RowId { table, key: Key(it.key) }));
+        let (context, data_flow) = (history.get_context(), plan.get_data_flow());
+        let (selecting, mut differences) = (data_flow.list_selecting_columns(), Vec::new());
+        let mut has_changed_copies = false;
+        for table in plan.previous_schema().tables.values() {
+            if self.has_changed_base_rows(data_flow.list_untraced_targets(table.id))? {
+                has_changed_copies = true;
+                let old_rows = before.get_state(previous)?.get_head_tree(table.id);
+                let rows = after.get_state(previous)?.get_head_tree(table.id);
+                let columns = table.columns.iter().map(|column| column.id);
+                let columns =
+                    columns.filter(|&it| selecting.contains(&(table.id, it))).collect_vec();
+                let is_replaced = &is_replaced;
+                let changes = diff_rows(history.get_nodes(), table, &old_rows, &rows);
+                differences.push(changes.map(move |change| -> Result<_> {
+                    let change = change?;
+                    let is_selecting = change.affects_columns(table, &columns);
+                    let row = RowId { table: table.id, key: change.key };
+                    Ok((is_selecting || is_replaced(&row)?).then_some(row))
+                }));
             }
         }
-        for sources in &differences.into_iter().flatten().chunks(BATCH_ROW_COUNT) {
-            let sources: Vec<_> = sources.try_collect()?;
+        let (old_passage, passage) =
+            (plan.get_passage(context, old_run)?, plan.get_passage(context, run)?);
+        let mut changed_rows = differences.into_iter().flatten().flatten_ok();
+        let mut lookups = has_changed_copies.then_some(&old_passage);
+        loop {
+            let sources: Vec<_> = changed_rows.by_ref().take(BATCH_ROW_COUNT).try_collect()?;
+            if sources.is_empty() && lookups.is_none() {
+                return Ok(());
+            }
             let mut copies = BTreeMap::<_, [Option<SourceSets>; 2]>::new();
-            for (index, run) in [old_run, run].into_iter().enumerate() {
-                for (row, sets) in plan.get_passage(context, run)?.find_untraced_copies(&sources)? {
+            let old_copies = old_passage.find_untraced_copies(&sources, None)?;
+            let new_copies = passage.find_untraced_copies(&sources, lookups.take())?;
+            for (index, found) in [old_copies, new_copies].into_iter().enumerate() {
+                for (row, sets) in found {
                     copies.entry(row).or_default()[index] = Some(sets);
                 }
             }
@@ -57,7 +81,6 @@ impl ConsequenceCheck<'_> {
                 }
             }
         }
-        Ok(())
     }
 
     /// Returns whether the merge changes or removes a base row of `tables`.

@@ -1,0 +1,92 @@
+//! The work that a merge of a late commit spends on the queries of a migration.
+
+use anabranch_history::{HistoryError, LogTimeline, MergeOutcome, MergeRequest, Push, PushResult};
+
+use crate::fixture::Database;
+
+const ROW_COUNT: u32 = 6000;
+
+const TOTALS: &str = "CREATE TABLE totals (project INTEGER PRIMARY KEY, size INTEGER);
+    INSERT INTO totals SELECT project, count(*) FROM issues GROUP BY project";
+const JOIN: &str =
+    "SELECT issues.id, name, title FROM projects JOIN issues ON project = projects.id";
+
+fn create_database() -> Database {
+    Database::new(
+        "CREATE TABLE projects (id INTEGER PRIMARY KEY, name TEXT);
+         CREATE TABLE issues (id INTEGER PRIMARY KEY, project INTEGER, title TEXT)",
+    )
+    .execute(&format!(
+        "INSERT INTO projects VALUES (0, 'web'), (1, 'api');
+         WITH RECURSIVE series(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < {ROW_COUNT})
+         INSERT INTO issues SELECT i, i % 2, 'old' FROM series"
+    ))
+}
+
+fn create_copy(query: &str) -> String {
+    format!(
+        "CREATE TABLE tasks (id INTEGER PRIMARY KEY, project TEXT, title TEXT);
+         INSERT INTO tasks {query}; DROP TABLE issues"
+    )
+}
+
+#[test]
+fn late_commit_does_not_evaluate_a_step_for_each_of_its_rows() {
+    let old = create_database();
+    let retitle = "UPDATE issues SET title = 'new' WHERE id <= 150";
+    let common_table = create_copy("WITH kept AS (SELECT * FROM issues) SELECT * FROM kept");
+    for (migration, late, max_pass_count) in [
+        (
+            TOTALS,
+            "INSERT INTO issues SELECT -id, iif(id = 1, 7, project), '' FROM issues WHERE id <= 600",
+            10,
+        ),
+        (&common_table, retitle, 10),
+        (&common_table, &format!("{retitle}; INSERT INTO issues VALUES (0, 0, '')"), 20),
+        (&create_copy(JOIN), retitle, 30),
+        (&create_copy(JOIN), "UPDATE issues SET project = 1 - project WHERE id <= 500", 150),
+    ] {
+        let (commits, new) = ([old.commit(late)], old.migrate(migration));
+        let context = new.history.get_context().clone().with_work_limit(max_pass_count * ROW_COUNT);
+        let request = MergeRequest {
+            commits: &commits,
+            checks_late_commits: true,
+            ..MergeRequest::default()
+        };
+        let history = new.history.with_context(context);
+        let merged = match history.merge(&new.branch, &LogTimeline::default(), request) {
+            Ok(MergeOutcome::Merged(merged)) => merged,
+            result => panic!("{migration}; {late}: {:?}", result.err()),
+        };
+        let compute_root = |branch| history.get_head(branch).unwrap().get_root_hash().unwrap();
+        let expected = old.execute(late).migrate(migration);
+        assert_eq!(compute_root(&merged.branch), compute_root(&expected.branch));
+    }
+}
+
+#[test]
+fn late_push_with_much_work_is_merged_only_after_a_preparation() {
+    let old = create_database().execute(
+        "INSERT INTO projects VALUES (2, 'docs');
+         INSERT INTO issues SELECT issues.id + 10000 * value, 0, '' FROM issues, json_each('[1,2,3,4,5,6]')",
+    );
+    let migration = "ALTER TABLE issues ADD COLUMN name TEXT;
+        UPDATE issues SET name = (SELECT name FROM projects WHERE id = project)";
+    let mut pushes = [0, 2].map(|id| Push {
+        commits: vec![old.commit(&format!("UPDATE projects SET name = 'new' WHERE id = {id}"))],
+        ..Push::default()
+    });
+    let new = old.migrate(migration);
+    let (Database { history, branch }, index) = (&new, new.build_write_index());
+    assert!(!history.is_expensive(branch, &pushes[0]).unwrap());
+    let results = history.merge_pushes(branch, &index, &pushes, None, 0).results;
+    assert!(matches!(
+        results[..],
+        [PushResult::Failed(HistoryError::ExpensiveCheck), PushResult::Accepted { .. }]
+    ));
+    pushes[0].prepared = Some(history.prepare_push(branch, &index, &pushes[0], None).unwrap());
+    let merged = history.merge_pushes(branch, &index, &pushes, None, 0).branch;
+    let expected = old.execute("UPDATE projects SET name = 'new' WHERE id <> 1").migrate(migration);
+    let compute_root = |branch| history.get_head(branch).unwrap().get_root_hash().unwrap();
+    assert_eq!(compute_root(&merged), compute_root(&expected.branch));
+}

@@ -1,7 +1,7 @@
 //! The columns that DML statements log as read.
 
 use anabranch_sql::{ReadColumns, ReadLog};
-use anabranch_table::{ColumnId, Key, RowId, Value};
+use anabranch_table::{Key, RowId, Value};
 
 use crate::support::{Database, format_numbers};
 
@@ -22,12 +22,13 @@ fn get_reads(database: &Database, id: i64) -> String {
         .transaction
         .reads
         .get_read_columns(&RowId { table: table.id, key: Key::from_values([Value::Integer(id)]) });
-    let format = |columns: Vec<ColumnId>| table.get_column_names(&columns).join(",");
-    format!(
-        "{} / {}",
-        format(Vec::from_iter(reads.filter)),
-        format(reads.assignment.into_iter().filter(|&id| id != ReadColumns::FORMER_KEY).collect())
-    )
+    let get_name = |id| match id {
+        ReadColumns::FORMER_KEY => "FORMER_KEY".to_owned(),
+        _ => table.get_column_names(&[id]).remove(0),
+    };
+    let [filter, assignment] = [reads.filter, reads.assignment]
+        .map(|ids| Vec::from_iter(ids.into_iter().map(get_name)).join(","));
+    format!("{filter} / {assignment}")
 }
 
 #[test]
@@ -141,7 +142,10 @@ fn reads_move_with_their_row() {
     ] {
         let mut database = create_database();
         database.execute(script);
-        assert!(get_reads(&database, 5).ends_with("/ id,n"), "{script}");
+        let [former, moved] = [1, 5].map(|id| get_reads(&database, id));
+        assert!(moved.ends_with("/ id,n,FORMER_KEY"), "{script}: {moved}");
+        assert!(former.ends_with("FORMER_KEY"), "{script}: {former}");
+        assert_eq!(get_reads(&database, 2), " / ", "{script}");
     }
 }
 

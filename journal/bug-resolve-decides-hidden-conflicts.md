@@ -28,7 +28,9 @@ has named, that is a side effect, at which `--on-conflict ours` stops too.
 
 ## Attempts that failed
 
-None.
+The first version exempted the removal of a parent if the resolution had undone any write of that commit, which let unrelated deletes
+through. It also still decided the parent's other conflicts, so a restored child had its `SET NULL` reference cleared before the user
+restored the parent. The model found both. Conflicts about one parent are now listed together.
 
 ## Cost
 
@@ -36,4 +38,4 @@ Those merges need one more `resolve`. No format changed.
 
 ## Tests
 
-The three scripts, and the last three tests of `crates/client/tests/client/resolution_scope.rs`.
+The three scripts, and the last four tests of `crates/client/tests/client/resolution_scope.rs`.

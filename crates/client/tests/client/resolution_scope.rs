@@ -467,3 +467,22 @@ fn increments_lose_only_the_conflict_of_their_own_column() {
         );
     }
 }
+
+#[test]
+fn restored_child_keeps_its_reference_while_a_listed_conflict_can_restore_the_parent() {
+    let schema = "CREATE TABLE users (id INTEGER PRIMARY KEY);
+        CREATE TABLE issues (id INTEGER PRIMARY KEY, owner INTEGER REFERENCES users ON DELETE SET NULL);
+        CREATE TABLE watches (issue INTEGER PRIMARY KEY REFERENCES issues ON DELETE CASCADE,
+          watcher INTEGER REFERENCES users ON DELETE CASCADE, note TEXT)";
+    let rows = "INSERT INTO users VALUES (7); INSERT INTO issues VALUES (1, 7); INSERT INTO watches VALUES (1, 7, NULL)";
+    let script = "
+        a push DELETE FROM issues
+        a push DELETE FROM users
+        b commit UPDATE watches SET note = 'b'
+        b sync => conflict
+        b resolve ours
+        b resolve ours
+        b sync
+        remote SELECT owner, watcher FROM issues, watches => 7|7";
+    run_scenario(schema, rows, script);
+}

@@ -33,11 +33,9 @@ impl Resolution {
         winner: Side,
     ) -> Result<Vec<ConflictOrigin>> {
         let mut undone_writes = BTreeMap::<_, Vec<_>>::new();
-        let mut undone_commits = BTreeSet::new();
         for ((_, id, row, column), (kind, delta)) in &self.amendments {
             if *kind != AmendmentKind::Confirm {
-                undone_writes.entry(row).or_default().push((*column, *kind, delta));
-                undone_commits.insert(*id);
+                undone_writes.entry(row).or_default().push((*column, *kind, delta, *id));
             }
         }
         let Some(first) = conflicts.first().filter(|_| !undone_writes.is_empty()) else {
@@ -45,28 +43,43 @@ impl Resolution {
         };
         Choice::run(merge, first.version, winner, |choice| {
             let decided_rows = self.decided_rows.iter().map(|(_, row)| row).collect();
-            let search = OriginSearch {
-                choice,
-                resolution: self,
-                undone_writes,
-                undone_commits,
-                decided_rows,
+            let search = OriginSearch { choice, resolution: self, undone_writes, decided_rows };
+            let conflicts = conflicts.iter().map(|it| parents::add_parent_row(merge, it));
+            let conflicts = conflicts.collect::<Result<Vec<_>>>()?;
+            let origins = conflicts.iter().map(|conflict| search.find_origin(conflict));
+            let mut origins = origins.collect::<Result<Vec<_>>>()?;
+            // While a choice can still restore a parent, its other children must keep their references.
+            let get_parent = |index: usize| {
+                conflicts[index]
+                    .rows
+                    .last()
+                    .filter(|_| conflicts[index].kind == ConflictKind::ForeignKey)
             };
-            let find_origin = |it| search.find_origin(&parents::add_parent_row(merge, it)?);
-            conflicts.iter().map(find_origin).collect()
+            let undecided =
+                origins.iter().enumerate().filter(|it| *it.1 != ConflictOrigin::Dependency);
+            let undecided: BTreeMap<_, _> = undecided
+                .filter_map(|(index, origin)| Some((get_parent(index)?, *origin)))
+                .collect();
+            for (index, origin) in origins.iter_mut().enumerate() {
+                if *origin == ConflictOrigin::Dependency
+                    && let Some(other) = get_parent(index).and_then(|parent| undecided.get(parent))
+                {
+                    *origin = *other;
+                }
+            }
+            Ok(origins)
         })
     }
 }
 
-/// An updated column or `None` for the row, the amendment, and the write.
-type UndoneWrite<'a> = (Option<ColumnId>, AmendmentKind, &'a RowDelta);
+/// An updated column or `None` for the row, the amendment, the write and its commit.
+type UndoneWrite<'a> = (Option<ColumnId>, AmendmentKind, &'a RowDelta, CommitId);
 
 struct OriginSearch<'a> {
     choice: &'a Choice<'a>,
     resolution: &'a Resolution,
     /// The undone parts of each row at any version.
     undone_writes: BTreeMap<&'a RowId, Vec<UndoneWrite<'a>>>,
-    undone_commits: BTreeSet<CommitId>,
     /// The rows that a decided conflict has named, at any version.
     decided_rows: BTreeSet<&'a RowId>,
 }
@@ -133,7 +146,7 @@ impl OriginSearch<'_> {
         let writes = self.undone_writes.get(row).into_iter().flatten();
         let mut writes = writes.filter(|(column, ..)| column.is_none()).peekable();
         writes.peek().is_some()
-            && writes.all(|&(_, it, delta)| it == kind && matches!(delta, RowDelta::Delete(_)))
+            && writes.all(|&(_, it, delta, _)| it == kind && matches!(delta, RowDelta::Delete(_)))
     }
 
     /// Returns whether the loser of `conflict` loses writes that need none of the undone ones. An
@@ -147,15 +160,20 @@ impl OriginSearch<'_> {
                     && self.has_only_undone_deletes(row, AmendmentKind::Retract)
                     && self.discards_values(conflict)?
             }
-            // The winner's child needs a parent that another commit has removed.
-            ConflictKind::ForeignKey => match self.choice.decide_conflict(conflict, &mut 0)? {
-                Decision::Undo(writes) => writes.iter().any(|it| {
-                    it.is_removal()
-                        && !self.undone_commits.contains(&it.stamp.id)
-                        && conflict.rows.last() == Some(&it.row)
-                }),
-                _ => false,
-            },
+            // A restored child needs a parent that another commit than its own has removed.
+            ConflictKind::ForeignKey => {
+                let (Some((parent, children)), Decision::Undo(writes)) =
+                    (conflict.rows.split_last(), self.choice.decide_conflict(conflict, &mut 0)?)
+                else {
+                    return Ok(false);
+                };
+                let undone =
+                    children.iter().filter_map(|row| self.undone_writes.get(row)).flatten();
+                let ids: BTreeSet<_> = undone.map(|(.., id)| *id).collect();
+                writes
+                    .iter()
+                    .any(|it| it.row == *parent && it.is_removal() && !ids.contains(&it.stamp.id))
+            }
             _ => false,
         })
     }

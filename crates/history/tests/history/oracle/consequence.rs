@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::migration::{Migrated, run_migration};
-use super::schema::{Cells, RowName, Rows};
+use super::schema::{Cells, RowName, Rows, TableNumber};
 use super::step::{Expression, Step};
 use super::{CommitSet, Oracle};
 
@@ -19,15 +19,14 @@ pub struct Consequences {
     pub rows: BTreeSet<VersionedRow>,
     /// The affected rows, if the deletes alone violate a constraint. The engine can then still trace
     /// a row to a delete, unless a step of the migration verifies that constraint.
-    /// Also the rows that leave a table without a whole copy, which depend on the retained cells.
     pub optional_rows: BTreeSet<VersionedRow>,
 }
 
 /// The heads below one version, and the bases up to it.
 #[derive(Default)]
-struct Versions {
-    heads: BTreeMap<u32, Rows>,
-    bases: BTreeMap<u32, Migrated>,
+pub(super) struct Versions {
+    pub heads: BTreeMap<u32, Rows>,
+    pub bases: BTreeMap<u32, Migrated>,
 }
 
 /// The rows that represent one row before and after the last migration.
@@ -63,20 +62,20 @@ impl Oracle {
         let mut consequences = written.clone();
         consequences.retain(|row| {
             self.trace_row(&after, row).is_some_and(|it| {
-                is_dropped(&it) || self.is_left_with_earlier_copies(&before, &after, row)
+                is_dropped(&it) || self.is_losing_cells(&before, &after, row, true)
             }) && !is_discarded(row)
         });
-        let mut optional_rows = written.clone();
-        optional_rows.retain(|row| self.may_lose_cells(&before, &after, row));
+        let mut optional_rows = BTreeSet::new();
 
         let trace_both = |new: &Versions, row: &VersionedRow| {
             let old = self.trace_row(&before, row).filter(|old| !old[1].is_empty());
             old.zip(self.trace_row(new, row))
         };
         let is_affected = |new: &Versions, row: &VersionedRow| {
+            let is_losing = || self.is_losing_cells(&before, new, row, false);
             trace_both(new, row).is_some_and(|(old, new)| {
                 let keeps_key = |i: usize| old[i].iter().any(|a| new[i].iter().any(|b| a.1 == b.1));
-                is_dropped(&new) || (keeps_key(0) && !keeps_key(1))
+                is_dropped(&new) || (keeps_key(0) && !keeps_key(1)) || is_losing()
             })
         };
         let has_ordinal = |(old, new): &(Successors, Successors)| {
@@ -98,7 +97,7 @@ impl Oracle {
             };
             trace_both(&after, row).is_some_and(|both| {
                 !both.1[1].is_empty() && (has_ordinal(&both) || parents.any(has_moved))
-            })
+            }) && !self.is_losing_cells(&before, &after, row, false)
         };
         let only_deletes = self.keep_only_deletes(&before, &after, &written);
         for (&at, rows) in &before.heads {
@@ -109,16 +108,10 @@ impl Oracle {
                 {
                     continue;
                 }
-                let is_consequence = (is_affected(&after, &row) && !is_harmless(&row))
-                    || self.is_left_with_earlier_copies(&before, &after, &row);
-                if is_consequence
-                    && only_deletes
-                        .as_ref()
-                        .is_some_and(|it| !self.may_lose_cells(&before, it, &row))
-                {
-                    consequences.insert(row);
-                } else if is_consequence || self.may_lose_cells(&before, &after, &row) {
-                    optional_rows.insert(row);
+                if is_affected(&after, &row) && !is_harmless(&row) {
+                    let rows =
+                        if only_deletes.is_some() { &mut consequences } else { &mut optional_rows };
+                    rows.insert(row);
                 }
             }
         }
@@ -135,43 +128,6 @@ impl Oracle {
             }
         }
         Some(Consequences { version, rows: consequences, optional_rows })
-    }
-
-    /// Returns whether the last migration now removes `row` from its own table, and only tables that
-    /// had a copy of it before still represent it.
-    fn is_left_with_earlier_copies(
-        &self,
-        before: &Versions,
-        after: &Versions,
-        row: &VersionedRow,
-    ) -> bool {
-        let Some((old, new)) = self.trace_row(before, row).zip(self.trace_row(after, row)) else {
-            return false;
-        };
-        let has_table = |rows: &BTreeSet<RowName>, table| rows.iter().any(|it| it.0 == table);
-        let steps = &self.migrations[after.heads.len()];
-        has_table(&old[1], row.1.0)
-            && has_table(&new[0], row.1.0)
-            && !has_table(&new[1], row.1.0)
-            && new[1].iter().all(|it| has_table(&old[1], it.0))
-            && !(new[0].iter().chain(&new[1]))
-                .any(|it| steps.iter().any(|step| step.1.is_deriving_from(it.0)))
-    }
-
-    /// Returns whether a row that represents `row` leaves its table in the last migration, other than
-    /// by a move with all of its cells.
-    fn may_lose_cells(&self, before: &Versions, after: &Versions, row: &VersionedRow) -> bool {
-        let Some([inputs, outputs]) = self.trace_row(after, row) else { return false };
-        let old_outputs = self.trace_row(before, row).unwrap_or_default()[1].clone();
-        let last = after.heads.len() as u32;
-        let is_moved = |input: &RowName| {
-            outputs.iter().any(|output| {
-                after.bases[&(last + 1)].rows.get(output) == after.heads[&last].get(input)
-                    && old_outputs.iter().all(|old| old.0 != output.0)
-            })
-        };
-        let mut leaving = inputs.iter().filter(|it| outputs.iter().all(|output| output.0 != it.0));
-        leaving.any(|input| inputs.len() > 1 || !is_moved(input))
     }
 
     /// Returns whether `other` is `row`, a source of it or a successor of it.
@@ -245,7 +201,7 @@ impl Oracle {
     }
 
     /// Returns `None` if a commit has deleted the row or one that represents it.
-    fn trace_row(&self, versions: &Versions, row: &VersionedRow) -> Option<Successors> {
+    pub(super) fn trace_row(&self, versions: &Versions, row: &VersionedRow) -> Option<Successors> {
         self.trace_row_until(versions, row, u32::MAX)
     }
 
@@ -272,16 +228,16 @@ impl Oracle {
     }
 
     /// Returns what the migration after `version` computes from `row`, unless it deletes the row.
-    fn list_derived_rows(&self, version: u32, head: &Rows, row: RowName) -> BTreeSet<RowName> {
+    pub(super) fn list_derived_rows(
+        &self,
+        version: u32,
+        head: &Rows,
+        row: RowName,
+    ) -> BTreeSet<RowName> {
         let mut state = run_migration(&[], &self.schemas[version as usize], head).unwrap();
         let (mut copies, mut derived) = (BTreeSet::from([row.clone()]), BTreeSet::from([row]));
         for (table, step) in &self.migrations[version as usize] {
-            let apply_step = |step: &Step, rows: &Rows| {
-                let mut next = run_migration(&[], &state.schema, rows).unwrap();
-                drop(next.apply_step(*table, step));
-                next
-            };
-            let next = apply_step(step, &state.rows);
+            let next = state.trace_step(*table, step, &state.rows);
             let follow = |rows: &BTreeSet<RowName>| -> BTreeSet<_> {
                 rows.iter().flat_map(|row| next.list_targets(row)).collect()
             };
@@ -289,29 +245,53 @@ impl Oracle {
                 return BTreeSet::new();
             }
             let mut next_derived = follow(&derived);
-            for source in derived.iter().filter(|source| step.is_deriving_from(source.0)) {
-                let mut rows = state.rows.clone();
-                rows.retain(|name, _| name.0 != source.0 || name == source);
-                let mut other_rows = rows.clone();
-                other_rows.remove(source);
-                // An update that selects a row counts even if it leaves the value as it is.
-                let marking_step = match *step {
-                    Step::Update(column, _, condition) => {
-                        Step::Update(column, Expression::Constant(MARKER), condition)
-                    }
-                    _ => step.clone(),
-                };
-                for step in [step, &marking_step] {
-                    let [with, without] = [&rows, &other_rows].map(|it| apply_step(step, it).rows);
-                    let is_derived =
-                        |row: &&RowName| row.0 == *table && with.get(row) != without.get(row);
-                    next_derived.extend(next.rows.keys().filter(is_derived).cloned());
-                }
+            for source in &derived {
+                next_derived.extend(state.list_computed_rows(*table, step, source));
             }
             (copies, derived) = (follow(&copies), next_derived);
             state = next;
         }
         derived
+    }
+}
+
+impl Migrated {
+    /// Returns the result of `step` on `rows` of this schema. Its sources are among `rows`.
+    pub(super) fn trace_step(&self, table: TableNumber, step: &Step, rows: &Rows) -> Self {
+        let mut next = run_migration(&[], &self.schema, rows).unwrap();
+        drop(next.apply_step(table, step));
+        next
+    }
+
+    /// Returns the rows of `table` that `step` computes from `source`, which is in another table.
+    pub(super) fn list_computed_rows(
+        &self,
+        table: TableNumber,
+        step: &Step,
+        source: &RowName,
+    ) -> Vec<RowName> {
+        if !step.is_deriving_from(source.0) {
+            return Vec::new();
+        }
+        let mut rows = self.rows.clone();
+        rows.retain(|name, _| name.0 != source.0 || name == source);
+        let mut other_rows = rows.clone();
+        other_rows.remove(source);
+        // An update that selects a row counts even if it leaves the value as it is.
+        let marking_step = match *step {
+            Step::Update(column, _, condition) => {
+                Step::Update(column, Expression::Constant(MARKER), condition)
+            }
+            _ => step.clone(),
+        };
+        let (next, mut computed) = (self.trace_step(table, step, &self.rows), Vec::new());
+        for step in [step, &marking_step] {
+            let [with, without] =
+                [&rows, &other_rows].map(|it| self.trace_step(table, step, it).rows);
+            let is_computed = |row: &&RowName| row.0 == table && with.get(row) != without.get(row);
+            computed.extend(next.rows.keys().filter(is_computed).cloned());
+        }
+        computed
     }
 }
 

@@ -78,7 +78,7 @@ impl Expression {
     }
 
     /// Returns the columns other than `id` that the expression reads for a row of `table`.
-    fn list_read_columns(self, table: TableNumber) -> Vec<(TableNumber, ColumnNumber)> {
+    pub fn list_read_columns(self, table: TableNumber) -> Vec<(TableNumber, ColumnNumber)> {
         match self {
             Self::Constant(_) | Self::Total { .. } => Vec::new(),
             Self::Column(column) => vec![(table, column)],

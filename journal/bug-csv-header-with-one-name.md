@@ -16,11 +16,11 @@ The empty last field of a padded header has no space.
 
 ## Fix
 
-A tie goes to the delimiter with more exact names, and then with more fields. Empty fields do not count against padding.
+A delimiter loses a tie if it leaves the header as one field that matches inexactly. Empty fields do not count against padding.
 
 ## Attempts that failed
 
-None.
+Preferring more exact names and then more fields split `Contact (name;email;phone),E-mail` at its semicolons, as its tester found.
 
 ## Cost
 

@@ -172,7 +172,9 @@ fn record_comparison(inference: &mut Inference, left: &Expression, right: &Expre
         Some(column_type) => inference.require_type(left, column_type),
         None => {}
     }
-    if right.value_type.intersects(ValueType::TIMESTAMP) || right.value_type == ValueType::DATE_TEXT
+    if [ValueType::TIMESTAMP, ValueType::DATE_TEXT]
+        .into_iter()
+        .any(|it| right.value_type.contains(it))
     {
         inference.record_time_use(left);
     }

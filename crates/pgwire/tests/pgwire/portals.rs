@@ -287,6 +287,8 @@ async fn date_with_an_offset_is_refused_wherever_it_becomes_a_time() {
     let mut socket = open_session(&server).await;
     for (sql, expected) in [
         ("DELETE FROM samples WHERE date(at) < $1", Some("42P18")),
+        ("DELETE FROM samples WHERE coalesce(date(at), '2000-01-01') < $1", Some("42P18")),
+        ("DELETE FROM samples WHERE t = $1", None),
         ("DELETE FROM samples WHERE at < datetime($1)", None),
         ("DELETE FROM samples WHERE at IN (SELECT $1)", Some("42P18")),
         ("INSERT INTO samples (at) VALUES (coalesce($1, current_date))", Some("42P18")),

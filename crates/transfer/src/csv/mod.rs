@@ -167,9 +167,9 @@ fn locate_header(columns: &Columns<'_>, text: &str) -> Option<(Dialect, usize)> 
                 let is_padded = later.peek().is_some()
                     && later.all(|field| !field.is_quoted && field.text.starts_with(' '));
                 // An inexact match ignores punctuation, so `Email;;` names a column under any delimiter.
-                let find_exact = |it: &Field<'_>| columns.table.find_visible_column_index(&it.text);
-                let precision = (fields.iter().filter_map(find_exact).count(), fields.len());
-                let rank = (Reverse(count), position, Reverse(precision));
+                let is_unsplit = matches!(&fields[..], [field]
+                    if columns.table.find_visible_column_index(&field.text).is_none());
+                let rank = (Reverse(count), position, is_unsplit);
                 candidates.push((rank, Dialect { delimiter, is_padded }));
             }
         }

@@ -237,6 +237,14 @@ fn header_with_one_name_has_the_delimiter_of_its_unnamed_columns() {
 }
 
 #[test]
+fn delimiter_inside_an_unknown_name_loses_a_tie() {
+    let options = ImportOptions { ignores_unknown_columns: true, ..ImportOptions::default() };
+    let mut database = Database::new("CREATE TABLE t (email TEXT PRIMARY KEY)");
+    database.import_with("Contact (name;email;phone),E-mail\na;b;c,d\n", &options).unwrap();
+    assert_eq!(database.query_literals("SELECT * FROM t"), "'d'");
+}
+
+#[test]
 fn padded_header_can_end_with_a_delimiter() {
     let mut database = Database::new(DDL);
     database.import("id, title,\n1, a,\n", Csv).unwrap();

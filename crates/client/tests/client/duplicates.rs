@@ -439,3 +439,26 @@ fn revision_before_a_separating_commit_has_both_rows() {
         run_scenario(&MIGRATIONS.join(";"), "INSERT INTO events (kind) VALUES ('first')", &script);
     }
 }
+
+#[test]
+fn copy_that_lacks_an_edit_yields_to_the_concurrent_copy_that_has_it() {
+    let schema =
+        "CREATE TABLE t (id UUID, peak INTEGER MERGE MAX, CONTENT KEY id ON DUPLICATE KEEP)";
+    for merges in ["a switch x\na merge main", "a merge x"] {
+        let script = format!(
+            "a branch x
+             a commit INSERT INTO t (peak) VALUES (50)
+             a switch x
+             a commit INSERT INTO t (peak) VALUES (50)
+             a branch edited
+             a merge main
+             a switch edited
+             a commit UPDATE t SET peak = 7 WHERE peak = 50
+             a switch main
+             a merge edited
+             {merges}
+             a SELECT peak FROM t ORDER BY peak => 1, 7, 50"
+        );
+        run_scenario(schema, "INSERT INTO t (peak) VALUES (1)", &script);
+    }
+}

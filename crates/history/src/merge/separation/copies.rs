@@ -1,17 +1,72 @@
 //! Finds surplus copies. A moved row must have one live copy, or none if it was reverted.
 
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
 use anabranch_table::{RowId, TableSchema};
 
 use super::compute_copy_identity;
 use crate::merge::amended::{AmendedWrite, list_amended_writes};
 use crate::merge::cell::DecodedWrite;
 use crate::merge::row::RowMerger;
+use crate::merge::visit_entries;
 use crate::stamp::Stamp;
 use crate::timeline::WriteFilter;
-use crate::{Result, WriteKind};
+use crate::{AmendmentKind, CommitId, Entry, Result, WriteKind};
 
 /// Copies of one row, each with the commit that made it.
 type Copies = Vec<(Stamp, RowId)>;
+
+/// The commits whose writes make up each copy, by its separating commit and its identity.
+#[derive(Default)]
+pub(super) struct MovedWrites(HashMap<CommitId, HashMap<[u8; 16], BTreeSet<CommitId>>>);
+
+impl MovedWrites {
+    /// Returns whether `other` is a copy of the same row as `copy`, with all of its writes and more.
+    /// `incoming` is the entry that is being merged.
+    pub fn is_outdated(
+        &mut self,
+        rows: &RowMerger,
+        incoming: &Entry,
+        copy: &DecodedWrite,
+        other: &DecodedWrite,
+    ) -> Result<bool> {
+        let WriteKind::Copy(identity) = copy.write.kind else { return Ok(false) };
+        for stamp in [&copy.stamp, &other.stamp] {
+            self.index_commit(rows, incoming, stamp)?;
+        }
+        let [writers, other_writers] = [copy, other].map(|it| self.0[&it.stamp.id].get(&identity));
+        Ok(writers
+            .zip(other_writers)
+            .is_some_and(|(own, other)| own != other && own.is_subset(other)))
+    }
+
+    fn index_commit(&mut self, rows: &RowMerger, incoming: &Entry, stamp: &Stamp) -> Result<()> {
+        if self.0.contains_key(&stamp.id) {
+            return Ok(());
+        }
+        let mut writers = BTreeMap::<RowId, BTreeSet<CommitId>>::new();
+        let mut add_entry = |entry: &Entry| {
+            let commits = entry.commits.iter().filter(|it| it.commit.id() == stamp.id);
+            for amendment in commits.flat_map(|it| &it.commit.amendments) {
+                if (amendment.kind, amendment.writes.version)
+                    == (AmendmentKind::Retract, rows.version)
+                {
+                    for (row, _) in amendment.writes.list_row_writes() {
+                        writers.entry(row).or_default().insert(amendment.target);
+                    }
+                }
+            }
+        };
+        visit_entries(rows.reader.nodes, rows.reader.branch, stamp.position, &mut add_entry)?;
+        add_entry(incoming);
+        // Only the identity that the row's insert gives is ever looked up.
+        let copies = writers.iter().flat_map(|(row, ids)| {
+            ids.iter().map(|&id| (compute_copy_identity(row, id), ids.clone()))
+        });
+        self.0.insert(stamp.id, copies.collect());
+        Ok(())
+    }
+}
 
 /// If `write` is a copy, returns the other live copies of its row that its commit did not have.
 pub(super) fn list_other_copies(

@@ -11,7 +11,7 @@ use anabranch_table::{
 use itertools::Itertools;
 
 use super::collision::{Collision, find_collision};
-use super::copies::{list_other_copies, list_reverted_copies};
+use super::copies::{MovedWrites, list_other_copies, list_reverted_copies};
 use super::{RowMove, SeparationOptions};
 use crate::base_view::BaseView;
 use crate::history::get_table;
@@ -55,6 +55,7 @@ pub(crate) fn plan_moves(
             next_ordinals: HashMap::new(),
             copies: BTreeMap::new(),
             amended: BTreeSet::new(),
+            moved_writes: MovedWrites::default(),
         };
         let (table_rows, move_count) = (table_rows.collect_vec(), moves.len());
         for (row, _) in &table_rows {
@@ -98,6 +99,7 @@ struct TablePlanner<'a> {
     copies: BTreeMap<Key, Row>,
     /// The position and the key of each write that they amend.
     amended: BTreeSet<(u64, Key)>,
+    moved_writes: MovedWrites,
 }
 
 impl TablePlanner<'_> {
@@ -328,6 +330,14 @@ impl TablePlanner<'_> {
                 && self.has_same_content(kept.get_inserted_row(), removed.get_inserted_row())
             {
                 return Ok(Some(self.remove_duplicate(kept, removed)));
+            }
+            // One merge can have moved the row with edits that the other lacked.
+            for ((_, kept), (is_written, removed)) in pair.iter().cartesian_product(&pair) {
+                if !is_written
+                    && self.moved_writes.is_outdated(self.rows, self.entry, removed, kept)?
+                {
+                    return Ok(Some(self.remove_duplicate(kept, removed)));
+                }
             }
         }
         Ok(None)

@@ -144,7 +144,8 @@ impl Checker<'_> {
                         && self.ledger.has_seen(it.id, id)
                 };
                 let has_lost = |(_, it): &(_, &Decision)| {
-                    it.losers.contains(&id) && it.rejected_rows.contains(&parent)
+                    it.rejected_rows.contains(&parent)
+                        && (it.losers.contains(&id) || it.rejected_rows.contains(&token))
                 };
                 (!self.rows.contains_key(&parent) && self.entries[&token].iter().any(is_action))
                     || self.decisions.iter().any(has_lost)

@@ -269,8 +269,11 @@ impl Runner {
         for id in user.uncommitted.clone() {
             user.uncommitted.remove(&id);
             let seen = &user.current.events - &user.uncommitted;
+            let is_write = |it: &EventId| *it != id && self.ledger.find_write(*it).is_some();
+            let seen = seen.into_iter().filter(is_write).collect_vec();
             let event = &mut self.ledger.events[id];
-            event.seen = seen.into_iter().filter(|&it| it != id).collect();
+            // The commit also supersedes the writes that were pulled after the edit.
+            event.seen.extend(seen);
             event.commit = commit.map(|_| index);
         }
         if let Some(commit) = commit {

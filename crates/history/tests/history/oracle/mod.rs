@@ -7,6 +7,7 @@ pub mod amendment;
 pub mod claim;
 pub mod consequence;
 mod existence;
+mod key_holders;
 mod lost_cells;
 pub mod migration;
 mod redirect;

@@ -66,15 +66,4 @@ impl Oracle {
             self.is_same_row(author, commits, version - 1, [&seen.row, &current.row])
         })
     }
-
-    /// Returns whether a commit that writes or amends an older version is unknown to the author of a
-    /// write to `row`, or to a row that can refer to it. No other write can be redirected.
-    pub fn may_be_redirected(&self, commits: &CommitSet, (version, row): &VersionedRow) -> bool {
-        let children = list_references(&self.schemas[*version as usize], row.0);
-        let is_late = |number: &usize| self.commits[*number].affects_version(version - 1);
-        self.collect_writes(commits, *version).into_iter().any(|(name, writes)| {
-            (name == *row || children.iter().any(|child| child.0 == name.0))
-                && writes.iter().any(|it| commits.difference(&it.commit.list_seen()).any(is_late))
-        })
-    }
 }

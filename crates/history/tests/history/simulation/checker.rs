@@ -24,6 +24,8 @@ pub struct Checker {
     pub upgrades: Vec<Upgrade>,
     /// An empty branch with the whole chain.
     pub empty_branch: Branch,
+    /// Whether the limit on the redirected keys that an entry lists is beyond reach.
+    pub lists_all_redirects: bool,
     /// By the number of the commit.
     pub claims: HashMap<usize, Claim>,
     pub roots: RefCell<HashMap<(CommitSet, SchemaVersion), RootHash>>,

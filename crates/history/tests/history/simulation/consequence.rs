@@ -89,7 +89,10 @@ pub fn check_redirects(
     };
     for Conflict { version, rows, message, .. } in conflicts.iter().filter(is_redirect) {
         let row = (version.0, checker.get_row_name(*version, &rows[0]));
-        assert!(checker.oracle.may_be_redirected(commits, &row), "unexpected conflict: {message}");
+        assert!(
+            checker.oracle.is_redirected(commits, &row, !checker.lists_all_redirects),
+            "unexpected conflict: {message}"
+        );
         checker.count_event("redirected key");
     }
     let Some(first) = conflicts.first().filter(is_redirect) else { return false };

@@ -86,6 +86,7 @@ impl Simulation {
             oracle,
             upgrades,
             empty_branch,
+            lists_all_redirects: bulk_row_count == BULK_ROW_COUNT,
             claims,
             roots,
             statistics,

@@ -285,3 +285,21 @@ fn update_cannot_be_reverted_after_its_row_has_got_another_key() {
     );
     run_scenario_with_migrations(SCHEMA, UNNAMED_ROWS, &script);
 }
+
+#[test]
+fn delete_under_the_new_key_conflicts_with_the_undoing_of_the_key_update() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)";
+    for (side, expected) in [("ours", "0"), ("theirs", "1")] {
+        let script = format!(
+            "a push UPDATE issues SET id = 5
+             b sync
+             b revert HEAD
+             b sync
+             a commit DELETE FROM issues WHERE id = 5
+             a sync => conflict
+             a choose {side}
+             remote SELECT count(*) FROM issues => {expected}"
+        );
+        crate::scenario::run_scenario(schema, "INSERT INTO issues VALUES (1, 'one')", &script);
+    }
+}

@@ -32,6 +32,8 @@ pub(crate) struct AmendedWrite {
     /// Whether this is a cell of an update by which another row took the key. The key then identifies
     /// a different row with and without the write.
     pub is_key_reuse: bool,
+    /// Whether this is the undone insert of a key update, so that the row has its former key again.
+    is_undone_move: bool,
     /// In position order.
     amendments: Vec<(Stamp, AmendmentKind)>,
 }
@@ -99,7 +101,8 @@ impl AmendedWrite {
     }
 
     /// Returns whether this write's status and `head` disagree on whether the row exists. The delete
-    /// of a key update keeps the row under another key, and a cascade depends on the row's references.
+    /// of a key update keeps the row under another key, and so does the undoing of its insert. A cascade
+    /// depends on the row's references.
     pub fn has_existence_conflict(&self, head: &DecodedWrite) -> bool {
         if let Some(column) = &self.column {
             let has_met = |stamp: &Stamp| head.stamp.includes(stamp) || stamp.includes(&head.stamp);
@@ -111,6 +114,7 @@ impl AmendedWrite {
         self.is_stale_for(head)
             && (!head.is_delete()
                 || head.write.kind.is_key_update()
+                || self.is_undone_move
                 || self.get_status() == WriteStatus::Disputed)
     }
 }
@@ -155,6 +159,7 @@ impl AmendmentReader<'_> {
                     column,
                     is_replaced: false,
                     is_key_reuse: false,
+                    is_undone_move: false,
                     amendments,
                 });
             }
@@ -170,14 +175,17 @@ impl AmendmentReader<'_> {
                 debug_assert!(!write.amendments.is_empty(), "a longer scan lost an amendment");
             }
         }
-        self.mark_key_reuses(&mut writes)?;
+        self.mark_key_updates(&mut writes)?;
         Ok(writes)
     }
 
-    fn mark_key_reuses(&self, writes: &mut [AmendedWrite]) -> Result<()> {
+    fn mark_key_updates(&self, writes: &mut [AmendedWrite]) -> Result<()> {
         let Self { reader, version, table, key } = *self;
-        let updates = writes.iter().filter(|write| write.column.is_some());
-        let targets: BTreeSet<_> = updates.map(|write| write.target.position).collect();
+        let is_candidate = |write: &AmendedWrite| {
+            write.column.is_some() || write.get_status() != WriteStatus::Live
+        };
+        let candidates = writes.iter().filter(|write| is_candidate(write));
+        let targets: BTreeSet<_> = candidates.map(|write| write.target.position).collect();
         let Some(&first_position) = targets.first() else { return Ok(()) };
         let filter = WriteFilter {
             includes_overwrites: false,
@@ -185,17 +193,25 @@ impl AmendmentReader<'_> {
             is_included: &|position, _| targets.contains(&position),
             ..WriteFilter::from_position(first_position)
         };
-        let mut positions = BTreeSet::new();
+        // The writes that took a row from the key, and those that brought one to it. Format version 2
+        // recorded no original keys, so its writes merge as they did.
+        let (mut departures, mut arrivals) = (BTreeSet::new(), BTreeSet::new());
         for (stamp, write) in reader.list_row_writes(version, table, key, filter)? {
-            positions.extend((write.kind == WriteKind::FormerKey).then_some(stamp.position));
+            departures.extend((write.kind == WriteKind::FormerKey).then_some(stamp.position));
+            arrivals.extend(write.original_key.map(|_| stamp.position));
         }
         for (stamp, write) in
             reader.list_bulk_writes(version, table.id, first_position, filter.skipped)?
         {
-            positions.extend(write.is_key_update(reader.nodes, key)?.then_some(stamp.position));
+            departures.extend(write.is_key_update(reader.nodes, key)?.then_some(stamp.position));
+            let original_key = write.key_updates.get(reader.nodes, key)?;
+            arrivals.extend(original_key.filter(|it| !it.is_empty()).map(|_| stamp.position));
         }
-        for write in writes.iter_mut().filter(|write| write.column.is_some()) {
-            write.is_key_reuse = positions.contains(&write.target.position);
+        for write in writes.iter_mut().filter(|write| is_candidate(write)) {
+            match write.column {
+                Some(_) => write.is_key_reuse = departures.contains(&write.target.position),
+                None => write.is_undone_move = arrivals.contains(&write.target.position),
+            }
         }
         Ok(())
     }

@@ -24,6 +24,8 @@ pub struct AmendedWrite {
     pub is_replaced: bool,
     /// Whether a statement moved the row that had this key to another key.
     pub is_former_key: bool,
+    /// Whether a statement moved a row to this key.
+    pub is_moved_row: bool,
     /// Each amending commit with its decision.
     pub amendments: Vec<(usize, AmendmentKind)>,
 }

@@ -363,6 +363,7 @@ impl Oracle {
             let write = self.commits[target].writes.get(&version).and_then(|rows| rows.get(&row));
             rows.entry(row).or_default().push(AmendedWrite {
                 is_former_key: write.is_some_and(|it| it.is_former_key),
+                is_moved_row: write.is_some_and(|it| it.original_row.is_some()),
                 target,
                 column,
                 is_replaced: false,

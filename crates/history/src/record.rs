@@ -97,7 +97,7 @@ pub(crate) fn record_delta(
     read_columns: &[ColumnId],
 ) -> Result<RowWrite> {
     let is_logged = |column: &ColumnId| read_columns.contains(column);
-    let relative_columns = match delta {
+    let mut relative_columns: Vec<_> = match delta {
         RowDelta::Delete(_) if is_logged(&ReadColumns::CASCADED_CHILD) => {
             let keys = base.table.foreign_keys.iter();
             let keys = keys.filter(|key| key.on_delete == ForeignKeyAction::Cascade);
@@ -114,6 +114,11 @@ pub(crate) fn record_delta(
         _ => WriteKind::Edit,
     };
 
+    if matches!((kind, &delta), (WriteKind::KeyUpdate, RowDelta::Insert(_)))
+        && is_logged(&ReadColumns::FORMER_KEY)
+    {
+        relative_columns.push(ReadColumns::FORMER_KEY);
+    }
     let observed_base = base.observe(key, &delta)?;
     Ok(RowWrite {
         kind,
@@ -138,6 +143,11 @@ impl RowWrite {
             true => pseudocolumn.into_iter().chain([ReadColumns::CASCADED_CHILD]).collect(),
             false => self.relative_columns.iter().copied().chain(pseudocolumn).collect(),
         }
+    }
+
+    /// Returns whether this is the insert of a key update. A commit of format version 2 does not tell.
+    pub(crate) fn is_moved_insert(&self) -> bool {
+        self.relative_columns.contains(&ReadColumns::FORMER_KEY)
     }
 
     /// Returns whether this is a delete that `ON DELETE CASCADE` made. A commit of format version 2

@@ -642,3 +642,18 @@ fn key_that_an_uncommitted_insert_has_left_is_no_former_key_of_a_pulled_row() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn renumbering_of_any_size_cannot_be_reverted_after_a_delete_of_one_of_its_rows() {
+    for last_id in [10, 3000, 10_100] {
+        let script = format!(
+            "a push UPDATE steps SET id = -id
+             a push DELETE FROM steps WHERE id = -5
+             a revert HEAD~1 => conflict
+             a revert HEAD
+             a revert HEAD~2
+             a SELECT count(*), min(id) FROM steps => {last_id}|1"
+        );
+        run_scenario(SCHEMA, &format!("{ROWS}; {}", render_equal_steps(last_id)), &script);
+    }
+}

@@ -194,18 +194,20 @@ impl AmendmentReader<'_> {
             ..WriteFilter::from_position(first_position)
         };
         // The writes that took a row from the key, and those that brought one to it. Format version 2
-        // recorded no original keys, so its writes merge as they did.
+        // did not mark the latter, so its writes merge as they did.
         let (mut departures, mut arrivals) = (BTreeSet::new(), BTreeSet::new());
         for (stamp, write) in reader.list_row_writes(version, table, key, filter)? {
             departures.extend((write.kind == WriteKind::FormerKey).then_some(stamp.position));
-            arrivals.extend(write.original_key.map(|_| stamp.position));
+            arrivals.extend(write.is_moved_insert().then_some(stamp.position));
         }
         for (stamp, write) in
             reader.list_bulk_writes(version, table.id, first_position, filter.skipped)?
         {
-            departures.extend(write.is_key_update(reader.nodes, key)?.then_some(stamp.position));
-            let original_key = write.key_updates.get(reader.nodes, key)?;
-            arrivals.extend(original_key.filter(|it| !it.is_empty()).map(|_| stamp.position));
+            if write.is_key_update(reader.nodes, key)? {
+                departures.insert(stamp.position);
+                let is_insert = !write.before.contains_key(reader.nodes, key)?;
+                arrivals.extend(is_insert.then_some(stamp.position));
+            }
         }
         for write in writes.iter_mut().filter(|write| is_candidate(write)) {
             match write.column {

@@ -231,7 +231,10 @@ impl Validator<'_> {
             }
         }
         write.original_key.iter().try_for_each(|key| validate_key(table, key))?;
-        for &column in write.relative_columns.iter().chain(&write.guarded_columns) {
+        let is_insert = matches!(write.delta, RowDelta::Insert(_));
+        let is_mark = |id: ColumnId| is_insert && id == ReadColumns::FORMER_KEY;
+        let read_columns = write.relative_columns.iter().filter(|&&id| !is_mark(id));
+        for &column in read_columns.chain(&write.guarded_columns) {
             validate_cell(table, column, &Value::Null)?;
         }
         let Some(base) = &write.observed_base else { return Ok(()) };

@@ -202,6 +202,9 @@ impl ResolvingWrites {
             (Some(write), None) => {
                 if write.relative_columns.iter().any(|it| table.primary_key.contains(it)) {
                     write.kind = WriteKind::KeyUpdate;
+                    write
+                        .relative_columns
+                        .extend((!write.is_moved_insert()).then_some(ReadColumns::FORMER_KEY));
                 }
             }
             (None, Some(cells)) => {

@@ -38,6 +38,13 @@ pub(crate) fn revert_commit(
         return Err(Error::refuse(ErrorCode::SchemaVersion, message));
     }
     let parts = list_commit_parts(connections, &update, found)?;
+    let has_writes = parts.iter().any(|part| part.list_affected_changesets().next().is_some());
+    if !has_writes && reverted.kind == CommitKind::Regular {
+        let message =
+            format!("commit {:.12} is a merge, and has no writes of its own", reverted.id());
+        let hint = "revert the merged commits, which `anabranch log` lists, newest first";
+        return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
+    }
     let subject = reverted.message.lines().next().unwrap_or_default();
     let message = format!("Revert \"{subject}\"\n\nThis reverts commit {}.", reverted.id());
     let header = CommitFactory::new(storage.get_options()).describe_commit(

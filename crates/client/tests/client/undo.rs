@@ -803,3 +803,16 @@ fn revert_of_a_bulk_commit_leaves_out_the_writes_that_have_lost() {
     let rows = other.query("SELECT title, sum(total) FROM t GROUP BY title ORDER BY title");
     assert_eq!(rows, "ours|10004, theirs|1");
 }
+
+#[test]
+fn revert_of_a_merge_commit_is_refused() {
+    let script = "a branch topic
+        a commit UPDATE t SET state = 'ready'
+        a switch topic
+        a commit UPDATE t SET title = 'topic'
+        a switch main
+        a merge topic
+        a revert HEAD => refused
+        a SELECT title, state FROM t => topic|ready";
+    run_scenario(SCHEMA, ROW, script);
+}

@@ -300,6 +300,40 @@ fn delete_under_the_new_key_conflicts_with_the_undoing_of_the_key_update() {
              a choose {side}
              remote SELECT count(*) FROM issues => {expected}"
         );
-        crate::scenario::run_scenario(schema, "INSERT INTO issues VALUES (1, 'one')", &script);
+        run_scenario(schema, "INSERT INTO issues VALUES (1, 'one')", &script);
     }
+}
+
+const SWAP_SCHEMA: &str = "CREATE TABLE projects (id INTEGER PRIMARY KEY, name TEXT);
+    CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, project INTEGER REFERENCES projects ON UPDATE CASCADE)";
+const SWAP_ROWS: &str = "INSERT INTO projects VALUES (1, 'web'), (2, 'app');
+    INSERT INTO issues VALUES (1, 'one', 1), (2, 'two', 2)";
+
+#[test]
+fn undone_swap_of_children_takes_the_swap_of_their_parents_along() {
+    let swaps = "UPDATE issues SET id = 3 - id; UPDATE projects SET id = 3 - id";
+    for side in ["ours", "theirs"] {
+        let script = format!(
+            "{}\nremote SELECT title, name FROM issues JOIN projects ON projects.id = project => one|web",
+            crate::resolution_scope::format_choice(
+                &[swaps],
+                "DELETE FROM issues WHERE id = 2",
+                side
+            )
+        );
+        run_scenario(SWAP_SCHEMA, SWAP_ROWS, &script);
+    }
+}
+
+#[test]
+fn ours_does_not_undo_a_later_key_update_of_a_child_with_a_swap_of_its_parents() {
+    let script = "
+        a push UPDATE projects SET id = 3 - id
+        a push UPDATE issues SET id = 4 WHERE id = 1
+        b commit INSERT INTO issues VALUES (5, 'five', 1)
+        b pull ours => conflict
+        b resolve UPDATE issues SET project = 2 WHERE id = 5
+        b sync
+        remote SELECT issues.id FROM issues JOIN projects ON projects.id = project WHERE name = 'web' ORDER BY 1 => 4, 5";
+    run_scenario(SWAP_SCHEMA, SWAP_ROWS, script);
 }

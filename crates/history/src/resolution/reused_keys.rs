@@ -10,12 +10,15 @@ use anabranch_table::{
 };
 use anabranch_tree::NodeStore;
 
+use super::Side;
 use super::cascades::is_writing;
 use super::choice::{Choice, Decision};
 use super::sides::{Cells, SideWrite};
 use crate::history::get_table;
 use crate::merge::visit_entries;
-use crate::{AmendmentKind, Changeset, Conflict, Result, RowDelta, TableWrites, WriteKind};
+use crate::{
+    AmendmentKind, Changeset, Conflict, HistoryError, Result, RowDelta, TableWrites, WriteKind,
+};
 
 impl Choice<'_> {
     /// If `undone` has a part of a key update, and its commit reuses a key of that table, adds the
@@ -129,7 +132,22 @@ impl Choice<'_> {
                             && it.version >= version
                             && it.stamp.includes(&stamp)
                     });
-                    undone.extend(writes.into_iter().filter(|it| parts.insert(it.to_part())));
+                    writes.retain(|it| parts.insert(it.to_part()));
+                    // A child's later key update has copied its reference, but no conflict names it.
+                    let is_unnamed =
+                        |it: &&SideWrite| it.kind.is_key_update() && it.stamp.id != stamp.id;
+                    if let Some(write) = writes.iter().find(is_unnamed)
+                        && self.winner == Side::Ours
+                        && cells.columns.is_some()
+                    {
+                        let table = get_table(&schema, cells.row.table)?;
+                        return Err(HistoryError::RefusedChoice(format!(
+                            "that would also undo the later update of the primary key {} of {}",
+                            table.format_key(&write.row.key),
+                            table.name
+                        )));
+                    }
+                    undone.extend(writes);
                 }
             }
         }
@@ -146,12 +164,21 @@ fn list_renumbered_cells(
     tables: BTreeSet<TableId>,
 ) -> Result<BTreeSet<Cells>> {
     let list_writes = |table| list_table_writes(nodes, schema, changeset, table);
-    let mut pending = Vec::new();
-    for &table in &tables {
+    let has_reused_key = |table| -> Result<bool> {
         let is_reused = |(_, kind, delta): &(_, _, _)| {
             *kind == WriteKind::FormerKey && matches!(delta, RowDelta::Update(_))
         };
-        pending.extend(list_writes(table)?.iter().any(is_reused).then_some(table));
+        Ok(list_writes(table)?.iter().any(is_reused))
+    };
+    let (mut pending, mut candidates, mut reached) =
+        (Vec::new(), Vec::from_iter(tables), BTreeSet::new());
+    while let Some(table) = candidates.pop() {
+        if reached.insert(table) && has_reused_key(table)? {
+            pending.push(table);
+            // The rows return with their former references, which need the parents' former keys.
+            let keys = get_table(schema, table)?.foreign_keys.iter();
+            candidates.extend(keys.filter(|it| is_writing(it.on_update)).map(|it| it.parent_table));
+        }
     }
     let (mut found, mut visited) = (BTreeSet::new(), BTreeSet::new());
     while let Some(table) = pending.pop() {

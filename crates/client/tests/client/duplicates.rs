@@ -462,3 +462,26 @@ fn copy_that_lacks_an_edit_yields_to_the_concurrent_copy_that_has_it() {
         run_scenario(schema, "INSERT INTO t (peak) VALUES (1)", &script);
     }
 }
+
+#[test]
+fn copy_with_a_reverted_edit_yields_to_the_concurrent_copy_without_it() {
+    let schema = "CREATE TABLE t (id UUID, peak INTEGER, CONTENT KEY id ON DUPLICATE KEEP)";
+    for merges in ["a switch x\na merge main", "a merge x"] {
+        let script = format!(
+            "a branch x
+             a commit INSERT INTO t (peak) VALUES (50)
+             a switch x
+             a commit INSERT INTO t (peak) VALUES (50)
+             a commit UPDATE t SET peak = 7 WHERE peak = 50
+             a branch reverted
+             a merge main
+             a switch reverted
+             a revert HEAD
+             a switch main
+             a merge reverted
+             {merges}
+             a SELECT peak FROM t ORDER BY peak => 1, 50, 50"
+        );
+        run_scenario(schema, "INSERT INTO t (peak) VALUES (1)", &script);
+    }
+}

@@ -69,6 +69,11 @@ impl AmendedWrite {
         heads.filter(|(_, kind)| *kind == AmendmentKind::Retract).map(|(stamp, _)| stamp).collect()
     }
 
+    /// Returns the commit that made this write, and then those that amend it.
+    pub fn list_commits(&self) -> impl Iterator<Item = &Stamp> {
+        [&self.target].into_iter().chain(self.amendments.iter().map(|(stamp, _)| stamp))
+    }
+
     pub fn is_stale_for(&self, write: &DecodedWrite) -> bool {
         self.is_stale_in_view(|stamp| write.stamp.includes(stamp))
     }

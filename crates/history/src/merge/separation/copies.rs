@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use anabranch_table::{RowId, TableSchema};
 
 use super::compute_copy_identity;
+use crate::history::get_table;
 use crate::merge::amended::{AmendedWrite, list_amended_writes};
 use crate::merge::cell::DecodedWrite;
 use crate::merge::row::RowMerger;
@@ -16,13 +17,16 @@ use crate::{AmendmentKind, CommitId, Entry, Result, WriteKind};
 /// Copies of one row, each with the commit that made it.
 type Copies = Vec<(Stamp, RowId)>;
 
-/// The commits whose writes make up each copy, by its separating commit and its identity.
+/// The row that a copy was made of, and the commits whose writes make up the copy.
+type CopySource = (RowId, BTreeSet<CommitId>);
+
+/// The source of each copy, by its separating commit and its identity.
 #[derive(Default)]
-pub(super) struct MovedWrites(HashMap<CommitId, HashMap<[u8; 16], BTreeSet<CommitId>>>);
+pub(super) struct MovedWrites(HashMap<CommitId, HashMap<[u8; 16], CopySource>>);
 
 impl MovedWrites {
-    /// Returns whether `other` is a copy of the same row as `copy`, with all of its writes and more.
-    /// `incoming` is the entry that is being merged.
+    /// Returns whether `other` is a copy of the same row as `copy`, whose commit had all of the same
+    /// writes and amendments of that row, and more. `incoming` is the entry that is being merged.
     pub fn is_outdated(
         &mut self,
         rows: &RowMerger,
@@ -34,10 +38,18 @@ impl MovedWrites {
         for stamp in [&copy.stamp, &other.stamp] {
             self.index_commit(rows, incoming, stamp)?;
         }
-        let [writers, other_writers] = [copy, other].map(|it| self.0[&it.stamp.id].get(&identity));
-        Ok(writers
-            .zip(other_writers)
-            .is_some_and(|(own, other)| own != other && own.is_subset(other)))
+        let sources = [copy, other].map(|it| self.0[&it.stamp.id].get(&identity));
+        let [Some((row, writers)), Some((_, other_writers))] = sources else { return Ok(false) };
+        let schema = rows.history.get_schema(rows.branch, rows.version)?;
+        let (table, position) =
+            (get_table(&schema, row.table)?, copy.stamp.position.min(other.stamp.position));
+        let mut moved = list_amended_writes(rows.reader, rows.version, table, &row.key, position)?;
+        moved.retain(|it| writers.contains(&it.target.id) || other_writers.contains(&it.target.id));
+        let has_missed = |first: &Stamp, second: &Stamp| {
+            let mut stamps = moved.iter().flat_map(AmendedWrite::list_commits);
+            stamps.any(|it| second.descends_from(it) && !first.includes(it))
+        };
+        Ok(has_missed(&copy.stamp, &other.stamp) && !has_missed(&other.stamp, &copy.stamp))
     }
 
     fn index_commit(&mut self, rows: &RowMerger, incoming: &Entry, stamp: &Stamp) -> Result<()> {
@@ -61,7 +73,7 @@ impl MovedWrites {
         add_entry(incoming);
         // Only the identity that the row's insert gives is ever looked up.
         let copies = writers.iter().flat_map(|(row, ids)| {
-            ids.iter().map(|&id| (compute_copy_identity(row, id), ids.clone()))
+            ids.iter().map(|&id| (compute_copy_identity(row, id), (row.clone(), ids.clone())))
         });
         self.0.insert(stamp.id, copies.collect());
         Ok(())

@@ -237,8 +237,9 @@ pub struct RowWrite {
     /// How the write was made.
     pub kind: WriteKind,
     /// The written columns that the statement also read, as in `n = n + 1`. For a delete that `ON DELETE
-    /// CASCADE` made, the columns of the cascading foreign keys. The insert of a key update also has
-    /// [`ReadColumns::FORMER_KEY`].
+    /// CASCADE` made, the columns of the cascading foreign keys, and for another delete of such a child
+    /// [`ReadColumns::DIRECT_DELETE`]. The insert of a key update also has [`ReadColumns::FORMER_KEY`],
+    /// and a resolving update can have [`ReadColumns::DELETED_PARENT`].
     pub relative_columns: Vec<ColumnId>,
     /// In a claim of release 0.1.0, the columns that its WHERE clause read. Otherwise empty.
     pub guarded_columns: Vec<ColumnId>,

@@ -97,14 +97,7 @@ pub(crate) fn record_delta(
     read_columns: &[ColumnId],
 ) -> Result<RowWrite> {
     let is_logged = |column: &ColumnId| read_columns.contains(column);
-    let mut relative_columns: Vec<_> = match delta {
-        RowDelta::Delete(_) if is_logged(&ReadColumns::CASCADED_CHILD) => {
-            let keys = base.table.foreign_keys.iter();
-            let keys = keys.filter(|key| key.on_delete == ForeignKeyAction::Cascade);
-            keys.flat_map(|key| &key.columns).copied().sorted().dedup().collect()
-        }
-        _ => delta.select_written_columns(read_columns),
-    };
+    let mut relative_columns = list_relative_columns(base.table, &delta, read_columns);
     let kind = match delta {
         RowDelta::Insert(_) if base.table.primary_key.iter().any(is_logged) => WriteKind::KeyUpdate,
         RowDelta::Insert(_) => WriteKind::Edit,
@@ -126,6 +119,26 @@ pub(crate) fn record_delta(
         observed_base,
         ..RowWrite::from_delta(key.clone(), delta)
     })
+}
+
+/// Returns [`RowWrite::relative_columns`] for `delta`, given the columns that its statements read.
+pub(crate) fn list_relative_columns(
+    table: &TableSchema,
+    delta: &RowDelta,
+    read_columns: &[ColumnId],
+) -> Vec<ColumnId> {
+    let is_logged = |column: ColumnId| read_columns.contains(&column);
+    match delta {
+        RowDelta::Delete(_) if is_logged(ReadColumns::CASCADED_CHILD) => {
+            let keys = table.foreign_keys.iter();
+            let keys = keys.filter(|key| key.on_delete == ForeignKeyAction::Cascade);
+            keys.flat_map(|key| &key.columns).copied().sorted().dedup().collect()
+        }
+        RowDelta::Delete(_) if ReadColumns::is_direct_delete(read_columns) => {
+            vec![ReadColumns::DIRECT_DELETE]
+        }
+        _ => delta.select_written_columns(read_columns),
+    }
 }
 
 impl RowWrite {
@@ -153,7 +166,21 @@ impl RowWrite {
     /// Returns whether this is a delete that `ON DELETE CASCADE` made. A commit of format version 2
     /// or older does not tell. Beside several thousand such deletes, the table's others count too.
     pub(crate) fn is_cascaded(&self) -> bool {
-        matches!(self.delta, RowDelta::Delete(_)) && !self.relative_columns.is_empty()
+        matches!(self.delta, RowDelta::Delete(_))
+            && !self.relative_columns.is_empty()
+            && !self.is_direct_delete()
+    }
+
+    /// Returns whether this is a delete that no cascade made. A commit of format version 2 or older
+    /// does not tell.
+    pub(crate) fn is_direct_delete(&self) -> bool {
+        self.relative_columns == [ReadColumns::DIRECT_DELETE]
+    }
+
+    /// Returns whether this is an update whose `ON DELETE` actions ran, as those of a `REPLACE` do.
+    pub(crate) fn is_replacement(&self) -> bool {
+        self.kind == WriteKind::Replacement
+            || self.relative_columns.contains(&ReadColumns::DELETED_PARENT)
     }
 }
 

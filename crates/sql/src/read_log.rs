@@ -31,9 +31,24 @@ impl ReadColumns {
     pub const DELETED_PARENT: ColumnId = ColumnId(u32::MAX - 1);
     /// Logged for a row that `ON DELETE CASCADE` deleted.
     pub const CASCADED_CHILD: ColumnId = ColumnId(u32::MAX - 2);
+    /// Logged for a row that a `DELETE` matched, if a cascade could have deleted it too.
+    pub const DIRECT_DELETE: ColumnId = ColumnId(u32::MAX - 4);
     /// IDs that no column has. They record what the net change of a row does not show.
-    pub const PSEUDOCOLUMNS: [ColumnId; 4] =
-        [Self::FORMER_KEY, Self::LEGACY_FORMER_KEY, Self::DELETED_PARENT, Self::CASCADED_CHILD];
+    pub const PSEUDOCOLUMNS: [ColumnId; 5] = [
+        Self::FORMER_KEY,
+        Self::LEGACY_FORMER_KEY,
+        Self::DELETED_PARENT,
+        Self::CASCADED_CHILD,
+        Self::DIRECT_DELETE,
+    ];
+
+    /// Returns whether a deleted row with the logged `columns` cannot have been deleted by a cascade.
+    /// A large log can have [`Self::DIRECT_DELETE`] for every row of a table.
+    pub fn is_direct_delete(columns: &[ColumnId]) -> bool {
+        let other_causes = [Self::CASCADED_CHILD, Self::FORMER_KEY, Self::LEGACY_FORMER_KEY];
+        columns.contains(&Self::DIRECT_DELETE)
+            && !other_causes.iter().any(|id| columns.contains(id))
+    }
 
     /// Returns whether no column was read.
     pub fn is_empty(&self) -> bool {

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_history::{Conflict, ConflictKind, Side};
 use anabranch_sql::{
-    Engine, ReadLog, ReadSet, ResultSet, RowOrigin, SqlError, StatementKind, Transaction,
-    UncommittedChanges, parse_statements,
+    Engine, ReadColumns, ReadLog, ReadSet, ResultSet, RowOrigin, SqlError, StatementKind,
+    Transaction, UncommittedChanges, parse_statements,
 };
-use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
+use anabranch_table::{
+    ColumnId, DuplicateRule, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema,
+};
 use itertools::Itertools;
 
 use super::Merging;
@@ -61,6 +63,17 @@ fn refuse_partial_write(conflict: &Conflict, table: &TableSchema, unwritten: &[u
     Error::refuse_with_hint(ErrorCode::Usage, message, hint)
 }
 
+/// Returns the error for a cascade that reaches the row of `conflict` through only one side's reference.
+fn refuse_cascade(conflict: &Conflict) -> Error {
+    let message = format!(
+        "the statements cascade to a row that has another parent on one side: {}",
+        conflict.message
+    );
+    let hint =
+        "begin the statements with an UPDATE of that reference, or with a DELETE of that row";
+    Error::refuse_with_hint(ErrorCode::Usage, message, hint)
+}
+
 impl Merging<'_> {
     /// Records the writes of `sql` and returns the number of conflicts that they concern.
     pub(super) fn apply_sql(&mut self, stop: &Stop, sql: &str) -> Result<usize> {
@@ -109,6 +122,12 @@ impl Merging<'_> {
                 let (before, after) = (get_row(&merged)?, get_row(&edited)?);
                 let other_before = get_row(&other)?;
                 let other_after = edited_other.as_ref().map(get_row).transpose()?;
+                if after.is_none()
+                    && matches!(other_after, Some(Some(_)))
+                    && reads.get_read_columns(row).assignment.contains(&ReadColumns::CASCADED_CHILD)
+                {
+                    return Err(refuse_cascade(conflict));
+                }
                 let is_written = |&index: &usize| {
                     let get_cell = |row: &Option<Row>| row.as_ref().map(|row| row[index].clone());
                     let result = get_cell(&after);
@@ -206,6 +225,8 @@ impl Merging<'_> {
         let resolution = &mut self.resolutions[stop.stage];
         let conflicts: Vec<_> = rejected_deletes.values().cloned().collect();
         resolution.keep_written_rows(&stop.to_merge(history), &conflicts)?;
+        let named_rows = BTreeSet::from_iter(stop.conflicts.iter().flat_map(|it| &it.rows));
+        let mut has_increment = false;
         for (row, columns) in columns.iter().filter(|(_, it)| it.as_deref() != Some(&[])) {
             let chosen = edited.get_row(nodes, row.table, &row.key)?;
             let branch =
@@ -213,7 +234,20 @@ impl Merging<'_> {
             let writes = &mut resolution.writes;
             writes.set_row(history, branch, version, row, chosen.as_ref(), columns.as_deref())?;
             let read = reads.get_read_columns(row);
-            writes.record_reads(version, row, &read.filter | &read.assignment);
+            let table = merged.schema.require_table(row.table)?;
+            writes.record_reads(version, table, row, &read.filter | &read.assignment);
+            if table.content_key.as_ref().is_some_and(|it| it.on_duplicate == DuplicateRule::Keep)
+                && changes.get(row).is_some_and(|change| change.before.is_none())
+                && !named_rows.contains(row)
+            {
+                writes.mark_new_row(version, row);
+            }
+            has_increment |= columns.iter().flatten().any(|&index| is_counter(table, index));
+        }
+        if has_increment {
+            let is_resolved = |it: &&Conflict| it.rows.iter().any(|row| columns.contains_key(row));
+            let resolved = Vec::from_iter(stop.conflicts.iter().filter(is_resolved).cloned());
+            resolution.confirm_conflicting_writes(&stop.to_merge(history), &resolved)?;
         }
         let marked = changes.keys().filter(|row| reads.get_read_columns(row).has_former_key());
         let listed = merged.schema.tables.keys().flat_map(|&table| {

@@ -4,8 +4,8 @@ use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Amendment, Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, ConflictKind,
-    Conflicted, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Resolution,
+    Amendment, AmendmentKind, Branch, Commit, CommitContent, CommitId, CommitKind, Conflict,
+    ConflictKind, Conflicted, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Resolution,
     SeparationOptions, Side,
 };
 use anabranch_mirror::{MissingHistory, RunCache, find_upgrades};
@@ -254,7 +254,9 @@ fn rewind_to_older_commits(
     let remaining = list_commits_after(&new, new.state.branch.published.index)?;
     let remaining_ids: HashSet<_> = remaining.iter().map(Commit::id).collect();
     let is_required = |commit: &Commit| {
-        let is_amending = commit.amendments.iter().any(|it| remaining_ids.contains(&it.target));
+        // A confirmation changes no row.
+        let is_amending = (commit.amendments.iter())
+            .any(|it| it.kind != AmendmentKind::Confirm && remaining_ids.contains(&it.target));
         commit.schema_version < version || is_amending
     };
     if commits.iter().any(|it| !remaining_ids.contains(&it.id()) && is_required(it)) {

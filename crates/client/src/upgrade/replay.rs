@@ -308,11 +308,11 @@ impl<'a> Replay<'a> {
             self.omit_separation(commit);
             return Ok(());
         }
-        let is_resolution = |(_, writes): &(_, TableWrites)| matches!(writes, TableWrites::Rows(writes) if writes.iter().all(|it| it.kind.is_resolution()));
         let is_kept = |changeset: &&Changeset| {
             !group.is_dropped
                 && changeset.version < branch.get_version()
-                && changeset.tables.iter().all(is_resolution)
+                && changeset.tables.iter().all(|(_, writes)| matches!(writes, TableWrites::Rows(_)))
+                && changeset.list_row_writes().any(|(_, write)| write.kind.is_resolution())
         };
         let changesets: Vec<_> = commit.changesets.iter().filter(is_kept).cloned().collect();
         // The original can be merged without its retraction. Equal values count once, unlike

@@ -74,6 +74,12 @@ impl AmendedWrite {
         [&self.target].into_iter().chain(self.amendments.iter().map(|(stamp, _)| stamp))
     }
 
+    pub fn is_confirmed_by(&self, commit: &Stamp) -> bool {
+        self.amendments
+            .iter()
+            .any(|(stamp, kind)| stamp == commit && *kind == AmendmentKind::Confirm)
+    }
+
     pub fn is_stale_for(&self, write: &DecodedWrite) -> bool {
         self.is_stale_in_view(|stamp| write.stamp.includes(stamp))
     }

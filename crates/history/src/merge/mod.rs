@@ -26,6 +26,7 @@ mod recovery;
 mod redirected_writes;
 mod references;
 mod reinsert;
+mod repeated_increments;
 mod retired_writes;
 mod rewound;
 mod row;
@@ -457,7 +458,8 @@ impl Merger<'_> {
             true => RewoundRows::compute(self.history, self.reader, self.entry, version)?,
             false => None,
         };
-        let collisions = self.request.separation.map(|it| Collisions::new(it.max_collision_count));
+        let collisions =
+            self.request.separation.map(|it| Collisions::new(it.max_collision_count, self.entry));
         let rows = RowMerger {
             collisions: collisions.as_ref(),
             rewound: rewound.as_ref(),
@@ -523,6 +525,14 @@ impl Merger<'_> {
         {
             effects = Err(conflicts);
         }
+        if effects.is_ok()
+            && let conflicts = check.find_repeated_increments()?
+            && !conflicts.is_empty()
+        {
+            restore_conflicting_cells(rows, &mut head, &conflicts)?;
+            effects = Err(conflicts);
+        }
+        let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok() && self.request.checks_late_commits {
             let mut conflicts =
                 check.find_redirect_conflicts(base.as_ref().map_or(&[], |it| &it.redirects))?;

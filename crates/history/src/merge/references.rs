@@ -7,7 +7,7 @@
 mod replaced_inserts;
 mod unique_values;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
     ColumnId, ForeignKey, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value,
@@ -21,11 +21,15 @@ use super::cell::{ColumnReference, DecodedWrite};
 use super::consequence::is_same_key;
 use super::key_writes::KeyWrites;
 use super::row::RowMerger;
+use super::separation::compute_copy_identity;
 use super::write_check::WriteCheck;
 use crate::history::get_table;
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{SkippedCopies, WriteFilter};
 use crate::{AmendmentKind, Conflict, ConflictKind, Result, TableWrites};
+
+/// The number of parents whose changes are kept for their further children.
+const MAX_CACHED_PARENT_COUNT: usize = 4096;
 
 /// What may have changed which row has one key.
 #[derive(Default)]
@@ -170,6 +174,7 @@ impl ReferenceCheck<'_> {
     fn check_incoming_children(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
         let Self { check, child, parent, reference, .. } = *self;
         let nodes = check.rows.reader.nodes;
+        let mut cache = BTreeMap::new();
         check.visit_affected_keys(child.id, |key| {
             let Some(row) = check.head.get_row(nodes, child.id, key)? else { return Ok(()) };
             let indexes = child.get_column_indexes(&reference.columns);
@@ -180,7 +185,13 @@ impl ReferenceCheck<'_> {
             for parent_key in
                 check.head.find_keys(nodes, parent, &reference.parent_columns, &values, 1)?
             {
-                self.check_child(key, &parent_key, &self.read_changes(&parent_key)?, conflicts)?;
+                if !cache.contains_key(&parent_key) {
+                    if cache.len() == MAX_CACHED_PARENT_COUNT {
+                        cache.clear();
+                    }
+                    cache.insert(parent_key.clone(), self.read_changes(&parent_key)?);
+                }
+                self.check_child(key, &parent_key, &cache[&parent_key], conflicts)?;
             }
             Ok(())
         })
@@ -368,7 +379,8 @@ impl ReferenceCheck<'_> {
                 let is_known = |it: &Stamp| has_met(it) || self.check.are_acknowledged(it, author);
                 if author.includes(&insert.target)
                     && insert.is_stale_in_view(is_known)
-                    && self.has_other_content(*version, parent_key, &insert.target, author)?
+                    && (self.has_other_content(*version, parent_key, &insert.target, author)?
+                        || self.has_left_key(*version, parent_key, &insert.target)?)
                 {
                     return Ok(true);
                 }
@@ -452,6 +464,14 @@ impl ReferenceCheck<'_> {
                 _ => return Ok(false),
             }
         }
+    }
+
+    /// Returns whether the row that `insert` made at `version` has been moved from the parent's `key`.
+    fn has_left_key(&self, version: SchemaVersion, key: &Key, insert: &Stamp) -> Result<bool> {
+        let row = RowId { table: self.parent.id, key: key.clone() };
+        let identity = compute_copy_identity(&row, insert.id);
+        let copies = self.check.rows.reader.list_copies(version, &identity, insert.position)?;
+        Ok(copies.last().is_some_and(|(_, copy)| *copy != row))
     }
 
     /// Returns whether the row that `insert` made at `version` had, for `author`, other values in the

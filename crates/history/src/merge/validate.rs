@@ -231,8 +231,11 @@ impl Validator<'_> {
             }
         }
         write.original_key.iter().try_for_each(|key| validate_key(table, key))?;
-        let is_insert = matches!(write.delta, RowDelta::Insert(_));
-        let is_mark = |id: ColumnId| is_insert && id == ReadColumns::FORMER_KEY;
+        let is_mark = |id: ColumnId| match write.delta {
+            RowDelta::Insert(_) => id == ReadColumns::FORMER_KEY,
+            RowDelta::Update(_) => id == ReadColumns::DELETED_PARENT,
+            RowDelta::Delete(_) => write.is_direct_delete(),
+        };
         let read_columns = write.relative_columns.iter().filter(|&&id| !is_mark(id));
         for &column in read_columns.chain(&write.guarded_columns) {
             validate_cell(table, column, &Value::Null)?;

@@ -3,46 +3,62 @@
 //!
 //! A commit does not record which statement wrote a row. Any write of the same commit that such an
 //! action would have made is therefore taken as its effect. A commit does mark the deletes that some
-//! cascade made, which settles the cases in which the net change misleads.
+//! cascade made, and those that none made, which settles the cases in which the net change misleads.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_sql::evaluate_constant;
+use anabranch_sql::{ReadColumns, evaluate_constant};
 use anabranch_table::{
     ColumnId, ForeignKey, ForeignKeyAction, Key, Row, RowId, SchemaVersion, Snapshot, TableId,
     TableSchema, Value,
 };
 use anabranch_tree::NodeStore;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
+use super::choice::Choice;
 use super::compaction::create_placeholder_row;
 use super::key_updates::find_key_updates;
+use super::moved_cells::CellUpdate;
 use super::null_references::sets_null_on_delete;
 use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution};
 use crate::history::get_table;
 use crate::merge::visit_entries;
-use crate::{AmendmentKind, Changeset, Commit, CommitId, Result, RowDelta, TableWrites, WriteKind};
+use crate::{
+    AmendmentKind, CellChange, Changeset, Commit, CommitId, Result, RowDelta, TableWrites,
+    WriteKind,
+};
 
 /// Up to this many marked deletes of one table, no delete is marked only because the others are.
 const MAX_EXACT_MARK_COUNT: usize = 256;
+
+/// What is undone together with some writes.
+#[derive(Default)]
+pub(super) struct Cascades {
+    /// The further cells to retract.
+    pub cells: Vec<(CommitId, SchemaVersion, Cells)>,
+    /// The updates that undo `ON DELETE` actions on rows whose key the same commit updated. Those
+    /// cells are a part of the insert of the new key, which stands.
+    pub restored_references: Vec<CellUpdate>,
+}
 
 /// Returns the further cells that were written by the statements of `undone`, and by those that
 /// `resolution` has retracted: their effects may have waited for a parent or for a later write to be
 /// undone. No commit below `side_position` belongs to the losing side alone. `is_removed_later`
 /// selects the rows of a version that stay deleted at a newer one.
 pub(super) fn list_cascaded_cells(
-    merge: &ConflictedMerge,
+    choice: &Choice,
     resolution: &Resolution,
     undone: &[SideWrite],
     side_position: u64,
     is_removed_later: impl Fn(SchemaVersion, RowId) -> Result<bool>,
-) -> Result<Vec<(CommitId, SchemaVersion, Cells)>> {
+) -> Result<Cascades> {
+    let merge = choice.merge;
     let ConflictedMerge { history, branch, merged, request, .. } = *merge;
     let (mut amended, mut first_position) = (BTreeMap::<_, BTreeSet<_>>::new(), u64::MAX);
     let mut replaced = BTreeSet::new();
     if undone.is_empty() {
-        return Ok(Vec::new());
+        return Ok(Cascades::default());
     }
     for write in undone {
         let columns: Option<Vec<_>> = write.delta.list_amendable_parts().into_iter().collect();
@@ -118,10 +134,13 @@ pub(super) fn list_cascaded_cells(
     let mut orphans = BTreeSet::new();
     loop {
         let (mut cascaded, mut restored) = (Vec::new(), BTreeSet::new());
+        let mut restored_references = Vec::new();
         for (id, version, index, causes) in &indexes {
             let is_replaced = |row: &RowId| replaced.contains(&(*id, *version, row));
             let is_orphan = |row: RowId| orphans.contains(&(*id, *version, row));
-            let effects = index.follow_actions(causes, is_replaced, is_orphan, &mut restored);
+            let (effects, updates) =
+                index.follow_actions(causes, is_replaced, is_orphan, &mut restored);
+            restored_references.extend(updates);
             cascaded
                 .extend(effects.difference(causes).map(|it| (*id, *version, index, it.clone())));
         }
@@ -129,15 +148,19 @@ pub(super) fn list_cascaded_cells(
         for (id, version, index, cells) in &cascaded {
             let change = &index.changes[index.by_row[&cells.row]];
             let is_removed = |row| is_removed_later(*version, row);
-            if change.after.is_none() && !index.has_parents(change, &restored, is_removed)? {
+            let is_updated = |key: &_, values: &_| choice.has_updated_parent(*version, key, values);
+            if change.after.is_none()
+                && !index.has_parents(change, &restored, is_removed, is_updated)?
+                // Then the row stays absent anyway, and returns if the winner's delete is reverted.
+                && !choice.sides.list_writes(choice.winner, *version, cells)?.iter().any(SideWrite::is_removal)
+            {
                 orphans.insert((*id, *version, cells.row.clone()));
             }
         }
         if orphans.len() == orphan_count {
-            return Ok(cascaded
-                .into_iter()
-                .map(|(id, version, _, it)| (id, version, it))
-                .collect());
+            let cells =
+                cascaded.into_iter().map(|(id, version, _, it)| (id, version, it)).collect();
+            return Ok(Cascades { cells, restored_references });
         }
     }
 }
@@ -203,7 +226,13 @@ pub(super) fn is_writing(action: ForeignKeyAction) -> bool {
     !matches!(action, ForeignKeyAction::NoAction | ForeignKeyAction::Restrict)
 }
 
-fn has_action(key: &ForeignKey) -> bool {
+/// Returns the value that `SET DEFAULT` gives the column with `index`, if that is deterministic.
+pub(super) fn evaluate_default(table: &TableSchema, index: usize) -> Option<Value> {
+    let value = table.columns[index].default.as_deref().map_or(Ok(Value::Null), evaluate_constant);
+    table.coerce_cell(index, value.ok()?).ok()
+}
+
+pub(super) fn has_action(key: &ForeignKey) -> bool {
     is_writing(key.on_delete) || is_writing(key.on_update)
 }
 
@@ -330,6 +359,7 @@ impl<'a> ChangeIndex<'a> {
                 index.add_defaults(table);
             }
         }
+        index.remove_direct_deletes(changeset);
         index.add_cascade_marks(changeset)?;
         Ok(index)
     }
@@ -340,12 +370,26 @@ impl<'a> ChangeIndex<'a> {
         };
         let keys = table.foreign_keys.iter().filter(sets_default);
         for index in keys.flat_map(|key| table.get_column_indexes(&key.columns)) {
-            let column = &table.columns[index];
-            if let Ok(value) = column.default.as_deref().map_or(Ok(Value::Null), evaluate_constant)
-                && let Ok(value) = table.coerce_cell(index, value)
-            {
-                self.defaults.insert((table.id, column.id), value);
+            if let Some(value) = evaluate_default(table, index) {
+                self.defaults.insert((table.id, table.columns[index].id), value);
             }
+        }
+    }
+
+    /// Detaches from their parents the rows whose deletes `changeset` marks as direct.
+    fn remove_direct_deletes(&mut self, changeset: &Changeset) {
+        let writes = changeset.list_row_writes().filter(|(_, write)| write.is_direct_delete());
+        let rows: BTreeSet<_> = writes.map(|(row, _)| row).collect();
+        let tables = changeset.tables.iter().filter(|(_, writes)| {
+            matches!(writes, TableWrites::Bulk(it) if ReadColumns::is_direct_delete(&it.read_columns))
+        });
+        let tables: BTreeSet<_> = tables.map(|(table, _)| *table).collect();
+        for children in self.by_former_parent.values_mut() {
+            children.retain(|&(_, index)| {
+                let child = &self.changes[index];
+                let is_direct = |row: RowId| tables.contains(&row.table) || rows.contains(&row);
+                child.after.is_some() || !child.list_rows().any(is_direct)
+            });
         }
     }
 
@@ -391,7 +435,7 @@ impl<'a> ChangeIndex<'a> {
         for write in writes {
             let row = match &write.delta {
                 RowDelta::Delete(row) => Some(table.decode_row(&write.key, row)?),
-                delta if write.kind == WriteKind::Replacement => {
+                delta if write.is_replacement() => {
                     let row = self.merged.get_row(self.nodes, table.id, &write.key)?;
                     let row = row.map_or_else(|| create_placeholder_row(table, &write.key), Ok)?;
                     delta.clone().invert().apply(table, &write.key, Some(row))?
@@ -479,15 +523,16 @@ impl<'a> ChangeIndex<'a> {
 
     /// Returns the writes that follow from `causes`, and perhaps some of `causes`. `is_replaced`
     /// selects the updates that ran `ON DELETE` actions, and `is_orphan` the deleted rows that cannot
-    /// return. Adds the referenced values that return to `restored`.
+    /// return. Adds the referenced values that return to `restored`. The second result is
+    /// [`Cascades::restored_references`].
     fn follow_actions(
         &self,
         causes: &BTreeSet<Cells>,
         is_replaced: impl Fn(&RowId) -> bool,
         is_orphan: impl Fn(RowId) -> bool,
         restored: &mut BTreeSet<Reference<'a>>,
-    ) -> BTreeSet<Cells> {
-        let mut visited = BTreeSet::new();
+    ) -> (BTreeSet<Cells>, Vec<CellUpdate>) {
+        let (mut visited, mut updates) = (BTreeSet::new(), Vec::new());
         let mut pending = Vec::from_iter(causes.iter().cloned());
         while let Some(cells) = pending.pop() {
             let Some(&index) = self.by_row.get(&cells.row) else { continue };
@@ -526,7 +571,16 @@ impl<'a> ChangeIndex<'a> {
                         || (is_deleted
                             && child.is_action_of(key, None, &self.defaults)
                             && !child.list_rows().any(|row| self.direct_deletes.contains(&row)));
-                    if is_effect && !child.list_rows().any(&is_orphan) {
+                    if is_effect
+                        && (after.is_none() || is_deleted)
+                        && !key.columns.iter().any(|id| child.table.primary_key.contains(id))
+                        && let Some((_, row)) = child.get_moved_rows()
+                        && let (before, Some(after)) = child.select_values(&key.columns)
+                    {
+                        let cells = izip!(&key.columns, after, before)
+                            .map(|(&column, before, after)| CellChange { column, before, after });
+                        updates.push((self.merged.schema.version, row, cells.collect()));
+                    } else if is_effect && !child.list_rows().any(&is_orphan) {
                         let is_copied = key.on_update == ForeignKeyAction::Cascade;
                         let pairs = key.columns.iter().zip(columns);
                         let pairs = pairs.filter(|(_, source)| !is_copied || is_retracted(source));
@@ -535,16 +589,18 @@ impl<'a> ChangeIndex<'a> {
                 }
             }
         }
-        visited
+        (visited, updates)
     }
 
     /// Returns whether each parent of the deleted `child` is in the merged rows or in `restored`. A
-    /// reference that the delete of its parent sets to NULL needs none.
+    /// reference that the delete of its parent sets to NULL needs none. `is_updated` selects the
+    /// parents that exist with other referenced values.
     fn has_parents(
         &self,
         child: &Change<'a>,
         restored: &BTreeSet<Reference<'a>>,
         is_removed_later: impl Fn(RowId) -> Result<bool>,
+        is_updated: impl Fn(&ForeignKey, &[Value]) -> Result<bool>,
     ) -> Result<bool> {
         for key in
             child.table.foreign_keys.iter().filter(|it| !sets_null_on_delete(child.table, it))
@@ -557,8 +613,12 @@ impl<'a> ChangeIndex<'a> {
             {
                 continue;
             }
-            let key = self.merged.find_keys(self.nodes, parent, columns, &values, 1)?.pop();
-            if key.map_or(Ok(true), |key| is_removed_later(RowId { table: parent.id, key }))? {
+            let is_absent =
+                match self.merged.find_keys(self.nodes, parent, columns, &values, 1)?.pop() {
+                    Some(key) => is_removed_later(RowId { table: parent.id, key })?,
+                    None => !is_updated(key, &values)?,
+                };
+            if is_absent {
                 return Ok(false);
             }
         }

@@ -98,7 +98,7 @@ impl Choice<'_> {
     /// Returns whether `losing` is an insert, and the winner's newest insert of that row up to `version`
     /// has equal cells in all columns without a rule. Both sides have then inserted one row, unless
     /// the table keeps identical rows.
-    fn has_equal_insert(&self, losing: &SideWrite, version: SchemaVersion) -> Result<bool> {
+    pub fn has_equal_insert(&self, losing: &SideWrite, version: SchemaVersion) -> Result<bool> {
         let decode_cells = |write: &SideWrite| -> Result<Option<BTreeMap<ColumnId, Value>>> {
             let RowDelta::Insert(row) = &write.delta else { return Ok(None) };
             let schema = self.merge.history.get_schema(self.merge.merged, write.version)?;
@@ -187,7 +187,7 @@ impl Choice<'_> {
     }
 
     /// Returns the rows of `side` at `version` or at its own older version, if they are held.
-    fn find_side_rows(&self, side: Side, version: SchemaVersion) -> Result<Option<Snapshot>> {
+    pub fn find_side_rows(&self, side: Side, version: SchemaVersion) -> Result<Option<Snapshot>> {
         let branch = self.merge.get_side_branch(side);
         let Some(branch) = branch.filter(|it| version >= it.get_oldest_held_version()) else {
             return Ok(None);

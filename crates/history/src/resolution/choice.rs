@@ -37,7 +37,7 @@ pub(super) struct Choice<'a> {
     pub winner: Side,
     /// Whether a clone's own commits meet its remote. Otherwise two branches meet, and the other one
     /// may resolve the same conflicts.
-    is_private: bool,
+    pub is_private: bool,
 }
 
 /// How one conflict is resolved.
@@ -390,8 +390,15 @@ impl Choice<'_> {
         if let Some(row) = self.find_independent_row(conflict, &losing)? {
             return Ok(Decision::Reapply(row));
         }
+        if let Some(decision) = self.keep_equal_insert(conflict, &mut losing)? {
+            return Ok(decision);
+        }
+        self.select_resolving_increments(conflict, &mut losing)?;
         if let Some(row) = self.update_restored_row(conflict, &losing)? {
             return Ok(Decision::Reapply(row));
+        }
+        if let Some(references) = self.follow_updated_parent(conflict)? {
+            return Ok(Decision::SetNull(references, Vec::new()));
         }
         let absent_parent = self.find_absent_parent(conflict)?;
         if let Some(parent) = &absent_parent {
@@ -426,6 +433,8 @@ impl Choice<'_> {
                 // Nobody deleted the parent, so its children must not be discarded.
                 return Ok(Decision::Unresolved);
             }
+        } else if let Some(references) = self.follow_updated_value(conflict, &mut losing)? {
+            return Ok(Decision::SetNull(references, losing));
         }
         let may_be_move = conflict.kind == ConflictKind::Moved || absent_parent.is_some();
         if may_be_move && self.are_older_updates(&losing) {
@@ -556,7 +565,7 @@ impl Choice<'_> {
         Ok(!losing.iter().all(SideWrite::is_update) && !are_plain_inserts)
     }
 
-    fn has_counter(&self, conflict: &Conflict) -> Result<bool> {
+    pub fn has_counter(&self, conflict: &Conflict) -> Result<bool> {
         let table = get_table(&self.merged_rows.schema, conflict.rows[0].table)?;
         let mut columns = table.columns.iter().filter(|it| conflict.columns.contains(&it.name));
         Ok(columns.any(|column| column.merge_rule == Some(MergeRule::Sum)))
@@ -729,15 +738,27 @@ impl Choice<'_> {
         if self.is_private {
             return Ok(());
         }
-        let mut winning = self.list_conflicting_writes(self.winner, conflict)?;
+        for write in self.list_confirmable_writes(self.winner, conflict, true)? {
+            resolution.amend_write(AmendmentKind::Confirm, write);
+        }
+        Ok(())
+    }
+
+    /// Returns the writes that `side` has made to the cells of `conflict`, or only its newest ones.
+    pub fn list_confirmable_writes(
+        &self,
+        side: Side,
+        conflict: &Conflict,
+        only_newest: bool,
+    ) -> Result<Vec<SideWrite>> {
+        let mut writes = self.list_conflicting_writes(side, conflict)?;
         // No amendment may pass through an irreproducible migration, not even a confirmation.
         let barriers = self.merge.merged.list_irreproducible_versions();
         let barrier = barriers.filter(|&version| version <= self.version).max();
-        winning.retain(|write| write.is_own && Some(write.version) >= barrier);
-        let newest_position = winning.iter().map(|write| write.stamp.position).max();
-        winning.retain(|write| Some(write.stamp.position) == newest_position);
-        winning.into_iter().for_each(|write| resolution.amend_write(AmendmentKind::Confirm, write));
-        Ok(())
+        writes.retain(|write| write.is_own && Some(write.version) >= barrier);
+        let newest_position = writes.iter().map(|write| write.stamp.position).max();
+        writes.retain(|write| !only_newest || Some(write.stamp.position) == newest_position);
+        Ok(writes)
     }
 
     /// Writes the winner's values of the conflicting cells again.
@@ -770,7 +791,7 @@ impl Choice<'_> {
         }
         let indexes = (!self.has_counter(conflict)?).then_some(&indexes[..]);
         resolution.writes.set_row(history, merged, version, row, Some(&chosen), indexes)?;
-        resolution.writes.record_reads(version, row, read_columns);
+        resolution.writes.record_reads(version, table, row, read_columns);
         Ok(())
     }
 

@@ -12,10 +12,11 @@ use crate::{AmendmentKind, CommitId, Result, WriteKind};
 
 impl Choice<'_> {
     /// Adds to `undone` its foreign key actions and the writes to the children of its rows, and returns
-    /// the commits that have such actions. The `replaced` inserts lose without being undone.
+    /// the commits that have such actions. The `replaced` inserts lose without being undone. What cannot be
+    /// undone or kept by an amendment is written to `resolution`.
     pub fn add_effects(
         &self,
-        resolution: &Resolution,
+        resolution: &mut Resolution,
         undone: &mut Vec<SideWrite>,
         replaced: Vec<SideWrite>,
         keeps_children: bool,
@@ -25,15 +26,10 @@ impl Choice<'_> {
         loop {
             self.add_writes_of_reused_keys(undone)?;
             let is_removed_later = |version, row| self.is_removed_later(undone, version, row);
-            let cascades = list_cascaded_cells(
-                self.merge,
-                resolution,
-                undone,
-                side_position,
-                is_removed_later,
-            )?;
-            let cascading_ids = cascades.iter().map(|(id, ..)| *id).collect();
-            let effects = self.list_effects(undone, cascades)?;
+            let cascades =
+                list_cascaded_cells(self, resolution, undone, side_position, is_removed_later)?;
+            let cascading_ids = cascades.cells.iter().map(|(id, ..)| *id).collect();
+            let effects = self.list_effects(undone, cascades.cells)?;
             let mut parts =
                 BTreeSet::from_iter(undone.iter().chain(&effects).map(SideWrite::to_part));
             let mut children = Vec::new();
@@ -63,6 +59,8 @@ impl Choice<'_> {
             }
             if children.is_empty() {
                 undone.extend(effects);
+                self.restore_references(resolution, undone, cascades.restored_references)?;
+                self.keep_cells_of_key_updates(resolution, undone)?;
                 return Ok(cascading_ids);
             }
             undone.extend(children);

@@ -1,25 +1,29 @@
-//! Applies `ON DELETE SET NULL` to children that the delete of their parent did not see, where the
+//! Applies a foreign key action to children that the write to their parent did not see, where the
 //! alternative is to lose the whole child or to undo a delete that conflicts with nothing. For the same
 //! reason, a restored child takes the parent that a newer version has given it.
 
 use anabranch_table::{ColumnId, ForeignKey, ForeignKeyAction, RowId, TableSchema, Value};
 
+use super::cascades::is_writing;
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution, Side};
+use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::{Conflict, Result, RowDelta};
+use crate::{Conflict, ConflictKind, Result, RowDelta, WriteKind};
 
-/// The children of a deleted parent whose references are replaced, by default with NULL.
+/// The writes of the foreign key actions that a write to `parent` has missed.
 pub(super) struct NullReferences {
     pub parent: RowId,
-    columns: Vec<ColumnId>,
-    children: Vec<(RowId, Option<Vec<Value>>)>,
+    pub children: Vec<ChildWrite>,
 }
+
+/// A row, and the new values of its reference. Without them, the row is deleted.
+pub(super) type ChildWrite = (RowId, Option<Vec<(ColumnId, Value)>>);
 
 impl Choice<'_> {
     /// Takes the inserts out of `losing`, the writes that gave children to the `parent` of `conflict`,
-    /// if the winner's `removals` have deleted it. `theirs` only undoes writes, so it keeps them there.
+    /// if the winner's `removals` have deleted it or changed its key. `theirs` only undoes writes, so it keeps them there.
     pub fn take_inserted_children(
         &self,
         conflict: &Conflict,
@@ -27,16 +31,85 @@ impl Choice<'_> {
         removals: &[SideWrite],
         losing: &mut Vec<SideWrite>,
     ) -> Result<Option<NullReferences>> {
-        let reference = self.find_reference(conflict, parent, removals)?;
-        let reference = reference.filter(|(table, key)| sets_null_on_delete(table, key));
-        let columns = reference.map(|(_, key)| key.columns.clone());
-        let Some(columns) = columns.filter(|_| self.winner == Side::Ours) else { return Ok(None) };
-        let is_child_insert =
-            |it: &mut SideWrite| !it.is_update() && conflict.rows.contains(&it.row);
-        let children: Vec<_> =
-            losing.extract_if(.., is_child_insert).map(|it| (it.row, None)).collect();
-        let parent = parent.clone();
-        Ok((!children.is_empty()).then_some(NullReferences { parent, columns, children }))
+        let reference = self.find_foreign_key(conflict, parent)?;
+        let Some((table, key)) = reference.filter(|_| self.winner == Side::Ours) else {
+            return Ok(None);
+        };
+        let cells = if removals.iter().any(is_delete) {
+            self.compute_action(table, key, key.on_delete, None)?
+        } else if let Some(row) = self.find_current_row(self.winner, self.version, parent)? {
+            self.compute_action(table, key, key.on_update, Some(&row))?
+        } else {
+            None
+        };
+        Ok(cells.and_then(|cells| take_inserts(conflict, parent, &cells, losing)))
+    }
+
+    /// Like [`Self::take_inserted_children`], if the winner has updated the referenced UNIQUE value.
+    pub fn follow_updated_value(
+        &self,
+        conflict: &Conflict,
+        losing: &mut Vec<SideWrite>,
+    ) -> Result<Option<NullReferences>> {
+        if (conflict.kind, self.winner) == (ConflictKind::ForeignKey, Side::Ours)
+            && let [_, .., parent] = &conflict.rows[..]
+            && losing.iter().all(|write| write.row != *parent)
+            && let Some((table, key)) = self.find_foreign_key(conflict, parent)?
+            && let cells =
+                (Cells { row: parent.clone(), columns: Some(key.parent_columns.clone()) })
+            && let winning = self.sides.list_writes(self.winner, self.version, &cells)?
+            && !winning.is_empty()
+            && winning.iter().all(|it| it.is_update() && it.kind == WriteKind::Edit)
+            && let Some(row) = self.get_merged_row(parent)?
+            && let Some(cells) = self.compute_action(table, key, key.on_update, Some(&row))?
+        {
+            return Ok(take_inserts(conflict, parent, &cells, losing));
+        }
+        Ok(None)
+    }
+
+    /// Returns the children of `conflict` if the resolution has undone their deletes, and the loser has
+    /// since updated the values that they refer to. Without an `ON UPDATE` action they follow too.
+    pub fn follow_updated_parent(&self, conflict: &Conflict) -> Result<Option<NullReferences>> {
+        let (ConflictKind::ForeignKey, [children @ .., parent]) =
+            (conflict.kind, &conflict.rows[..])
+        else {
+            return Ok(None);
+        };
+        let reference = self.find_foreign_key(conflict, parent)?;
+        let Some((table, key)) = reference.filter(|_| !children.is_empty()) else {
+            return Ok(None);
+        };
+        let is_plain_delete =
+            |it: &SideWrite| matches!(it.delta, RowDelta::Delete(_)) && !it.kind.is_key_update();
+        for row in children {
+            let cells = Cells { row: row.clone(), columns: Some(key.columns.clone()) };
+            if !self.is_restored(&cells, is_plain_delete)?
+                || !self.list_newer_updates(&cells)?.is_empty()
+            {
+                return Ok(None);
+            }
+        }
+        let Some(row) = self.find_current_row(self.winner.to_opposite(), self.version, parent)?
+        else {
+            return Ok(None);
+        };
+        let action =
+            if is_writing(key.on_update) { key.on_update } else { ForeignKeyAction::Cascade };
+        Ok(self.compute_action(table, key, action, Some(&row))?.map(|cells| NullReferences {
+            parent: parent.clone(),
+            children: children.iter().map(|row| (row.clone(), Some(cells.clone()))).collect(),
+        }))
+    }
+
+    /// Returns whether `cells` have their values because the resolution has undone a write that
+    /// `is_selected` accepts, and not because the winner has written them.
+    fn is_restored(&self, cells: &Cells, is_selected: impl Fn(&SideWrite) -> bool) -> Result<bool> {
+        let losing = self.sides.list_all_writes(self.winner.to_opposite(), self.version, cells)?;
+        Ok(losing
+            .iter()
+            .any(|it| is_selected(it) && it.is_own_and_retracted() && it.amended.is_none())
+            && self.sides.list_writes(self.winner, self.version, cells)?.is_empty())
     }
 
     /// Returns the children of `conflict` if the loser's `removals` have deleted their `parent`, and
@@ -47,31 +120,33 @@ impl Choice<'_> {
         parent: &RowId,
         removals: &[SideWrite],
     ) -> Result<Option<NullReferences>> {
-        let Some((table, key)) = self.find_reference(conflict, parent, removals)? else {
+        let reference = self.find_foreign_key(conflict, parent)?;
+        let Some((table, key)) = reference.filter(|_| removals.iter().any(is_delete)) else {
             return Ok(None);
+        };
+        // Such a child stays deleted anyway, unless its parent has another key at that version.
+        let is_older_delete = |write: &SideWrite| {
+            matches!(write.delta, RowDelta::Delete(_))
+                && !write.kind.is_key_update()
+                && removals.iter().all(|it| it.version > write.version)
         };
         let mut children = Vec::new();
         for row in &conflict.rows[..conflict.rows.len() - 1] {
             let cells = Cells { row: row.clone(), columns: Some(key.columns.clone()) };
-            let losing =
-                self.sides.list_all_writes(self.winner.to_opposite(), self.version, &cells)?;
-            let is_undone = |it: &SideWrite| {
-                !matches!(it.delta, RowDelta::Insert(_))
-                    && it.is_own_and_retracted()
-                    && it.amended.is_none()
-            };
-            if !losing.iter().any(is_undone)
-                || !self.sides.list_writes(self.winner, self.version, &cells)?.is_empty()
+            if !self.is_restored(&cells, |it| !matches!(it.delta, RowDelta::Insert(_)))? {
+                return Ok(None);
+            }
+            if let Some(values) = self.find_newer_reference(key, row)? {
+                children
+                    .push((row.clone(), Some(key.columns.iter().copied().zip(values).collect())));
+            } else if !(sets_null_on_delete(table, key)
+                || self.is_restored(&cells, is_older_delete)?)
+                || !self.add_delete_actions(table, key, row, &mut children)?
             {
                 return Ok(None);
             }
-            let values = self.find_newer_reference(key, row)?;
-            if values.is_none() && !sets_null_on_delete(table, key) {
-                return Ok(None);
-            }
-            children.push((row.clone(), values));
         }
-        Ok(Some(NullReferences { parent: parent.clone(), columns: key.columns.clone(), children }))
+        Ok(Some(NullReferences { parent: parent.clone(), children }))
     }
 
     /// Returns the winner's updates of `cells` at versions above that of the conflict, oldest first.
@@ -108,22 +183,18 @@ impl Choice<'_> {
         Ok(is_valid.then_some(values))
     }
 
-    /// Returns the foreign key of `conflict` and its table, if `removals` delete `parent`.
-    fn find_reference(
+    /// Returns the foreign key of `conflict`, which refers to `parent`, and its table.
+    fn find_foreign_key(
         &self,
         conflict: &Conflict,
         parent: &RowId,
-        removals: &[SideWrite],
     ) -> Result<Option<(&TableSchema, &ForeignKey)>> {
-        let is_delete = |it: &SideWrite| {
-            it.is_removal() && matches!(it.delta, RowDelta::Delete(_)) && !it.kind.is_key_update()
-        };
         let table: &TableSchema = get_table(&self.merged_rows.schema, conflict.rows[0].table)?;
         let key = table.foreign_keys.iter().find(|key| {
             key.parent_table == parent.table
                 && table.get_column_names(&key.columns) == conflict.columns
         });
-        Ok(key.filter(|_| removals.iter().any(is_delete)).map(|key| (table, key)))
+        Ok(key.map(|key| (table, key)))
     }
 
     /// Adds the writes of `references` to `resolution`.
@@ -133,18 +204,46 @@ impl Choice<'_> {
         references: &NullReferences,
     ) -> Result<()> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
-        for (child, values) in &references.children {
-            let row = self.merged_rows.get_row(history.get_nodes(), child.table, &child.key)?;
-            let Some(mut row) = row else { continue };
-            let table = get_table(&self.merged_rows.schema, child.table)?;
-            let indexes = Vec::from_iter(table.get_column_indexes(&references.columns));
-            let mut values = values.iter().flatten().cloned();
-            indexes.iter().for_each(|&index| row[index] = values.next().unwrap_or(Value::Null));
-            let writes = &mut resolution.writes;
-            writes.set_row(history, merged, self.version, child, Some(&row), Some(&indexes))?;
+        let writes = &mut resolution.writes;
+        for (child, cells) in &references.children {
+            let Some(mut row) = self.get_merged_row(child)? else { continue };
+            if matches!(writes.find_delta(self.version, child), Some(RowDelta::Delete(_))) {
+                continue;
+            }
+            let (table, mut indexes) =
+                (get_table(&self.merged_rows.schema, child.table)?, Vec::new());
+            for (column, value) in cells.iter().flatten() {
+                let index = get_column_index(table, *column)?;
+                row[index] = value.clone();
+                indexes.push(index);
+            }
+            let moved = RowId { table: table.id, key: table.encode_key(&row) };
+            let chosen = (cells.is_some() && moved == *child).then_some(&row);
+            writes.set_row(history, merged, self.version, child, chosen, Some(&indexes))?;
+            if moved != *child && self.get_merged_row(&moved)?.is_none() {
+                writes.set_row(history, merged, self.version, &moved, Some(&row), None)?;
+                writes.mark_move(self.version, table, child, &moved);
+            }
         }
         Ok(())
     }
+}
+
+fn is_delete(write: &SideWrite) -> bool {
+    write.is_removal() && matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_key_update()
+}
+
+/// Takes the inserts of the children of `conflict` out of `losing`, and gives those rows `cells`.
+fn take_inserts(
+    conflict: &Conflict,
+    parent: &RowId,
+    cells: &[(ColumnId, Value)],
+    losing: &mut Vec<SideWrite>,
+) -> Option<NullReferences> {
+    let is_child_insert = |it: &mut SideWrite| !it.is_update() && conflict.rows.contains(&it.row);
+    let children: Vec<_> =
+        losing.extract_if(.., is_child_insert).map(|it| (it.row, Some(cells.to_vec()))).collect();
+    (!children.is_empty()).then(|| NullReferences { parent: parent.clone(), children })
 }
 
 /// Returns whether a row of `table` can outlive the parent that `key` refers to.

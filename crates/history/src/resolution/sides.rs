@@ -41,7 +41,7 @@ pub(super) struct SideWrite {
     /// Whether the write follows an insert or a delete of the row that the resolution has undone.
     follows_undone_write: bool,
     /// Whether the other side has amended the write in the opposite way.
-    is_disputed: bool,
+    pub is_disputed: bool,
 }
 
 impl SideWrite {
@@ -284,7 +284,12 @@ impl<'a> Sides<'a> {
                         stamp: write.stamp.clone(),
                         delta,
                         is_relative: write.write.relative_columns.iter().copied().any(is_requested),
-                        kind: write.write.kind,
+                        kind: match write.write.kind {
+                            WriteKind::Resolution if write.write.is_replacement() => {
+                                WriteKind::Replacement
+                            }
+                            kind => kind,
+                        },
                         original_key: write.write.original_key.clone(),
                         is_own: is_own(&write.stamp),
                         undo,

@@ -14,7 +14,7 @@ use crate::base_view::BaseView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::add_difference;
-use crate::record::record_delta;
+use crate::record::{list_relative_columns, record_delta};
 use crate::{Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, WriteKind};
 
 /// The writes collected so far, at any versions.
@@ -143,8 +143,10 @@ impl ResolvingWrites {
         let merged = head.get_row(history.get_nodes(), row.table, &row.key)?;
         let writes = self.writes.entry(version).or_default();
         let is_former_key = writes.get(row).is_some_and(|it| it.kind == WriteKind::FormerKey);
+        let earlier = writes.remove(row);
+        let is_new_row = earlier.as_ref().is_some_and(|write| write.kind == WriteKind::Edit);
         let (earlier, relative_columns) =
-            writes.remove(row).map(|write| (write.delta, write.relative_columns)).unzip();
+            earlier.map(|write| (write.delta, write.relative_columns)).unzip();
         let delta = match (merged, chosen, columns) {
             (Some(merged), Some(chosen), Some(columns)) => {
                 create_update(table, earlier, merged, chosen, columns)
@@ -159,8 +161,16 @@ impl ResolvingWrites {
         let base = BaseView::new(history, conflicted, version, table)?;
         let write = RowWrite {
             key: row.key.clone(),
-            kind: if is_former_key { WriteKind::FormerKey } else { WriteKind::Resolution },
-            relative_columns: delta.select_written_columns(&relative_columns.unwrap_or_default()),
+            kind: match delta {
+                _ if is_former_key => WriteKind::FormerKey,
+                RowDelta::Insert(_) if is_new_row => WriteKind::Edit,
+                _ => WriteKind::Resolution,
+            },
+            relative_columns: list_resolving_reads(
+                table,
+                &delta,
+                &relative_columns.unwrap_or_default(),
+            ),
             guarded_columns: Vec::new(),
             original_key: None,
             observed_base: base.observe(&row.key, &delta)?,
@@ -175,12 +185,62 @@ impl ResolvingWrites {
     pub fn record_reads(
         &mut self,
         version: SchemaVersion,
+        table: &TableSchema,
         row: &RowId,
         columns: impl IntoIterator<Item = ColumnId>,
     ) {
         if let Some(write) = self.writes.get_mut(&version).and_then(|writes| writes.get_mut(row)) {
             let columns = write.relative_columns.drain(..).chain(columns).sorted().dedup();
-            write.relative_columns = write.delta.select_written_columns(&columns.collect_vec());
+            write.relative_columns =
+                list_resolving_reads(table, &write.delta, &columns.collect_vec());
+        }
+    }
+
+    /// Records the update of `cells` in `row`, which `conflicted` may lack until this resolution's
+    /// amendments are merged. Does nothing if the row has a write already.
+    pub(super) fn add_update(
+        &mut self,
+        history: &History,
+        conflicted: &Branch,
+        version: SchemaVersion,
+        row: &RowId,
+        cells: Vec<CellChange>,
+    ) -> Result<()> {
+        if !cells.is_empty() && !self.contains(version, row) {
+            let schema = history.get_schema(conflicted, version)?;
+            let base = BaseView::new(history, conflicted, version, get_table(&schema, row.table)?)?;
+            let write = record_delta(&base, &row.key, RowDelta::Update(cells), &[])?;
+            let write = RowWrite { kind: WriteKind::Resolution, ..write };
+            self.writes.entry(version).or_default().insert(row.clone(), write);
+        }
+        Ok(())
+    }
+
+    /// Records that the delete of `row` and the insert of `moved` by [`Self::set_row`] update its key.
+    pub(super) fn mark_move(
+        &mut self,
+        version: SchemaVersion,
+        table: &TableSchema,
+        row: &RowId,
+        moved: &RowId,
+    ) {
+        let Some(writes) = self.writes.get_mut(&version) else { return };
+        if writes.contains_key(row) && writes.contains_key(moved) {
+            writes.entry(row.clone()).and_modify(|write| write.kind = WriteKind::FormerKey);
+            writes.entry(moved.clone()).and_modify(|write| {
+                write.kind = WriteKind::KeyUpdate;
+                write.relative_columns = table.primary_key.iter().copied().sorted().collect();
+                write.relative_columns.push(ReadColumns::FORMER_KEY);
+                write.original_key = Some(row.key.clone());
+            });
+        }
+    }
+
+    /// Records that the insert of `row` by [`Self::set_row`] adds a row of its own. It repeats no
+    /// write of the two sides, so it merges like any other insert.
+    pub fn mark_new_row(&mut self, version: SchemaVersion, row: &RowId) {
+        if let Some(write) = self.writes.get_mut(&version).and_then(|writes| writes.get_mut(row)) {
+            write.kind = WriteKind::Edit;
         }
     }
 
@@ -224,6 +284,15 @@ impl ResolvingWrites {
     pub(super) fn to_changesets(&self) -> Vec<Changeset> {
         self.writes.iter().map(|(&version, rows)| Changeset::from_rows(version, rows)).collect()
     }
+}
+
+/// Returns [`RowWrite::relative_columns`] of a resolving write, whose kind cannot mark a replacement.
+fn list_resolving_reads(table: &TableSchema, delta: &RowDelta, read: &[ColumnId]) -> Vec<ColumnId> {
+    let is_replacement =
+        matches!(delta, RowDelta::Update(_)) && read.contains(&ReadColumns::DELETED_PARENT);
+    let mut columns = list_relative_columns(table, delta, read);
+    columns.extend(is_replacement.then_some(ReadColumns::DELETED_PARENT));
+    columns
 }
 
 /// Returns one delta for the `earlier` write to the row and the new cells.

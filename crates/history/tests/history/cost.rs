@@ -228,3 +228,27 @@ fn push_whose_merged_row_has_an_expensive_check_is_merged_only_after_a_preparati
     let results = history.merge_pushes(branch, &index, &pushes, None, 0).results;
     assert!(results.iter().all(|result| matches!(result, PushResult::Accepted { .. })));
 }
+
+#[test]
+fn new_children_read_the_missed_writes_of_their_parent_once() {
+    const WRITE_COUNT: usize = 100;
+    let old = Database::new(
+        "CREATE TABLE parents (id INTEGER PRIMARY KEY, n INTEGER);
+         CREATE TABLE children (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES parents)",
+    )
+    .execute("INSERT INTO parents VALUES (1, 0), (2, 0)");
+    let commits = [old.commit(
+        "INSERT INTO children WITH RECURSIVE series (n) AS
+           (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < 50) SELECT n, 1 FROM series",
+    )];
+    let mut new = old.execute("UPDATE parents SET id = 3 WHERE id = 2");
+    for _ in 0..WRITE_COUNT {
+        new = new.execute("UPDATE parents SET n = n + 1 WHERE id = 1");
+    }
+    let timeline = <CountingTimeline>::default();
+    let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
+    let outcome = new.history.merge(&new.branch, &timeline, request).unwrap();
+    assert!(matches!(outcome, MergeOutcome::Merged(_)));
+    let record_count = timeline.record_count.into_inner();
+    assert!(record_count < 5 * WRITE_COUNT, "{record_count}");
+}

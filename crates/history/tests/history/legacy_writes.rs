@@ -28,11 +28,9 @@ fn only_a_new_delete_conflicts_after_a_reinsert() {
 }
 
 #[test]
-fn identical_inserts_are_one_row_only_if_both_are_legacy_writes() {
+fn identical_inserts_are_two_rows_whichever_release_wrote_them() {
     use WriteKind::{Edit, LegacyEdit};
-    for (kinds, expected) in
-        [([LegacyEdit, LegacyEdit], 1), ([LegacyEdit, Edit], 2), ([Edit, LegacyEdit], 2)]
-    {
+    for kinds in [[LegacyEdit, LegacyEdit], [LegacyEdit, Edit], [Edit, LegacyEdit]] {
         let remote =
             Database::new("CREATE TABLE t (id UUID, n INTEGER, CONTENT KEY id ON DUPLICATE KEEP)");
         let pushes = [0, 1].map(|index| Push {
@@ -51,7 +49,26 @@ fn identical_inserts_are_one_row_only_if_both_are_legacy_writes() {
             None,
             0,
         );
-        assert_eq!(outcome.branch.get_end_position(), 1 + expected);
-        assert_eq!(remote.history.get_head(&outcome.branch).unwrap().count_rows(), expected);
+        assert_eq!(outcome.branch.get_end_position(), 3);
+        assert_eq!(remote.history.get_head(&outcome.branch).unwrap().count_rows(), 2);
     }
+}
+
+#[test]
+fn identical_inserts_stay_one_row_if_the_first_release_has_built_on_their_merge() {
+    let remote =
+        Database::new("CREATE TABLE t (id UUID, n INTEGER, CONTENT KEY id ON DUPLICATE KEEP)");
+    let create_insert = |value: u64, nonce| {
+        let sql = format!("INSERT INTO t (n) VALUES ({value})");
+        create_commit(&remote, &sql, WriteKind::LegacyEdit, nonce)
+    };
+    let mut commits = vec![create_insert(1, 1), create_insert(1, 2)];
+    let parents = commits.iter().map(Commit::to_parent).collect();
+    commits
+        .push(Commit::new(CommitContent { parents, ..CommitContent::clone(&create_insert(2, 3)) }));
+    let pushes = [Push { commits, ..Push::default() }];
+    let outcome =
+        remote.history.merge_pushes(&remote.branch, &remote.build_write_index(), &pushes, None, 0);
+    assert_eq!(outcome.branch.get_end_position(), 3);
+    assert_eq!(remote.history.get_head(&outcome.branch).unwrap().count_rows(), 2);
 }

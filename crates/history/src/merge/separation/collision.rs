@@ -7,11 +7,12 @@ use itertools::{Itertools, iproduct};
 use parking_lot::Mutex;
 
 use super::copies::{list_other_copies, list_reverted_copies};
+use crate::base_view::BaseView;
 use crate::merge::amended::AmendedWrite;
 use crate::merge::cell::{ColumnReference, DecodedWrite};
 use crate::merge::row::RowMerger;
-use crate::stamp::find_heads;
-use crate::{Result, WriteKind};
+use crate::stamp::{Stamp, find_heads};
+use crate::{Entry, Result, TableWrites, WriteKind};
 
 /// Two rows that have one key.
 pub(super) enum Collision<'a> {
@@ -26,12 +27,60 @@ pub(crate) struct Collisions {
     max_count: usize,
     /// For each key, the position of the first write that the merge evaluated.
     first_positions: Mutex<BTreeMap<RowId, u64>>,
+    /// The incoming log entries, and the incoming commits that release 0.1.0 wrote.
+    headers: Vec<Stamp>,
+    legacy_commits: Vec<Stamp>,
 }
 
 impl Collisions {
-    /// Returns a collector that stops after one key more than `max_count`.
-    pub fn new(max_count: usize) -> Self {
-        Self { max_count, first_positions: Mutex::default() }
+    /// Returns a collector that stops after one key more than `max_count`, for the merge of `entry`.
+    pub fn new(max_count: usize, entry: &Entry) -> Self {
+        let is_legacy = |(_, writes): &(_, TableWrites)| match writes {
+            TableWrites::Rows(writes) => writes.first().is_some_and(|it| it.kind.is_legacy()),
+            TableWrites::Bulk(write) => write.is_legacy,
+        };
+        let (mut headers, mut legacy_commits) = (Vec::new(), Vec::new());
+        for (stamp, commit) in entry.list_stamped_commits() {
+            if commit.is_header() {
+                headers.push(stamp);
+            } else if commit.changesets.iter().flat_map(|it| &it.tables).any(is_legacy) {
+                legacy_commits.push(stamp);
+            }
+        }
+        Self { max_count, first_positions: Mutex::default(), headers, legacy_commits }
+    }
+
+    /// Returns a collision among the live `writes` to `row`. A write whose author had both rows has
+    /// accepted them as one, and so has release 0.1.0 if it has merged them.
+    pub(super) fn find_collision<'a>(
+        &self,
+        rows: &RowMerger,
+        table: &TableSchema,
+        row: &RowId,
+        writes: &'a [DecodedWrite],
+        has_base_row: bool,
+    ) -> Result<Option<Collision<'a>>> {
+        let branch = rows.reader.branch;
+        let is_logged = |write: &DecodedWrite| write.stamp.position < branch.end_position;
+        let had_base_row = has_base_row
+            && writes.iter().any(|it| it.write.kind.is_legacy() && is_logged(it))
+            && BaseView::new(rows.history, branch, rows.version, table)?
+                .get_row(&row.key)?
+                .is_some();
+        let is_fused = |collision: &Collision| match *collision {
+            Collision::Base(insert) => {
+                insert.write.kind.is_legacy()
+                    && ((is_logged(insert) && had_base_row)
+                        || self.headers.iter().any(|it| it.includes(&insert.stamp)))
+            }
+            Collision::Inserts(pair) => {
+                let has_both = |commit: &Stamp| pair.iter().all(|it| commit.includes(&it.stamp));
+                pair.iter().all(|it| it.write.kind.is_legacy())
+                    && (pair.into_iter().all(is_logged)
+                        || self.headers.iter().chain(&self.legacy_commits).any(has_both))
+            }
+        };
+        Ok(find_unfused_collision(writes, has_base_row, is_fused))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -60,8 +109,9 @@ impl Collisions {
                 !written.chain(base_row.map(|row| &row[index])).all_equal()
             })
         };
-        let mut is_colliding = find_collision(writes, base_row.is_some()).is_some()
-            && (content_key.on_duplicate == DuplicateRule::Keep || has_different_content());
+        let mut is_colliding =
+            self.find_collision(rows, table, row, writes, base_row.is_some())?.is_some()
+                && (content_key.on_duplicate == DuplicateRule::Keep || has_different_content());
         let end_position = rows.reader.branch.end_position;
         for write in writes.iter().filter(|it| matches!(it.write.kind, WriteKind::Copy(_))) {
             if write.stamp.position >= end_position
@@ -86,16 +136,18 @@ impl Collisions {
     }
 }
 
-/// Returns a collision among the live `writes` to one key. A write whose author had both rows has
-/// accepted them as one, and so has release 0.1.0 if it made both.
-pub(super) fn find_collision(writes: &[DecodedWrite], has_base_row: bool) -> Option<Collision<'_>> {
+fn find_unfused_collision(
+    writes: &[DecodedWrite],
+    has_base_row: bool,
+    is_fused: impl Fn(&Collision) -> bool,
+) -> Option<Collision<'_>> {
     let inserts = writes
         .iter()
         .filter(|it| it.get_inserted_row().is_some() && !it.write.kind.is_resolution());
     if has_base_row {
         let observers = writes.iter().filter(|it| it.write.observed_base.is_some());
         let is_colliding = |insert: &&DecodedWrite| {
-            !insert.write.kind.is_legacy()
+            !is_fused(&Collision::Base(insert))
                 && !observers.clone().rev().any(|it| it.stamp.includes(&insert.stamp))
         };
         if let Some(insert) = inserts.clone().find(is_colliding) {
@@ -112,7 +164,7 @@ pub(super) fn find_collision(writes: &[DecodedWrite], has_base_row: bool) -> Opt
         };
         let is_one_row = match (first.write.kind, second.write.kind) {
             (WriteKind::Copy(first), WriteKind::Copy(second)) => first == second,
-            (first, second) => first.is_legacy() && second.is_legacy(),
+            _ => is_fused(&Collision::Inserts([first, second])),
         };
         !is_one_row && !heads.iter().any(has_both)
     };

@@ -10,7 +10,7 @@ use anabranch_table::{
 };
 use itertools::Itertools;
 
-use super::collision::{Collision, find_collision};
+use super::collision::Collision;
 use super::copies::{MovedWrites, list_other_copies, list_reverted_copies};
 use super::{RowMove, SeparationOptions};
 use crate::base_view::BaseView;
@@ -124,7 +124,15 @@ impl TablePlanner<'_> {
     ) -> Result<()> {
         let mut writes = self.list_writes(&row.key, first_position)?;
         let base_row = self.base.get_row(&row.key)?.map(|(row, _)| row);
-        while let Some(collision) = find_collision(&writes, base_row.is_some()) {
+        while let Some(collisions) = self.rows.collisions
+            && let Some(collision) = collisions.find_collision(
+                self.rows,
+                self.table,
+                row,
+                &writes,
+                base_row.is_some(),
+            )?
+        {
             let (insert, other) = match collision {
                 Collision::Inserts([first, second]) if self.options.keeps_incoming_keys => {
                     (first, Some(second))

@@ -69,7 +69,7 @@ impl Resolver {
                     && !merge.request.upgrades.is_empty();
                 let content = self.resolution.to_commit_content(CommitContent::default());
                 assert!(is_resolved || is_own_upgrade, "theirs left {conflicts:?}");
-                assert_eq!(content.changesets, [], "theirs must only undo");
+                assert_only_undoes(checker, merge, &content);
             }
             checker.count_event(&format!("resolution: {winner:?}"));
             self.winner = is_resolved.then_some(winner);
@@ -140,6 +140,32 @@ impl Resolver {
             writes.set_row(history, merge.merged, version, row, chosen.as_ref(), indexes)?;
         }
         Ok(())
+    }
+}
+
+/// Asserts that `theirs` writes nothing, except to keep the remote's values in a row that our commits
+/// have inserted too, and to delete again a row of a table in which they deleted at an older version.
+fn assert_only_undoes(checker: &Checker, merge: &ConflictedMerge, content: &CommitContent) {
+    let ours = merge.request.commits.iter().filter(|it| Some(it.id()) != merge.resolving_commit);
+    for changeset in &content.changesets {
+        for (row, write) in changeset.list_row_writes() {
+            let mut own = ours.clone().flat_map(|commit| &commit.changesets).flat_map(|own| {
+                let tables = own.tables.iter().filter(|(table, _)| *table == row.table);
+                let deltas = tables.flat_map(|it| checker.list_deltas(own.version, it.0, &it.1));
+                deltas.map(|(key, delta)| (own.version, key, delta))
+            });
+            let is_exempt = match &write.delta {
+                RowDelta::Update(cells) => {
+                    cells.iter().all(|cell| cell.before == cell.after)
+                        && own.any(|it| it.1 == row.key && matches!(it.2, RowDelta::Insert(_)))
+                }
+                RowDelta::Delete(_) => {
+                    own.any(|it| it.0 < changeset.version && matches!(it.2, RowDelta::Delete(_)))
+                }
+                RowDelta::Insert(_) => false,
+            };
+            assert!(is_exempt, "theirs must only undo, but writes {write:?}");
+        }
     }
 }
 

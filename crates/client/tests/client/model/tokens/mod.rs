@@ -22,13 +22,8 @@ use super::seeds::{
     run_seeds, run_with_timeout,
 };
 
-const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    (18, "revert_keeps_cascade_of_losing_delete", "property 4, cascade without a cause"),
-    (35, "delete_of_reverted_insert_removes_former_row", "property 5, reverted delete"),
-    (66, "revert_keeps_cascade_of_losing_delete", "property 4, cascade without a cause"),
-    (67, "revert_keeps_cascade_of_losing_delete", "property 4, cascade without a cause"),
-    (69, "restored_parent_lacks_child_of_rekeyed_parent", "property 4, cascade without a cause"),
-];
+const EXPECTED_FAILURES: &[ExpectedFailure] =
+    &[(35, "delete_of_reverted_insert_removes_former_row", "property 5, reverted delete")];
 
 fn run_steps(steps: &[Step]) -> Result<Counts, String> {
     let mut steps = Vec::from(steps).into_iter();

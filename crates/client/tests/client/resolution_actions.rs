@@ -1,0 +1,235 @@
+//! A resolution undoes exactly the foreign key actions of a losing write, and applies those of a winning one.
+
+use itertools::iproduct;
+
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
+
+const SCHEMA: &str = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
+    CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT);
+    CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE,
+      author TEXT REFERENCES users ON DELETE CASCADE);
+    CREATE TABLE votes (id INTEGER PRIMARY KEY, comment INTEGER REFERENCES comments ON DELETE CASCADE)";
+const ROWS: &str = "INSERT INTO issues VALUES (1, 'first'), (2, 'second');
+    INSERT INTO users VALUES ('ada', 'Ada'), ('bob', 'Bob');
+    INSERT INTO comments VALUES (1, 1, 'ada'), (2, 1, 'bob');
+    INSERT INTO votes VALUES (1, 1), (2, 2)";
+const CHILDREN: &str =
+    "remote SELECT (SELECT group_concat(id) FROM comments), (SELECT group_concat(id) FROM votes)";
+
+#[test]
+fn directly_deleted_child_stays_deleted_when_the_delete_of_its_parent_loses() {
+    let deletes = [("WHERE id = 2", "1|1"), ("", "NULL|NULL")];
+    let orders = [("a", "b", "ours"), ("b", "a", "theirs")];
+    for ((filter, expected), (first, second, side)) in iproduct!(deletes, orders) {
+        let script = format!(
+            "a edit DELETE FROM comments {filter}
+             a commit DELETE FROM issues WHERE id = 1
+             b commit UPDATE issues SET title = 'new'
+             {first} sync
+             {second} choose {side}
+             {CHILDREN} => {expected}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn direct_delete_keeps_its_mark_through_a_reset_and_a_pull() {
+    let script = format!(
+        "a commit DELETE FROM comments; DELETE FROM issues WHERE id = 1
+         a reset HEAD~1
+         b push UPDATE issues SET title = 'new' WHERE id = 2
+         a pull
+         b push UPDATE issues SET title = 'new' WHERE id = 1
+         a pull theirs
+         a commit
+         a sync
+         {CHILDREN} => NULL|NULL"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn cascaded_children_return_beside_many_direct_deletes() {
+    let rows = format!(
+        "{ROWS}; WITH RECURSIVE s(i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM s WHERE i < 5000)
+         INSERT INTO comments SELECT i, 1, NULL FROM s"
+    );
+    let script = format!(
+        "a push DELETE FROM comments WHERE id > 2; DELETE FROM issues WHERE id = 1
+         b commit UPDATE issues SET title = 'new'
+         b pull ours
+         b sync
+         {CHILDREN} => 1,2|1,2"
+    );
+    run_scenario(SCHEMA, &rows, &script);
+}
+
+#[test]
+fn losing_replace_of_an_sql_resolution_restores_its_children() {
+    let script = format!(
+        "a push UPDATE issues SET title = 'a' WHERE id = 1
+         b commit UPDATE issues SET title = 'b' WHERE id = 1
+         b sync => conflict
+         b resolve REPLACE INTO issues VALUES (1, 'both')
+         a push UPDATE issues SET title = 'later' WHERE id = 1
+         b choose theirs
+         remote SELECT title FROM issues WHERE id = 1 => later
+         {CHILDREN} => 1,2|1,2"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn restored_child_does_not_restore_a_parent_that_was_deleted_after_a_rekey() {
+    for (first, second, side) in [("a", "b", "ours"), ("b", "a", "theirs")] {
+        let script = format!(
+            "a commit DELETE FROM issues WHERE id = 1
+             b commit UPDATE issues SET title = 'new'
+             c publish ALTER TABLE users REKEY id FROM (name)
+             a migrate
+             a commit DELETE FROM users WHERE name = 'Bob'
+             b migrate
+             {first} sync
+             {second} choose {side}
+             remote SELECT name FROM users => Ada
+             {CHILDREN} => 1|1"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn ours_applies_the_action_of_our_write_to_their_new_child() {
+    let (delete, rename) = ("DELETE FROM users WHERE id = 'ada'", "UPDATE users SET");
+    for (reference, write, expected) in [
+        ("(id) ON DELETE SET DEFAULT", delete.to_owned(), "nobody"),
+        ("(id) ON UPDATE SET NULL", format!("{rename} id = 'eve' WHERE id = 'ada'"), "NULL"),
+        ("(id) ON UPDATE CASCADE", format!("{rename} id = 'eve' WHERE id = 'ada'"), "eve"),
+        ("(login) ON UPDATE CASCADE", format!("{rename} login = 'eve' WHERE id = 'ada'"), "eve"),
+    ] {
+        let schema = format!(
+            "CREATE TABLE users (id TEXT PRIMARY KEY, login TEXT UNIQUE);
+             CREATE TABLE issues (id INTEGER PRIMARY KEY,
+               owner TEXT DEFAULT 'nobody' REFERENCES users {reference})"
+        );
+        let rows = "INSERT INTO users VALUES ('nobody', 'nobody'), ('ada', 'ada')";
+        let script = format!(
+            "a push INSERT INTO issues VALUES (1, 'ada')
+             b commit {write}
+             b choose ours
+             remote SELECT owner FROM issues => {expected}"
+        );
+        run_scenario_with_migrations(&schema, rows, &script);
+    }
+}
+
+#[test]
+fn restored_child_follows_its_other_parent_to_new_referenced_values() {
+    let children = ["PRIMARY KEY (issue, watcher)", "PRIMARY KEY (issue)"];
+    let references = [("id", "ON UPDATE CASCADE"), ("id", ""), ("login", "ON UPDATE CASCADE")];
+    let orders = [("a", "b", "ours"), ("b", "a", "theirs")];
+    for (key, (column, action), (first, second, side)) in iproduct!(children, references, orders) {
+        let schema = format!(
+            "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
+             CREATE TABLE users (id INTEGER PRIMARY KEY, login INTEGER UNIQUE);
+             CREATE TABLE watches (issue INTEGER REFERENCES issues ON DELETE CASCADE,
+               watcher INTEGER REFERENCES users ({column}) {action}, {key})"
+        );
+        let rows = "INSERT INTO issues VALUES (1, NULL); INSERT INTO users VALUES (2, 2);
+            INSERT INTO watches VALUES (1, 2)";
+        let script = format!(
+            "a commit DELETE FROM issues
+             a commit UPDATE users SET {column} = 3
+             a commit UPDATE users SET {column} = 4
+             b commit UPDATE issues SET title = 'edited'
+             {first} sync
+             {second} choose {side}
+             remote SELECT issue, watcher, {column} FROM watches, users => 1|4|4"
+        );
+        run_scenario(&schema, rows, &script);
+    }
+}
+
+#[test]
+fn child_of_two_concurrent_cascades_returns_when_one_loses_and_the_other_is_reverted() {
+    let script = format!(
+        "b commit UPDATE users SET name = 'Robert' WHERE id = 'bob'
+         b commit DELETE FROM issues WHERE id = 1
+         b branch deletion
+         a push DELETE FROM users WHERE id = 'bob'
+         b pull ours
+         b revert deletion
+         b sync
+         {CHILDREN} => 1,2|1,2"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+const RENAME_SCHEMA: &str = "CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT);
+    CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, views INTEGER NOT NULL MERGE SUM,
+      owner TEXT REFERENCES users ON DELETE SET NULL);
+    CREATE TABLE comments (id INTEGER PRIMARY KEY,
+      issue TEXT REFERENCES issues ON UPDATE CASCADE ON DELETE CASCADE)";
+const RENAME_ROWS: &str = "INSERT INTO users VALUES ('ada', 'Ada');
+    INSERT INTO issues VALUES ('a-1', 'old', 10, 'ada'); INSERT INTO comments VALUES (1, 'a-1')";
+const ISSUES: &str = "remote SELECT * FROM issues";
+
+#[test]
+fn losing_key_update_keeps_the_other_cells_of_its_commit() {
+    for (write, expected) in [
+        ("INSERT INTO comments VALUES (2, 'a-1')", "new|110"),
+        ("UPDATE issues SET title = 'ours', views = views + 1", "ours|111"),
+    ] {
+        let script = format!(
+            "a push UPDATE issues SET id = 'b-1', title = 'new', views = views + 100
+             b commit {write}
+             b choose ours
+             {ISSUES} => a-1|{expected}|ada"
+        );
+        run_scenario_with_migrations(RENAME_SCHEMA, RENAME_ROWS, &script);
+    }
+}
+
+#[test]
+fn losing_delete_keeps_the_key_update_of_its_child() {
+    for (first, second, side) in [("a", "b", "ours"), ("b", "a", "theirs")] {
+        let script = format!(
+            "a commit UPDATE issues SET id = 'b-1', title = 'new'; DELETE FROM users
+             b commit UPDATE users SET name = 'Ada L.'
+             {first} sync
+             {second} choose {side}
+             {ISSUES} => b-1|new|10|ada
+             remote SELECT issue FROM comments => b-1"
+        );
+        run_scenario_with_migrations(RENAME_SCHEMA, RENAME_ROWS, &script);
+    }
+}
+
+#[test]
+fn sql_cannot_cascade_through_a_conflicting_reference() {
+    let delete = "DELETE FROM issues WHERE id = 'theirs'";
+    let script = format!(
+        "a push UPDATE issues SET id = 'theirs'
+         b commit UPDATE issues SET id = 'ours'
+         b sync => conflict
+         b resolve {delete} => refused
+         b resolve UPDATE comments SET issue = 'ours'; {delete}
+         b sync
+         remote SELECT issues.id FROM issues JOIN comments ON issue = issues.id => ours"
+    );
+    run_scenario(RENAME_SCHEMA, RENAME_ROWS, &script);
+}
+
+#[test]
+fn theirs_keeps_the_siblings_of_a_row_whose_key_update_loses() {
+    let schema = "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT,
+        epic TEXT REFERENCES issues ON UPDATE CASCADE)";
+    let rows =
+        "INSERT INTO issues VALUES ('1', 'epic', NULL), ('2', 'two', '1'), ('3', 'three', '1')";
+    let script = "b commit UPDATE issues SET id = 'web-' || id
+         a push UPDATE issues SET title = 'edited' WHERE id = '2'
+         b pull theirs
+         b SELECT title FROM issues ORDER BY 1 => edited, epic, three";
+    run_scenario(schema, rows, script);
+}

@@ -9,6 +9,8 @@ The tester of the core, a model.
 After a key update of another row, a push of 900 children of a parent with 10,000 missed increments stalled the pushes of all
 databases.
 
+An unpulled resolution in the table of the parent, or a reference to a UNIQUE column, did the same.
+
 ## Cause
 
 The check for reused keys read the changes of the parent once for each child.

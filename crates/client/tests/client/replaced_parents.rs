@@ -246,3 +246,45 @@ fn child_merges_with_ordinary_writes_to_its_parent() {
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn late_parent_that_a_migration_makes_equal_to_a_newer_one_keeps_its_child() {
+    let schema = "CREATE TABLE users (id TEXT PRIMARY KEY, login TEXT UNIQUE);
+        CREATE TABLE posts (id INTEGER PRIMARY KEY, author TEXT REFERENCES users (login) ON UPDATE CASCADE)";
+    for (login, migration, newer) in [
+        ("Cy", "UPDATE users SET login = lower(login)", "VALUES ('cy', 'cy')"),
+        ("cy", "ALTER TABLE users REKEY id FROM (login)", "(login) VALUES ('cy')"),
+    ] {
+        for (first, second) in [("a", "b"), ("b", "a")] {
+            let script = format!(
+                "b commit INSERT INTO users VALUES ('cy', '{login}'); INSERT INTO posts VALUES (1, '{login}')
+                 a publish {migration}
+                 a commit INSERT INTO users {newer}
+                 b migrate
+                 {first} sync
+                 {second} sync
+                 remote SELECT author FROM posts => cy"
+            );
+            run_scenario(schema, "INSERT INTO users VALUES ('ada', 'ada')", &script);
+        }
+    }
+}
+
+#[test]
+fn child_merges_with_the_replacement_of_a_parent_that_has_no_primary_key() {
+    let schema = "CREATE TABLE labels (name TEXT UNIQUE);
+        CREATE TABLE issues (id INTEGER PRIMARY KEY, label TEXT REFERENCES labels (name))";
+    let script = "a push REPLACE INTO labels VALUES ('bug')
+         b push INSERT INTO issues VALUES (1, 'bug')
+         remote SELECT label FROM issues => bug";
+    run_scenario(schema, "INSERT INTO labels VALUES ('bug')", script);
+}
+
+#[test]
+fn key_update_does_not_hide_the_reuse_of_a_unique_value() {
+    let script = "a commit UPDATE issues SET slug = 'g' WHERE id = 1; UPDATE issues SET slug = 'f' WHERE id = 2
+         a push UPDATE issues SET id = 3 WHERE id = 2
+         b commit INSERT INTO comments VALUES (1, NULL, 'f')
+         b sync => conflict";
+    run_scenario(SCHEMA, ROWS, script);
+}

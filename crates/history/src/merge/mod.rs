@@ -40,7 +40,7 @@ mod write_check;
 mod writes;
 
 use anabranch_migrate::{MigrateError, MigrationFile, MigrationRun, Plan};
-use anabranch_table::{SchemaVersion, Snapshot};
+use anabranch_table::{RowId, SchemaVersion, Snapshot};
 use anabranch_tree::{Tree, map_batch, persist_trees};
 use parking_lot::Mutex;
 
@@ -438,21 +438,24 @@ impl Merger<'_> {
 
         let mut rebased = RebasedRows::default();
         let written = window::scan_window(self.reader, version, prepared.entry.first_position)?;
-        rebased.set_rows(version, written.rows.into_iter().collect());
-        let effect = self.merge_head(version, base, &mut rebased, Some(prepared_head))?;
+        rebased.set_rows(version, written.rows.iter().cloned().collect());
+        let effect =
+            self.merge_head(version, base, &mut rebased, Some((prepared_head, &written.rows)))?;
         Ok(effect.map(|mut effect| {
             effect.observers.extend(observers);
             effects.into_iter().chain([effect]).collect()
         }))
     }
 
+    /// `prepared` has the head of an earlier merge of the same commits, and the rows written since.
     fn merge_head(
         &mut self,
         version: SchemaVersion,
         mut base: Option<BaseEffect>,
         rebased: &mut RebasedRows,
-        prepared_head: Option<Snapshot>,
+        prepared: Option<(Snapshot, &[RowId])>,
     ) -> Result<OrConflicts<VersionEffect>> {
+        let (prepared_head, unchecked_rows) = prepared.unzip();
         let observers = Mutex::default();
         let rewound = match self.rewinds_amended_rows {
             true => RewoundRows::compute(self.history, self.reader, self.entry, version)?,
@@ -520,7 +523,7 @@ impl Merger<'_> {
         let HeadMerger { ref rows, entry, max_conflict_count, .. } = merger;
         let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok()
-            && let conflicts = check.find_reused_key_conflicts()?
+            && let conflicts = check.find_reused_key_conflicts(unchecked_rows)?
             && !conflicts.is_empty()
         {
             effects = Err(conflicts);

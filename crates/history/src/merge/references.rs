@@ -68,11 +68,17 @@ struct ReferenceCheck<'a> {
     reference: &'a ForeignKey,
     /// The incoming commits descend from all commits below this position, and amend none of them.
     first_position: u64,
+    /// If given, the rows to check instead of those that the incoming commits affect.
+    unchecked_rows: Option<&'a [RowId]>,
 }
 
 impl WriteCheck<'_> {
-    /// Returns the [`ConflictKind::ReusedKey`] conflicts that the incoming commits take part in.
-    pub fn find_reused_key_conflicts(&self) -> Result<Vec<Conflict>> {
+    /// Returns the [`ConflictKind::ReusedKey`] conflicts that the incoming commits take part in. If an
+    /// earlier merge has checked those commits, `unchecked_rows` are the rows written since.
+    pub fn find_reused_key_conflicts(
+        &self,
+        unchecked_rows: Option<&[RowId]>,
+    ) -> Result<Vec<Conflict>> {
         let (reader, schema, mut conflicts) = (self.rows.reader, &self.head.schema, Vec::new());
         if schema.tables.values().all(|table| table.foreign_keys.is_empty()) {
             return Ok(conflicts);
@@ -84,8 +90,14 @@ impl WriteCheck<'_> {
             let Some(parent) = schema.get_table(table) else { continue };
             for (child, reference) in schema.list_references_to(table) {
                 if is_same_key(&reference.parent_columns, &parent.primary_key) {
-                    let check =
-                        ReferenceCheck { check: self, child, parent, reference, first_position };
+                    let check = ReferenceCheck {
+                        check: self,
+                        child,
+                        parent,
+                        reference,
+                        first_position,
+                        unchecked_rows: None,
+                    };
                     check.check_incoming_children(&mut conflicts)?;
                     if incoming_tables.contains(&table) {
                         check.check_incoming_parents(&mut conflicts)?;
@@ -101,8 +113,14 @@ impl WriteCheck<'_> {
                 if !is_same_key(&reference.parent_columns, &parent.primary_key)
                     && parent.is_unique_key(&reference.parent_columns)
                 {
-                    let check =
-                        ReferenceCheck { check: self, child, parent, reference, first_position };
+                    let check = ReferenceCheck {
+                        check: self,
+                        child,
+                        parent,
+                        reference,
+                        first_position,
+                        unchecked_rows,
+                    };
                     check.check_incoming_children(&mut conflicts)?;
                     check.check_incoming_parents(&mut conflicts)?;
                 }
@@ -171,11 +189,26 @@ impl WriteCheck<'_> {
 }
 
 impl ReferenceCheck<'_> {
+    fn visit_unchecked_keys(
+        &self,
+        table: TableId,
+        visit: impl FnMut(&Key) -> Result<()>,
+    ) -> Result<()> {
+        let Some(rows) = self.unchecked_rows else {
+            return self.check.visit_affected_keys(table, visit);
+        };
+        rows.iter()
+            .filter(|row| row.table == table)
+            .map(|row| &row.key)
+            .unique()
+            .try_for_each(visit)
+    }
+
     fn check_incoming_children(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
         let Self { check, child, parent, reference, .. } = *self;
         let nodes = check.rows.reader.nodes;
         let mut cache = BTreeMap::new();
-        check.visit_affected_keys(child.id, |key| {
+        self.visit_unchecked_keys(child.id, |key| {
             let Some(row) = check.head.get_row(nodes, child.id, key)? else { return Ok(()) };
             let indexes = child.get_column_indexes(&reference.columns);
             let values = indexes.map(|index| row[index].clone()).collect_vec();
@@ -200,7 +233,7 @@ impl ReferenceCheck<'_> {
     fn check_incoming_parents(&self, conflicts: &mut Vec<Conflict>) -> Result<()> {
         let Self { check, child, parent, reference, .. } = *self;
         let nodes = check.rows.reader.nodes;
-        check.visit_affected_keys(parent.id, |parent_key| {
+        self.visit_unchecked_keys(parent.id, |parent_key| {
             let Some(row) = check.head.get_row(nodes, parent.id, parent_key)? else {
                 return Ok(());
             };

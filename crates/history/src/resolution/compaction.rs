@@ -2,6 +2,7 @@
 //! that a resolving commit fits in a push however many conflicts it resolves.
 
 use anabranch_base::encode;
+use anabranch_sql::ReadColumns;
 use anabranch_table::{
     Column, ColumnType, MergeRule, Row, RowChange, Snapshot, TableSchema, Value,
 };
@@ -67,7 +68,12 @@ impl History {
                 let before = edit_rows(self.get_nodes(), table, &current, inverses.collect())?;
                 let after = edit_rows(self.get_nodes(), table, &current, changes)?;
                 let read_columns = rows.iter().flat_map(|write| &write.relative_columns);
-                let read_columns = read_columns.copied().sorted().dedup().collect();
+                let read_columns = read_columns
+                    .filter(|id| !ReadColumns::PSEUDOCOLUMNS.contains(id))
+                    .copied()
+                    .sorted()
+                    .dedup()
+                    .collect();
                 let base = BaseView::new(self, merged, *version, table)?;
                 let write = record_bulk_write(&base, before.into(), after.into(), read_columns)?;
                 *writes = TableWrites::Bulk(write);

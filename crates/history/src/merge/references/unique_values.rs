@@ -49,11 +49,17 @@ impl ReferenceCheck<'_> {
             if !writes.is_empty() {
                 found.push(ValueWrites { version, writes, amended });
             }
-            if !record.lineage_map.is_identity(row.table)
-                || !rows.get_lineage().list_sources(version, &row)?.iter().all(|source| {
-                    columns.iter().all(|&id| source.copied_columns.contains(&(id, id)))
-                })
-            {
+            let sources = rows.get_lineage().list_sources(version, &row)?;
+            let is_copied = sources
+                .iter()
+                .all(|it| columns.iter().all(|&id| it.copied_columns.contains(&(id, id))));
+            if !record.lineage_map.is_identity(row.table) || !is_copied {
+                // An author can have had the value through an older write, which cannot be followed.
+                let end_position =
+                    rows.branch.get_first_position(version).max(rows.older_write_end_position);
+                if !sources.is_empty() && first_position < end_position {
+                    found.clear();
+                }
                 break;
             }
         }
@@ -84,7 +90,7 @@ impl ReferenceCheck<'_> {
         let Some(merged) = check.head.get_row(check.rows.reader.nodes, parent.id, key)? else {
             return Ok(false);
         };
-        if self.has_value_in_view(&merged, versions, has_met)? {
+        if self.has_value_in_view(&merged, versions, &has_met, u64::MAX)? {
             return Ok(false);
         }
         // The author can have had an earlier write of the value, which those of `versions` did not have.
@@ -94,7 +100,8 @@ impl ReferenceCheck<'_> {
             && self.has_value_in_view(
                 &merged,
                 &self.read_value_writes_from(key, prefix)?,
-                has_met,
+                &has_met,
+                u64::MAX,
             )?
         {
             return Ok(false);
@@ -103,12 +110,13 @@ impl ReferenceCheck<'_> {
     }
 
     /// Returns whether the `merged` parent, whose writes are `versions`, has its referenced value with
-    /// only the commits that `has_met` accepts.
+    /// only the commits that `has_met` accepts. Key updates from `end_position` on are not followed.
     fn has_value_in_view(
         &self,
         merged: &Row,
         versions: &[ValueWrites],
-        has_met: impl Fn(&Stamp) -> bool,
+        has_met: &dyn Fn(&Stamp) -> bool,
+        end_position: u64,
     ) -> Result<bool> {
         let Self { check, parent, reference, .. } = *self;
         for index in parent.get_column_indexes(&reference.parent_columns) {
@@ -117,18 +125,32 @@ impl ReferenceCheck<'_> {
             for ValueWrites { version, writes, amended } in versions {
                 let schema = check.rows.history.get_schema(check.rows.branch, *version)?;
                 let Some(at) = find_column(get_table(&schema, parent.id)?, id) else { break };
-                // The author's parent can have come from another key.
-                let is_arrival = |write: &DecodedWrite| {
-                    write.write.kind.is_key_update()
-                        && !has_met(&write.stamp)
+                let mut unseen = writes
+                    .iter()
+                    .filter(|it| it.stamp.position < end_position && !has_met(&it.stamp));
+                // The author's parent can have come from another key. A hidden key identifies no row.
+                if let Some(arrival) = unseen.rfind(|write| {
+                    let is_reinserted =
+                        parent.get_hidden_key_index().is_some() && !write.is_update();
+                    (write.write.kind.is_key_update() || is_reinserted)
                         && write.get_written_value(at) == value
-                };
-                if writes.iter().any(is_arrival) {
-                    had_value = true;
+                }) {
+                    had_value = match &arrival.write.original_key {
+                        Some(key) => {
+                            let former = self.read_value_writes(key)?;
+                            self.has_value_in_view(
+                                merged,
+                                &former,
+                                has_met,
+                                arrival.stamp.position,
+                            )?
+                        }
+                        None => true,
+                    };
                     break;
                 }
                 let mut seen = writes.iter().filter(|it| has_met(&it.stamp)).cloned().collect_vec();
-                remove_retracted(&mut seen, amended, &has_met);
+                remove_retracted(&mut seen, amended, has_met);
                 if let Some(last) = seen.iter().rfind(|write| write.is_writing(id)) {
                     had_value = last.get_written_value(at) == value;
                     break;

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# A child does not pass to the row that took its parent's UNIQUE value, also if `ours` has decided a cell conflict of that row.
+. "$(dirname "$0")/../common.sh"
+create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, name TEXT);
+  CREATE TABLE posts (id TEXT PRIMARY KEY, author TEXT REFERENCES users (login) ON UPDATE CASCADE)" \
+  "INSERT INTO users VALUES (1, 'alex', 'Alex Adams'), (2, 'alex2', 'Alex Brown')" a b
+push_sql a "INSERT INTO posts VALUES ('by-adams', 'alex')"
+[ -n "${CONTROL:-}" ] || push_sql a "UPDATE users SET login = 'brown' WHERE id = 2"
+commit_sql b "UPDATE users SET login = 'adams' WHERE id = 1; UPDATE users SET login = 'alex' WHERE id = 2"
+[ "$(get_outcome b sync)" = conflict ] || fail_setup "sync reports no conflict"
+get_outcome b resolve --ours >/dev/null
+get_outcome b sync >/dev/null
+assert_one_of "$(query_remote "SELECT posts.id, name FROM posts JOIN users ON author = login")" "" "by-adams,Alex Adams"

@@ -1,6 +1,9 @@
 //! A count, a partial copy or a common table in a migration must not hide what a late commit loses.
 
+use anabranch_client::ErrorCode;
+
 use crate::scenario::run_scenario;
+use crate::support::Remote;
 
 const SCHEMA: &str = "CREATE TABLE issues (
     id INTEGER PRIMARY KEY, title TEXT, body TEXT, owner TEXT, state TEXT);
@@ -164,4 +167,62 @@ fn write_to_a_column_that_a_move_omits_conflicts() {
         b sync
         remote SELECT title FROM tasks => new",
     );
+}
+
+/// Returns whether the late `write` conflicts with `migrations`, or with the `newer_write` that follows them.
+fn has_conflict(migrations: &[&str], write: &str, newer_write: Option<&str>) -> bool {
+    let remote = Remote::start(&[&[SCHEMA], migrations].concat(), ROWS);
+    let clone = remote.create_clone("clone");
+    clone.commit_sql(write);
+    let admin = remote.upgrade_to(migrations.len() as u32 + 1);
+    if let Some(newer_write) = newer_write {
+        admin.commit_sql(newer_write);
+        admin.sync();
+    }
+    clone.migrate_from_remote();
+    let result = clone.try_sync().map(drop).map_err(|error| error.get_code());
+    assert!(
+        matches!(result, Ok(()) | Err(ErrorCode::Conflict)),
+        "{migrations:?}, {write}: {result:?}"
+    );
+    result.is_err()
+}
+
+/// The expected outcome is not given: it is that of the same history without the addition.
+#[test]
+fn addition_removes_no_conflict_of_any_migration_and_write() {
+    let rebuild = |query: &str| {
+        format!("{CREATE_TASKS}; {query}; DROP TABLE issues; ALTER TABLE tasks RENAME TO issues")
+    };
+    let migrations = [
+        "DELETE FROM issues WHERE state = 'closed'".to_owned(),
+        "DELETE FROM issues WHERE id NOT IN (SELECT max(id) FROM issues GROUP BY owner)".to_owned(),
+        "DELETE FROM issues WHERE owner NOT IN (SELECT name FROM people)".to_owned(),
+        "ALTER TABLE issues REKEY uid FROM (title)".to_owned(),
+        "UPDATE issues SET body = title || body".to_owned(),
+        rebuild("INSERT INTO tasks SELECT * FROM issues WHERE state = 'open'"),
+        rebuild("INSERT INTO tasks SELECT issues.* FROM issues JOIN people ON name = owner"),
+    ];
+    let writes = [
+        CLOSE_ISSUE,
+        INSERT_CLOSED,
+        "UPDATE issues SET owner = 'bob' WHERE id = 5",
+        "UPDATE issues SET owner = 'nobody' WHERE id = 5",
+        "UPDATE issues SET title = 'renamed' WHERE id = 5",
+        "DELETE FROM issues WHERE id = 5",
+    ];
+    let newer_writes = [None, Some("UPDATE issues SET body = 'newer' WHERE id = 5")];
+    let mut conflict_count = 0;
+    for (migration, write, newer_write) in itertools::iproduct!(&migrations, writes, newer_writes) {
+        if !has_conflict(&[migration], write, newer_write) {
+            continue;
+        }
+        // Consecutive conflicts take consecutive additions, so that each meets every kind of conflict.
+        conflict_count += 1;
+        let addition = ADDITIONS[1 + conflict_count % (ADDITIONS.len() - 1)];
+        for files in [&[&format!("{addition}; {migration}")[..]][..], &[addition, migration]] {
+            assert!(has_conflict(files, write, newer_write), "{files:?}, {write}, {newer_write:?}");
+        }
+    }
+    assert!(conflict_count >= 3 * ADDITIONS.len(), "only {conflict_count} histories conflict");
 }

@@ -125,6 +125,9 @@ pub(crate) enum RedirectScope {
     References,
     /// Every write to the row.
     Writes,
+    /// Concurrent commits deleted the row that would have the key. It affects only an insert of that key
+    /// whose author missed one of them, and no reference.
+    Deleted,
 }
 
 /// A value of a primary or unique key.

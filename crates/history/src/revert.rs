@@ -252,6 +252,12 @@ fn retract_provisional_writes(
             }
         }
     }
+    // The provisional write can be to the row before a migration changed its key.
+    let writes = commits.iter().flat_map(|it| &it.changesets).flat_map(Changeset::list_row_writes);
+    let bases =
+        writes.filter(|(row, _)| rows.contains(row)).filter_map(|it| it.1.observed_base.as_ref());
+    let sources: Vec<_> = bases.flat_map(|it| &it.origins).map(|it| it.source.clone()).collect();
+    rows.extend(sources);
     Ok(retract_writes(resolving, |row, kind| kind == WriteKind::Provisional && rows.contains(row)))
 }
 

@@ -22,6 +22,7 @@ mod late_commits;
 mod late_losses;
 mod late_query_shapes;
 mod late_redirects;
+mod migrated_deletes;
 mod migration_shapes;
 mod migrations;
 mod model;

@@ -13,6 +13,12 @@ const MOVE_CLOSED: &str = "SELECT id, body, total FROM issues WHERE state = 'clo
 /// The migration fills `notes` with `select`. Clone `a` then runs `sql`, while a late commit closes
 /// the issue. `script` starts with their conflict, after the retirement and an increment by 100.
 fn run_after_move(select: &str, sql: &str, script: &str) {
+    let script = format!("a pull => conflict\na conflicts => moved\n{}", script.trim());
+    run_after_retirement(select, sql, &script);
+}
+
+/// Like [`run_after_move`], but `script` starts before clone `a` pulls.
+fn run_after_retirement(select: &str, sql: &str, script: &str) {
     let script = format!(
         "b commit UPDATE issues SET state = 'closed'
          a publish {NOTES}; INSERT INTO notes {select}
@@ -23,8 +29,6 @@ fn run_after_move(select: &str, sql: &str, script: &str) {
          c migrate
          c sync
          a retire 1
-         a pull => conflict
-         a conflicts => moved
          {script}"
     );
     run_scenario(SCHEMA, ROW, &script);
@@ -73,7 +77,7 @@ fn write_cannot_win_if_its_new_row_or_column_is_unknown() {
     for (select, sql, expected) in [
         (MOVE_CLOSED, "UPDATE issues SET state = 'ours'", "1|old|101"),
         (both_moved, delete, "closed|old|101, closed2|old|101"),
-        (&sibling_kept, delete, "1|old|101"),
+        (&sibling_kept, "UPDATE notes SET content = 'ours' WHERE id = 'open'", "1|old|101"),
         (&sibling_moved, delete, "closed2|old|101"),
     ] {
         let script = format!(
@@ -84,6 +88,8 @@ fn write_cannot_win_if_its_new_row_or_column_is_unknown() {
         );
         run_after_move(select, sql, &script);
     }
+    // Both sides have removed the row, and its sibling is unchanged.
+    run_after_retirement(&sibling_kept, delete, "a sync\nremote SELECT * FROM notes => 1|old|101");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::row::RowMerger;
 use crate::{Result, WriteKind};
 
 impl DecodedWrite {
-    pub(super) fn is_former_key(&self) -> bool {
+    pub(crate) fn is_former_key(&self) -> bool {
         self.write.kind == WriteKind::FormerKey
     }
 

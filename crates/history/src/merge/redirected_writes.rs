@@ -47,6 +47,8 @@ impl WriteCheck<'_> {
             }
             self.check_incoming_references(prefix, &mut conflicts)?;
         }
+        let oldest_version = conflicts.iter().map(|conflict| conflict.version).min();
+        conflicts.retain(|conflict| Some(conflict.version) == oldest_version);
         Ok(conflicts.into_iter().unique_by(|it| it.rows[0].clone()).collect())
     }
 
@@ -57,6 +59,10 @@ impl WriteCheck<'_> {
             true => self.rows.branch.get_first_position(self.rows.version),
             false => self.entry.first_position,
         };
+        if redirect.scope == RedirectScope::Deleted {
+            conflicts.extend(self.find_reinsert_conflict(redirect, first_position)?);
+            return Ok(());
+        }
         let mut check_row = |table: &TableSchema, key: Key, reference: Option<&ForeignKey>| {
             if conflicts.len() < self.max_conflict_count {
                 for write in self.list_heads(table, &key, reference, first_position)? {
@@ -101,6 +107,71 @@ impl WriteCheck<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Returns the conflict of an insert at `first_position` or later of the key of `redirect` with a delete
+    /// that its author missed. It names the row that the incoming side wrote, which that side can retract.
+    fn find_reinsert_conflict(
+        &self,
+        redirect: &Redirect,
+        first_position: u64,
+    ) -> Result<Option<Conflict>> {
+        let WriteReader { history, branch, .. } = self.rows.get_writes();
+        let (Some(key), [(version, row)]) = (&redirect.key, &redirect.causes[..]) else {
+            return Ok(None);
+        };
+        let (table, schema) =
+            (get_table(&self.head.schema, redirect.table)?, history.get_schema(branch, *version)?);
+        let old_table = get_table(&schema, row.table)?;
+        let mut writes =
+            self.rows.list_writes(self.rows.version, table, &key.row, first_position)?;
+        // A resolution that restores the row has already decided against its delete.
+        writes.retain(|write| !write.is_update());
+        let writes = find_heads(writes.iter(), |write| &write.stamp).into_iter().filter(|it| {
+            !it.is_delete() && !it.write.kind.is_resolution() && it.write.observed_base.is_none()
+        });
+        for write in writes {
+            let position = write.stamp.ancestors.get_prefix();
+            let (older, _) = self.rows.get_writes().list_live(
+                *version,
+                old_table,
+                &row.key,
+                position,
+                |_| true,
+            )?;
+            let is_missed = |it: &&DecodedWrite| {
+                it.is_counted_delete()
+                    && it.stamp.position.max(write.stamp.position) >= self.entry.first_position
+                    && !write.stamp.includes(&it.stamp)
+                    && !it.stamp.includes(&write.stamp)
+                    && !self.are_acknowledged(&it.stamp, &write.stamp)
+            };
+            if !find_heads(older.iter(), |it| &it.stamp).iter().any(is_missed) {
+                continue;
+            }
+            let message = format!(
+                "row {} of {} was deleted at schema version {version}, and concurrently inserted again as \
+                 row {} of {}",
+                old_table.format_key(&row.key),
+                old_table.name,
+                table.format_key(&key.row),
+                table.name
+            );
+            let (version, row) = match write.stamp.position < self.entry.first_position {
+                true => (*version, row.clone()),
+                false => (self.rows.version, RowId { table: table.id, key: key.row.clone() }),
+            };
+            let (kind, rows) = (ConflictKind::UntracedMove, vec![row]);
+            return Ok(Some(Conflict {
+                version,
+                kind,
+                rows,
+                columns: Vec::new(),
+                message,
+                consequences: Vec::new(),
+            }));
+        }
+        Ok(None)
     }
 
     /// Checks that each parent of an incoming write had its key for the author of that write.

@@ -9,6 +9,8 @@
 //!
 //! The choice is a [`crate::WriteKind::Provisional`] write, which must not outlive those writes.
 
+mod migrated_deletes;
+
 use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
 use itertools::{Itertools, izip};
 
@@ -67,11 +69,11 @@ impl Resolution {
         conflicts: &[Conflict],
     ) -> Result<bool> {
         let ConflictedMerge { history, branch, timeline, request, merged, .. } = *merge;
-        let Some(version) =
-            conflicts.first().map(|it| it.version).filter(|it| *it < merged.get_version())
-        else {
+        let is_older = |conflict: &Conflict| conflict.version < merged.get_version();
+        if !conflicts.iter().any(|it| is_older(it) || it.kind == ConflictKind::Moved) {
             return Ok(false);
-        };
+        }
+        let version = conflicts[0].version;
         let (reader, entry) = index_commits(history, branch, timeline, request)?;
         let search = AgreementSearch {
             merge,
@@ -80,7 +82,10 @@ impl Resolution {
         };
         let previous = self.writes.clone();
         for conflict @ Conflict { kind, rows, .. } in conflicts {
-            for row in rows {
+            if *kind == ConflictKind::Moved && search.is_removed_by_both_sides(conflict)? {
+                self.writes.set_row(history, merged, version, &rows[0], None, None)?;
+            }
+            for row in rows.iter().filter(|_| is_older(conflict)) {
                 let agreement = match kind {
                     ConflictKind::Cell | ConflictKind::Existence => {
                         search.find_agreement(conflict, row)?
@@ -93,7 +98,15 @@ impl Resolution {
                     }
                     _ => None,
                 };
-                let Some(Agreement { kept, indexes, heads }) = agreement else { continue };
+                let (kept, indexes, heads) = match agreement {
+                    Some(Agreement { kept, indexes, heads }) => {
+                        (kept, indexes, heads.into_iter().map(|it| (row.clone(), it)).collect())
+                    }
+                    None => match search.find_prevailing_deletes(conflict, row)? {
+                        Some(deletes) => (None, None, deletes),
+                        None => continue,
+                    },
+                };
                 self.writes.set_row(
                     history,
                     merged,
@@ -104,7 +117,7 @@ impl Resolution {
                 )?;
                 self.writes.mark_provisional(version, row);
                 // A concurrent retraction cannot name the provisional write, so it must conflict.
-                for (version, head) in heads {
+                for (row, (version, head)) in heads {
                     for (column, delta) in head.write.delta.split() {
                         let part = (version, head.stamp.id, row.clone(), column);
                         self.amendments.entry(part).or_insert((AmendmentKind::Confirm, delta));

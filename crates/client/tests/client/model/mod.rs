@@ -24,8 +24,7 @@ use self::seeds::{
 
 type Counts = BTreeMap<String, usize>;
 
-const EXPECTED_FAILURES: &[ExpectedFailure] =
-    &[(46, "late_delete_misses_insert_after_rekey", "lost write")];
+const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {
     let plan = plan.clone();

@@ -170,12 +170,27 @@ impl Bystanders<'_> {
         if self.has_ordinal(&successors)? {
             return Ok(true);
         }
+        self.has_moved_parent(row)
+    }
+
+    /// Returns whether a parent of `row` has moved. A parent that an earlier migration moved has one key
+    /// in both states only before that migration, so the sources of `row` are examined too.
+    fn has_moved_parent(self, row: &VersionedRow) -> Result<bool> {
         for parent in self.list_parents(row)? {
             if let Some(successors) = self.trace_both(&(row.0, parent))?
                 && (successors.0.outputs != successors.1.outputs
                     || self.has_ordinal(&successors)?)
             {
                 return Ok(true);
+            }
+        }
+        if row.0
+            > self.0.after.get_oldest_held_version().max(self.0.before.get_oldest_held_version())
+        {
+            for source in self.0.create_tracer(self.0.after).list_sources(row)? {
+                if self.has_moved_parent(&(SchemaVersion(row.0.0 - 1), source.row))? {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)

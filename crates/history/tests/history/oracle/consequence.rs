@@ -84,7 +84,7 @@ impl Oracle {
                 sources.into_iter().any(|source| source.is_one_of_identical)
             })
         };
-        let is_harmless = |row @ (at, name): &VersionedRow| {
+        let has_moved_parent = |(at, name): &VersionedRow| {
             let cells = &after.heads[at][name];
             let mut parents = after.heads[at].keys().filter(|parent| {
                 *parent != name
@@ -95,8 +95,15 @@ impl Oracle {
                 trace_both(&after, &(*at, parent.clone()))
                     .is_some_and(|both| both.0[1] != both.1[1] || has_ordinal(&both))
             };
+            parents.any(has_moved)
+        };
+        let is_harmless = |row: &VersionedRow| {
+            let older = after.heads.iter().filter(|(at, _)| **at < row.0);
+            let older = older.flat_map(|(&at, rows)| rows.keys().map(move |it| (at, it.clone())));
+            let mut copies = older.filter(|it| self.is_copy(&after, it, row)).chain([row.clone()]);
             trace_both(&after, row).is_some_and(|both| {
-                !both.1[1].is_empty() && (has_ordinal(&both) || parents.any(has_moved))
+                !both.1[1].is_empty()
+                    && (has_ordinal(&both) || copies.any(|it| has_moved_parent(&it)))
             }) && !self.is_losing_cells(&before, &after, row, false)
         };
         let only_deletes = self.keep_only_deletes(&before, &after, &written);

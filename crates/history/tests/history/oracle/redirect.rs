@@ -66,4 +66,21 @@ impl Oracle {
             self.is_same_row(author, commits, version - 1, [&seen.row, &current.row])
         })
     }
+
+    /// Returns whether the newest writes of a row delete it, and the author of an insert at a later
+    /// version, up to `newest`, missed one of them.
+    pub fn has_missed_delete(&self, commits: &CommitSet, newest: u32) -> bool {
+        (1..newest).any(|version| {
+            let later = (version + 1..=newest).flat_map(|it| self.collect_writes(commits, it));
+            let inserts: Vec<_> =
+                later.flat_map(|it| it.1).filter(|it| it.write.kind == WriteKind::Insert).collect();
+            self.collect_writes(commits, version).into_iter().any(|(_, writes)| {
+                let heads = find_heads(writes.iter());
+                heads.iter().all(|head| head.write.kind == WriteKind::Delete)
+                    && itertools::iproduct!(&heads, &inserts).any(|(head, insert)| {
+                        !insert.commit.list_seen().contains(&head.commit.number)
+                    })
+            })
+        })
+    }
 }

@@ -10,6 +10,8 @@ use super::checker::Checker;
 use crate::oracle::CommitSet;
 use crate::oracle::consequence::{Consequences, VersionedRow};
 
+const REINSERT_MESSAGE: &str = "concurrently inserted again";
+
 /// The unaccepted consequences of one merge at each migration, up to the first that must stop it.
 #[derive(Debug)]
 pub struct ExpectedConsequences(Vec<Consequences>);
@@ -85,9 +87,18 @@ pub fn check_redirects(
     newest: SchemaVersion,
 ) -> bool {
     let is_redirect = |it: &&Conflict| {
-        it.kind == ConflictKind::UntracedMove && it.message.ends_with("because of a late commit")
+        it.kind == ConflictKind::UntracedMove
+            && (it.message.ends_with("because of a late commit")
+                || it.message.contains(REINSERT_MESSAGE))
     };
     for Conflict { version, rows, message, .. } in conflicts.iter().filter(is_redirect) {
+        if message.contains(REINSERT_MESSAGE) {
+            assert!(
+                checker.oracle.has_missed_delete(commits, newest.0),
+                "unexpected conflict: {message}"
+            );
+            continue;
+        }
         let row = (version.0, checker.get_row_name(*version, &rows[0]));
         assert!(
             checker.oracle.is_redirected(commits, &row, !checker.lists_all_redirects),

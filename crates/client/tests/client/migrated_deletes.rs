@@ -1,0 +1,129 @@
+//! Deletes and moves merge across a migration that changes keys as they do within one version.
+
+use crate::scenario::run_scenario;
+
+const SCHEMA: &str = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, tags JSON)";
+const ROWS: &str = r#"INSERT INTO issues VALUES (1, 'old', '["bug","ui"]')"#;
+const UNRELATED: &str = "a publish CREATE TABLE unrelated (id INTEGER PRIMARY KEY)";
+const REKEY: &str = "a publish ALTER TABLE issues REKEY uid FROM (id)";
+const SPLIT_TAGS: &str = "a publish CREATE TABLE labels (issue_id INTEGER, name TEXT, PRIMARY KEY (issue_id, name)); \
+    INSERT INTO labels SELECT issues.id, tag.value FROM issues, json_each(issues.tags) AS tag; \
+    ALTER TABLE issues DROP COLUMN tags";
+
+fn list_rekeys() -> [String; 3] {
+    [REKEY.to_owned(), format!("{UNRELATED}\n{REKEY}"), format!("{REKEY}\n{UNRELATED}")]
+}
+
+#[test]
+fn late_delete_conflicts_with_a_reinsert_under_the_new_key_in_both_orders() {
+    for rekey in list_rekeys() {
+        let start =
+            format!("b commit DELETE FROM issues\na push DELETE FROM issues\n{rekey}\nb migrate");
+        let insert = "INSERT INTO issues (id, title) VALUES (1, 'new')";
+        let late_delete = format!(
+            "{start}
+            a push {insert}
+            b sync => conflict
+            b resolve theirs
+            b sync
+            remote SELECT title FROM issues => new"
+        );
+        let late_insert = format!(
+            "{start}
+            a commit {insert}
+            b sync
+            a sync => conflict
+            a resolve theirs
+            a sync
+            remote SELECT count(*) FROM issues => 0
+            a push {insert}
+            remote SELECT title FROM issues => new"
+        );
+        let other_insert = format!(
+            "{start}
+            a push INSERT INTO issues (id, title) VALUES (2, 'other')
+            b sync
+            b push {insert}
+            remote SELECT title FROM issues ORDER BY id => new, other"
+        );
+        for script in [late_delete, late_insert, other_insert] {
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn update_is_no_conflict_once_both_sides_have_deleted_its_row() {
+    for rekey in list_rekeys() {
+        let start = format!(
+            "b commit DELETE FROM issues
+            a push UPDATE issues SET title = 'new'
+            {rekey}
+            a push DELETE FROM issues
+            b migrate"
+        );
+        let script = format!(
+            "{start}
+            b sync
+            remote SELECT count(*) FROM issues => 0
+            a sync
+            a revert HEAD~2 => conflict"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+        let script =
+            format!("{start}\na push INSERT INTO issues (id) VALUES (1)\nb sync => conflict");
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn delete_of_a_derived_row_merges_only_with_its_removal() {
+    for (update, outcome) in [
+        (r#"tags = '["bug"]'"#, "b sync\nremote SELECT name FROM labels => bug"),
+        (r#"tags = '["bug","ux"]'"#, "b sync => conflict"),
+    ] {
+        for separator in ["", &format!("\n{UNRELATED}")] {
+            let start =
+                format!("{SPLIT_TAGS}{separator}\nb commit UPDATE issues SET {update}\nb migrate");
+            let delete = "DELETE FROM labels WHERE name = 'ui'";
+            run_scenario(SCHEMA, ROWS, &format!("{start}\na push {delete}\n{outcome}"));
+            let outcome = outcome.replace("b sync", "a sync");
+            run_scenario(SCHEMA, ROWS, &format!("{start}\na commit {delete}\nb sync\n{outcome}"));
+        }
+    }
+}
+
+#[test]
+fn late_write_to_a_dropped_column_does_not_conflict_with_a_delete() {
+    for (assignments, outcome) in [
+        ("tags = '[]'", "b sync\nremote SELECT count(*) FROM issues => 0"),
+        ("tags = '[]', title = 'new'", "b sync => conflict"),
+    ] {
+        let writes = [format!("UPDATE issues SET {assignments}"), "DELETE FROM issues".to_owned()];
+        for (late, early) in [(&writes[0], &writes[1]), (&writes[1], &writes[0])] {
+            let script = format!(
+                "b commit {late}
+                a push {early}
+                a publish ALTER TABLE issues DROP COLUMN tags
+                b migrate
+                {outcome}"
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn child_that_a_later_migration_rekeys_moves_with_its_parent() {
+    run_scenario(
+        "CREATE TABLE parents (id TEXT PRIMARY KEY, name TEXT);
+         CREATE TABLE children (id TEXT PRIMARY KEY, parent_id TEXT REFERENCES parents (id), name TEXT)",
+        "INSERT INTO parents VALUES ('p', 'old'); INSERT INTO children VALUES ('c', 'p', 'child')",
+        "b commit UPDATE parents SET name = 'new'
+        a publish ALTER TABLE parents REKEY id
+        a publish ALTER TABLE children REKEY id
+        b migrate
+        b sync
+        remote SELECT p.name, c.name FROM children c JOIN parents p ON p.id = parent_id => new|child",
+    );
+}

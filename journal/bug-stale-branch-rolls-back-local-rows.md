@@ -15,13 +15,18 @@ The merge base was the first branch's result, so each synced row that the second
 
 ## Fix
 
-The base is now the statement's result on the commits that both branches have (`upgrade/common_ancestor.rs`). The second branch thereby
+The base is now the statement's result on those commits of the second branch that any migrated branch has (`upgrade/common_ancestor.rs`). The second branch thereby
 adds only the effect of its own commits and local writes. Where both branches derive different changes of one row, the first result
-stays. If the clone cannot compute the common state, the second branch adds only its local writes.
+stays. If the clone cannot compute the common state, the second branch adds only its local writes. If it has all commits of the others, or
+if the first result is that of an aborted attempt, its result replaces the first.
 
 ## Attempts that failed
 
-None was built. Always keeping the first result fails if a topic branch tries the migration before `main`. Adding only the missing
+The first version took the one ancestor with the most commits, and counted the branch of an aborted attempt as another branch. An
+independent tester, a model, showed that both made a later write look concurrent, so a stale row stayed
+(`third_branch_migration_keeps_stale_local_row`, `repeated_migration_copies_stale_uncommitted_row`).
+
+Two rules were rejected on paper. Always keeping the first result fails if a topic branch tries the migration before `main`. Adding only the missing
 rows brings back deleted ones.
 
 ## Cost
@@ -30,4 +35,5 @@ A second branch propagates the migration once more and runs its local steps thre
 
 ## Tests
 
-`a_second_branch_derives_local_rows_only_from_the_commits_that_the_first_lacks` in `client/tests/client/migrations/local_tables.rs`.
+`a_second_branch_derives_local_rows_only_from_the_commits_that_the_first_lacks`,
+`a_third_branch_derives_its_changes_to_the_rows_of_both_earlier_ones` and `a_migration_that_is_repeated_after_an_abort_derives_the_current_rows` in `client/tests/client/migrations/local_tables.rs`.

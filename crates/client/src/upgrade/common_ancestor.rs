@@ -6,9 +6,10 @@
 use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, Commit, LogTimeline};
+use anabranch_history::{Branch, Commit, EntryReference, LogTimeline};
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_table::{SchemaVersion, Snapshot};
+use itertools::Itertools;
 
 use crate::commit_factory::CommitFactory;
 use crate::pending::list_pending_commits;
@@ -19,68 +20,122 @@ use crate::{Options, Result};
 /// A branch with its state.
 type Side<'a> = (&'a Branch, &'a BranchState);
 
-/// Moves `run`, the run of `plan` on the current branch, to the commits that another branch with the
-/// schema of `plan` has too. Returns `None` if there is no such branch, and `run` itself if the
-/// clone cannot compute that state.
+/// Moves `run`, the run of `plan` on the current branch, to the commits that any other branch with the
+/// schema of `plan` has too. Returns `run` itself if the clone cannot compute that state, and `None` if
+/// the current branch has all of their commits, so that its result supersedes the earlier one.
 pub(super) fn compute_common_run(
     workspace: &Workspace,
     plan: &Plan,
     run: &MigrationRun,
 ) -> Result<Option<MigrationRun>> {
     let (history, schema) = (workspace.get_history(), plan.schema());
-    let (current, mut has_other) = ((workspace.get_head(), &workspace.state.branch), false);
-    let mut newest: Option<Branch> = None;
-    for state in workspace.read_saved_branches()?.0.values() {
+    let (head, version) = (workspace.get_head(), plan.previous_schema().version);
+    let mut others: Vec<(Branch, BranchState)> = Vec::new();
+    // The branch of an aborted attempt has copies of commits, which are no concurrent writes.
+    for (name, state) in workspace.read_saved_branches()?.0 {
         let branch: Branch = history.get_nodes().get_object(&state.head)?;
-        if !branch.has_version(schema.version, schema.chain_hash) {
-            continue;
+        if branch.has_version(schema.version, schema.chain_hash)
+            && !name.starts_with("aborted-migration-")
+        {
+            others.push((branch, state));
         }
-        has_other = true;
-        let (other, version) = ((&branch, state), plan.previous_schema().version);
-        let find = |sides| ignore_unavailable(build_ancestor(workspace, sides, &branch, version));
-        let ancestor = match find([current, other])? {
-            None => find([other, current])?,
-            found => found,
-        };
-        newest = newest.into_iter().chain(ancestor).max_by_key(Branch::get_commit_count);
     }
-    let Some(ancestor) = newest else { return Ok(has_other.then(|| run.clone())) };
+    let mut has_all_commits = true;
+    for (branch, state) in &others {
+        let is_contained =
+            ignore_unavailable(is_contained_in(workspace, (branch, state), head, version))?;
+        has_all_commits &= is_contained == Some(true);
+    }
+    if has_all_commits {
+        return Ok(None);
+    }
+    let (current, heads) =
+        ((head, &workspace.state.branch), others.iter().map(|it| &it.0).collect_vec());
+    let build = |side: Side, others: &[&Branch]| {
+        ignore_unavailable(build_ancestor(workspace, side, others, heads[0], version))
+    };
+    let mut ancestor = build(current, &heads)?;
+    if ancestor.is_none() {
+        // The current branch lacks the log back to the oldest of them.
+        for (branch, state) in &others {
+            let found = match build(current, &[branch])? {
+                None => build((branch, state), &[head])?,
+                found => found,
+            };
+            ancestor = ancestor.into_iter().chain(found).max_by_key(Branch::get_commit_count);
+        }
+    }
+    let Some(ancestor) = ancestor else { return Ok(Some(run.clone())) };
     let rows: Snapshot = history.get_head(&ancestor)?;
     let common = plan.propagate(history.get_context(), run, &rows).map_err(Into::into);
     Ok(ignore_unavailable(common)?.or_else(|| Some(run.clone())))
 }
 
-/// Returns `branch` without the commits that `other` lacks, at `version` of the chain of `migrated`.
+/// Returns the index of the last entry of `branch` up to `version` that `is_shared` accepts, and the
+/// commits of those versions that follow it.
+fn list_later_commits(
+    workspace: &Workspace,
+    (branch, state): Side,
+    version: SchemaVersion,
+    is_shared: impl Fn(&EntryReference) -> Result<bool>,
+) -> Result<(u64, Vec<Commit>)> {
+    let (nodes, mut entry) = (workspace.stores.get_nodes(), branch.get_tip());
+    while branch.get_version_at(entry.index) > version || !is_shared(&entry)? {
+        entry = branch.get_entry(nodes, entry.index)?.previous;
+    }
+    let pending = list_pending_commits(nodes, branch, state, entry.index)?;
+    let commits = pending.into_iter().map(|pending| pending.commit);
+    Ok((entry.index, commits.filter(|commit| commit.schema_version <= version).collect()))
+}
+
+/// Returns whether `other` has every write that `side` has at `version` or an older one.
+fn is_contained_in(
+    workspace: &Workspace,
+    side: Side,
+    other: &Branch,
+    version: SchemaVersion,
+) -> Result<bool> {
+    let history = workspace.get_history();
+    let is_shared = |entry: &_| Ok(other.contains_entry(history.get_nodes(), entry)?);
+    let (_, mut commits) = list_later_commits(workspace, side, version, is_shared)?;
+    let is_writing = |commit: &Commit| commit.get_oldest_written_version().is_some();
+    commits.truncate(commits.iter().rposition(is_writing).map_or(0, |index| index + 1));
+    Ok(!history
+        .list_missing_commits(other, &LogTimeline::default(), &commits)?
+        .iter()
+        .any(is_writing))
+}
+
+/// Returns `branch` without the commits that all `others` lack, at `version` of the chain of `migrated`.
 fn build_ancestor(
     workspace: &Workspace,
-    [(branch, state), (other, _)]: [Side; 2],
+    (branch, state): Side,
+    others: &[&Branch],
     migrated: &Branch,
     version: SchemaVersion,
 ) -> Result<Branch> {
     let (history, nodes) = (workspace.get_history(), workspace.stores.get_nodes());
-    // A published entry that precedes the held log of `other` counts as one of that log.
-    let unheld_end_index = other.find_first_held_index(nodes)?.saturating_sub(1);
-    let mut entry = branch.get_tip();
-    while branch.get_version_at(entry.index) > version
-        || match entry.index < unheld_end_index {
-            true => entry.index > state.published.index,
-            false => !other.contains_entry(nodes, &entry)?,
-        }
-    {
-        entry = branch.get_entry(nodes, entry.index)?.previous;
-    }
-    let pending = list_pending_commits(nodes, branch, state, entry.index)?;
-    let mut commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
-    commits.retain(|commit| commit.schema_version <= version);
-    let missing = history.list_missing_commits(other, &LogTimeline::default(), &commits);
-    match ignore_unavailable(missing.map_err(Into::into))? {
-        Some(missing) => {
+    let is_shared = |entry: &EntryReference| {
+        let has_entry = |other: &&Branch| -> Result<bool> {
+            // A published entry that precedes the held log of `other` counts as one of that log.
+            Ok(match entry.index + 1 < other.find_first_held_index(nodes)? {
+                true => entry.index <= state.published.index,
+                false => other.contains_entry(nodes, entry)?,
+            })
+        };
+        others.iter().map(has_entry).fold_ok(true, |all, it| all && it)
+    };
+    let (index, mut commits) = list_later_commits(workspace, (branch, state), version, is_shared)?;
+    let mut shared_ids = HashSet::new();
+    for other in others {
+        let missing = history.list_missing_commits(other, &LogTimeline::default(), &commits);
+        if let Some(missing) = ignore_unavailable(missing.map_err(Into::into))? {
             let missing: HashSet<_> = missing.iter().map(Commit::id).collect();
-            commits.retain(|commit| !missing.contains(&commit.id()));
+            shared_ids.extend(commits.iter().map(Commit::id).filter(|id| !missing.contains(id)));
         }
-        None => commits.clear(),
     }
-    let (start, options) = (history.rewind(branch, entry.index)?, Options::default());
+    commits.retain(|commit| shared_ids.contains(&commit.id()));
+    let (start, options) = (history.rewind(branch, index)?, Options::default());
     let factory = CommitFactory::new(&options.into());
     Ok(merge_selection(&factory, workspace, &start, migrated, &commits, version)?.0)
 }

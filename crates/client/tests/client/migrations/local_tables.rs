@@ -357,3 +357,57 @@ fn a_second_branch_derives_local_rows_only_from_the_commits_that_the_first_lacks
         }
     }
 }
+
+const MOVED_NOTES: [&str; 2] = [
+    "CREATE TABLE notes (id TEXT PRIMARY KEY, body TEXT)",
+    "CREATE LOCAL TABLE own_notes (id TEXT PRIMARY KEY, body TEXT);
+     INSERT INTO own_notes SELECT * FROM notes; DROP TABLE notes",
+];
+
+#[test]
+fn a_migration_that_is_repeated_after_an_abort_derives_the_current_rows() {
+    for commits_before_abort in [false, true] {
+        let remote = Remote::start(&MOVED_NOTES, "INSERT INTO notes VALUES ('a', 'first')");
+        let clone = remote.create_clone("clone");
+        clone.run_sql("UPDATE notes SET body = 'second'");
+        clone.migrate_to(2);
+        if commits_before_abort {
+            clone.commit("Edit the note").unwrap();
+        }
+        clone.abort_migration().unwrap();
+        clone.commit_sql("UPDATE notes SET body = 'third'");
+        clone.migrate_to(2);
+        assert_eq!(clone.query("SELECT * FROM own_notes"), "a|third");
+    }
+}
+
+#[test]
+fn a_third_branch_derives_its_changes_to_the_rows_of_both_earlier_ones() {
+    for (has_unmerged_commit, expected_rows) in
+        [(false, "x|new, y|new"), (true, "x|new, y|new, z|own")]
+    {
+        let remote = Remote::start(&MOVED_NOTES, "INSERT INTO notes VALUES ('a', 'first')");
+        let clone = remote.create_clone("clone");
+        for name in ["x", "y"] {
+            clone.create_branch(name, Some("main"), true).unwrap();
+            clone.commit_sql(&format!(
+                "INSERT INTO notes VALUES ('{name}', 'old'), ('{name}2', 'old')"
+            ));
+        }
+        clone.switch_branch("main").unwrap();
+        for name in ["x", "y"] {
+            clone.merge(name, ConflictPolicy::Stop).unwrap();
+        }
+        clone.commit_sql(
+            "UPDATE notes SET body = 'new'; DELETE FROM notes WHERE id NOT IN ('x', 'y')",
+        );
+        for name in ["x", "y", "main"] {
+            clone.switch_branch(name).unwrap();
+            if has_unmerged_commit && name == "y" {
+                clone.commit_sql("INSERT INTO notes VALUES ('z', 'own')");
+            }
+            clone.migrate_to(2);
+        }
+        assert_eq!(clone.query("SELECT * FROM own_notes"), expected_rows);
+    }
+}

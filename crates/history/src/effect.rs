@@ -69,7 +69,7 @@ pub(crate) struct BaseEffect {
     pub redirects: Vec<Redirect>,
 }
 
-type Relocations = Vec<(RowId, Vec<RowId>)>;
+pub(crate) type Relocations = Vec<(RowId, Vec<RowId>)>;
 
 /// The last fields of a [`BaseEffect`]. Without redirects they have the encoding of the optional
 /// relocations alone, so that the entries of format versions 1 and 2 keep their IDs.

@@ -378,6 +378,27 @@ impl LineageMap {
         before: &Lineage,
         after: &Lineage,
     ) -> impl Iterator<Item = Result<RowId>> {
+        self.stream_sources(nodes, before, after, true)
+    }
+
+    /// Like [`Self::stream_remapped_sources`], without the rows that stay among identical rows and at
+    /// most get another ordinal.
+    pub fn stream_regrouped_sources(
+        &self,
+        nodes: &NodeStore,
+        before: &Lineage,
+        after: &Lineage,
+    ) -> impl Iterator<Item = Result<RowId>> {
+        self.stream_sources(nodes, before, after, false)
+    }
+
+    fn stream_sources(
+        &self,
+        nodes: &NodeStore,
+        before: &Lineage,
+        after: &Lineage,
+        includes_renumbered: bool,
+    ) -> impl Iterator<Item = Result<RowId>> {
         let regroups = self.transitions.iter().enumerate().filter_map(|(index, it)| match it {
             Transition::Regroup { key_cell_count, producers, .. } => {
                 Some((index, *key_cell_count, producers))
@@ -387,10 +408,33 @@ impl LineageMap {
         let groups = regroups.flat_map(move |(index, key_cell_count, producers)| {
             let get_tree = |lineage: &Lineage| lineage.get(&(index as u32)).cloned();
             let [old_tree, tree] = [before, after].map(|it| get_tree(it).unwrap_or_default());
+            let mut group = None;
             old_tree.diff(nodes, &tree).map(move |difference| {
                 let difference = difference?;
-                let value = difference.after.as_deref().unwrap_or_default();
-                let entry = LineageEntry::decode(key_cell_count, &difference.key, value)?;
+                let value = difference.after.as_deref().or(difference.before.as_deref());
+                let entry = LineageEntry::decode(
+                    key_cell_count,
+                    &difference.key,
+                    value.unwrap_or_default(),
+                )?;
+                if !includes_renumbered {
+                    let key = entry.get_group_key();
+                    let (_, renumbered) = match group.take().filter(|(cached, _)| *cached == key) {
+                        Some(cached) => group.insert(cached),
+                        None => {
+                            let readers = [&old_tree, &tree].map(|tree| LineageReader {
+                                nodes,
+                                tree,
+                                key_cell_count,
+                            });
+                            let members = list_common_identical_members(readers, &key)?;
+                            group.insert((key, members))
+                        }
+                    };
+                    if renumbered.contains(&(entry.producer, entry.origin.clone())) {
+                        return Ok(Vec::new());
+                    }
+                }
                 let Some(Some(copying)) = producers.get(usize::from(entry.producer)) else {
                     return Ok(Vec::new());
                 };
@@ -457,6 +501,21 @@ impl LineageMap {
         sources.retain(|source| self.input_columns.contains_key(&source.row.table));
         Ok(sources)
     }
+}
+
+/// Returns the producer and the origin of each row that both lineages have in the group with `key`,
+/// if its rows take ordinals.
+fn list_common_identical_members(
+    readers: [LineageReader<'_>; 2],
+    key: &Key,
+) -> Result<BTreeSet<(u16, Key)>> {
+    let groups = [readers[0].list_group(key)?, readers[1].list_group(key)?];
+    if groups.iter().flatten().all(|entry| entry.annotation.ordinal == 0) {
+        return Ok(BTreeSet::new());
+    }
+    let [old, new] =
+        groups.map(|it| BTreeSet::from_iter(it.into_iter().map(|it| (it.producer, it.origin))));
+    Ok(&old & &new)
 }
 
 /// Appends to `earlier` the rows before a step that `source`, a row after it, is a copy of.

@@ -116,7 +116,9 @@ impl RowMerger<'_> {
         first_position: u64,
     ) -> Result<Option<Vec<RowId>>> {
         if let Some((plan, run)) = self.history.find_current_run(self.branch, version)? {
-            return Ok(Some(plan.find_targets(self.reader.nodes, run, source)?));
+            return Ok(Some(
+                plan.get_passage(self.history.get_context(), run)?.find_targets(source)?,
+            ));
         }
         if first_position >= self.reader.branch.late_end_position {
             return Ok(None);

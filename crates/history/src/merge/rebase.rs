@@ -8,10 +8,14 @@ use anabranch_tree::Tree;
 
 use super::OrConflicts;
 use crate::branch::{VersionState, collect_rows_trees};
-use crate::effect::{BaseEffect, LineageEffect, TreeEffect};
+use crate::effect::{BaseEffect, LineageEffect, Relocations, TreeEffect};
 use crate::record::{is_bulk_difference, list_row_changes};
 use crate::timeline::TimelineReader;
 use crate::{Branch, History, Result, RowDelta};
+
+/// Relocations list at most this many times the rows of the largest write that is not a bulk write,
+/// apart from one target for each source.
+const RELOCATION_FACTOR: usize = 10;
 
 /// The rows that must be evaluated again because of what happened at older versions.
 ///
@@ -112,8 +116,8 @@ impl Rebaser<'_> {
         rebased.is_unbounded |=
             effect.lineage.values().any(|effect| matches!(effect, TreeEffect::Replace { .. }));
         if !rebased.is_unbounded {
-            effect.relocations =
-                Some(self.trace_rows(&plan, old_run, &run, &changed_rows, rebased)?);
+            effect.relocations = self.trace_rows(&plan, old_run, &run, &changed_rows, rebased)?;
+            rebased.is_unbounded = effect.relocations.is_none();
         }
         changed_rows.into_iter().for_each(|row| rebased.add_row(version, row));
         Ok(Ok(effect))
@@ -188,7 +192,7 @@ impl Rebaser<'_> {
     }
 
     /// Adds to `rebased` the rows that depend on the affected rows of the previous version, and
-    /// returns the relocations of the latter.
+    /// returns the relocations of the latter, or `None` if they are too many to list.
     fn trace_rows(
         &self,
         plan: &Plan,
@@ -196,9 +200,17 @@ impl Rebaser<'_> {
         run: &MigrationRun,
         changed_rows: &[RowId],
         rebased: &mut RebasedRows,
-    ) -> Result<Vec<(RowId, Vec<RowId>)>> {
+    ) -> Result<Option<Relocations>> {
         let (reader, version, lineage_map) = (self.reader, self.version, plan.lineage_map());
         let (old_lineage, lineage) = (old_run.get_lineage(), run.get_lineage());
+        let context = self.history.get_context();
+        // Each of several identical rows is traced to all of them.
+        let mut remaining_count = self.history.bulk_row_count.saturating_mul(RELOCATION_FACTOR);
+        let mut count_further_rows = |row_count: usize| -> Result<bool> {
+            context.add_work(row_count.saturating_sub(1) as u32)?;
+            remaining_count = remaining_count.saturating_sub(row_count.saturating_sub(1));
+            Ok(remaining_count == 0 && row_count > 1)
+        };
         // A lookup or an aggregate can change the targets of a row that nobody wrote.
         let mut sources = rebased.take_rows(self.get_previous_version());
         sources.extend(lineage_map.list_remapped_sources(reader.nodes, old_lineage, lineage)?);
@@ -206,6 +218,9 @@ impl Rebaser<'_> {
             let distinct_lineages = if lineage_map.is_identity(row.table) { 1 } else { 2 };
             for lineage in &[lineage, old_lineage][..distinct_lineages] {
                 let row_sources = lineage_map.get_sources(reader.nodes, lineage, row)?;
+                if count_further_rows(row_sources.len())? {
+                    return Ok(None);
+                }
                 sources.extend(row_sources.into_iter().map(|source| source.row));
             }
         }
@@ -226,8 +241,11 @@ impl Rebaser<'_> {
                 }
                 continue;
             }
-            let old_targets = plan.find_targets(reader.nodes, old_run, &source)?;
-            let targets = plan.find_targets(reader.nodes, run, &source)?;
+            let old_targets = plan.get_passage(context, old_run)?.find_targets(&source)?;
+            let targets = plan.get_passage(context, run)?.find_targets(&source)?;
+            if count_further_rows(targets.len().max(old_targets.len()))? {
+                return Ok(None);
+            }
             for target in old_targets.iter().chain(&targets) {
                 rebased.add_row(version, target.clone());
             }
@@ -238,6 +256,6 @@ impl Rebaser<'_> {
             }
             relocations.push((source, targets));
         }
-        Ok(relocations)
+        Ok(Some(relocations))
     }
 }

@@ -30,6 +30,22 @@ fn create_copy(query: &str) -> String {
     )
 }
 
+/// Merges `late` with at most the work of `max_pass_count` evaluations of the issues.
+fn check_work(old: &Database, migration: &str, late: &str, max_pass_count: u32) {
+    let (commits, new) = ([old.commit(late)], old.migrate(migration));
+    let context = new.history.get_context().clone().with_work_limit(max_pass_count * ROW_COUNT);
+    let request =
+        MergeRequest { commits: &commits, checks_late_commits: true, ..MergeRequest::default() };
+    let history = new.history.with_context(context);
+    let merged = match history.merge(&new.branch, &LogTimeline::default(), request) {
+        Ok(MergeOutcome::Merged(merged)) => merged,
+        result => panic!("{migration}; {late}: {:?}", result.err()),
+    };
+    let compute_root = |branch| history.get_head(branch).unwrap().get_root_hash().unwrap();
+    let expected = old.execute(late).migrate(migration);
+    assert_eq!(compute_root(&merged.branch), compute_root(&expected.branch));
+}
+
 #[test]
 fn late_commit_does_not_evaluate_a_step_for_each_of_its_rows() {
     let old = create_database();
@@ -46,21 +62,7 @@ fn late_commit_does_not_evaluate_a_step_for_each_of_its_rows() {
         (&create_copy(JOIN), retitle, 30),
         (&create_copy(JOIN), "UPDATE issues SET project = 1 - project WHERE id <= 500", 150),
     ] {
-        let (commits, new) = ([old.commit(late)], old.migrate(migration));
-        let context = new.history.get_context().clone().with_work_limit(max_pass_count * ROW_COUNT);
-        let request = MergeRequest {
-            commits: &commits,
-            checks_late_commits: true,
-            ..MergeRequest::default()
-        };
-        let history = new.history.with_context(context);
-        let merged = match history.merge(&new.branch, &LogTimeline::default(), request) {
-            Ok(MergeOutcome::Merged(merged)) => merged,
-            result => panic!("{migration}; {late}: {:?}", result.err()),
-        };
-        let compute_root = |branch| history.get_head(branch).unwrap().get_root_hash().unwrap();
-        let expected = old.execute(late).migrate(migration);
-        assert_eq!(compute_root(&merged.branch), compute_root(&expected.branch));
+        check_work(&old, migration, late, max_pass_count);
     }
 }
 
@@ -89,4 +91,19 @@ fn late_push_with_much_work_is_merged_only_after_a_preparation() {
     let expected = old.execute("UPDATE projects SET name = 'new' WHERE id <> 1").migrate(migration);
     let compute_root = |branch| history.get_head(branch).unwrap().get_root_hash().unwrap();
     assert_eq!(compute_root(&merged), compute_root(&expected.branch));
+}
+
+#[test]
+fn late_write_to_one_of_many_identical_rows_has_linear_work() {
+    let old = create_database();
+    let rekey = "ALTER TABLE issues REKEY id ON DUPLICATE KEEP";
+    for migration in [rekey, &format!("{rekey}; DELETE FROM issues WHERE title = 'spam'")] {
+        for late in [
+            "UPDATE issues SET title = 'new' WHERE id = 1",
+            "DELETE FROM issues WHERE id = 1",
+            "INSERT INTO issues VALUES (0, 0, 'old')",
+        ] {
+            check_work(&old, migration, late, 100);
+        }
+    }
 }

@@ -367,6 +367,7 @@ impl StepExecutor<'_> {
             let has_ordinals = regroup.on_collision == CollisionRule::Keep
                 || regroup.get_unique_content_key().is_some();
             let entries = if has_ordinals { lineage.list_group(&key)? } else { Vec::new() };
+            self.context.add_work(entries.len().saturating_sub(1) as u32)?;
             targets.extend(entries.is_empty().then_some(RowId { table, key }));
             targets.extend(entries.into_iter().map(|entry| RowId { table, key: entry.target }));
         }

@@ -65,7 +65,7 @@ impl Bystanders<'_> {
         }
         // A row can leave a group of collapsed rows without changing the group's survivor.
         for row in
-            lineage_map.stream_remapped_sources(nodes, old_run.get_lineage(), run.get_lineage())
+            lineage_map.stream_regrouped_sources(nodes, old_run.get_lineage(), run.get_lineage())
         {
             for candidate in self.list_survivors((SchemaVersion(version.0 - 1), row?))? {
                 if visit(candidate)?.is_break() {
@@ -79,8 +79,8 @@ impl Bystanders<'_> {
     /// Traces a base row of `before` back to the newest rows that `after` still has.
     fn list_surviving_sources(self, row: &VersionedRow) -> Result<Vec<VersionedRow>> {
         let mut survivors = Vec::new();
-        for source in self.0.create_tracer(self.0.before).list_sources(row)? {
-            survivors.extend(self.list_survivors((SchemaVersion(row.0.0 - 1), source.row))?);
+        for source in self.0.create_tracer(self.0.before).list_exact_sources(row)? {
+            survivors.extend(self.list_survivors(source)?);
         }
         Ok(survivors)
     }
@@ -187,8 +187,8 @@ impl Bystanders<'_> {
         if row.0
             > self.0.after.get_oldest_held_version().max(self.0.before.get_oldest_held_version())
         {
-            for source in self.0.create_tracer(self.0.after).list_sources(row)? {
-                if self.has_moved_parent(&(SchemaVersion(row.0.0 - 1), source.row))? {
+            for source in self.0.create_tracer(self.0.after).list_exact_sources(row)? {
+                if self.has_moved_parent(&source)? {
                     return Ok(true);
                 }
             }

@@ -274,9 +274,13 @@ impl RedirectFinder<'_> {
         }
         if has_referenced_table {
             let (old_lineage, lineage) = (old_run.get_lineage(), run.get_lineage());
+            // Identical rows share their targets.
+            let mut previous_rows = Vec::new();
             for source in plan.lineage_map().stream_remapped_sources(nodes, old_lineage, lineage) {
-                for row in self.find_targets(before, &source?)? {
-                    self.add_replaced_row(row)?;
+                let rows = self.find_targets(before, &source?)?;
+                if !rows.is_empty() && rows != previous_rows {
+                    rows.iter().try_for_each(|row| self.add_replaced_row(row.clone()))?;
+                    previous_rows = rows;
                 }
             }
         }
@@ -532,24 +536,17 @@ impl RedirectFinder<'_> {
     /// Returns the rows that the base row `row` of `branch` is a copy of, and not its identical rows.
     /// There are none at the oldest written version, below which both states are equal.
     fn list_sources(&self, branch: &Branch, row: &VersionedRow) -> Result<Vec<VersionedRow>> {
-        let (history, tracer) = (self.check.history, self.check.create_tracer(branch));
-        if row.0 <= self.oldest_version || !tracer.is_in_base(row)? {
+        if row.0 <= self.oldest_version {
             return Ok(Vec::new());
         }
-        let lineage = branch.lineage.get(&row.0).cloned().unwrap_or_default();
-        let lineage_map = &history.get_record(branch, row.0)?.lineage_map;
-        let mut sources = Vec::new();
-        for source in lineage_map.get_exact_sources(history.get_nodes(), &lineage, &row.1)? {
-            let source = (SchemaVersion(row.0.0 - 1), source);
-            sources.extend(tracer.read_head_value(&source)?.map(|_| source));
-        }
-        Ok(sources)
+        self.check.create_tracer(branch).list_exact_sources(row)
     }
 
     fn find_targets(&self, branch: &Branch, source: &RowId) -> Result<Vec<RowId>> {
         let ConsequenceCheck { history, version, .. } = self.check;
         let Some(run) = branch.get_run(version) else { return Ok(Vec::new()) };
-        Ok(history.get_plan(branch, version)?.find_targets(history.get_nodes(), run, source)?)
+        let plan = history.get_plan(branch, version)?;
+        Ok(plan.get_passage(history.get_context(), run)?.find_targets(source)?)
     }
 
     fn get_writes(&self) -> WriteReader<'_> {

@@ -78,6 +78,22 @@ impl SuccessorTracer<'_> {
         Ok(sources)
     }
 
+    /// Like [`Self::list_sources`], without the rows that are only identical to a source.
+    pub fn list_exact_sources(self, row: &VersionedRow) -> Result<Vec<VersionedRow>> {
+        let mut sources = Vec::new();
+        if row.0.0 > 1 && self.is_in_base(row)? {
+            let lineage = self.branch.lineage.get(&row.0).cloned().unwrap_or_default();
+            let lineage_map = &self.history.get_record(self.branch, row.0)?.lineage_map;
+            for source in
+                lineage_map.get_exact_sources(self.history.get_nodes(), &lineage, &row.1)?
+            {
+                let source = (SchemaVersion(row.0.0 - 1), source);
+                sources.extend(self.read_head_value(&source)?.map(|_| source));
+            }
+        }
+        Ok(sources)
+    }
+
     pub fn read_head_value(self, (version, row): &VersionedRow) -> Result<Option<Bytes>> {
         let rows = self.branch.get_state(*version)?.get_head_tree(row.table);
         Ok(rows.get(self.history.get_nodes(), &row.key)?)

@@ -51,7 +51,7 @@ impl RedirectFinder<'_> {
         let Ok(run) = history.propagate(&plan, run, &input)? else { return Ok(Vec::new()) };
         let (output, mut redirects) = (run.get_output(&plan), Vec::new());
         for source in sources {
-            for row in plan.find_targets(nodes, &run, &source.row)? {
+            for row in plan.get_passage(history.get_context(), &run)?.find_targets(&source.row)? {
                 let table = get_table(&output.schema, row.table)?;
                 // Under KEEP, an insert of equal content is another row.
                 let keeps_duplicates = table

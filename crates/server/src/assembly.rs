@@ -53,7 +53,7 @@ pub(crate) struct Components {
     pub relay_target: Arc<RelayTarget>,
     disk_monitor: Arc<DiskMonitor>,
     storage: Arc<Storage>,
-    states: Arc<StateStore>,
+    pub states: Arc<StateStore>,
     backlog: Arc<CheckpointBacklog>,
     last_seen: Arc<LastSeenTracker>,
     /// Merges pushes on the leader and replays entries on a follower. No background work runs on

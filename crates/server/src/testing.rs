@@ -4,10 +4,12 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_protocol::{ClientOptions, Credentials, NodeRole, RemoteClient, RemoteUrl};
+use anabranch_protocol::{
+    BranchPath, ClientOptions, Credentials, NodeRole, RemoteClient, RemoteUrl,
+};
 use anabranch_transport::TransportError;
 use tempfile::TempDir;
-use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::sync::{Mutex, OwnedMutexGuard, OwnedRwLockReadGuard};
 
 use crate::cluster::ports::Reservation;
 use crate::cluster::{ClusterReport, InitOptions, initialize_cluster};
@@ -94,6 +96,13 @@ impl TestCluster {
         let threads = &self.get_node(index).components.checkpointer.threads;
         threads.spawn_broadcast(move |_| drop(gate.blocking_lock()));
         guard
+    }
+
+    /// Keeps the node with `index` from holding back the pushes to `path` until the result is dropped.
+    pub fn block_switch_lock(&self, index: usize, path: &BranchPath) -> OwnedRwLockReadGuard<()> {
+        let state = self.get_node(index).components.states.get_applied();
+        let lock = Arc::clone(&state.get_log(path).expect("the branch does not exist").switch_lock);
+        lock.try_read_owned().expect("a switch holds the lock")
     }
 
     /// Returns whether the node with `index` has a run of a pending upgrade.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_migrate::Plan;
+use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_protocol::{BranchPath, UpgradeFailure};
 
 use super::target::UpgradeTarget;
@@ -127,43 +127,72 @@ impl UpgradeCoordinator {
         self.submit_change(target, |target, round| target.complete_upgrade(round, None)).await
     }
 
-    /// Holds back the pushes to this branch alone while the run is repeated on its final head.
+    /// Holds back the pushes to this branch alone while the run is propagated to its final head.
     async fn recompute_and_switch(
         &self,
         target: &UpgradeTarget,
         plan: Arc<Plan>,
         verifies_local_steps: bool,
     ) -> Result<()> {
-        let lock = Arc::clone(&self.states.get_applied().get_log(&target.path)?.switch_lock);
-        let _lock = lock.write().await;
         let _guard = self.storage.get_disk().begin_write()?;
-        let branch = self.states.read_current().await?.get_log(&target.path)?.branch.clone();
-        let (id, builds) = (target.id, Arc::clone(&self.builds));
-        let recompute = move |storage: &Storage| {
-            let (history, run) = (&storage.history, builds.wait_for_run(id, None)?);
-            let head = history.get_head(&branch)?;
-            let context = &history.create_limited_context();
-            let result = match plan.has_strict_conversions() {
-                // The builders' plan has converted the rows that this one rejects.
-                true => plan.run(context, &head),
-                false => plan.propagate(context, &run, &head),
-            };
-            let verify = |run| match verifies_local_steps {
-                true => plan.verify_local_steps(context, &run).map(|()| run),
-                false => Ok(run),
-            };
-            Ok(result.and_then(verify).map_err(ServerError::from))
+        let mut run = if plan.has_strict_conversions() {
+            // The builders' plan has converted the rows that this one rejects.
+            match self.compute_run(target, &plan, None, false).await? {
+                // This passes the pushes that arrived meanwhile, which may include bulk commits.
+                Ok(run) if !plan.needs_recomputation() => {
+                    self.compute_run(target, &plan, Some(run), false).await?
+                }
+                result => result,
+            }
+        } else {
+            let (id, builds) = (target.id, Arc::clone(&self.builds));
+            Ok(run_blocking(&self.storage, move |_| builds.wait_for_run(id, None)).await?)
         };
-        match run_blocking(&self.storage, recompute).await? {
+        let lock = Arc::clone(&self.states.get_applied().get_log(&target.path)?.switch_lock);
+        let _lock;
+        if let Ok(recent_run) = run {
+            _lock = lock.write().await;
+            run = self.compute_run(target, &plan, Some(recent_run), verifies_local_steps).await?;
+        }
+        match run {
             Ok(run) => {
                 self.submit_change(target, |target, round| {
                     target.complete_upgrade(round, Some(run))
                 })
                 .await
             }
-            Err(error) if error.is_local() => Err(error),
-            Err(error) => self.submit_failure(target, describe_failure(error)).await,
+            Err(failure) => self.submit_failure(target, failure).await,
         }
+    }
+
+    /// Returns the run of `plan` on the current head, propagated from `previous_run` if there is one,
+    /// or the reason why the migration fails on every node.
+    async fn compute_run(
+        &self,
+        target: &UpgradeTarget,
+        plan: &Arc<Plan>,
+        previous_run: Option<MigrationRun>,
+        verifies_local_steps: bool,
+    ) -> Result<Result<MigrationRun, UpgradeFailure>> {
+        let branch = self.states.read_current().await?.get_log(&target.path)?.branch.clone();
+        let plan = Arc::clone(plan);
+        let compute = move |storage: &Storage| {
+            let head = storage.history.get_head(&branch)?;
+            let context = &storage.history.create_limited_context();
+            let result = match &previous_run {
+                Some(run) => plan.propagate(context, run, &head),
+                None => plan.run(context, &head),
+            };
+            let verify = |run| match verifies_local_steps {
+                true => plan.verify_local_steps(context, &run).map(|()| run),
+                false => Ok(run),
+            };
+            match result.and_then(verify).map_err(ServerError::from) {
+                Err(error) if error.is_local() => Err(error),
+                result => Ok(result.map_err(describe_failure)),
+            }
+        };
+        run_blocking(&self.storage, compute).await
     }
 
     async fn submit_failure(&self, target: &UpgradeTarget, failure: UpgradeFailure) -> Result<()> {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::ConflictKind;
-use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncRequest, UpgradeState};
+use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, PushStatus, SyncRequest, UpgradeState};
 use anabranch_server::testing::TestCluster;
 use anabranch_table::SchemaVersion;
 
@@ -75,6 +75,36 @@ fn switch_that_needs_recomputation_includes_every_acknowledged_push() {
         pushes.join().unwrap().unwrap()
     });
     assert_eq!(admin.query_integer("SELECT count(*) FROM issues WHERE is_reached"), refused_id - 1);
+}
+
+#[test]
+fn switch_verifies_a_conversion_before_it_holds_back_pushes() {
+    const CONVERSION: &str = "ALTER TABLE issues ALTER title TYPE INTEGER;";
+    let cluster = TestCluster::start(1);
+    let mut admin = create_tracker(&cluster);
+    let titles = "UPDATE issues SET title = iif(id = 7, '0', '') || id";
+    admin.write(&format!("{}; {titles}", format_bulk_insert(1, 50_000)));
+    std::thread::scope(|scope| {
+        let path = BranchPath { database: DATABASE.into(), branch: DEFAULT_BRANCH.into() };
+        let _guard = cluster.block_switch_lock(0, &path);
+        let upgrade = scope.spawn(|| admin.request_upgrade(CONVERSION, true).unwrap());
+        wait_until("the conversion rejects '07'", || upgrade.is_finished());
+        assert!(matches!(upgrade.join().unwrap(), UpgradeState::Failed(_)));
+    });
+
+    admin.write("UPDATE issues SET title = '7' WHERE id = 7");
+    let mut writer = clone_tracker(&cluster);
+    let refused_id = std::thread::scope(|scope| {
+        let pushes = scope.spawn(|| {
+            (50_001..).find(|id| {
+                let commit = writer.commit(&format!("INSERT INTO issues VALUES ({id}, '{id}', 0)"));
+                writer.push(&commit) == PushStatus::VersionMismatch
+            })
+        });
+        admin.upgrade(CONVERSION);
+        pushes.join().unwrap().unwrap()
+    });
+    assert_eq!(admin.query_integer("SELECT count(*) FROM issues WHERE title = id"), refused_id - 1);
 }
 
 #[test]

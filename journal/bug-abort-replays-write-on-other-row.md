@@ -22,7 +22,8 @@ and so are uncommitted changes. The branch `aborted-migration-N` keeps them.
 
 ## Attempts that failed
 
-None.
+The first version missed the key updates that a bulk write lists in a tree of their own. An independent tester, a model, showed that
+(`abort_replays_write_after_key_swap_in_bulk_write`).
 
 ## Cost
 

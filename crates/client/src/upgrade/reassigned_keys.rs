@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anabranch_history::{Branch, Commit, History, RowDelta, TableWrites, WriteKind};
-use anabranch_sql::ReadColumns;
 use anabranch_table::{ColumnId, Key, RowId, Schema, TableId, TableSchema, Value};
 
 use crate::Result;
@@ -159,7 +158,7 @@ fn visit_writes(
                             )
                         }
                         TableWrites::Bulk(write) => {
-                            write.read_columns.contains(&ReadColumns::FORMER_KEY)
+                            write.is_key_update(history.get_nodes(), &key)?
                         }
                     };
                 visit(Write { schema, table, key, delta, is_replacing })?;

@@ -66,3 +66,21 @@ fn commit_that_uses_other_keys_is_replayed() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn key_swap_in_a_bulk_write_keeps_only_the_writes_to_its_keys_on_the_branch() {
+    let rows = format!(
+        "{ROWS}; WITH RECURSIVE series(i) AS (SELECT 4 UNION ALL SELECT i + 1 FROM series \
+         WHERE i < 10100) INSERT INTO issues (id) SELECT i FROM series"
+    );
+    for (id, replayed_count) in [(1, 0), (4, 1)] {
+        let script = format!(
+            "a apply {ADD_STATE}
+            a commit UPDATE issues SET state = 'open'; UPDATE issues SET id = 3 - id WHERE id < 3
+            a commit UPDATE issues SET owner = 'ada' WHERE id = {id}
+            a abort
+            a SELECT count(owner) FROM issues => {replayed_count}"
+        );
+        run_scenario(SCHEMA, &rows, &script);
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_table::TableId;
+use anabranch_table::{ColumnId, TableId};
 
 use crate::analysis::Provenance;
 use crate::step::{Cell, Origin, Producer, Step};
@@ -11,6 +11,8 @@ use crate::step::{Cell, Origin, Producer, Step};
 pub(crate) struct RowIdentity {
     /// The tables whose rows supply the key, apart from a source that the lineage traces.
     pub tables: BTreeSet<TableId>,
+    /// The columns that the key is computed from.
+    pub key_columns: BTreeSet<(TableId, ColumnId)>,
     /// The indexes of the non-key cells that come from those rows, and are not aggregates.
     pub own_cells: Vec<usize>,
     /// Those of `own_cells` that no lookup can change.
@@ -53,7 +55,9 @@ impl RowIdentity {
         let copied_cells = own_cells.iter().copied().filter(is_copied).collect();
         let is_traced = matches!(producer.origin, Origin::Row(_));
         references.retain(|&index| !(is_traced && producer.references[index].is_source));
-        Self { tables: references.into_iter().map(get_table).collect(), own_cells, copied_cells }
+        let key_columns = key.columns.iter().map(|it| (get_table(it.0), it.1)).collect();
+        let tables = references.into_iter().map(get_table).collect();
+        Self { tables, key_columns, own_cells, copied_cells }
     }
 }
 

@@ -67,7 +67,7 @@ impl Passage<'_> {
 
     /// Returns the rows of the output that an `INSERT` makes of some of `sources` and of no other
     /// rows, where the lineage does not record that. Each comes with those sources.
-    /// With `old`, it adds the rows that a changed lookup makes of other rows, with unknown sources.
+    /// With `old`, the rows that a changed lookup or rank makes of other rows have unknown sources.
     pub fn find_untraced_copies(
         &self,
         sources: &[RowId],
@@ -88,12 +88,13 @@ impl Passage<'_> {
                 let mut inserted = Vec::new();
                 for producer in regroup.producers.iter().filter(|_| regroup.is_insert) {
                     let rows = BTreeSet::from_iter(traced.keys().chain(untraced.keys()));
-                    for (copy, sets) in executor.attribute_rows(producer, state, rows)? {
-                        inserted.push((copy, substitute_sources(sets, [&traced, &untraced])));
-                    }
+                    let mut copies = executor.attribute_rows(producer, state, rows)?;
                     if let Some((old_tables, _)) = &old {
                         let rows = executor.list_reselected_rows(producer, state, old_tables)?;
-                        inserted.extend(rows.into_iter().map(|row| (row, SourceSets::new())));
+                        copies.extend(rows.into_iter().map(|row| (row, SourceSets::new())));
+                    }
+                    for (copy, sets) in copies {
+                        inserted.push((copy, substitute_sources(sets, [&traced, &untraced])));
                     }
                 }
                 for rows in [&mut traced, &mut untraced].into_iter().filter(|_| regroup.is_traced) {

@@ -239,6 +239,41 @@ fn lookup_that_selects_another_winner_of_a_deduplication_conflicts() {
 }
 
 #[test]
+fn row_that_only_selects_the_copied_row_is_not_its_source() {
+    let rows = "INSERT INTO users VALUES (5, 'ann', 'Ann', 1, 10), (6, 'bob', 'Bob', 1, 20)";
+    for query in [
+        "SELECT team, name, manager FROM (SELECT *, \
+         row_number() OVER (PARTITION BY team ORDER BY manager DESC, id) AS n FROM users) WHERE n = 2",
+        "WITH u AS (SELECT * FROM users) SELECT team, name, manager FROM u \
+         WHERE EXISTS (SELECT 1 FROM users o WHERE o.team = u.team AND o.manager > u.manager)",
+    ] {
+        for (assignment, expected) in [
+            ("manager = 30 WHERE id = 5", None),
+            ("manager = 30, name = 'ANN' WHERE id = 5", None),
+            ("manager = 0 WHERE id = 6", None),
+            ("manager = 30 - manager", None),
+            ("manager = 15, name = 'ANN' WHERE id = 5", Some("ANN")),
+            ("manager = manager + 100, name = upper(name)", Some("ANN")),
+        ] {
+            let script = format!(
+                "a publish CREATE TABLE deputies (team INTEGER PRIMARY KEY, name TEXT, \
+                    manager INTEGER, phone TEXT); INSERT INTO deputies (team, name, manager) {query}
+                a push UPDATE deputies SET phone = '1'
+                b commit UPDATE users SET {assignment}
+                b migrate
+                b sync{}
+                b pull theirs
+                b sync
+                remote SELECT name, phone FROM deputies => {}|1",
+                if expected.is_some() { "" } else { " => conflict" },
+                expected.unwrap_or("Ann")
+            );
+            run_scenario(SCHEMA, rows, &script);
+        }
+    }
+}
+
+#[test]
 fn cell_that_depends_on_a_lookup_changes_without_a_conflict() {
     for note in [
         "EXISTS (SELECT 1 FROM teams WHERE id = team AND title = 'core')",

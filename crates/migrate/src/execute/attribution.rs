@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use anabranch_table::{CanonicalTables, Key, RowChange, RowId, Snapshot, TableId};
+use anabranch_table::{
+    CanonicalTables, ColumnId, Key, RowChange, RowId, Snapshot, TableId, TableSchema,
+};
 use itertools::Itertools;
 
 use super::changes::Changes;
@@ -23,6 +25,9 @@ const CHEAP_TRIAL_ROW_COUNT: u64 = 1 << 14;
 
 /// The same for the rows of a whole query that have several sources, which no other test finds.
 const TRIAL_ROW_COUNT: u64 = 1 << 20;
+
+/// The number of updated rows whose former selecting cells one evaluation restores.
+const RESTORED_ROW_COUNT: usize = 1 << 16;
 
 /// The alternative sets of sources that yield a row. Without any, its sources are unknown.
 pub type SourceSets = BTreeSet<BTreeSet<RowId>>;
@@ -71,8 +76,8 @@ impl StepExecutor<'_> {
         Trials { executor: self, producer, identity, sources: deletions }.attribute_rows(state)
     }
 
-    /// Returns the rows that `state` stores and that `producer` copies from another row if the
-    /// tables that it only looks up are those of `old_tables`, as a deduplication can.
+    /// Returns the rows that `state` stores and that `producer` copies from another row if it selects
+    /// them by the cells of `old_tables`, as a deduplication or a ranking can.
     pub fn list_reselected_rows(
         &self,
         producer: &Producer,
@@ -96,18 +101,85 @@ impl StepExecutor<'_> {
                     .process_results(|mut all| all.any(|it| it.affects_columns(table, &columns)))?;
             tables.insert(table.id, old_tables.get(&table.id).cloned().unwrap_or_default());
         }
-        if !has_changed_lookup {
-            return Ok(Vec::new());
+        let mut rows = Vec::new();
+        if has_changed_lookup {
+            rows = self.list_differing_rows(producer, state, &tables, &identity.copied_cells)?;
         }
-        let input = Snapshot::from_canonical(self.step.input_schema.clone(), &tables);
-        let previous = Previous { tables: &tables, input, state, states: &[] };
+        for &table in &identity.tables {
+            let table = self.input.schema.require_table(table)?;
+            rows.extend(self.list_reranked_rows(producer, state, &identity, table, &old_input)?);
+        }
+        Ok(rows)
+    }
+
+    /// Like [`Self::list_reselected_rows`], for the updates of a copied `table`. A trial cannot tell a
+    /// row that selects the source of a copy from that source, since the copy requires both.
+    fn list_reranked_rows(
+        &self,
+        producer: &Producer,
+        state: &StepState,
+        identity: &RowIdentity,
+        table: &TableSchema,
+        old_input: &Snapshot,
+    ) -> Result<Vec<RowId>> {
+        let is_in_key = |column: &ColumnId| identity.key_columns.contains(&(table.id, *column));
+        let references = producer.references.iter().filter(|it| it.table == table.id);
+        let columns = references.flat_map(|it| &it.selecting_columns).filter(|it| !is_in_key(it));
+        let (columns, mut rows) = (columns.copied().unique().collect_vec(), Vec::new());
+        if columns.is_empty() || table.primary_key.iter().all(is_in_key) {
+            return Ok(rows);
+        }
+        let updates = old_input.diff_table(self.nodes, table, &self.input).filter_ok(|it| {
+            it.before.is_some() && it.after.is_some() && it.affects_columns(table, &columns)
+        });
+        for batch in &updates.chunks(RESTORED_ROW_COUNT) {
+            let (mut changes, mut restored_columns) = (Vec::new(), BTreeSet::new());
+            for update in batch {
+                let RowChange { key, before: Some(old_row), after: Some(row) } = update? else {
+                    continue;
+                };
+                let mut restored = row.clone();
+                for index in table.get_column_indexes(&columns).filter(|&it| row[it] != old_row[it])
+                {
+                    restored[index] = old_row[index].clone();
+                    restored_columns.insert((table.id, table.columns[index].id));
+                }
+                changes.push(RowChange { key, before: Some(row), after: Some(restored) });
+            }
+            let mut indexes = identity.copied_cells.clone();
+            indexes.retain(|&index| {
+                let sources = producer.get_provenance(self.step, &producer.cells[index]).columns;
+                sources.into_iter().all(|(reference, column)| {
+                    !restored_columns.contains(&(producer.references[reference].table, column))
+                })
+            });
+            if !indexes.is_empty() {
+                let (mut input, mut tables) = (self.input.clone(), self.tables.clone());
+                input.apply_changes(self.nodes, &[(table.id, changes)])?;
+                tables.insert(table.id, input.tables[&table.id].compact(self.nodes)?);
+                rows.extend(self.list_differing_rows(producer, state, &tables, &indexes)?);
+            }
+        }
+        Ok(rows)
+    }
+
+    /// Returns the rows that `state` stores and that `producer` yields from `tables` with other cells
+    /// at `indexes`.
+    fn list_differing_rows(
+        &self,
+        producer: &Producer,
+        state: &StepState,
+        tables: &CanonicalTables,
+        indexes: &[usize],
+    ) -> Result<Vec<RowId>> {
+        let input = Snapshot::from_canonical(self.step.input_schema.clone(), tables);
+        let previous = Previous { tables, input, state, states: &[] };
         let origins = match self.list_changes(&previous)? {
             Some(changes) => self.find_affected_origins(producer, &changes)?,
             None => None,
         };
         let output = state.trees.clone().unwrap_or_default().rows;
-        let compute_fingerprint =
-            |entry: Entry<'_>| self.compute_fingerprint(entry, &identity.copied_cells);
+        let compute_fingerprint = |entry: Entry<'_>| self.compute_fingerprint(entry, indexes);
         // Several rows can have one key, of which a collision rule stores one.
         let (mut keys, mut kept) = (BTreeSet::new(), HashSet::new());
         self.evaluate_valid_rows(producer, &previous.input, origins.as_ref(), &mut |_, entry| {

@@ -1,0 +1,34 @@
+# A row that only ranked the copied row counted as its source
+
+## Who found it
+
+An independent tester of the migration fixes, a model.
+
+## How it showed
+
+`migration/second_ranked_copy_passes_update_to_other_row`: a migration copied the second member of each team. A late commit promoted that
+member, and a newer update of the copy passed to the other one without a conflict.
+
+## Cause
+
+A changed row counts as a source of every copy that vanishes without it. The second rank also vanishes without the first, so the promoted
+member was a source before and after the change.
+
+## Fix
+
+As for [a changed lookup](bug-lookup-selects-another-winner.md), the query runs once more, with the former values of the selecting columns in
+the updated rows. A stored row whose other copied cells differ from that result is the copy of another row (`list_reranked_rows` in
+`execute/attribution.rs`). A copy whose key contains the primary key of its source needs no such test.
+
+## Attempts that failed
+
+Asking whether the source's own changes explain those of the copy was rejected on paper. It fails if the commit also renames the member.
+
+## Cost
+
+One more evaluation of the affected groups for each 65,536 updated rows. Two candidates are not told apart if they differ only in
+selecting columns that the late commit changes.
+
+## Tests
+
+`row_that_only_selects_the_copied_row_is_not_its_source` in `crates/client/tests/client/late_query_shapes.rs`, and the script.

@@ -1,4 +1,4 @@
-# A violation that a newer version had corrected was a conflict
+# A violation that a newer version has corrected is a conflict (open)
 
 ## Who found it
 
@@ -15,20 +15,27 @@ Constraints are checked at each version, and the old version lacks the correctio
 
 ## Fix
 
-The old version takes the corrected value, or the delete, as a provisional write, like other obsolete conflicts. The newer version does
-not count that value as a concurrent one, so a correction that read the cell merges too. A revert of the correction retracts the
-provisional write, and the conflict returns.
+None. The conflict loses nothing: `resolve --sql` can repeat the correction at the old version.
 
 ## Attempts that failed
 
-An ordinary resolving write was rejected on paper, because it would hide a revert of the correction. The first version that landed
-also moved a delete to the old version if a migration had counted the row, so a counter that the user had decremented lost it twice.
+The old version took the corrected value, or the delete, as a provisional write, like other obsolete conflicts. That was built and then
+undone, because a correction depends on other writes of its commit, and moving it alone lost rows. An independent tester, a model, found
+the last three of these faults:
+
+- A counter that a migration had computed, and that the user had decremented, lost the deleted row twice.
+- A corrected reference named a parent that only the newer version has. No side had written that conflict, so it could not be resolved, or
+  `theirs` retracted the parent (`correction_to_new_parent_blocks_both_sides`, `correction_to_new_parent_loses_parent`).
+- A deleted row left children at the old version (`deleted_violating_parent_blocks_theirs`).
+- `migrate abort` kept the provisional delete of a commit that it skipped (`abort_keeps_delete_of_skipped_commit`).
+
+A further version kept corrections only if the merge then had no conflict. It removed the second and third fault, but not the last.
 
 ## Cost
 
-The sync pulls and adds a resolving commit. The conflict remains if the column has a `MERGE` rule, or if a migration in between reads it
-or changes the row's key, since the corrected value could change what that migration derives.
+None.
 
 ## Tests
 
-`crates/client/tests/client/corrected_conflicts.rs` and the script.
+`merge/corrected_violation_is_false_conflict` is an expected failure. The other scripts pass, as do the tests in
+`crates/client/tests/client/corrected_conflicts.rs`.

@@ -66,5 +66,5 @@ None of the rejected ones was built.
 ## Open
 
 The test has no constraints, which are still checked at each version. A foreign key conflict is obsolete if the child
-is deleted or the parent is inserted again. For a violation that an update at a newer version corrects, see
-[its own entry](bug-corrected-violation.md).
+is deleted or the parent is inserted again. A violation that only a newer version corrects is
+[still reported](bug-corrected-violation.md).

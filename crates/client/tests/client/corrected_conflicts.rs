@@ -29,79 +29,54 @@ fn uncommitted_delete_and_insert_of_a_parent_merge_with_a_pulled_child() {
 }
 
 const USERS: &str = "CREATE TABLE teams (id INTEGER PRIMARY KEY);
-    CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, team INTEGER REFERENCES teams,
-      low INTEGER, high INTEGER, CHECK (low <= high))";
-const USER_ROWS: &str =
-    "INSERT INTO teams VALUES (1), (2); INSERT INTO users VALUES (1, 'ada', NULL, 0, 9)";
+    CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, team INTEGER REFERENCES teams)";
+const USER_ROWS: &str = "INSERT INTO teams VALUES (1); INSERT INTO users VALUES (1, 'ada', NULL)";
 const SELECT_USERS: &str = "SELECT * FROM users ORDER BY id";
-const TAKE_LOGIN: &str = "UPDATE users SET login = 'sam'";
-const INSERT_USER: &str = "INSERT INTO users VALUES (2, 'sam', 1, 0, 0)";
+const INSERT_USER: &str = "INSERT INTO users VALUES (2, 'sam', 1)";
 
 #[test]
-fn violation_that_a_newer_version_corrects_is_no_conflict() {
-    for (theirs, ours, correction, expected) in [
-        (
-            TAKE_LOGIN,
-            INSERT_USER,
-            "UPDATE users SET login = login || '2' WHERE id = 2",
-            "1|sam|NULL|0|9, 2|sam2|1|0|0",
-        ),
-        (TAKE_LOGIN, INSERT_USER, "DELETE FROM users WHERE id = 2", "1|sam|NULL|0|9"),
-        (
-            "DELETE FROM teams WHERE id = 1",
-            INSERT_USER,
-            "UPDATE users SET team = 2 WHERE team = 1",
-            "1|ada|NULL|0|9, 2|sam|2|0|0",
-        ),
-        (
-            "UPDATE users SET high = 3",
-            "UPDATE users SET low = 5",
-            "UPDATE users SET low = 2",
-            "1|ada|NULL|2|3",
-        ),
-    ] {
-        for [first, second] in [["a", "b"], ["b", "a"]] {
-            let script = format!(
-                "a commit {theirs}
-                 b commit {ours}
-                 all migrate
-                 b commit {correction}
-                 {first} sync
-                 {second} sync
-                 remote {SELECT_USERS} => {expected}"
-            );
-            run_scenario(USERS, USER_ROWS, &script);
-        }
-    }
-}
-
-#[test]
-fn corrected_violation_returns_with_a_revert_and_allows_later_writes() {
+fn corrected_violation_is_resolved_by_repeating_the_correction() {
+    let correction = "UPDATE users SET login = 'sam2' WHERE id = 2";
     let script = format!(
-        "a push {TAKE_LOGIN}
+        "a push UPDATE users SET login = 'sam'
          b commit {INSERT_USER}
          all migrate
-         b commit UPDATE users SET login = 'sam2' WHERE id = 2
+         b commit {correction}
+         b sync => conflict
+         b resolve {correction}
          b sync
-         b revert HEAD~1 => conflict
-         c sync
-         c push UPDATE users SET login = login || '3' WHERE id = 2
-         remote {SELECT_USERS} => 1|sam|NULL|0|9, 2|sam23|1|0|0"
+         remote {SELECT_USERS} => 1|sam|NULL, 2|sam2|1"
     );
     run_scenario(USERS, USER_ROWS, &script);
 }
 
 #[test]
-fn violating_row_that_a_migration_has_counted_is_not_removed_from_the_count() {
+fn correction_that_needs_a_new_parent_leaves_a_resolvable_conflict() {
     let script = format!(
-        "a push {TAKE_LOGIN}
-         b commit {INSERT_USER}
-         a publish ALTER TABLE teams ADD COLUMN size INTEGER NOT NULL DEFAULT 0 MERGE SUM; \
-           UPDATE teams SET size = (SELECT count(*) FROM users WHERE team = teams.id)
-         b migrate
-         b commit DELETE FROM users WHERE id = 2; UPDATE teams SET size = size - 1 WHERE id = 1
+        "b commit DELETE FROM teams WHERE id = 1
+         a push {INSERT_USER}
+         all migrate
+         a push INSERT INTO teams VALUES (3); UPDATE users SET team = 3 WHERE id = 2
          b sync => conflict
-         b conflicts => unique"
+         b conflicts => foreign_key
+         b resolve theirs
+         b sync
+         remote {SELECT_USERS} => 1|ada|NULL, 2|sam|3
+         remote SELECT * FROM teams => 1, 3"
+    );
+    run_scenario(USERS, USER_ROWS, &script);
+}
+
+#[test]
+fn losing_row_does_not_retract_the_parent_of_its_correction() {
+    let script = format!(
+        "a push DELETE FROM teams WHERE id = 1
+         b commit {INSERT_USER}
+         all migrate
+         b commit INSERT INTO teams VALUES (3); INSERT INTO users VALUES (3, 'kim', 3)
+         b commit UPDATE users SET team = 3 WHERE id = 2
+         b choose theirs
+         remote {SELECT_USERS} => 1|ada|NULL, 3|kim|3"
     );
     run_scenario(USERS, USER_ROWS, &script);
 }

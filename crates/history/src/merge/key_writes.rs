@@ -30,9 +30,8 @@ pub(crate) struct KeyWrites {
     pub copied_columns: Vec<ColumnId>,
     /// The updates that write none of `copied_columns`.
     pub uncopied_updates: Vec<VersionedWrite>,
-    /// The commits with a provisional insert. The fields above have no provisional write.
+    /// The commits with a provisional insert. The other fields have no provisional write.
     pub provisional_inserts: Vec<Stamp>,
-    pub provisional_updates: Vec<DecodedWrite>,
 }
 
 impl KeyWrites {
@@ -60,10 +59,7 @@ impl KeyWrites {
                     first_position,
                 )?;
                 let provisional = writes.extract_if(.., |it| it.is_provisional());
-                let (updates, others): (Vec<_>, Vec<_>) =
-                    provisional.partition(|it| it.is_update());
-                result.provisional_updates.extend(updates);
-                let inserts = others.into_iter().filter(|it| it.get_inserted_row().is_some());
+                let inserts = provisional.filter(|it| it.get_inserted_row().is_some());
                 result.provisional_inserts.extend(inserts.map(|it| it.stamp));
                 let uncopied = writes.extract_if(.., |it| {
                     it.is_update() && !copied.iter().any(|&id| it.is_writing(id))

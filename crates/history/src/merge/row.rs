@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_table::{Key, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
+use anabranch_table::{Key, MergeRule, Row, RowId, SchemaVersion, TableSchema};
 use parking_lot::Mutex;
 
 use super::amended::{AmendedWrite, AmendmentReader, list_amended_writes, remove_retracted};
@@ -56,25 +56,6 @@ pub(crate) struct RowMerger<'a> {
 }
 
 impl RowMerger<'_> {
-    /// Returns whether `base`, which none of `heads` had underneath it, is the value of a provisional
-    /// update that they did not see.
-    fn is_provisional_value(
-        &self,
-        row: &RowId,
-        heads: &CellHeads,
-        at: ColumnReference,
-        base: Option<&Value>,
-    ) -> Result<bool> {
-        if at.column.merge_rule.is_some() || base.is_none_or(|cell| heads.has_observed(cell)) {
-            return Ok(false);
-        }
-        let older = KeyWrites::read_older(self, row, heads.get_seen_prefix())?;
-        Ok(older
-            .provisional_updates
-            .iter()
-            .any(|update| update.get_written_value(at) == base && !heads.has_seen(&update.stamp)))
-    }
-
     /// Returns the merged row with `key`. `current` is the row before the merge, and `is_rebased`
     /// states that older versions may have changed underneath it.
     pub fn merge_row(
@@ -255,8 +236,7 @@ impl RowMerger<'_> {
                     };
                     // The cells of a provisional row are no values that a migration computed.
                     let is_base_final =
-                        older.provisional_inserts.iter().all(|it| heads.has_seen(it))
-                            && !self.is_provisional_value(&row_id, &heads, at, base_cell)?;
+                        older.provisional_inserts.iter().all(|it| heads.has_seen(it));
                     let mut inherited = match base_cell {
                         Some(_) => self.list_inherited(&row_id, column.id, prefix)?,
                         None => older.into_inherited(column.id),

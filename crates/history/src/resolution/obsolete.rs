@@ -4,9 +4,6 @@
 //! migration the two deletes merge. With it, the old version has an update and a delete. It needs a
 //! row all the same, and since the newest writes agree, no user has to choose that row.
 //!
-//! Likewise, a newer version can correct a value that violates a constraint of the old one. The old
-//! version then takes the corrected value.
-//!
 //! The choice is a [`crate::WriteKind::Provisional`] write, which must not outlive those writes.
 
 mod migrated_deletes;
@@ -87,14 +84,8 @@ impl Resolution {
             }
             for row in rows.iter().filter(|_| is_older(conflict)) {
                 let agreement = match kind {
-                    ConflictKind::Cell | ConflictKind::Existence => {
+                    ConflictKind::Cell | ConflictKind::Existence | ConflictKind::ForeignKey => {
                         search.find_agreement(conflict, row)?
-                    }
-                    ConflictKind::ForeignKey | ConflictKind::Unique | ConflictKind::Check => {
-                        match search.find_agreement(conflict, row)? {
-                            None => search.find_correction(conflict, row)?,
-                            agreement => agreement,
-                        }
                     }
                     _ => None,
                 };
@@ -149,14 +140,6 @@ impl AgreementSearch<'_> {
     fn find_agreement(&self, conflict: &Conflict, row: &RowId) -> Result<Option<Agreement>> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
         let (version, rows) = (conflict.version, history.get_head_at(merged, conflict.version)?);
-        // Deleting a row that no side has deleted at this version must not change what migrations derive.
-        if matches!(conflict.kind, ConflictKind::Unique | ConflictKind::Check) {
-            for next in (version.0 + 1..=merged.get_version().0).map(SchemaVersion) {
-                if history.get_plan(merged, next)?.get_data_flow().is_input(row.table) {
-                    return Ok(None);
-                }
-            }
-        }
         let (table, writes) =
             (get_table(&rows.schema, row.table)?, self.read_writes(version, row)?);
         let indexes =
@@ -190,7 +173,7 @@ impl AgreementSearch<'_> {
             let has_seen_base = |it: &DecodedWrite| {
                 it.write.observed_base.as_ref().map(|it| it.digest) == base.as_ref().map(|it| it.1)
             };
-            if !conflict.kind.is_write_conflict()
+            if conflict.kind == ConflictKind::ForeignKey
                 || !writes.list_writes_at(version).all(has_seen_base)
             {
                 return Ok(None);
@@ -216,42 +199,6 @@ impl AgreementSearch<'_> {
         let ConflictedMerge { separating_commits, resolving_commit, .. } = *self.merge;
         let mut automatic = separating_commits.iter().chain(&resolving_commit);
         !automatic.any(|id| heads.iter().any(|(_, head)| head.stamp.id == *id))
-    }
-
-    /// Finds the values with which newer versions have replaced cells of `row` that violate the
-    /// constraint of `conflict`. No migration in between may read those cells.
-    fn find_correction(&self, conflict: &Conflict, row: &RowId) -> Result<Option<Agreement>> {
-        let (ConflictedMerge { history, merged, .. }, version) = (*self.merge, conflict.version);
-        let rows = history.get_head_at(merged, version)?;
-        let kept = rows.get_row(history.get_nodes(), row.table, &row.key)?;
-        let Some(mut kept) = kept.filter(|_| row.table == conflict.rows[0].table) else {
-            return Ok(None);
-        };
-        let (table, writes) =
-            (get_table(&rows.schema, row.table)?, self.read_writes(version, row)?);
-        let (mut indexes, mut heads) = (Vec::new(), Vec::new());
-        for index in conflict.columns.iter().filter_map(|it| table.find_column_index(it)) {
-            let column = &table.columns[index];
-            let updates = find_equal_updates(&writes, version, column.id).unwrap_or_default();
-            let newest = updates.iter().map(|it| it.0).max().unwrap_or(version);
-            let mut is_read = false;
-            for next in (version.0 + 1..=newest.0).map(SchemaVersion) {
-                let plan = history.get_plan(merged, next)?;
-                is_read |= plan.get_data_flow().is_reading_column(row.table, column.id);
-            }
-            if let Some(cell) = updates.first().and_then(|it| it.1.find_cell_change(column.id))
-                && column.merge_rule.is_none()
-                && cell.after != kept[index]
-                && !is_read
-            {
-                kept[index] = cell.after.clone();
-                indexes.push(index);
-                heads.extend(updates);
-            }
-        }
-        let is_found =
-            !heads.is_empty() && self.can_confirm(&heads) && table.validate_row(&kept).is_ok();
-        Ok(is_found.then_some(Agreement { kept: Some(kept), indexes: Some(indexes), heads }))
     }
 
     /// Returns whether a side has a write before `version` that keeps `row`, and no delete saw it.

@@ -243,15 +243,9 @@ impl Oracle {
             mark_replaced_updates(&mut older_amended, &writes);
             let provisional =
                 older.iter_mut().flat_map(|it| it.extract_if(.., |it| it.write.is_provisional));
-            let (inserts, mut updates): (Vec<_>, Vec<_>) =
-                provisional.partition(|it| it.write.kind == WriteKind::Restore);
-            updates.retain(|it| it.write.kind == WriteKind::Update);
+            let inserts = provisional.filter(|it| it.write.kind == WriteKind::Restore);
             let amended = AmendedRow {
-                provisional_inserts: inserts.iter().map(|it| it.commit.number).collect(),
-                provisional_updates: updates
-                    .into_iter()
-                    .map(|it| (it.commit.number, it.write.cells))
-                    .collect(),
+                provisional_inserts: inserts.map(|it| it.commit.number).collect(),
                 older: older_amended,
                 commits: &self.commits,
                 writes: amended_rows.get(&name).cloned().unwrap_or_default(),

@@ -23,8 +23,6 @@ pub struct AmendedRow<'a> {
     pub writes: Vec<AmendedWrite>,
     /// The commits that gave an older version a provisional row with the same key.
     pub provisional_inserts: CommitSet,
-    /// Those that gave it provisional values, with the values.
-    pub provisional_updates: Vec<(usize, Cells)>,
     /// Those of the same key at older versions.
     pub older: Vec<AmendedWrite>,
     /// Those of older versions, for each copied cell.
@@ -129,11 +127,7 @@ pub fn merge_cells(
         let older_inserts = list_concurrent_counters(amended, column, heads, &writes);
         let is_base_final = amended.provisional_inserts.is_subset(&seen)
             || find_heads(writes.iter()).iter().any(|head| head.observed_base.is_some());
-        let is_provisional = |(number, cells): &(usize, Cells)| {
-            rule.is_none() && cells.get(&column) == base && !seen.contains(number)
-        };
-        let final_base = base
-            .filter(|_| is_base_final && !amended.provisional_updates.iter().any(is_provisional));
+        let final_base = base.filter(|_| is_base_final);
         let candidates =
             find_cell_heads(column, final_base, &inherited, &writes, older.clone().count() > 0);
         let inheritable = writes.iter().filter(|it| !it.write.is_provisional).cloned();

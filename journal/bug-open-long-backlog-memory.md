@@ -22,7 +22,8 @@ None yet.
 
 None was built. Merging the commits in batches, with the present merge as the fallback for a batch with conflicts, is not enough by itself.
 Each batch needs the log from the position of the last pull, so the clone's timeline would index all earlier batches again. A fix needs a
-timeline that skips a commit's own ancestors, and a pull that lists its commits as a stream.
+timeline that skips a commit's own ancestors, and a pull that lists its commits as a stream. Merging in several entries also
+fails if a later commit resolves the conflict of an earlier one, as [the design of large backlogs](large-backlogs.md) shows.
 
 ## Cost
 

@@ -24,7 +24,7 @@ manual. The exceptions without a fix were not tested again.
 | EXC-38 | `migrate abort` replays a resolution without its increments | [Fixed](bug-abort-of-conflicting-commits.md) |
 | EXC-40 | A wrong result that 0.1.0 published stays | Impossible without changing released root hashes. `remote status` lists it |
 | EXC-41 | A column that an earlier migration numbered becomes a key | [Fixed](bug-late-commit-redirects-key.md): the late commit conflicts |
-| EXC-42 | Rows that collide in one key exceed the memory limit | See the script `migration/colliding_rows_exceed_memory_limit` |
+| EXC-42 | Rows that collide in one key exceed the memory limit | [Fixed](bug-colliding-rows-exceed-memory.md) |
 | EXC-50 | A write or a pull discards the resolutions of a stopped merge | Open, without a script. No commit is lost, and the conflicts are listed again |
 | EXC-52 | `reset` of a commit that a copy has pushed | [Fixed](bug-commit-applies-twice-after-reset.md) |
 | EXC-54 | Two inserts fuse under `KEEP` | [Fixed](bug-referenced-rows-fuse.md). An edit from before a move is still refused by `revert` |
@@ -32,7 +32,7 @@ manual. The exceptions without a fix were not tested again.
 | EXC-58 | A write at a retired version cannot be retracted | Open. `revert` refuses it, and a resolution writes the winning row again |
 | EXC-60 | Two clones give one row different keys | [Fixed](bug-key-update-merges-by-key.md) |
 | EXC-62 | A statement keeps changed keys in memory without a bound | Open, and a stated limit |
-| EXC-63 | A clone holds all commits of one merge in memory | [Open](bug-open-long-backlog-pull-memory.md) |
+| EXC-63 | A clone holds all commits of one merge in memory | [Open](bug-open-long-backlog-memory.md) |
 | EXC-68 | `serve` returns the rows of a deleted clone | The text was wrong: reads fail |
 | EXC-69 | A cancel request does not stop a wait, DDL or a version control function | [Fixed](bug-cancelled-lock-wait.md) for the wait. Open for the others |
 | EXC-73 | A `Repository` method waits for a transaction on its own thread | Open, and stated in the library's manual |

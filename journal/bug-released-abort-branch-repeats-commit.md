@@ -14,22 +14,23 @@ The report on admitted issues, by a model.
 
 ## Fix
 
-A merge of a branch named `aborted-migration-*` recognizes a copy by its author, its time in microseconds, its message and
-its older version, and merges a graft in place of the original.
+A merge of commits that 0.1.0 wrote recognizes a copy by its author, its time in microseconds, its message and
+its older version. It merges grafts in place of the original and of the changes that the migration had stashed for it.
 
-It does not cover a merge of those commits under another branch name, an original that was reverted, or changes that were
-uncommitted before the migration or at the abort.
+Nothing records whether the changes that were uncommitted at the abort were replayed and then committed. The merge is therefore
+refused until the user has reverted their commit on the kept branch. A second revert brings them back.
 
 `branch -d` still counts the original as unmerged, so the merged branch needs `branch -D`.
 
 ## Attempts that failed
 
-None.
+- The first fix applied only to a branch named `aborted-migration-*`, and only to visible commits.
+- The first hint proposed `reset` and a new commit. That keeps the commit's ID while another branch has it, so the refusal repeated.
 
 ## Cost
 
-Such a merge reads the held entries of the current branch since the merge base. It was not timed.
+A merge of commits of 0.1.0 reads the held entries of the current branch since the merge base. It was not timed.
 
 ## Tests
 
-The script, and `only_a_commit_with_a_copy_at_an_older_version_becomes_a_graft` in `client/src/merging/repeated.rs`.
+The script, `migration/released_abort_branch_repeats_uncommitted_changes`, and the tests in `client/src/merging/stages/branch/legacy_abort.rs`.

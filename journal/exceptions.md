@@ -40,5 +40,5 @@ manual. The exceptions without a fix were not tested again.
 | EXC-81 | After a reboot, an unreadable clone's lease keeps older data | Open. It costs disk space until the lease ends |
 | EXC-82 | A paused writer stops garbage collection | Open. Collecting anyway could remove what that writer is about to publish |
 | EXC-83 | A view of 0.1.0 with a refused comparison fails | Intended: it gave wrong rows. The changelog has the upgrade step |
-| EXC-84 | A branch that `migrate abort` of 0.1.0 kept repeats its commits | [Fixed](bug-released-abort-branch-repeats-commit.md) for its commits under that name. Open for its uncommitted changes |
+| EXC-84 | A branch that `migrate abort` of 0.1.0 kept repeats its commits | [Fixed](bug-released-abort-branch-repeats-commit.md) |
 | EXC-85 | Restoring a store in place rolls back unconverted clones of 0.1.0 | Impossible: their state is in the store. The changelog has the upgrade step |

@@ -59,36 +59,10 @@ pub(super) fn list_unrepeated_commits(
     Ok(history.list_missing_commits(target, timeline, &Vec::from_iter(substituted))?)
 }
 
-fn create_exact_graft(commit: &Commit, other: CommitId) -> Commit {
+pub(super) fn create_exact_graft(commit: &Commit, other: CommitId) -> Commit {
     let mut graft = CommitContent::clone(&commit.to_graft());
     graft.parents.push(Parent::Commit(other));
     Commit::new(graft)
-}
-
-/// Replaces by a graft each of `commits` that `migrate abort` of release 0.1.0 copied to one of
-/// `target_commits`. Such a copy is at an older version and keeps the author, time and message, but
-/// does not name its original, which nothing retracts.
-pub(super) fn graft_replayed_commits(commits: &mut [Commit], target_commits: &[Commit]) {
-    let amendments = commits.iter().chain(target_commits).flat_map(|commit| &commit.amendments);
-    let mut excluded_ids: HashSet<_> = amendments.map(|amendment| amendment.target).collect();
-    excluded_ids.extend(target_commits.iter().map(Commit::id));
-    let source_ids: HashSet<_> = commits.iter().map(Commit::id).collect();
-    let copies: std::collections::HashMap<_, _> = (target_commits.iter())
-        .filter(|it| {
-            it.is_visible() && it.replaced_commits.is_empty() && !source_ids.contains(&it.id())
-        })
-        .map(|it| ((it.time, it.author.clone(), it.message.clone()), it))
-        .collect();
-    for commit in
-        commits.iter_mut().filter(|it| it.is_visible() && !excluded_ids.contains(&it.id()))
-    {
-        if let Some(copy) =
-            copies.get(&(commit.time, commit.author.clone(), commit.message.clone()))
-            && copy.schema_version < commit.schema_version
-        {
-            *commit = create_exact_graft(commit, copy.id());
-        }
-    }
 }
 
 /// If `error` is that of [`list_unrepeated_commits`], copies the branch `source`, whose commits were
@@ -118,32 +92,5 @@ pub(crate) fn keep_repeated_commits(
             ),
         ),
         Err(error) => error,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use anabranch_table::SchemaVersion;
-
-    use super::*;
-
-    #[test]
-    fn only_a_commit_with_a_copy_at_an_older_version_becomes_a_graft() {
-        let create_commit = |(version, time)| {
-            let schema_version = SchemaVersion(version);
-            Commit::new(CommitContent {
-                kind: CommitKind::Regular,
-                schema_version,
-                time,
-                ..CommitContent::default()
-            })
-        };
-        let originals = [(2, 10), (2, 20)].map(create_commit);
-        let target_commits = [(1, 10), (1, 30)].map(create_commit);
-        let mut commits = originals.clone();
-        graft_replayed_commits(&mut commits, &target_commits);
-        assert_eq!(commits[0].kind, CommitKind::Graft { missing: originals[0].id() });
-        assert!(commits[0].parents.contains(&Parent::Commit(target_commits[0].id())));
-        assert!(commits[1] == originals[1]);
     }
 }

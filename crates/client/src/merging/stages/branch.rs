@@ -1,6 +1,7 @@
 //! The first stage of a branch merge.
 
 mod accepted_commits;
+mod legacy_abort;
 mod renumbered;
 
 use std::collections::HashSet;
@@ -12,12 +13,12 @@ use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
 
 use self::accepted_commits::require_no_accepted_commit;
+use self::legacy_abort::{graft_replayed_commits, has_legacy_write};
 use self::renumbered::{extract_change, find_renumbered_version};
 use super::source_log::SourceLog;
 use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
-use crate::merging::repeated::graft_replayed_commits;
 use crate::merging::undeliverable::require_deliverable_source;
 use crate::pending::{find_tips, list_pending_commits};
 use crate::remote::require_common_chain;
@@ -60,13 +61,13 @@ pub(super) fn merge_branch(
     let change = renumbered.map(extract).transpose()?;
     require_no_accepted_commit(merger, source_state, &commits)?;
     require_deliverable_source(old, source_state, &commits)?;
-    if name.starts_with("aborted-migration-") {
+    if commits.iter().any(has_legacy_write) {
         let indexes = head.find_first_held_index(nodes)?.max(index + 1)..=head.get_tip().index;
         let mut target_commits = Vec::new();
         for entry in head.read_entries(nodes, indexes, Direction::Forward)? {
             target_commits.extend(entry?.commits.iter().map(|accepted| accepted.commit.clone()));
         }
-        graft_replayed_commits(&mut commits, &target_commits);
+        graft_replayed_commits(name, &mut commits, &target_commits)?;
     }
     let source = log.branch;
     let stage = Stage {

@@ -1,14 +1,16 @@
-//! Keeps the new references of a transaction with their parents if other transactions update primary keys.
+//! Keeps new references with their parents if a concurrent transaction gives keys to other rows.
 //!
-//! Its writes will descend from theirs, so no merge compares the two.
+//! The writes of one will descend from those of the other, so no merge compares the two.
 
 use std::collections::{BTreeSet, HashMap};
 
-use anabranch_history::{Commit, HistoryError, TableWrites};
-use anabranch_sql::ReadLog;
-use anabranch_table::{RowChange, RowId, Snapshot, TableSchema, Value};
-use anabranch_tree::Direction;
+use anabranch_history::{Commit, HistoryError, RowDelta, TableWrites};
+use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_table::{ForeignKey, RowChange, RowId, Snapshot, TableSchema, Value};
+use anabranch_tree::{Direction, NodeStore};
+use itertools::Itertools;
 
+use super::transaction::BATCH_ROW_COUNT;
 use crate::storage::Workspace;
 use crate::{Error, Result};
 
@@ -28,49 +30,38 @@ impl<'a> MovedRows<'a> {
 
     /// Fails if `changes` of `table` add a reference to a key that has passed to another row.
     pub fn check_references(&mut self, table: &TableSchema, changes: &[RowChange]) -> Result<()> {
-        for key in &table.foreign_keys {
-            let mut references = BTreeSet::new();
-            for RowChange { before, after, .. } in changes {
-                let Some(row) = after else { continue };
-                let values = Vec::from_iter(
-                    table.get_column_indexes(&key.columns).map(|it| row[it].clone()),
-                );
-                if table.has_changed_cells(&key.columns, before.as_ref(), Some(row))
-                    && !values.iter().any(Value::is_null)
-                {
-                    references.insert(values);
-                }
+        let nodes = self.states.map(|state| state.stores.get_nodes());
+        check_holders(nodes, self.snapshots, table, changes, |row| self.has_moved(row))
+    }
+
+    /// Fails if another transaction has added a reference to a key that this one, whose rows are
+    /// `edited` and whose log is `reads`, has given to another row.
+    pub fn check_concurrent_references(&self, edited: &Snapshot, reads: &ReadLog) -> Result<()> {
+        let (nodes, [original, latest]) = (self.states[0].stores.get_nodes(), self.snapshots);
+        for table in edited.schema.tables.values() {
+            let mut changes = original.diff_table(nodes, table, latest).peekable();
+            let reuses = (table.foreign_keys.iter())
+                .map(|key| may_reuse_value(nodes, [original, edited], reads, key));
+            if table.foreign_keys.is_empty()
+                || changes.peek().is_none()
+                || !reuses.process_results(|mut it| it.contains(&true))?
+            {
+                continue;
             }
-            let parent = self.snapshots[0].schema.require_table(key.parent_table)?;
-            for values in references {
-                let find_holder = |index: usize| {
-                    let nodes = self.states[index].stores.get_nodes();
-                    let keys = self.snapshots[index].find_keys(
-                        nodes,
-                        parent,
-                        &key.parent_columns,
-                        &values,
-                        1,
-                    );
-                    keys.map(|mut keys| keys.pop())
-                };
-                if let (Some(old_key), Some(key)) = (find_holder(0)?, find_holder(1)?)
-                    && (old_key != key
-                        || self.has_moved(parent, &RowId { table: parent.id, key })?)
-                {
-                    return Err(Error::Serialization(format!(
-                        "another transaction gave a key of row {} of {} to another row",
-                        parent.format_key(&old_key),
-                        parent.name
-                    )));
-                }
+            for batch in &changes.chunks(BATCH_ROW_COUNT) {
+                let batch: Vec<RowChange> = batch.try_collect()?;
+                check_holders([nodes; 2], [original, edited], table, &batch, |row| {
+                    let columns = reads.get_read_columns(row);
+                    Ok(columns.has_former_key()
+                        || columns.assignment.contains(&ReadColumns::DELETED_PARENT))
+                })?;
             }
         }
         Ok(())
     }
 
-    /// Returns whether a key update that only one state has may concern the key of `row`.
-    fn has_moved(&mut self, table: &TableSchema, row: &RowId) -> Result<bool> {
+    /// Returns whether a key update or a delete that only one state has may concern the key of `row`.
+    fn has_moved(&mut self, row: &RowId) -> Result<bool> {
         let describe_key = |reads: &'a ReadLog| {
             (reads.get_read_columns(row).has_former_key(), reads.get_origin(row))
         };
@@ -99,15 +90,22 @@ impl<'a> MovedRows<'a> {
             for (is_amended, changeset) in
                 written.chain(commit.amendments.iter().map(|it| (true, &it.writes)))
             {
-                for (_, writes) in changeset.tables.iter().filter(|it| it.0 == table.id) {
+                for (_, writes) in changeset.tables.iter().filter(|it| it.0 == row.table) {
                     // An amendment does not tell the kind of its writes.
                     let may_have_moved = match writes {
                         TableWrites::Rows(writes) => {
                             let index = writes.binary_search_by(|write| write.key.cmp(&row.key));
-                            index.is_ok_and(|it| is_amended || writes[it].kind.is_key_update())
+                            index.is_ok_and(|it| {
+                                is_amended
+                                    || writes[it].kind.is_key_update()
+                                    || is_delete(&writes[it].delta)
+                            })
                         }
                         TableWrites::Bulk(write) => {
-                            (is_amended && is_changed) || write.is_key_update(nodes, &row.key)?
+                            (is_amended && is_changed)
+                                || write.is_key_update(nodes, &row.key)?
+                                || write.before.contains_key(nodes, &row.key)?
+                                    && !write.after.contains_key(nodes, &row.key)?
                         }
                     };
                     if may_have_moved {
@@ -118,6 +116,80 @@ impl<'a> MovedRows<'a> {
         }
         Ok(false)
     }
+}
+
+/// Fails if `changes` of `table` add a reference whose value has different rows in the two `snapshots`,
+/// or a row for which `has_moved` holds.
+fn check_holders(
+    nodes: [&NodeStore; 2],
+    snapshots: [&Snapshot; 2],
+    table: &TableSchema,
+    changes: &[RowChange],
+    mut has_moved: impl FnMut(&RowId) -> Result<bool>,
+) -> Result<()> {
+    for key in &table.foreign_keys {
+        let mut references = BTreeSet::new();
+        for RowChange { before, after, .. } in changes {
+            let Some(row) = after else { continue };
+            let values =
+                Vec::from_iter(table.get_column_indexes(&key.columns).map(|it| row[it].clone()));
+            if table.has_changed_cells(&key.columns, before.as_ref(), Some(row))
+                && !values.iter().any(Value::is_null)
+            {
+                references.insert(values);
+            }
+        }
+        let parent = snapshots[0].schema.require_table(key.parent_table)?;
+        for values in references {
+            let find_holder = |index: usize| {
+                let keys = snapshots[index].find_keys(
+                    nodes[index],
+                    parent,
+                    &key.parent_columns,
+                    &values,
+                    1,
+                );
+                keys.map(|mut keys| keys.pop())
+            };
+            if let (Some(old_key), Some(key)) = (find_holder(0)?, find_holder(1)?)
+                && (old_key != key || has_moved(&RowId { table: parent.id, key })?)
+            {
+                return Err(Error::Serialization(format!(
+                    "one transaction refers to row {} of {}, and a concurrent one gives its key to another row",
+                    parent.format_key(&old_key),
+                    parent.name
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether the changes between `snapshots`, which `reads` describes, may give a value that
+/// `key` refers to to another row.
+fn may_reuse_value(
+    nodes: &NodeStore,
+    snapshots: [&Snapshot; 2],
+    reads: &ReadLog,
+    key: &ForeignKey,
+) -> Result<bool> {
+    let parent = snapshots[0].schema.require_table(key.parent_table)?;
+    let columns = reads.get_table_columns(parent.id);
+    if columns.has_former_key()
+        || columns.assignment.contains(&ReadColumns::DELETED_PARENT)
+        || !reads.list_former_keys(parent.id).is_empty()
+    {
+        return Ok(true);
+    }
+    let (mut has_release, mut has_acquisition) = (false, false);
+    for change in snapshots[0].diff_table(nodes, parent, snapshots[1]) {
+        let RowChange { before, after, .. } = change?;
+        if parent.has_changed_cells(&key.parent_columns, before.as_ref(), after.as_ref()) {
+            has_release |= before.is_some();
+            has_acquisition |= after.is_some();
+        }
+    }
+    Ok(has_release && has_acquisition)
 }
 
 /// Returns the commits, stashed or not, that only one of `states` has.
@@ -135,7 +207,7 @@ fn list_differing_commits(states: [&Workspace; 2]) -> Result<Vec<Commit>> {
         for entry in branch.read_entries(state.stores.get_nodes(), indexes, Direction::Forward)? {
             let entry = entry?;
             branch.require_trees(&entry)?;
-            let relevant = entry.commits.into_iter().map(|it| it.commit).filter(may_update_keys);
+            let relevant = entry.commits.into_iter().map(|it| it.commit).filter(may_release_keys);
             for commit in relevant {
                 if commits.remove(&commit.id()).is_none() {
                     commits.insert(commit.id(), commit);
@@ -146,7 +218,17 @@ fn list_differing_commits(states: [&Workspace; 2]) -> Result<Vec<Commit>> {
     Ok(commits.into_values().collect())
 }
 
-fn may_update_keys(commit: &Commit) -> bool {
+fn is_delete(delta: &RowDelta) -> bool {
+    matches!(delta, RowDelta::Delete(_))
+}
+
+fn may_release_keys(commit: &Commit) -> bool {
     let mut tables = commit.changesets.iter().flat_map(|changeset| &changeset.tables);
-    !commit.amendments.is_empty() || tables.any(|(_, writes)| writes.has_former_keys())
+    !commit.amendments.is_empty()
+        || tables.any(|(_, writes)| match writes {
+            TableWrites::Rows(rows) => {
+                writes.has_former_keys() || rows.iter().any(|it| is_delete(&it.delta))
+            }
+            TableWrites::Bulk(_) => true,
+        })
 }

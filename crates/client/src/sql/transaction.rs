@@ -25,7 +25,7 @@ use crate::uncommitted::{CounterResets, cancel_undone_writes, stash_earlier_dele
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
 /// The number of changed rows that are checked or applied together.
-const BATCH_ROW_COUNT: usize = 16_384;
+pub(super) const BATCH_ROW_COUNT: usize = 16_384;
 
 /// A transaction that has begun.
 pub(crate) struct OpenTransaction {
@@ -223,9 +223,11 @@ impl OpenTransaction {
             if !Arc::ptr_eq(&current, &self.start) {
                 // A savepoint's rows would undo what others wrote before the lock was taken.
                 let saved_snapshots: Vec<_> = (self.savepoints.iter())
-                    .map(|savepoint| rebase(&savepoint.start, &savepoint.snapshot, &current))
+                    .map(|savepoint| {
+                        rebase(&savepoint.start, &savepoint.snapshot, &savepoint.reads, &current)
+                    })
                     .try_collect()?;
-                let rebased = rebase(&self.start, &self.rows.snapshot, &current)?;
+                let rebased = rebase(&self.start, &self.rows.snapshot, &self.rows.reads, &current)?;
                 let is_serializable = self.is_serializable
                     || self.list_unchanged_rows().len() > UnchangedRows::MAX_COUNT;
                 self.check_unchanged_rows(&current)?;
@@ -383,8 +385,13 @@ fn begin_update(storage: &CloneStorage, interrupt: &InterruptHandle) -> Result<U
     Update::begin_with_lock(storage, lock)
 }
 
-/// Returns the rows of `current` with the changes from the rows of `start` to `edited`.
-fn rebase(start: &Workspace, edited: &Snapshot, current: &Workspace) -> Result<Snapshot> {
+/// Returns the rows of `current` with the changes from the rows of `start` to `edited`, whose log is `reads`.
+fn rebase(
+    start: &Workspace,
+    edited: &Snapshot,
+    reads: &ReadLog,
+    current: &Workspace,
+) -> Result<Snapshot> {
     let (original, latest) = (start.get_snapshot()?, current.get_snapshot()?);
     if latest.schema.chain_hash != original.schema.chain_hash {
         return Err(VersionError::Unexpected {
@@ -427,6 +434,7 @@ fn rebase(start: &Workspace, edited: &Snapshot, current: &Workspace) -> Result<S
             rebased.apply_changes(nodes, &[(table.id, batch)])?;
         }
     }
+    moved_rows.check_concurrent_references(edited, reads)?;
     match find_first_violation(nodes, &latest, &rebased)? {
         Some(violation) => {
             Err(Error::Serialization(format!("together with another transaction, {violation}")))

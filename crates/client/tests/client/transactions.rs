@@ -312,3 +312,49 @@ fn new_child_of_an_open_transaction_keeps_its_parent_or_fails() {
         }
     }
 }
+
+const GRANTS_SCHEMA: &str =
+    "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, name TEXT);
+    CREATE TABLE grants (role TEXT PRIMARY KEY, id INTEGER REFERENCES users ON UPDATE CASCADE,
+        login TEXT REFERENCES users (login) ON UPDATE CASCADE)";
+const USERS: &str = "INSERT INTO users VALUES (1, 'a', 'Ann'), (2, 'b', 'Bob')";
+const GRANTEE_QUERY: &str =
+    "SELECT name FROM grants g JOIN users u ON g.id = u.id OR g.login = u.login";
+
+#[test]
+fn open_transaction_gives_no_concurrent_child_to_another_parent() {
+    let (by_id, by_login) = ("('admin', 2, NULL)", "('admin', NULL, 'b')");
+    let rename = "UPDATE users SET login = 'c' WHERE id = 2";
+    for (statements, grant, is_conflict) in [
+        (&["UPDATE users SET id = id + 1"][..], by_id, true),
+        (&[rename, "UPDATE users SET login = 'b' WHERE id = 1"], by_login, true),
+        (&[rename, "INSERT INTO users VALUES (3, 'b', 'Ben')"], by_login, true),
+        (&[rename, "UPDATE users SET id = 7 WHERE id = 1"], by_id, false),
+    ] {
+        let remote = Remote::start(&[GRANTS_SCHEMA], USERS);
+        let clone = remote.create_clone("clone");
+        let mut connection = clone.connect_sql().unwrap();
+        for sql in ["BEGIN"].iter().chain(statements) {
+            connection.query(sql, &[]).unwrap();
+        }
+        clone.run_sql(&format!("INSERT INTO grants VALUES {grant}"));
+        match connection.query("COMMIT", &[]) {
+            result if is_conflict => assert_fails(result, ErrorCode::Conflict),
+            result => drop(result.unwrap()),
+        }
+        assert_eq!(clone.query(GRANTEE_QUERY), "Bob", "{statements:?}");
+    }
+}
+
+#[test]
+fn new_child_of_an_open_transaction_fails_if_its_parent_was_replaced() {
+    let remote = Remote::start(&[GRANTS_SCHEMA], USERS);
+    let clone = remote.create_clone("clone");
+    let mut connection = clone.connect_sql().unwrap();
+    connection.query("BEGIN", &[]).unwrap();
+    connection.query("INSERT INTO grants VALUES ('admin', 2, NULL)", &[]).unwrap();
+    clone.commit_sql("DELETE FROM users WHERE id = 2");
+    clone.commit_sql("INSERT INTO users VALUES (2, 'b', 'Ben')");
+    assert_fails(connection.query("COMMIT", &[]), ErrorCode::Conflict);
+    assert_eq!(clone.query(GRANTEE_QUERY), "");
+}

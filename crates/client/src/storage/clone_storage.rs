@@ -262,7 +262,9 @@ fn resolve_store_directory(directory: &Path) -> Result<PathBuf> {
 /// Returns the absolute path of `directory`, or of the nearest directory above it, that is a clone.
 fn find_clone_directory(file_system: &dyn FileSystem, directory: &Path) -> Result<PathBuf> {
     let absolute = std::path::absolute(directory).with_path("resolve", directory)?;
-    let mut candidates = absolute.ancestors();
+    // After `..` or a symbolic link, a prefix of the path need not be a directory above it.
+    let resolved = absolute.canonicalize().unwrap_or_else(|_| absolute.clone());
+    let mut candidates = std::iter::once(absolute.as_path()).chain(resolved.ancestors().skip(1));
     let is_clone =
         |directory: &&Path| file_system.exists(&get_state_path(directory)).unwrap_or(true);
     let exists = || file_system.exists(&absolute).unwrap_or(false);

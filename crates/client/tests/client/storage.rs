@@ -428,3 +428,16 @@ fn verify_reports_a_local_row_without_its_parent() {
     result.unwrap();
     assert_fails(clone.verify(), ErrorCode::Corrupt);
 }
+
+#[test]
+fn path_that_only_leads_through_a_clone_does_not_open_it() {
+    let remote = start_remote(false);
+    let clone = remote.create_clone("clone");
+    let sibling = clone.get_directory().join("../sibling");
+    std::fs::create_dir(&sibling).unwrap();
+    let link = clone.get_directory().join("link");
+    std::os::unix::fs::symlink(&sibling, &link).unwrap();
+    for path in [sibling, link] {
+        assert_fails(Repository::open(&path, Options::default()).map(drop), ErrorCode::NotFound);
+    }
+}

@@ -41,7 +41,8 @@ hidden commits of the kind that carries changes through a migration. The first v
 separate rows with equal content keys, which also follow the whole backlog. The second repeated their retractions in
 parts that those commits did not descend from. Such a retraction counts as a revert, and a test lost the moved row.
 
-For a conflict that an ordinary commit more than 64 MiB later removes, see [its own entry](bug-conflict-of-first-request.md).
+One case remains. If a commit causes a conflict and an ordinary commit more than 64 MiB later removes it, the user is
+shown the conflict and has to resolve it.
 
 ## Commits in doubt
 

@@ -8,7 +8,6 @@ use anabranch_history::HistoryError;
 use anabranch_mirror::{Mirror, MissingHistory};
 use anabranch_protocol::DEFAULT_BRANCH;
 
-use super::interim_conflicts::resolve_interim_conflicts;
 use super::stages::StageMerger;
 use super::stop::Stop;
 use super::widening::{convert_to_pull, widen_merge_target};
@@ -147,10 +146,7 @@ impl Merging<'_> {
             };
             self.remove_reproduced_refusals(&stop);
             let merge = stop.to_merge(self.update.get_history());
-            let resolution = &mut self.resolutions[stop.stage];
-            if !resolution.resolve_obsolete_conflicts(&merge, &stop.conflicts)?
-                && !resolve_interim_conflicts(merge.history, &stop, resolution)?
-            {
+            if !self.resolutions[stop.stage].resolve_obsolete_conflicts(&merge, &stop.conflicts)? {
                 return Ok(Attempt::Stopped(stop));
             }
         }

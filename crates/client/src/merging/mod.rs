@@ -4,7 +4,6 @@
 //! to that record and repeats the merge, and the clone moves once the merge succeeds.
 
 mod attempt;
-mod interim_conflicts;
 mod repeated;
 mod report;
 mod resolve;

@@ -46,29 +46,6 @@ impl Stop {
         !conflict.consequences.is_empty() && side == self.incoming_side
     }
 
-    /// Returns whether one of the commits writes `row` of `version`.
-    pub fn is_writing(
-        &self,
-        history: &History,
-        version: SchemaVersion,
-        row: &RowId,
-    ) -> Result<bool> {
-        let schema = history.get_schema(&self.conflicted, version)?;
-        let changesets = self.commits.iter().flat_map(|commit| commit.list_affected_changesets());
-        for (table, writes) in
-            changesets.filter(|it| it.version == version).flat_map(|it| &it.tables)
-        {
-            if *table == row.table
-                && writes
-                    .find_delta(history.get_nodes(), schema.require_table(*table)?, &row.key)?
-                    .is_some()
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     pub fn to_merge<'a>(&'a self, history: &'a History) -> ConflictedMerge<'a> {
         let (commits, upgrades) = (&self.commits, &self.upgrades);
         ConflictedMerge {

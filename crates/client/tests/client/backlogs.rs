@@ -247,34 +247,6 @@ fn small_commit_is_delivered_after_many_rewrites_of_a_large_cell() {
 }
 
 #[test]
-fn conflict_that_a_commit_in_a_later_request_removes_is_not_reported() {
-    let schema = format!(
-        "{BLOB_SCHEMA}; CREATE TABLE s (id INTEGER PRIMARY KEY, slug TEXT UNIQUE,
-           parent_id INTEGER REFERENCES s, n INTEGER MERGE SUM CHECK (n >= 0))"
-    );
-    let (rename, insert) = ("UPDATE s SET slug = 'b'", "INSERT INTO s VALUES (2, 'b', 1, 0)");
-    let decrement = "UPDATE s SET n = n - 4";
-    for (theirs, ours, correction, expected) in [
-        (rename, insert, "UPDATE s SET slug = 'c' WHERE id = 2", "b|5, c|0"),
-        (rename, insert, "DELETE FROM s WHERE id = 2", "b|5"),
-        (rename, "UPDATE s SET slug = 'c'", rename, "b|5"),
-        ("DELETE FROM s", insert, "UPDATE s SET parent_id = NULL", "b|0"),
-        ("DELETE FROM s", rename, "DELETE FROM s", ""),
-        (decrement, decrement, "UPDATE s SET n = n + 10", "a|7"),
-    ] {
-        let remote = start_small_remote(&schema, "INSERT INTO s VALUES (1, 'a', NULL, 5)");
-        let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
-        other.commit_sql(theirs);
-        other.sync();
-        clone.commit_sql(ours);
-        commit_blobs(&clone, 7);
-        clone.commit_sql(correction);
-        assert_converged(&remote, &[&clone, &other]);
-        assert_eq!(other.query("SELECT slug, n FROM s ORDER BY id"), expected, "{correction}");
-    }
-}
-
-#[test]
 fn large_values_of_one_push_all_count_under_a_merge_rule() {
     let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, body TEXT MERGE MAX)";
     let remote = Remote::start(&[schema], "INSERT INTO t VALUES (1, '')");

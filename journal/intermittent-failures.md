@@ -15,3 +15,11 @@ It failed in two ways, each in the test's setup. In 520 runs under load, only th
 with a load average of up to 278 had no violation. Freezing the file system of all nodes for 45 s gave the same failed checks and the same
 message, so the disk had most likely stalled. No cluster can serve without a disk, so the test is unchanged. CI now waits for the writeback
 of its builds before the fault tests.
+
+## A further cause in the damaged leader's test
+
+On an overloaded machine the test still failed in 7 of 60 runs, with no chunk repaired. The first guess was that its writes had made the
+damaged chunks unreachable, but writing one row only gave 19 failures in 100. The logs of 30 runs showed the cause: in 9 of the 10 failures
+the follower had installed no checkpoint. A purge of the log waits for the append that is in flight to the stopped follower, so that
+follower could still replay the log. It then fetches only the primary tree, and the damaged part of the segment is never read. The test
+now counts only a cluster whose follower has installed a checkpoint. Every cluster must still deliver the whole head.

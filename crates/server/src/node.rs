@@ -99,6 +99,11 @@ impl RunningNode {
         self.components.reporter.get_node_status()
     }
 
+    /// Returns how many checkpoints of a leader the node has installed since its start.
+    pub fn count_installed_checkpoints(&self) -> Result<u64> {
+        Ok(self.components.cluster.get_node()?.get_status().counters.installed_checkpoint_count)
+    }
+
     /// Deletes all chunks that the node no longer needs, without waiting for the automatic
     /// collection, and closes the deleted files at once.
     pub fn collect_garbage(&self) -> Result<GcReport> {

@@ -95,14 +95,15 @@ fn node_with_a_damaged_store_repairs_itself() {
 }
 
 fn assert_follower_catches_up_from_a_damaged_leader(damage_segments: impl Fn(&Path)) {
-    let mut repair_counts = (0..5).filter_map(|_| catch_up_from_a_damaged_node(&damage_segments));
+    let mut repair_counts = (0..15).filter_map(|_| catch_up_from_a_damaged_node(&damage_segments));
     assert!(
-        repair_counts.next().expect("the damaged node lost the leadership in each cluster") > 0
+        repair_counts.next().expect("no follower installed a checkpoint of the damaged node") > 0
     );
 }
 
 /// No client reads from the leader after `damage_segments`, so only the follower meets the damage.
-/// Returns how many chunks the damaged node repaired, unless an election let the follower avoid it.
+/// Returns how many chunks the damaged node repaired, unless the follower avoided the damage: after an
+/// election, or by replaying a log that was not purged yet, for which it computes the indexes itself.
 fn catch_up_from_a_damaged_node(damage_segments: impl Fn(&Path)) -> Option<u64> {
     let mut cluster = start_with_frequent_checkpoints();
     let mut clone = create_tracker(&cluster);
@@ -135,7 +136,8 @@ fn catch_up_from_a_damaged_node(damage_segments: impl Fn(&Path)) -> Option<u64> 
     assert_node_has_head(&cluster, lagging, &clone);
     let has_led = before.role == NodeRole::Leader
         && cluster.get_node(lagging).get_status().term == before.term;
-    has_led.then(|| read_metric(&cluster, damaged, "repaired_chunks_total"))
+    let has_installed = cluster.get_node(lagging).count_installed_checkpoints().unwrap() > 0;
+    (has_led && has_installed).then(|| read_metric(&cluster, damaged, "repaired_chunks_total"))
 }
 
 fn edit_largest_file(directory: &Path, edit: impl Fn(&Path)) {

@@ -40,7 +40,9 @@ pub(super) struct PreparedStatement {
     /// `None` if the text is empty.
     command: Option<Command>,
     parameter_types: Vec<WireType>,
-    /// The parameters that are text only for lack of a known type, and are compared with something.
+    /// The parameters that are text only for lack of a known type.
+    untyped_parameters: Vec<usize>,
+    /// Those of them that are compared with something.
     ambiguous_parameters: Vec<usize>,
     /// The parameters that are used both as text and with another type.
     respelled_parameters: Vec<usize>,
@@ -99,37 +101,58 @@ impl PreparedStatement {
             if let Value::Text(text) = &parameters[index]
                 && text.parse().is_ok_and(f64::is_finite)
             {
-                let name = format!("${}", index + 1);
-                let message = format!("parameter {name} could be a number or text");
-                let error = WireError::new(sqlstate::INDETERMINATE_DATATYPE, message);
-                return Err(error.with_hint(format!("write {name}::int, ::float8 or ::text")));
+                let hint = format!("write ${}::int, ::float8 or ::text", index + 1);
+                return Err(create_ambiguity_error(index, "could be a number or text", hint));
+            }
+        }
+        let get_text =
+            |index: usize| values[index].as_deref().filter(|_| formats[index] == Format::Text);
+        for &index in &self.untyped_parameters {
+            let digits = get_text(index).and_then(|text| text.strip_prefix(b"\\x"));
+            if digits.is_some_and(|it| it.len() % 2 == 0 && it.iter().all(u8::is_ascii_hexdigit)) {
+                let hint = format!("write ${}::bytea or ::text", index + 1);
+                return Err(create_ambiguity_error(index, "could be bytes or text", hint));
+            }
+        }
+        for (index, parameter) in parameters.iter().enumerate().filter(|_| self.has_division) {
+            if matches!(parameter, Value::Integer(_))
+                && get_text(index).is_some_and(|it| it.contains(&b'.'))
+            {
+                let hint = format!("write ${}::float8, or pass it without a fraction", index + 1);
+                return Err(create_ambiguity_error(
+                    index,
+                    "could be divided as an integer or as a real number",
+                    hint,
+                ));
             }
         }
         for &index in &self.time_parameters {
-            if formats[index] == Format::Text
-                && values[index].as_deref().is_some_and(is_date_with_offset)
-            {
-                let name = format!("${}", index + 1);
-                let message = format!(
-                    "parameter {name} could be a date or the time at which it starts in another zone"
-                );
-                let error = WireError::new(sqlstate::INDETERMINATE_DATATYPE, message);
-                return Err(error.with_hint(format!("write {name}::date, or pass a time of day")));
+            if get_text(index).is_some_and(is_date_with_offset) {
+                let problem = "could be a date or the time at which it starts in another zone";
+                let hint = format!("write ${}::date, or pass a time of day", index + 1);
+                return Err(create_ambiguity_error(index, problem, hint));
             }
         }
         for &index in &self.respelled_parameters {
-            if let (Some(bytes), Format::Text) = (&values[index], formats[index])
-                && parameters[index].to_string().as_bytes() != &bytes[..]
+            if get_text(index).is_some_and(|text| text != parameters[index].to_string().as_bytes())
             {
-                let (name, other) =
-                    (format!("${}", index + 1), self.parameter_types[index].sql_name);
-                let message = format!("parameter {name} is used both as text and as {other}");
-                let error = WireError::new(sqlstate::INDETERMINATE_DATATYPE, message);
-                return Err(error.with_hint("pass the value in two parameters"));
+                let problem =
+                    format!("is used both as text and as {}", self.parameter_types[index].sql_name);
+                return Err(create_ambiguity_error(
+                    index,
+                    &problem,
+                    "pass the value in two parameters".into(),
+                ));
             }
         }
         Ok(parameters)
     }
+}
+
+/// Returns the error for the parameter with `index`, of which `problem` is the predicate.
+fn create_ambiguity_error(index: usize, problem: &str, hint: String) -> WireError {
+    let message = format!("parameter ${} {problem}", index + 1);
+    WireError::new(sqlstate::INDETERMINATE_DATATYPE, message).with_hint(hint)
 }
 
 /// Returns the statement of `command`, if it only reads rows.
@@ -190,19 +213,20 @@ impl Session<'_> {
             None => Description::default(),
         };
         let is_numeric = |known: &Option<WireType>| known.is_some_and(|it| it.oid == NUMERIC_OID);
-        let (mut numeric_parameters, mut has_division) =
-            (types.iter().positions(is_numeric).collect_vec(), false);
+        let mut numeric_parameters = types.iter().positions(is_numeric).collect_vec();
         if let Some(statement) = statement.filter(|_| !numeric_parameters.is_empty()) {
             numeric_parameters.iter().for_each(|&index| declared_types[index] = None);
             let implied_types =
                 executor.connection.describe(statement, &declared_types)?.parameter_types;
             numeric_parameters
                 .retain(|&index| implied_types.get(index) != Some(&Some(ColumnType::Text)));
-            has_division = tokenize(statement.text())
-                .map_err(SqlError::from)?
-                .iter()
-                .any(|token| token.is_symbol("/"));
         }
+        let has_division = match statement.map(Statement::text).filter(|text| text.contains('/')) {
+            Some(text) => {
+                tokenize(text).map_err(SqlError::from)?.iter().any(|it| it.is_symbol("/"))
+            }
+            None => false,
+        };
         types.resize(types.len().max(inferred_types.len()), None);
         date_parameters
             .into_iter()
@@ -210,11 +234,13 @@ impl Session<'_> {
         for (wire_type, inferred) in types.iter_mut().zip(inferred_types) {
             *wire_type = wire_type.or(inferred.map(WireType::from_column_type));
         }
+        let untyped_parameters = types.iter().positions(Option::is_none).collect();
         let text_type = WireType::from_column_type(ColumnType::Text);
         let parameter_types = types.into_iter().map(|known| known.unwrap_or(text_type)).collect();
         let prepared = PreparedStatement {
             command,
             parameter_types,
+            untyped_parameters,
             ambiguous_parameters,
             respelled_parameters,
             numeric_parameters,

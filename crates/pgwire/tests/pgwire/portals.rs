@@ -313,3 +313,24 @@ async fn expression_is_not_named_after_its_first_call() {
     let names: Vec<_> = statement.columns().iter().map(|column| column.name()).collect();
     assert_eq!(names, ["count(*) - count(slug)", "max(id) OR min(id)", "count"]);
 }
+
+#[tokio::test]
+async fn untyped_bytes_and_reals_are_not_read_as_another_type() {
+    let server = TestServer::start();
+    let mut socket = open_session(&server).await;
+    for (sql, value, expected) in [
+        ("INSERT INTO samples (i, b) VALUES (3, $1)", r"\x00ff", None),
+        ("UPDATE samples SET b = CAST($1 AS BLOB)", r"\x01", Some("42P18")),
+        ("UPDATE samples SET i = length($1)", r"\x01", Some("42P18")),
+        ("UPDATE samples SET t = $1", r"\x01", None),
+        ("UPDATE samples SET r = $1::float8 * i / 2", "1.0", None),
+        ("UPDATE samples SET r = $1 * i / 2", "1.0", Some("42P18")),
+        ("UPDATE samples SET i = i + $1", "1.0", None),
+    ] {
+        let statement = frame_statement(sql, &[value]);
+        let sqlstate = exchange_messages(&mut socket, &[&statement, SYNC], b'Z');
+        assert_eq!(sqlstate.as_deref(), expected, "{sql}");
+    }
+    let rows = query_text(&server.connect().await, "SELECT i, r, t, hex(b) FROM samples").await;
+    assert_eq!(rows, r"4|1.5|\x01|00FF");
+}

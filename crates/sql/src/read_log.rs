@@ -207,6 +207,19 @@ impl ReadLog {
             && !self.has_returned(row)
     }
 
+    /// Returns the keys for which [`Self::is_tracking_key`] holds.
+    pub fn list_tracked_keys(&self) -> BTreeSet<RowId> {
+        let former_keys = self.tables.keys().flat_map(|&table| {
+            self.list_former_keys(table)
+                .into_iter()
+                .map(move |key| RowId { table, key: key.clone() })
+        });
+        former_keys
+            .chain(self.origins.keys().cloned())
+            .filter(|row| self.is_tracking_key(row))
+            .collect()
+    }
+
     pub(crate) fn has_key_change(&self, row: &RowId) -> bool {
         self.tables.get(&row.table).is_some_and(|log| {
             let mut groups = log.groups.iter();

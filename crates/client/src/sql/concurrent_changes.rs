@@ -10,6 +10,8 @@ use anabranch_table::{RowChange, Snapshot, TableId, TableSchema};
 use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
+use super::moved_rows::check_holders;
+use super::transaction::BATCH_ROW_COUNT;
 use crate::{Error, Result};
 
 /// The number of changes of one table above which all its rows count as changed.
@@ -56,6 +58,31 @@ impl ConcurrentChanges {
             if changes.as_ref().is_none_or(|it| !has_same_schema || it.iter().any(is_read)) {
                 let message = format!("another transaction changed rows of {}", table.name);
                 return Err(Error::Serialization(message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the statement that turned `before` into `after` adds a reference to a changed row.
+    pub fn check_references(
+        &self,
+        nodes: &NodeStore,
+        before: &Snapshot,
+        after: &Snapshot,
+    ) -> Result<()> {
+        for table in after.schema.tables.values() {
+            if !table.foreign_keys.iter().any(|key| self.tables.contains_key(&key.parent_table)) {
+                continue;
+            }
+            for batch in &before.diff_table(nodes, table, after).chunks(BATCH_ROW_COUNT) {
+                let batch: Vec<RowChange> = batch.try_collect()?;
+                check_holders([nodes; 2], [before; 2], table, &batch, |row| {
+                    Ok(self.tables.get(&row.table).is_some_and(|changes| {
+                        let find =
+                            |it: &Vec<RowChange>| it.binary_search_by(|it| it.key.cmp(&row.key));
+                        changes.as_ref().is_none_or(|it| find(it).is_ok())
+                    }))
+                })?;
             }
         }
         Ok(())

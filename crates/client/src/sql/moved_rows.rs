@@ -120,7 +120,7 @@ impl<'a> MovedRows<'a> {
 
 /// Fails if `changes` of `table` add a reference whose value has different rows in the two `snapshots`,
 /// or a row for which `has_moved` holds.
-fn check_holders(
+pub(super) fn check_holders(
     nodes: [&NodeStore; 2],
     snapshots: [&Snapshot; 2],
     table: &TableSchema,
@@ -155,7 +155,7 @@ fn check_holders(
                 && (old_key != key || has_moved(&RowId { table: parent.id, key })?)
             {
                 return Err(Error::Serialization(format!(
-                    "one transaction refers to row {} of {}, and a concurrent one gives its key to another row",
+                    "one transaction refers to row {} of {}, and a concurrent one may give its key to another row",
                     parent.format_key(&old_key),
                     parent.name
                 )));

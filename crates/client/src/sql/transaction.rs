@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_sql::{
-    InterruptHandle, ReadLog, ReadSet, SqlError, Transaction, UnchangedRows, UncommittedChanges,
-    find_check_violations,
+    InterruptHandle, ReadLog, ReadSet, RowOrigin, SqlError, Transaction, UnchangedRows,
+    UncommittedChanges, find_check_violations,
 };
 use anabranch_store::WriteGuard;
 use anabranch_table::{
@@ -177,8 +177,10 @@ impl OpenTransaction {
 
     /// Must follow each statement that writes, with the rows `before` it. A failure undoes the statement.
     pub fn finish_write(&mut self, before: Snapshot) -> Result<()> {
-        let result =
-            self.counter_resets.record_statement(&self.start, &before, &self.rows.snapshot);
+        let (nodes, after) = (self.start.stores.get_nodes(), &self.rows.snapshot);
+        let result = (self.concurrent_changes.as_ref())
+            .map_or(Ok(()), |changes| changes.check_references(nodes, &before, after))
+            .and_then(|()| self.counter_resets.record_statement(&self.start, &before, after));
         result.inspect_err(|_| self.rows.snapshot = before)
     }
 
@@ -269,6 +271,21 @@ impl OpenTransaction {
                 != latest.get_row(current.stores.get_nodes(), *table, key)?
             {
                 return Err(create_changed_row_error(original.schema.require_table(*table)?, key));
+            }
+        }
+        Ok(())
+    }
+
+    /// Logs the rows that an edit without SQL has inserted under keys that uncommitted key updates have used.
+    fn record_inserts_at_former_keys(&mut self) -> Result<()> {
+        let (nodes, before) = (self.start.stores.get_nodes(), self.start.get_snapshot()?);
+        for row in self.start.get_working_set().reads.list_tracked_keys() {
+            if before.schema.get_table(row.table).is_some()
+                && before.get_row(nodes, row.table, &row.key)?.is_none()
+                && self.rows.snapshot.get_row(nodes, row.table, &row.key)?.is_some()
+                && !self.rows.reads.is_tracking_key(&row)
+            {
+                self.rows.reads.record_key_acquisition(row, Some(RowOrigin::Inserted));
             }
         }
         Ok(())
@@ -475,6 +492,7 @@ pub(crate) fn edit_rows<T>(
     let mut transaction = OpenTransaction::begin(storage, true, InterruptHandle::default())?;
     let context = transaction.start.get_history().get_context().clone();
     let result = edit(&context, &mut transaction.rows)?;
+    transaction.record_inserts_at_former_keys()?;
     transaction.commit().map(|()| result)
 }
 

@@ -358,3 +358,31 @@ fn new_child_of_an_open_transaction_fails_if_its_parent_was_replaced() {
     assert_fails(connection.query("COMMIT", &[]), ErrorCode::Conflict);
     assert_eq!(clone.query(GRANTEE_QUERY), "");
 }
+
+#[test]
+fn child_after_a_commit_function_fails_if_its_parent_was_renumbered() {
+    let remote = Remote::start(&[GRANTS_SCHEMA], USERS);
+    let clone = remote.create_clone("clone");
+    let mut connection = clone.connect_sql().unwrap();
+    connection.query("BEGIN", &[]).unwrap();
+    connection.query("SELECT id FROM users WHERE name = 'Bob'", &[]).unwrap();
+    clone.run_sql("UPDATE users SET id = id + 1");
+    connection.query("SELECT anabranch_commit('Checkpoint')", &[]).unwrap();
+    let result = connection.query("INSERT INTO grants VALUES ('admin', 2, NULL)", &[]);
+    assert_fails(result, ErrorCode::Conflict);
+    drop(connection);
+    assert_eq!(clone.query(GRANTEE_QUERY), "");
+}
+
+#[test]
+fn imported_row_does_not_take_the_writes_of_a_deleted_row() {
+    let remote = Remote::start(&[GRANTS_SCHEMA], USERS);
+    let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+    other.commit_sql("UPDATE users SET login = 'ann' WHERE id = 1");
+    other.sync();
+    clone.run_sql("UPDATE users SET id = 5 WHERE id = 1; DELETE FROM users WHERE id = 5");
+    clone.import_rows("users", &b"id,login,name\n5,a,Amy\n"[..], &Default::default()).unwrap();
+    clone.commit_sql("UPDATE users SET id = 1 WHERE id = 5");
+    assert_fails(clone.try_sync(), ErrorCode::Conflict);
+    assert_eq!(clone.query("SELECT login, name FROM users WHERE id = 1"), "a|Amy");
+}

@@ -35,7 +35,21 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     };
     print_commit(&commit, output)?;
     output.print_line("")?;
+    let mut is_moved = false;
     arguments.format.print_differences(output, convert_commit(&commit), |visit| {
-        repository.show(&commit.id.to_string(), visit).map(drop)
-    })
+        // An ID names only the commits of local branches.
+        let shown = match repository.show(&commit.id.to_string(), visit) {
+            Err(error) if error.get_code() == ErrorCode::NotFound => {
+                repository.show(&arguments.revision, visit)?
+            }
+            result => result?,
+        };
+        is_moved = shown.id != commit.id;
+        Ok(())
+    })?;
+    if is_moved {
+        let message = format!("{} moved while it was read; repeat the command", arguments.revision);
+        return Err(CommandError::new(ErrorCode::Conflict, message));
+    }
+    Ok(())
 }

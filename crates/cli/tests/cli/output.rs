@@ -123,3 +123,14 @@ fn a_failed_sync_never_advises_to_repeat_a_script_of_local_writes() {
     let error = &clone.run_command(&arguments).parse_json()["error"];
     assert!(error["hint"].as_str().unwrap().starts_with("do not repeat the script"), "{error}");
 }
+
+#[test]
+fn show_prints_an_unpulled_commit_of_a_remote_branch() {
+    let sandbox = Sandbox::with_cluster(1);
+    let clone = sandbox.publish_clone("a", "CREATE TABLE t (id INTEGER PRIMARY KEY)");
+    clone.run_json(&["sql", "INSERT INTO t VALUES (1)", "--commit", "Add 1", "--push"]);
+    clone.run_json(&["sql", "INSERT INTO t VALUES (2)", "--commit", "Add 2", "--sync"]);
+    let expected = clone.run_json(&["show", "HEAD"]);
+    clone.run_json(&["reset", "--hard", "HEAD~1"]);
+    assert_eq!(clone.run_json(&["show", "origin/main"]), expected);
+}

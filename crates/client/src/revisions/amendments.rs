@@ -6,9 +6,11 @@
 use std::collections::{HashMap, HashSet};
 
 use anabranch_history::{
-    AcceptedCommit, Amendment, AmendmentKind, Changeset, CommitId, Entry, RowDelta, TableWrites,
+    AcceptedCommit, Amendment, AmendmentKind, BulkWrite, Changeset, CommitId, Entry, RowDelta,
+    TableWrites,
 };
 use anabranch_table::{ColumnId, Key, RowId, TableId, TableSchema};
+use anabranch_tree::NodeStore;
 
 use super::RowDifference;
 use crate::Result;
@@ -39,6 +41,7 @@ pub(super) struct AmendedRows {
 impl AmendedRows {
     /// Reads the ancestors of the commit at `offset` of `entry`. `older_entries` are newest first.
     pub fn read(
+        nodes: &NodeStore,
         entry: &Entry,
         offset: usize,
         mut older_entries: impl Iterator<Item = Result<Entry>>,
@@ -60,7 +63,7 @@ impl AmendedRows {
                     first_position = first_position.min(accepted.ancestors.get_prefix());
                     result.target_indexes.insert(id, result.commits.len());
                 }
-                if result.add_events(accepted, &scope) || is_target {
+                if result.add_events(nodes, accepted, &scope) || is_target {
                     result.commits.push((position, accepted.clone()));
                 }
             }
@@ -72,7 +75,7 @@ impl AmendedRows {
     }
 
     /// Adds the events of `accepted`, the next of [`Self::commits`]. Returns whether it has any.
-    fn add_events(&mut self, accepted: &AcceptedCommit, scope: &Scope) -> bool {
+    fn add_events(&mut self, nodes: &NodeStore, accepted: &AcceptedCommit, scope: &Scope) -> bool {
         let (commit, commit_index, mut has_event) = (&accepted.commit, self.commits.len(), false);
         let written = commit.changesets.iter().map(|it| (commit.id(), None, it));
         let amended = commit.amendments.iter().map(|it| (it.target, Some(it.kind), &it.writes));
@@ -92,6 +95,9 @@ impl AmendedRows {
                             }
                         }
                     }
+                    TableWrites::Bulk(write)
+                        if changeset.version.0 >= version
+                            && scope.is_unaffected(nodes, table, write) => {}
                     _ => {
                         self.table_events.entry(table).or_default().push(create_event(vec![None]));
                         has_event = true;
@@ -176,5 +182,14 @@ impl Scope {
             }
         }
         scope
+    }
+
+    /// Returns whether `write` is known to change none of the rows. The clone may lack its trees.
+    fn is_unaffected(&self, nodes: &NodeStore, table: TableId, write: &BulkWrite) -> bool {
+        !self.bulk_tables.contains(&table)
+            && self.rows.iter().filter(|row| row.table == table).all(|row| {
+                let rows = [&write.before, &write.after].map(|tree| tree.get(nodes, &row.key));
+                matches!(rows, [Ok(before), Ok(after)] if before == after)
+            })
     }
 }

@@ -12,6 +12,7 @@ use anabranch_mirror::{MissingHistory, VersionRange, find_upgrades};
 use anabranch_store::ChunkHash;
 use anabranch_table::{SchemaVersion, Snapshot};
 
+use super::diff::{is_merge_commit, list_commit_parts};
 use super::entries::EntryReader;
 use super::{ReadView, record_pushed_commits};
 use crate::commit::run_merge;
@@ -124,6 +125,17 @@ impl<'a> RevisionReader<'a> {
             None => self.check_out(name)?,
         };
         self.find_recent_commit(checkout, skipped_count, revision)
+    }
+
+    /// Returns the oldest commit that `~N` or `^` leaves out of `revision`, if it is a merge commit.
+    pub(super) fn find_skipped_merge(&self, revision: &str) -> Result<Option<Commit>> {
+        let (name, skipped_count) = parse_revision(revision)?;
+        let Some(index) = skipped_count.checked_sub(1) else { return Ok(None) };
+        let found = self.find_commit(&format!("{name}~{index}"))?;
+        let commit = found.get_commit().clone();
+        let is_merge = is_merge_commit(std::slice::from_ref(&commit))
+            && is_merge_commit(&list_commit_parts(self.connections, self.workspace, found)?);
+        Ok(is_merge.then_some(commit))
     }
 
     fn check_out_branch(&self, name: &str) -> Result<Option<Checkout>> {

@@ -187,7 +187,12 @@ pub(crate) fn show_commit(view: &ReadView, revision: &str, visit: Visitor) -> Re
     for commit in kept_parts.into_iter().chain(parts) {
         let amendments = commit.amendments.iter().filter(|it| it.kind != AmendmentKind::Confirm);
         let amended_rows = match amendments.clone().next() {
-            Some(_) => read_amended_rows(&commit, entry.clone(), older_entries.fork()?)?,
+            Some(_) => read_amended_rows(
+                workspace.stores.get_nodes(),
+                &commit,
+                entry.clone(),
+                older_entries.fork()?,
+            )?,
             None => AmendedRows::default(),
         };
         let written = commit.changesets.iter().map(|it| (None, it));
@@ -210,8 +215,16 @@ pub(crate) fn show_commit(view: &ReadView, revision: &str, visit: Visitor) -> Re
     Ok(info)
 }
 
+/// Returns whether the commit with `parts`, as [`list_commit_parts`] returns them, only joins its parents.
+pub(super) fn is_merge_commit(parts: &[Commit]) -> bool {
+    parts
+        .iter()
+        .all(|it| it.kind != CommitKind::Claim && it.list_affected_changesets().next().is_none())
+}
+
 /// Reads the rows that `commit` amends. It is in `entry` or in one of `older_entries`, or else in no log.
 fn read_amended_rows(
+    nodes: &anabranch_tree::NodeStore,
     commit: &Commit,
     entry: Entry,
     older_entries: EntryReader,
@@ -219,7 +232,7 @@ fn read_amended_rows(
     let mut entries = [Ok(entry)].into_iter().chain(older_entries);
     while let Some(entry) = entries.next().transpose()? {
         if let Some(offset) = entry.commits.iter().position(|it| it.commit.id() == commit.id()) {
-            return AmendedRows::read(&entry, offset, entries);
+            return AmendedRows::read(nodes, &entry, offset, entries);
         }
     }
     Ok(AmendedRows::default())

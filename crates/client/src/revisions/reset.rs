@@ -57,6 +57,18 @@ pub(crate) fn reset_branch(
     // Kept changes build on the existing separating commits, which are added below.
     let reader = RevisionReader::new(&update, connections).with_separation(mode == ResetMode::Hard);
     let checkout = reader.check_out(revision)?;
+    if mode == ResetMode::Hard
+        && let Some(merge) = reader.find_skipped_merge(revision)?
+    {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            format!(
+                "{revision} lacks the merge commit {:.12}, but has all the commits that it merged",
+                merge.id()
+            ),
+            "run `anabranch log`, and reset to the ID of the commit that the branch should end with",
+        ));
+    }
     if checkout.branch.get_version() > old.get_version() {
         let (local, other_version) = (old.get_version(), checkout.branch.get_version());
         return Err(VersionError::Older { local, other: revision.to_owned(), other_version }.into());

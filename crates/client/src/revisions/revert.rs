@@ -7,7 +7,7 @@ use anabranch_history::{
 use anabranch_mirror::MissingHistory;
 
 use super::RevisionReader;
-use super::diff::list_commit_parts;
+use super::diff::{is_merge_commit, list_commit_parts};
 use super::rewrite::merge_separated;
 use crate::announcement::finish_merge;
 use crate::commit_factory::CommitFactory;
@@ -38,8 +38,7 @@ pub(crate) fn revert_commit(
         return Err(Error::refuse(ErrorCode::SchemaVersion, message));
     }
     let parts = list_commit_parts(connections, &update, found)?;
-    let has_writes = parts.iter().any(|part| part.list_affected_changesets().next().is_some());
-    if !has_writes && reverted.kind == CommitKind::Regular {
+    if is_merge_commit(&parts) {
         let message =
             format!("commit {:.12} is a merge, and has no writes of its own", reverted.id());
         let hint = "revert the merged commits, which `anabranch log` lists, newest first";

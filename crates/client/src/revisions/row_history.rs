@@ -121,10 +121,12 @@ impl RowTracer {
             }
             let (amendments, mut amended_rows) = (accepted.commit.amendments.iter().rev(), None);
             for amendment in amendments.filter(|it| it.kind != AmendmentKind::Confirm) {
+                let nodes = self.nodes.clone();
                 self.visit_deltas(&amendment.writes, |table, key, delta| {
                     let rows = match &mut amended_rows {
                         Some(rows) => rows,
                         None => amended_rows.insert(AmendedRows::read(
+                            &nodes,
                             entry,
                             offset,
                             older_entries.fork()?,

@@ -816,3 +816,32 @@ fn revert_of_a_merge_commit_is_refused() {
         a SELECT title, state FROM t => topic|ready";
     run_scenario(SCHEMA, ROW, script);
 }
+
+#[test]
+fn hard_reset_does_not_remove_only_a_merge_commit() {
+    let script = "a branch topic
+        a commit UPDATE t SET state = 'ready'
+        a switch topic
+        a commit UPDATE t SET title = 'topic'
+        a switch main
+        a merge topic
+        a commit UPDATE t SET state = 'done'
+        a reset --hard HEAD~2 => refused
+        a reset --hard HEAD~1
+        a reset --hard HEAD~1 => refused
+        a SELECT title, state FROM t => topic|ready";
+    run_scenario(SCHEMA, ROW, script);
+}
+
+#[test]
+fn reverted_insert_is_a_delete_in_the_history_after_a_bulk_write_of_other_rows() {
+    let script = "a commit INSERT INTO users VALUES (0)
+        a commit WITH RECURSIVE s(i) AS (SELECT 2 UNION ALL SELECT i + 1 FROM s WHERE i < 11000) INSERT INTO users SELECT i FROM s
+        a revert HEAD~1
+        a SELECT after IS NULL FROM anabranch_history('users', 0) LIMIT 1 => 1";
+    run_scenario(
+        "CREATE TABLE users (id INTEGER PRIMARY KEY)",
+        "INSERT INTO users VALUES (1)",
+        script,
+    );
+}

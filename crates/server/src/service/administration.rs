@@ -2,12 +2,13 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_consensus::MemberRole;
-use anabranch_protocol::{Role, TokenHash, TokenRecord, parse_host};
+use anabranch_protocol::{NodeStatus, Role, TokenHash, TokenRecord, parse_host};
 
 use super::fence::FencedChange;
 use crate::clock::get_wall_time;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError, check_limit};
+use crate::peer::{PeerRequest, ask_peer};
 use crate::pipeline::Round;
 use crate::state::Command;
 
@@ -66,7 +67,25 @@ pub(super) async fn change_member(
 ) -> Result<()> {
     parse_host(address)?;
     let leadership = cluster.get_leadership()?;
+    if role.is_some() {
+        require_no_alias(cluster, address).await?;
+    }
     let _lock = cluster.membership_lock.lock().await;
     attempt.start_external_change().await?;
     Ok(cluster.get_node()?.change_member_as_leader(leadership, address, role).await?)
+}
+
+/// Fails if a node answers at `address` but has another one, since it never joins under this one.
+async fn require_no_alias(cluster: &ClusterHandle, address: &str) -> Result<()> {
+    let peer = cluster.get_node()?.get_peer(address);
+    match ask_peer::<NodeStatus>(&peer, &PeerRequest::GetNodeStatus).await {
+        Ok(NodeStatus { address: own_address, .. }) if own_address != address => {
+            let message = format!(
+                "the node that answers at {address} has the address {own_address}, and is a member \
+                 only under that one"
+            );
+            Err(ServerError::refuse(ErrorCode::InvalidInput, message))
+        }
+        _ => Ok(()),
+    }
 }

@@ -64,6 +64,20 @@ fn status_reports_each_role() {
 }
 
 #[test]
+fn node_is_not_added_under_a_second_spelling_of_its_address() {
+    let cluster = TestCluster::start(1);
+    let client = create_tracker(&cluster).client;
+    let address = cluster.get_report().nodes[0].address.clone();
+    let alias = address.replace(':', ":0");
+    // A node that does not answer in time counts as not started yet.
+    wait_until("the alias is refused", || match client.add_node(&alias, true) {
+        Ok(()) => client.remove_node(&alias).map(|()| false).unwrap(),
+        Err(error) => error.to_string().contains(&format!("has the address {address}")),
+    });
+    assert_eq!(client.get_cluster_status().unwrap().nodes.len(), 1);
+}
+
+#[test]
 fn voter_is_replaced_online() {
     let mut cluster = TestCluster::start(3);
     let mut clone = create_tracker(&cluster);

@@ -5,7 +5,7 @@
 
 use anabranch_history::{Conflict, ConflictKind, EntryReference};
 use anabranch_mirror::VersionRange;
-use anabranch_protocol::PushStatus;
+use anabranch_protocol::{DEFAULT_BRANCH, PushStatus};
 use anabranch_table::SchemaVersion;
 
 use super::batches::{PushPlan, push_batches};
@@ -57,6 +57,11 @@ pub(super) fn push_commits(
     match options.upgrade {
         // The first push creates the database, with all of its versions.
         UpgradeMode::Refuse if is_remote_empty => upgrade_remote(exchange, UpgradeMode::Switch)?,
+        UpgradeMode::Refuse
+            if options.recovers_lost_commits && follows_default_branch(exchange)? =>
+        {
+            upgrade_remote(exchange, UpgradeMode::Switch)?
+        }
         UpgradeMode::Refuse => verify_local_upgrade(exchange)?,
         mode => upgrade_remote(exchange, mode)?,
     }
@@ -99,6 +104,20 @@ pub(super) fn push_commits(
         }
         Some(_) => Err(create_version_error(head, &reply.chain).into()),
     }
+}
+
+/// Returns whether the remote branch lacks migrations that it had published and that the default branch
+/// has. A lost branch starts again from an entry that can precede them.
+fn follows_default_branch(exchange: &mut Exchange) -> StepResult<bool> {
+    let (state, chain_hash) =
+        (&exchange.update.state.branch, exchange.update.get_head().get_chain_hash());
+    let version = exchange.update.get_version();
+    if version != state.published_version || version <= state.progress.upstream_version {
+        return Ok(false);
+    }
+    let status = exchange.call_remote(|remote, _| Ok(remote.client.get_database_status()?))?;
+    let default = status.branches.iter().filter(|branch| branch.name == DEFAULT_BRANCH);
+    Ok(default.flat_map(|branch| &branch.chain).any(|info| info.chain_hash == chain_hash))
 }
 
 /// Before commits written on a locally computed version leave, checks that version against the

@@ -642,3 +642,28 @@ fn lost_migrations_are_aborted_and_their_commits_follow_the_one_that_replaces_th
         assert_eq!(first.query("SELECT * FROM notes"), "7");
     }
 }
+
+#[test]
+fn recovered_branch_gets_the_migrations_and_the_bulk_commits_that_main_has_again() {
+    let mut remote = Remote::start_tracker();
+    push_long_history(&remote.create_clone("author"), 1);
+    back_up(&remote);
+    let mut old = remote.create_clone("old");
+    old.commit_sql("INSERT INTO comments VALUES (0, 'a')");
+    old.commit_sql(&format_event_insert(11_000));
+    old.migrate_to(2);
+    old.push(SWITCH).unwrap();
+    old.sync();
+    let mut recent = remote.create_clone("recent");
+    recent.create_branch("task", None, true).unwrap();
+    recent.commit_sql(INCREMENT);
+    recent.sync();
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    old.push(RECOVER).unwrap();
+    let options = PushOptions { recovers_lost_commits: true, ..PushOptions::default() };
+    assert_eq!(recent.push(options).unwrap().recovery_branch, None);
+    let query =
+        "SELECT sum(view_count), (SELECT count(*) FROM comments), (SELECT count(*) FROM events)
+        FROM issues";
+    assert_eq!(remote.create_clone("other").query_at("origin/task", query), "1|271|11002");
+}

@@ -667,3 +667,26 @@ fn recovered_branch_gets_the_migrations_and_the_bulk_commits_that_main_has_again
         FROM issues";
     assert_eq!(remote.create_clone("other").query_at("origin/task", query), "1|271|11002");
 }
+
+#[test]
+fn third_part_of_a_lost_history_does_not_restore_a_maximum_of_the_first() {
+    let schema = "CREATE TABLE jobs (id TEXT PRIMARY KEY, priority INTEGER MERGE MAX);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, job_id TEXT)";
+    let mut remote = Remote::start(&[schema], "INSERT INTO jobs VALUES ('a', 0)");
+    back_up(&remote);
+    let mut first = remote.create_clone("first");
+    first.commit_sql("UPDATE jobs SET priority = 7");
+    push_long_history(&first, 1);
+    first.commit_sql("UPDATE jobs SET priority = 8");
+    first.sync();
+    let [mut second, mut third] = ["second", "third"].map(|name| remote.create_clone(name));
+    third.commit_sql("UPDATE jobs SET priority = 4");
+    third.sync();
+    restore_backup(&mut remote, &mut [&mut first, &mut second, &mut third]);
+    second.push(RECOVER).unwrap();
+    first.push(RECOVER).unwrap();
+    assert_fails(third.push(RECOVER), ErrorCode::Conflict);
+    third.resolve(Side::Ours, None, &[]).unwrap();
+    assert_converged(&remote, &[&first, &second, &third]);
+    assert_eq!(first.query("SELECT priority FROM jobs"), "4");
+}

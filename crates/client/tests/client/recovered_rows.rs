@@ -192,3 +192,26 @@ fn recent_clone_supplies_the_rows_that_its_commits_of_older_versions_depend_on()
     assert_eq!(recent.query(JOBS), "0|name0|9|10, 1|updated|6|13, 2|parent|9|10");
     assert_eq!(recent.query(STEPS), "0|0, 20|2");
 }
+
+#[test]
+fn three_parts_of_a_lost_history_give_its_rows() {
+    for version in [1, 2] {
+        let mut remote = start_remote(OPERATIONS.len().pow(3));
+        let mut first = remote.create_clone("first");
+        commit_part(&first, 1, 3);
+        upgrade(&first, version);
+        push_long_history(&first, 1);
+        let mut second = remote.create_clone("second");
+        commit_part(&second, 2, 3);
+        push_long_history(&second, 1000);
+        let mut third = remote.create_clone("third");
+        commit_part(&third, 3, 3);
+        let expected = [JOBS, STEPS].map(|query| third.query(query));
+        restore_backup(&mut remote, &mut [&mut first, &mut second, &mut third]);
+        recover(&third, Side::Ours);
+        recover(&second, Side::Theirs);
+        recover(&first, Side::Theirs);
+        assert_converged(&remote, &[&first, &second, &third]);
+        assert_rows(&first, &expected);
+    }
+}

@@ -32,6 +32,16 @@ impl<'a> LostAncestors<'a> {
         (!own_grafts.is_empty()).then_some(Self { own_grafts, grafts })
     }
 
+    /// Returns the positions of the grafts, which identify the lost commits.
+    pub fn list_graft_positions(&self) -> Vec<u64> {
+        self.own_grafts.iter().map(|graft| graft.stamp.position).collect()
+    }
+
+    /// Returns whether a clone has recovered the commit of each graft.
+    pub fn are_recovered(&self) -> bool {
+        self.own_grafts.iter().all(|graft| graft.recovered.is_some())
+    }
+
     /// Returns whether `commit` descends from one of the grafts.
     pub fn precedes(&self, commit: &Stamp) -> bool {
         self.own_grafts.iter().any(|graft| commit.descends_from(&graft.stamp))

@@ -5,7 +5,10 @@
 //! else those writes did, such as removing a row's former key. While the older part is lost, the
 //! rows of the newer part also supply what its commits depend on.
 
+use std::cmp::Reverse;
+
 use anabranch_table::{Column, MergeRule, Row, RowId, SchemaVersion, TableSchema};
+use itertools::Itertools;
 
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
@@ -15,6 +18,13 @@ use crate::history::get_table;
 use crate::merge::{DecodedWrite, LostAncestors, WriteReader, add_difference};
 use crate::stamp::Stamp;
 use crate::{Conflict, ConflictKind, HistoryError, Result, RowDelta, WriteKind};
+
+/// The result of a row's writes in the order of the lost history.
+struct ReplayedRow {
+    cells: Option<Row>,
+    /// Whether one of the writes is an insert or a delete. Otherwise they have updated the base row.
+    has_reset: bool,
+}
 
 impl Choice<'_> {
     /// Writes the rows of `conflict` as the lost history had them, if the winner's writes succeed the
@@ -27,19 +37,34 @@ impl Choice<'_> {
         if self.sides.get_reader().recovery_grafts.is_empty() || !conflict.consequences.is_empty() {
             return Ok(false);
         }
-        let rows = match conflict.kind {
-            _ if self.winner == self.merge.incoming_side => self.list_incoming_rows(conflict)?,
-            ConflictKind::Cell | ConflictKind::Existence if conflict.rows.len() == 1 => {
-                Vec::from_iter(self.replay_row(&conflict.rows[0])?)
+        let (mut rows, mut indexes) = (self.list_incoming_rows(conflict)?, None);
+        if let ([row], ConflictKind::Cell | ConflictKind::Existence) =
+            (&conflict.rows[..], conflict.kind)
+            && rows.is_empty()
+            && self.winner != self.merge.incoming_side
+            && let Some(ReplayedRow { cells, has_reset }) = self.replay_row(row)?
+        {
+            rows.push(cells);
+            // The other cells of the base row may still lack the writes of an older part.
+            if conflict.kind == ConflictKind::Cell && !has_reset {
+                let table = get_table(&self.merged_rows.schema, row.table)?;
+                let names = conflict.columns.iter();
+                indexes = Some(names.filter_map(|it| table.find_column_index(it)).collect_vec());
             }
-            _ => Vec::new(),
-        };
+        }
         let (ConflictedMerge { history, merged, .. }, mut is_changed) = (*self.merge, false);
         for (row, chosen) in conflict.rows.iter().zip(rows) {
             let current = self.merged_rows.get_row(history.get_nodes(), row.table, &row.key)?;
             if conflict.kind.is_write_conflict() || chosen != current {
                 let writes = &mut resolution.writes;
-                writes.set_row(history, merged, self.version, row, chosen.as_ref(), None)?;
+                writes.set_row(
+                    history,
+                    merged,
+                    self.version,
+                    row,
+                    chosen.as_ref(),
+                    indexes.as_deref(),
+                )?;
                 is_changed = true;
             }
         }
@@ -55,43 +80,48 @@ impl Choice<'_> {
         Ok(writes)
     }
 
-    /// Returns the rows of `conflict` as the branch of the incoming commits has them, if those are the
-    /// newer part and the log has only older writes to the rows. Otherwise it returns none.
+    /// Returns the rows of `conflict` as the branch of the incoming commits has them, if those follow
+    /// lost commits and the log has only older writes to the rows. Otherwise it returns none. If the
+    /// log has no write to them at all, it has nothing to win with, so either winner gets those rows.
     fn list_incoming_rows(&self, conflict: &Conflict) -> Result<Vec<Option<Row>>> {
         let (grafts, version) = (&self.sides.get_reader().recovery_grafts, self.version);
+        let (side, is_winner) = (self.merge.incoming_side, self.winner == self.merge.incoming_side);
         let is_reset = |write: &SideWrite| write.is_own && !write.is_update();
         let concerns_whole_rows = match conflict.kind {
             ConflictKind::Existence | ConflictKind::Unique | ConflictKind::ForeignKey => true,
             ConflictKind::Cell => {
-                self.list_side_writes(self.winner, &conflict.rows)?.iter().any(is_reset)
+                !is_winner || self.list_side_writes(side, &conflict.rows)?.iter().any(is_reset)
             }
             _ => false,
         };
         let mut stamps = self.incoming.list_stamped_commits().map(|(stamp, _)| stamp);
         let lost = stamps.find_map(|stamp| LostAncestors::find(grafts, &stamp, WriteKind::Edit));
         let Some(lost) = lost.filter(|_| concerns_whole_rows) else { return Ok(Vec::new()) };
-        let losing = self.list_side_writes(self.winner.to_opposite(), &conflict.rows)?;
-        if self.merge.incoming_branch.is_none()
-            || !losing.iter().all(|write| lost.may_contain(&write.stamp))
-        {
+        let opposing = self.list_side_writes(side.to_opposite(), &conflict.rows)?;
+        let is_successor = match is_winner {
+            true => opposing.iter().all(|write| lost.may_contain(&write.stamp)),
+            false => opposing.is_empty() && !lost.are_recovered(),
+        };
+        if self.merge.incoming_branch.is_none() || !is_successor {
             return Ok(Vec::new());
         }
-        let get_row = |row| match self.merge.find_side_row(self.winner, version, row)? {
-            Some(cells) => Ok(cells),
-            None => self.derive_older_row(row)?.ok_or_else(|| {
-                HistoryError::RefusedChoice(format!(
-                    "the rows of schema version {version} depend on commits that a restore lost, \
-                     which `anabranch push --recover` in an older clone delivers: {}",
-                    conflict.message
-                ))
-            }),
+        let find_row = |row| match self.merge.find_side_row(side, version, row)? {
+            None => self.derive_older_row(row),
+            cells => Ok(cells),
         };
-        conflict.rows.iter().map(get_row).collect()
+        match conflict.rows.iter().map(find_row).collect::<Result<Option<_>>>()? {
+            None if is_winner => Err(HistoryError::RefusedChoice(format!(
+                "the rows of schema version {version} depend on commits that a restore lost, which \
+                 `anabranch push --recover` in an older clone delivers: {}",
+                conflict.message
+            ))),
+            rows => Ok(rows.unwrap_or_default()),
+        }
     }
 
     /// Returns the result of the incoming writes to `row` followed by those of the log, if the former
     /// are the older part. Returns `None` if the row has other writes, or if its start is unknown.
-    fn replay_row(&self, row: &RowId) -> Result<Option<Option<Row>>> {
+    fn replay_row(&self, row: &RowId) -> Result<Option<ReplayedRow>> {
         let ConflictedMerge { history, branch, merged, resolving_commit, .. } = *self.merge;
         let (reader, table) =
             (self.sides.get_reader(), get_table(&self.merged_rows.schema, row.table)?);
@@ -109,12 +139,16 @@ impl Choice<'_> {
             LostAncestors::find(&reader.recovery_grafts, &write.stamp, write.write.kind)
         };
         let is_logged = |write: &DecodedWrite| write.stamp.position < branch.end_position;
-        let lost = Vec::from_iter(writes.iter().filter(|it| is_logged(it)).filter_map(find_lost));
-        let may_be_lost = |stamp: &Stamp| lost.iter().any(|it| it.may_contain(stamp));
+        let lost = writes.iter().filter(|it| is_logged(it)).filter_map(find_lost);
+        let lost = Vec::from_iter(lost.unique_by(LostAncestors::list_graft_positions));
+        let count_successors =
+            |stamp: &Stamp| lost.iter().filter(|it| it.may_contain(stamp)).count();
+        let may_be_lost = |stamp: &Stamp| count_successors(stamp) > 0;
         let losing = self.list_side_writes(self.winner.to_opposite(), std::slice::from_ref(row))?;
-        let (older, newer): (Vec<_>, Vec<_>) = writes.iter().partition(|write| {
-            may_be_lost(&write.stamp) && !(is_logged(write) && find_lost(write).is_some())
-        });
+        let (mut older, newer): (Vec<_>, Vec<_>) =
+            writes.iter().partition(|write| may_be_lost(&write.stamp));
+        // The log can have several parts, in the order of their recovery.
+        older.sort_by_cached_key(|write| Reverse(count_successors(&write.stamp)));
         let last_reset = newer.iter().rposition(|write| !write.is_update());
         let is_explained = |write: &&DecodedWrite| {
             lost.iter().any(|it| it.precedes(&write.stamp))
@@ -138,10 +172,10 @@ impl Choice<'_> {
             let Some(cells) = &mut cells else { return Ok(None) };
             apply_update(table, &write.write.delta, cells)?;
         }
-        Ok(Some(cells))
+        Ok(Some(ReplayedRow { cells, has_reset: start > 0 }))
     }
 
-    /// Returns `row` at the version of the conflicts, which the winner's branch does not hold, from
+    /// Returns `row` at the version of the conflicts, which the incoming branch does not hold, from
     /// that branch's oldest base. Returns `None` unless the migrations between them copy the row.
     fn derive_older_row(&self, row: &RowId) -> Result<Option<Option<Row>>> {
         let ConflictedMerge { history, incoming_branch, .. } = *self.merge;
@@ -181,7 +215,7 @@ impl Choice<'_> {
         Ok(derived.iter().all(|cells| table.validate_row(cells).is_ok()).then_some(derived))
     }
 
-    /// Returns `cells` of `row` without the writes that the winner made at `version`.
+    /// Returns `cells` of `row` without the writes that the incoming side made at `version`.
     fn undo_writes(
         &self,
         version: SchemaVersion,
@@ -190,7 +224,7 @@ impl Choice<'_> {
         mut cells: Option<Row>,
     ) -> Result<Option<Row>> {
         let selection = Cells { row: row.clone(), columns: None };
-        let writes = self.sides.list_writes(self.winner, version, &selection)?;
+        let writes = self.sides.list_writes(self.merge.incoming_side, version, &selection)?;
         for write in writes.into_iter().rev().filter(|it| it.version == version && it.is_own) {
             match (write.delta.invert(), &mut cells) {
                 (delta @ RowDelta::Update(_), Some(cells)) => apply_update(table, &delta, cells)?,

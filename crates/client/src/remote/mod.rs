@@ -49,8 +49,17 @@ impl RemoteBranch {
 
     /// Fails unless the branch's log has `entry`.
     pub fn require_entry(&mut self, stores: &Stores, entry: EntryReference) -> Result<()> {
-        let request = SyncRequest { required_entry: Some(entry), ..SyncRequest::default() };
-        Ok(self.send_request(stores, request).map(drop)?)
+        self.request_tip(stores, Some(entry)).map(drop)
+    }
+
+    /// Returns the last entry of the branch's log. Fails if that log lacks `required_entry`.
+    pub fn request_tip(
+        &mut self,
+        stores: &Stores,
+        required_entry: Option<EntryReference>,
+    ) -> Result<EntryReference> {
+        let request = SyncRequest { required_entry, ..SyncRequest::default() };
+        Ok(self.send_request(stores, request)?.reply.tip)
     }
 
     pub fn to_log(&self) -> RemoteLog {

@@ -208,11 +208,16 @@ fn settle_pushes(exchange: &mut Exchange) -> StepResult<HashSet<CommitId>> {
     let pending = exchange.update.list_unacknowledged_commits()?;
     let mut commits: Vec<_> = pending.iter().map(|pending| pending.commit.to_parent()).collect();
     commits.extend(claim.iter().map(|claim| claim.commit.to_parent()));
+    let last_entry = exchange.update.state.branch.get_last_upstream_entry();
     // A push that this request does not fence has saved a newer epoch, which causes a restart.
     let (accepted, tip) = exchange.call_remote(|remote, stores| {
         let accepted = remote.settle_commits(&commits)?;
-        let status = (!accepted.is_empty()).then(|| remote.request_status(stores)).transpose()?;
-        Ok((accepted, status.map(|status| status.tip)))
+        match (!accepted.is_empty()).then(|| remote.request_tip(stores, last_entry)).transpose() {
+            // A restored remote can have the commits behind a graft, without their ancestors. They
+            // then stay unacknowledged, and the branch still requires the entry that was lost.
+            Err(error) if error.get_code() == ErrorCode::HistoryMismatch => Ok((accepted, None)),
+            tip => Ok((accepted, tip?)),
+        }
     })?;
     exchange.remote.record_contact(exchange.update);
 
@@ -220,7 +225,8 @@ fn settle_pushes(exchange: &mut Exchange) -> StepResult<HashSet<CommitId>> {
         exchange.update.state.branch.progress.set_acknowledging_entry(tip);
     }
     // A later commit can have arrived without the earlier ones, through another branch.
-    let delivered = pending.iter().take_while(|pending| accepted.contains(&pending.commit.id()));
+    let delivered =
+        pending.iter().take_while(|it| tip.is_some() && accepted.contains(&it.commit.id()));
     let delivered = &pending[..delivered.count()];
     exchange.update.mark_acknowledged(delivered);
     let visible = delivered.iter().filter(|pending| pending.commit.is_visible());

@@ -6,7 +6,7 @@ use anabranch_server::{back_up_database, restore_database};
 
 use crate::support::{
     Remote, SWITCH, TRACKER_MIGRATIONS, TRACKER_ROWS, TestClone, assert_converged, assert_fails,
-    create_migrations, format_event_insert,
+    copy_directory, create_migrations, format_event_insert,
 };
 
 const INCREMENT: &str = "UPDATE issues SET view_count = view_count + 1 WHERE id = 'a'";
@@ -689,4 +689,26 @@ fn third_part_of_a_lost_history_does_not_restore_a_maximum_of_the_first() {
     third.resolve(Side::Ours, None, &[]).unwrap();
     assert_converged(&remote, &[&first, &second, &third]);
     assert_eq!(first.query("SELECT priority FROM jobs"), "4");
+}
+
+#[test]
+fn settlement_does_not_hide_that_the_remote_lacks_the_ancestors_of_a_recovered_commit() {
+    let mut remote = Remote::start_tracker();
+    back_up(&remote);
+    let author = remote.create_clone("author");
+    push_long_history(&author, 1);
+    author.commit_sql(INCREMENT);
+    // The unpushed commit of a copy is in doubt.
+    copy_directory(author.get_directory(), &remote.get_path("copy"));
+    author.sync();
+    let mut copy = remote.open_clone("copy", remote.get_options());
+    let mut recent = remote.create_clone("recent");
+    restore_backup(&mut remote, &mut [&mut copy, &mut recent]);
+    recent.push(RECOVER).unwrap();
+    copy.create_branch("task", None, false).unwrap();
+    assert_fails(copy.try_sync(), ErrorCode::HistoryMismatch);
+    copy.push(RECOVER).unwrap();
+    assert_converged(&remote, &[&copy, &recent]);
+    assert_eq!(recent.query(COMMENT_COUNT), "270");
+    assert_eq!(recent.query("SELECT sum(view_count) FROM issues"), "1");
 }

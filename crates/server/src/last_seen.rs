@@ -57,10 +57,12 @@ impl LastSeenTracker {
         Self { cluster, storage, states, pipeline, pending, transfer_lock, replication_request }
     }
 
+    /// With `has_lost_entry`, the work versions of `clone` are recorded as unknown.
     pub fn record_request(
         &self,
         path: &BranchPath,
         clone: &CloneIdentity,
+        has_lost_entry: bool,
         refusal: Option<ErrorCode>,
     ) {
         let time = get_wall_time().as_secs();
@@ -72,7 +74,7 @@ impl LastSeenTracker {
             version: clone.version,
             contact_time: time,
             last_refusal: refusal.map(|code| PushRefusal { time, code }),
-            work_versions: Some(work_versions.copied().collect()),
+            work_versions: (!has_lost_entry).then(|| work_versions.copied().collect()),
             generation: clone.ancestry.generation,
         };
         let former_ids =

@@ -17,6 +17,7 @@ use anabranch_table::SchemaVersion;
 
 pub(crate) use self::leader_hint::read_leader_hint;
 use self::leader_hint::write_leader_hint;
+use self::work_versions::find_delivered_entry;
 pub(crate) use self::work_versions::list_work_versions;
 use crate::storage::{
     CloneState, CloneStorage, RemoteConfig, Stores, Update, Upstream, Workspace, edit_configuration,
@@ -145,6 +146,7 @@ pub(crate) fn create_identity(workspace: &Workspace, remote: &str) -> Result<Clo
         chain_hash: workspace.get_head().get_chain_hash(),
         push_epoch: state.remotes.get(remote).map_or(0, |config| config.push_epoch),
         work_versions: list_work_versions(workspace)?,
+        delivered_entry: find_delivered_entry(workspace, remote),
         ancestry: state.ancestry.clone(),
     })
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_history::Branch;
+use anabranch_history::{Branch, EntryReference};
 use anabranch_table::SchemaVersion;
 
 use crate::Result;
@@ -38,4 +38,19 @@ pub(crate) fn list_work_versions(workspace: &Workspace) -> Result<BTreeSet<Schem
     }
     versions.remove(&head.get_version());
     Ok(versions)
+}
+
+/// Returns the branch of `remote` and the entry whose commits [`list_work_versions`] leaves out. Only
+/// the remote can tell whether a restore has lost them.
+pub(super) fn find_delivered_entry(
+    workspace: &Workspace,
+    remote: &str,
+) -> Option<(String, EntryReference)> {
+    let state = &workspace.state.branch;
+    let upstream = state.upstream.as_ref().filter(|upstream| upstream.remote == remote)?;
+    // The branch does not hold the versions of the pulled commits that a recovery pushes again.
+    let is_recovering = state.progress.common_index < state.published.index
+        && state.progress.pushed_position < workspace.get_head().get_end_position();
+    let entry = if is_recovering { state.published } else { state.get_last_upstream_entry()? };
+    Some((upstream.branch.clone(), entry))
 }

@@ -1,6 +1,6 @@
 //! A backup under load, a restore, and clones that are ahead of the restored remote.
 
-use anabranch_client::{CommitId, ConflictPolicy, ErrorCode, PushOptions, Side};
+use anabranch_client::{CommitId, ConflictPolicy, ErrorCode, PushOptions, SchemaVersion, Side};
 use anabranch_server::testing::TestCluster;
 use anabranch_server::{back_up_database, restore_database};
 
@@ -711,4 +711,35 @@ fn settlement_does_not_hide_that_the_remote_lacks_the_ancestors_of_a_recovered_c
     assert_converged(&remote, &[&copy, &recent]);
     assert_eq!(recent.query(COMMENT_COUNT), "270");
     assert_eq!(recent.query("SELECT sum(view_count) FROM issues"), "1");
+}
+
+#[test]
+fn retirement_waits_for_a_late_commit_that_a_restore_has_lost() {
+    let mut remote = Remote::start_tracker();
+    let mut late = remote.create_clone("late");
+    late.commit_sql(INCREMENT);
+    let publisher = remote.open_clone("founder", remote.get_options());
+    publisher.migrate_to(2);
+    publisher.push(SWITCH).unwrap();
+    publisher.sync();
+    // This replicates the records of the clones.
+    remote.cluster.create_client("tracker").list_clones().unwrap();
+    back_up(&remote);
+    late.migrate_to(2);
+    late.sync();
+    restore_backup(&mut remote, &mut [&mut late]);
+    let client = remote.cluster.create_client("tracker");
+    let retire_version_1 = || client.retire_version("main", SchemaVersion(1), false);
+    let assert_refused = || {
+        let error = retire_version_1().unwrap_err();
+        assert!(error.to_string().contains("[\"late\"]"), "{error}");
+    };
+    assert_fails(late.try_sync(), ErrorCode::HistoryMismatch);
+    assert_refused();
+    late.fetch(None).unwrap();
+    assert_refused();
+    late.push(RECOVER).unwrap();
+    late.sync();
+    retire_version_1().unwrap();
+    assert_eq!(remote.create_clone("other").query("SELECT sum(view_count) FROM issues"), "1");
 }

@@ -172,7 +172,8 @@ pub struct CloneRecord {
     pub contact_time: u64,
     /// Its last refused push.
     pub last_refusal: Option<PushRefusal>,
-    /// The older versions at which it holds undelivered work. Release 0.1.0 did not report them.
+    /// The older versions at which it holds undelivered work. They are unknown for a clone of release
+    /// 0.1.0, and for one that has entries which the remote has lost.
     pub work_versions: Option<BTreeSet<SchemaVersion>>,
     /// The generation of its state, which orders its contacts.
     pub generation: u64,

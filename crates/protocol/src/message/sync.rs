@@ -59,6 +59,8 @@ pub struct CloneIdentity {
     pub push_epoch: u64,
     /// The versions below `version` at which the clone holds undelivered work.
     pub work_versions: BTreeSet<SchemaVersion>,
+    /// A branch of the remote and an entry. `work_versions` is complete only if that branch has it.
+    pub delivered_entry: Option<(String, EntryReference)>,
     /// The IDs that the clone had before `id`.
     pub ancestry: CloneAncestry,
 }

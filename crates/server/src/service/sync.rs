@@ -74,7 +74,7 @@ impl SyncHandler {
             result
                 .inspect_err(|error| self.record_mismatch(&state, &scope, clone.as_ref(), error))?;
             if let Some(clone) = &clone {
-                self.last_seen.record_request(&scope.path, clone, None);
+                self.record_request(&state, &scope, clone, None);
                 self.last_seen.wait_for_registration(&scope.path.database, clone.id).await;
             }
             return self.create_sync_reply(state, scope, None).await;
@@ -101,7 +101,7 @@ impl SyncHandler {
         let status = self.scheduler.process_push(&state, request).await?;
         scope.earlier_log = earlier_log.filter(|_| matches!(status, PushStatus::Accepted(_)));
         let refusal = self.record_push_status(&status, start_time);
-        self.last_seen.record_request(&scope.path, &clone, refusal);
+        self.record_request(&state, &scope, &clone, refusal);
         self.last_seen.wait_for_registration(&scope.path.database, clone.id).await;
 
         // Any other status was reached in a round that is now applied, or on a current state.
@@ -111,6 +111,24 @@ impl SyncHandler {
         };
         let reply = async { self.create_sync_reply(state?, scope, Some(status)).await }.await;
         reply.map_err(|error| Failure::OutcomeUnknown(error.to_string()).into())
+    }
+
+    /// Records the contact of `clone`. Commits that a restore has lost may be of any version.
+    fn record_request(
+        &self,
+        state: &State,
+        scope: &SyncScope,
+        clone: &CloneIdentity,
+        refusal: Option<ErrorCode>,
+    ) {
+        let database = state.databases.get(&scope.path.database);
+        let has_lost_entry = clone.delivered_entry.as_ref().is_some_and(|(branch, entry)| {
+            let log = database.and_then(|database| database.branches.get(branch));
+            log.is_some_and(|it| {
+                !it.branch.contains_entry(self.storage.get_nodes(), entry).unwrap_or(false)
+            })
+        });
+        self.last_seen.record_request(&scope.path, clone, has_lost_entry, refusal);
     }
 
     /// Records a clone of this database that is ahead of a restored backup, so that a retirement
@@ -128,7 +146,7 @@ impl SyncHandler {
             clone.filter(|_| code == ErrorCode::HistoryMismatch && id == scope.database_id)
         {
             // The entry of a pull is that of a store, whose clone then repeats the request without it.
-            self.last_seen.record_request(&scope.path, clone, scope.pull.is_none().then_some(code));
+            self.record_request(state, scope, clone, scope.pull.is_none().then_some(code));
         }
     }
 

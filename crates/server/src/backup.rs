@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anabranch_base::{ErrorCode, Record};
+use anabranch_base::{DecodeError, ErrorCode, Record, decode};
 use anabranch_protocol::{BackupLease, DatabaseStatus, RemoteClient};
 use anabranch_store::{
     CopyOptions, CopyReport, DiskStore, FileSystem, GcOptions, OsFileSystem, StateFile, StoreKind,
@@ -31,7 +31,13 @@ struct Manifest {
 
 impl Record for Manifest {
     const NAME: &'static str = "backup manifest";
-    const FORMAT_VERSION: u8 = 1;
+    /// An earlier release reads no chunk before it replaces a backup, so this version must rise with
+    /// that of any record in the store.
+    const FORMAT_VERSION: u8 = 2;
+
+    fn decode_older_version(_: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        decode(Self::NAME, body)
+    }
 }
 
 /// Copies the database of `client` into `directory`, as it was at one moment during the call.
@@ -68,7 +74,8 @@ pub fn back_up_database(
     let manifest = Manifest { database_id: lease.status.id }.to_record();
     let file = manifest_path.exists().then(open_file).transpose()?;
     let previous = file.as_ref().map(StateFile::read).transpose()?;
-    if previous.as_ref().is_some_and(|previous| previous.payload != manifest) {
+    let previous = previous.map(|state| Manifest::from_record(&state.payload)).transpose()?;
+    if previous.as_ref().is_some_and(|previous| previous.database_id != lease.status.id) {
         let message = format!("{} holds a backup of another database", directory.display());
         return Err(ServerError::refuse(ErrorCode::Usage, message));
     }

@@ -9,6 +9,7 @@ use anabranch_base::ErrorCode;
 use anabranch_protocol::{Credentials, DEFAULT_BRANCH, PushStatus, Role};
 use anabranch_server::testing::TestCluster;
 use anabranch_server::{back_up_database, restore_database};
+use anabranch_store::{OsFileSystem, StateFile};
 use anabranch_table::RootHash;
 
 use crate::{
@@ -65,6 +66,22 @@ fn backup_does_not_overwrite_that_of_another_database() {
     };
     back_up("first").unwrap();
     assert_eq!(back_up("second").unwrap_err().get_code(), ErrorCode::Usage);
+}
+
+#[test]
+fn backup_replaces_that_of_an_earlier_release_but_not_that_of_a_later_one() {
+    let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
+    let client = create_tracker(&cluster).client;
+    let back_up = || back_up_database(&client, directory.path(), &|_| {});
+    back_up().unwrap();
+    let file = StateFile::open(Arc::new(OsFileSystem), &directory.path().join("manifest")).unwrap();
+    // Earlier releases replace a backup only if its payload is theirs, with version 1.
+    for (version, expected) in [(1, (None, 2)), (3, (Some(ErrorCode::UnsupportedFormat), 3))] {
+        let state = file.read().unwrap();
+        file.write(&state.references, &[&[version], &state.payload[1..]].concat()).unwrap();
+        let code = back_up().err().map(|error| error.get_code());
+        assert_eq!((code, file.read().unwrap().payload[0]), expected);
+    }
 }
 
 /// Backs up into `directory`, and interrupts the backup after the group of fetches `step_index` by

@@ -60,6 +60,7 @@ impl Repository {
         Self::assemble(options, |options, _, maintenance| {
             CloneStorage::open(directory, options, maintenance, DiskStore::open_for_repair)
         })
+        .map_err(maintenance::explain_failed_repair)
     }
 
     /// Creates a clone of the database at `url` in `directory`. A repeat after an interruption
@@ -424,6 +425,7 @@ impl Repository {
     /// clone's own work on it. The rows that the clone reads do not change.
     pub fn repair(&self) -> Result<VerifyReport> {
         maintenance::repair_clone(&self.storage, &self.connections)
+            .map_err(maintenance::explain_failed_repair)
     }
 
     /// Compacts the clone's stores as far as possible. With `is_dry_run`, only estimates the result.

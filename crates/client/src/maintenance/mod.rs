@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 pub use garbage::GarbageReport;
 pub(crate) use garbage::{collect_due_garbage, collect_garbage};
-pub(crate) use repair::{remove_damaged_caches, repair_clone};
+pub(crate) use repair::{explain_failed_repair, remove_damaged_caches, repair_clone};
 pub use verify::VerifyReport;
 pub(crate) use verify::verify_clone;
 

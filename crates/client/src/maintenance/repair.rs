@@ -205,6 +205,19 @@ fn list_remaining_shared_roots(
     Ok(roots)
 }
 
+/// Replaces the hint of `error`, with which a repair has failed, if that asks for a repair.
+pub(crate) fn explain_failed_repair(error: Error) -> Error {
+    if !is_data_loss(error.get_code()) || matches!(error, Error::Refused { hint: Some(_), .. }) {
+        return error;
+    }
+    Error::refuse_with_hint(
+        error.get_code(),
+        format!("the clone cannot be repaired: {error}"),
+        "no remote has a clone's state file, unpushed work or local tables; restore its directory \
+         from a backup, or keep it and run `anabranch clone` into another directory",
+    )
+}
+
 fn explain_saved_branch(name: &str, cause: &Error) -> Error {
     Error::refuse_with_hint(
         ErrorCode::Missing,

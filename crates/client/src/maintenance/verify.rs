@@ -69,17 +69,20 @@ pub(super) fn verify_stores(stores: &Stores, state_file: &StateFile) -> Result<V
         }
     }
     let (snapshot, nodes) = (workspace.get_snapshot()?, workspace.stores.get_nodes());
-    let mut violations = snapshot.verify(workspace.get_history().get_context(), 1)?;
+    if let Some(violation) = snapshot.verify(workspace.get_history().get_context(), 1)?.first() {
+        let message = format!("the stored rows are invalid: {violation}");
+        return Err(Error::refuse(ErrorCode::Corrupt, message));
+    }
     // Against `unchecked`, every row of a table with CHECK constraints is new.
     let mut unchecked = snapshot.clone();
     unchecked
         .tables
         .retain(|id, _| snapshot.schema.get_table(*id).is_none_or(|table| table.checks.is_empty()));
-    violations.extend(find_first_violation(nodes, &unchecked, &snapshot)?);
-    if let Some(violation) = violations.first() {
-        return Err(Error::refuse(
+    if let Some(violation) = find_first_violation(nodes, &unchecked, &snapshot)? {
+        return Err(Error::refuse_with_hint(
             ErrorCode::Corrupt,
             format!("the stored rows are invalid: {violation}"),
+            "correct the row with `anabranch sql`, or replace the constraint in a migration",
         ));
     }
     Ok(VerifyReport {

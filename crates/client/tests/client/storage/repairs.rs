@@ -185,3 +185,20 @@ fn commit_is_delivered_after_the_store_and_the_remote_have_lost_its_parent() {
     clone.sync();
     assert_eq!(clone.query("SELECT title FROM issues WHERE id = 'a'"), "unpushed");
 }
+
+#[test]
+fn failed_repair_does_not_ask_for_a_repair() {
+    let remote = Remote::start_tracker();
+    remote.create_clone("clone").commit_sql(&format_event_insert(12_000));
+    let directory = remote.get_path("clone");
+    let assert_hint = || {
+        let clone = Repository::open_for_repair(&directory, remote.get_options());
+        let hint = clone.and_then(|clone| clone.repair()).unwrap_err().get_hint().unwrap();
+        assert!(hint.contains("`anabranch clone`") && !hint.contains("--repair"), "{hint}");
+    };
+    std::fs::remove_dir_all(directory.join(".anabranch/store")).unwrap();
+    assert_hint();
+    let state_path = directory.join(".anabranch/state");
+    std::fs::write(&state_path, vec![1; state_path.metadata().unwrap().len() as usize]).unwrap();
+    assert_hint();
+}

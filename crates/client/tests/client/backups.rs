@@ -743,3 +743,25 @@ fn retirement_waits_for_a_late_commit_that_a_restore_has_lost() {
     retire_version_1().unwrap();
     assert_eq!(remote.create_clone("other").query("SELECT sum(view_count) FROM issues"), "1");
 }
+
+#[test]
+fn clone_with_the_whole_log_recovers_a_branch_without_publishing_its_migrations_again() {
+    for is_retired in [false, true] {
+        let mut remote = Remote::start_tracker();
+        back_up(&remote);
+        let mut clone = remote.create_clone("clone");
+        clone.create_branch("task", None, true).unwrap();
+        clone.commit_sql(INCREMENT);
+        clone.sync();
+        restore_backup(&mut remote, &mut [&mut clone]);
+        if is_retired {
+            remote.upgrade_to(2);
+            let client = remote.cluster.create_client("tracker");
+            client.retire_version("main", SchemaVersion(1), true).unwrap();
+        }
+        // Only an empty branch can take the commits of a version that main has retired.
+        assert_eq!(clone.push(RECOVER).unwrap().upgraded_versions.len(), usize::from(is_retired));
+        let query = "SELECT sum(view_count) FROM issues";
+        assert_eq!(remote.create_clone("other").query_at("origin/task", query), "1");
+    }
+}

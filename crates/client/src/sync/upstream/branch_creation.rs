@@ -45,14 +45,23 @@ pub(super) fn create_remote_branch(
             result => return result.and_then(|()| remote.request_status(stores)),
         }
     }
-    // The push fills an empty branch if the clone holds the whole log, or can get it elsewhere.
-    if (upstream.is_none() && attachment != Attachment::Recover)
-        || find_last_absent_index(stores.get_nodes(), head)? == 0
-    {
-        fork(DEFAULT_BRANCH, EntryReference::default())?;
+    // The push fills an empty branch if the clone holds the whole log, or can get it elsewhere. That
+    // publishes every migration again, which an irreproducible one does not allow.
+    let create_empty_branch = || fork(DEFAULT_BRANCH, EntryReference::default());
+    if upstream.is_none() && attachment != Attachment::Recover {
+        create_empty_branch()?;
     } else {
         let (source, entry) = find_fork_point(remote, stores, state, head, source)?;
-        fork(&source, entry)?;
+        match fork(&source, entry) {
+            // The version of `entry` is retired.
+            Err(error)
+                if error.get_code() == ErrorCode::SchemaVersion
+                    && find_last_absent_index(stores.get_nodes(), head)? == 0 =>
+            {
+                create_empty_branch()?
+            }
+            result => result?,
+        }
     }
     remote.request_status(stores)
 }

@@ -95,8 +95,8 @@ pub struct CommitContent {
     pub amendments: Vec<Amendment>,
     /// The rows that a migration may drop or rekey because of the late commits among its ancestors.
     pub accepted_consequences: Vec<(SchemaVersion, RowId)>,
-    /// In an entry header, the versions of the log's later [`crate::EntryKind::CopiedUpgrade`]s. The
-    /// ID does not cover them.
+    /// In an entry header, the versions of the log's later [`crate::EntryKind::CopiedUpgrade`]s, and
+    /// those for which an entry that a restore has lost was late. The ID does not cover them.
     pub late_versions: Vec<SchemaVersion>,
     /// In the graft of an undeliverable commit, what that commit wrote. [`Commit`] encodes it.
     #[serde(skip)]

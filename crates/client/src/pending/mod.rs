@@ -5,7 +5,7 @@ mod claim;
 
 use std::collections::HashSet;
 
-use anabranch_history::{Branch, Commit, EntryKind, Parent};
+use anabranch_history::{Branch, Commit, Entry, EntryKind, Parent};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, NodeStore};
 
@@ -52,7 +52,8 @@ pub(crate) fn list_pending_commits(
             .extend(commits.map(|(commit, end_position)| PendingCommit { commit, end_position }));
         if entry.get_index() <= state.published.index {
             copied_upgrades.retain(|&(upgrade_index, _)| upgrade_index > entry.get_index());
-            let late_versions = copied_upgrades.iter().map(|&(_, version)| version).collect();
+            let mut late_versions = list_versions_with_lost_checks(branch, state, &entry);
+            late_versions.extend(copied_upgrades.iter().map(|&(_, version)| version));
             pending.push(PendingCommit {
                 commit: entry.to_header(log_version, late_versions),
                 end_position: entry.get_end_position(),
@@ -60,6 +61,22 @@ pub(crate) fn list_pending_commits(
         }
     }
     Ok(pending)
+}
+
+/// Returns the migrations for which `entry` has late commits, if a restore of the upstream has lost it.
+/// The upstream has accepted other writes since, without knowing of these, so it must check them again.
+fn list_versions_with_lost_checks(
+    branch: &Branch,
+    state: &BranchState,
+    entry: &Entry,
+) -> Vec<SchemaVersion> {
+    // An upstream without a common entry is another remote, which gets a copy of the whole log.
+    if !(1..entry.get_index()).contains(&state.progress.common_index) {
+        return Vec::new();
+    }
+    let newest = branch.get_version_at(entry.get_index());
+    let written = entry.commits.iter().filter_map(|it| it.commit.get_oldest_written_version());
+    (written.fold(newest, Ord::min).0 + 1..=newest.0).map(SchemaVersion).collect()
 }
 
 /// Returns the commits of `head`, which `state` describes, that its upstream has not acknowledged.

@@ -765,3 +765,51 @@ fn clone_with_the_whole_log_recovers_a_branch_without_publishing_its_migrations_
         assert_eq!(remote.create_clone("other").query_at("origin/task", query), "1");
     }
 }
+
+#[test]
+fn recovered_late_commit_conflicts_only_if_it_loses_a_row_that_nobody_has_accepted() {
+    let migrations = [
+        "CREATE TABLE issues (id INTEGER PRIMARY KEY, state TEXT);
+         CREATE TABLE comments (id INTEGER PRIMARY KEY,
+             issue_id INTEGER REFERENCES issues (id) ON DELETE CASCADE)",
+        "ALTER TABLE comments ADD COLUMN body TEXT",
+        "DELETE FROM issues WHERE state = 'closed'",
+    ];
+    let (close, comment) =
+        ("UPDATE issues SET state = 'closed'", "INSERT INTO comments VALUES (7, 1)");
+    // Without a side, both commits are lost.
+    for (lost_sql, other_sql, side, expected) in [
+        (close, comment, Some(Side::Theirs), "1|1"),
+        (close, comment, Some(Side::Ours), "0|0"),
+        (comment, close, Some(Side::Theirs), "0|0"),
+        (comment, close, Some(Side::Ours), "0|0"),
+        (close, comment, None, "0|0"),
+    ] {
+        let mut remote = Remote::start(&migrations, "INSERT INTO issues VALUES (1, 'open')");
+        let [mut lost, mut other] = ["lost", "other"].map(|name| remote.create_clone(name));
+        lost.commit_sql(lost_sql);
+        other.commit_sql(other_sql);
+        remote.upgrade_to(3);
+        back_up(&remote);
+        let deliver_commits = |clone: &TestClone| {
+            clone.migrate_to(3);
+            clone.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+            clone.sync();
+        };
+        if side.is_none() {
+            deliver_commits(&other);
+        }
+        deliver_commits(&lost);
+        restore_backup(&mut remote, &mut [&mut lost, &mut other]);
+        if let Some(side) = side {
+            deliver_commits(&other);
+            assert_fails(lost.push(RECOVER), ErrorCode::Conflict);
+            lost.resolve(side, None, &[]).unwrap();
+        } else {
+            lost.push(RECOVER).unwrap();
+        }
+        assert_converged(&remote, &[&lost]);
+        let query = "SELECT (SELECT count(*) FROM issues), (SELECT count(*) FROM comments)";
+        assert_eq!(lost.query(query), expected, "{lost_sql}: {side:?}");
+    }
+}

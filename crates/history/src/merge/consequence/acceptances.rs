@@ -59,6 +59,22 @@ impl<'a> Acceptances<'a> {
         Ok(true)
     }
 
+    /// Returns whether `row` has successors that enter the checked migration, and each is covered.
+    /// A commit accepts those instead of `row` if the log had the write of `row` already.
+    pub fn covers_successors(&self, row: &VersionedRow) -> Result<bool> {
+        if self.stamps.is_empty() {
+            return Ok(false);
+        }
+        let mut successors = self.list_copies(row)?;
+        successors.retain(|(version, _)| version.0 + 1 == self.check.version.0);
+        for successor in &successors {
+            if !self.covers_row(successor)? {
+                return Ok(false);
+            }
+        }
+        Ok(!successors.is_empty())
+    }
+
     /// Returns `row`, its sources and its successors at the versions before the checked migration.
     fn list_copies(&self, row: &VersionedRow) -> Result<BTreeSet<VersionedRow>> {
         let ConsequenceCheck { after, version, .. } = self.check;

@@ -135,6 +135,7 @@ impl<'a> ConsequenceCheck<'a> {
                 && (successors.is_dropped()
                     || LostCells(self).is_losing(&row, &successors, true)?)
                 && !writes.changes_only_discarded_columns(&row)?
+                && !acceptances.covers_successors(&row)?
             {
                 dropped.insert(row.clone(), [row].into());
             }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use anabranch_history::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
-    Conflict, History, RowDelta, TableWrites,
+    Conflict, History, RowDelta, TableWrites, WriteKind,
 };
 use anabranch_table::{RowId, SchemaVersion};
 use anabranch_tree::NodeStore;
@@ -170,6 +170,8 @@ pub(super) struct Replay<'a> {
     rewriter: CommitRewriter,
     /// Those of the groups that are skipped so far.
     reassigned_keys: ReassignedKeys,
+    /// The commits of those groups.
+    skipped_ids: HashSet<CommitId>,
     /// The commits for the older version so far: the copies, and those that need no change.
     pub commits: Vec<Commit>,
     /// The retractions of the original writes that have a copy.
@@ -178,12 +180,15 @@ pub(super) struct Replay<'a> {
 
 impl<'a> Replay<'a> {
     pub fn new(history: &'a History, nonce: u64) -> Self {
-        let (rewriter, reassigned_keys, commits, retractions) = Default::default();
-        Self { history, nonce, rewriter, reassigned_keys, commits, retractions }
+        let (rewriter, reassigned_keys, skipped_ids, commits, retractions) = Default::default();
+        Self { history, nonce, rewriter, reassigned_keys, skipped_ids, commits, retractions }
     }
 
     /// Adds `group`, or marks it as skipped. `branch` has it, and its newest version is aborted.
     pub fn add_group(&mut self, branch: &Branch, group: &mut CommitGroup) -> Result<()> {
+        if group.commits.iter().any(|it| self.depends_on_skipped_write(it, branch.get_version())) {
+            group.drop_if_aborted(branch.get_version());
+        }
         group.is_skipped |=
             self.reassigned_keys.is_used_by(self.history, branch, &group.commits)?;
         let mut converted = Vec::new();
@@ -209,10 +214,22 @@ impl<'a> Replay<'a> {
             }
             None => {
                 group.is_skipped = true;
+                self.skipped_ids.extend(group.commits.iter().map(Commit::id));
                 self.reassigned_keys.add_commits(self.history, branch, &group.commits)?;
                 group.commits.iter().try_for_each(|it| self.skip_commit(branch, it, group))
             }
         }
+    }
+
+    /// Returns whether `commit` has resolved a conflict automatically because of a skipped write at the
+    /// `aborted` version. Its provisional rows are no user's choice, so the conflict must return.
+    fn depends_on_skipped_write(&self, commit: &Commit, aborted: SchemaVersion) -> bool {
+        let mut writes = commit.changesets.iter().flat_map(Changeset::list_row_writes);
+        commit.amendments.iter().any(|it| {
+            it.kind == AmendmentKind::Confirm
+                && it.writes.version == aborted
+                && self.skipped_ids.contains(&it.target)
+        }) && writes.any(|(_, write)| write.kind == WriteKind::Provisional)
     }
 
     fn convert_changeset(

@@ -84,3 +84,37 @@ fn key_swap_in_a_bulk_write_keeps_only_the_writes_to_its_keys_on_the_branch() {
         run_scenario(SCHEMA, &rows, &script);
     }
 }
+
+#[test]
+fn conflict_that_a_skipped_commit_had_made_obsolete_returns() {
+    let schema =
+        "CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER NOT NULL MERGE SUM);
+        CREATE TABLE cards (id INTEGER PRIMARY KEY, account INTEGER REFERENCES accounts)";
+    let (delete_parent, insert_child) = ("DELETE FROM accounts", "INSERT INTO cards VALUES (1, 1)");
+    let select = "SELECT sum(balance), (SELECT count(*) FROM cards) FROM accounts";
+    for (theirs, ours, newer, side, merged_rows) in [
+        (insert_child, delete_parent, "INSERT INTO accounts VALUES (1, 70)", "theirs", "70|1"),
+        (delete_parent, insert_child, "DELETE FROM cards", "ours", "NULL|0"),
+    ] {
+        let start = format!(
+            "a push {theirs}
+            b commit {ours}
+            b apply CREATE TABLE notes (id INTEGER PRIMARY KEY)
+            b commit {newer}; INSERT INTO notes VALUES (1)
+            b pull
+            b abort"
+        );
+        for end in [
+            format!("b sync => conflict\nb choose {side}\nremote {select} => 100|1"),
+            format!(
+                "b apply\nb merge aborted-migration-2\nb publish\nremote {select} => {merged_rows}"
+            ),
+        ] {
+            run_scenario(
+                schema,
+                "INSERT INTO accounts VALUES (1, 100)",
+                &format!("{start}\n{end}"),
+            );
+        }
+    }
+}

@@ -141,6 +141,30 @@ fn pushed_branch_blocks_retirement() {
 }
 
 #[test]
+fn merged_branch_blocks_retirement_until_it_is_deleted_or_upgraded() {
+    for is_deleted in [true, false] {
+        let (remote, admin) = start_remote();
+        admin.create_branch("topic", None, true).unwrap();
+        commit_note(&admin, "old");
+        admin.sync();
+        admin.switch_branch(DEFAULT_BRANCH).unwrap();
+        admin.merge("topic", ConflictPolicy::Stop).unwrap();
+        admin.sync();
+        publish_version(&admin, 2);
+        admin.sync();
+        assert!(!try_retire(&remote, false));
+        if is_deleted {
+            remote.cluster.create_client("tracker").delete_branch("topic").unwrap();
+        } else {
+            admin.switch_branch("topic").unwrap();
+            publish_version(&admin, 2);
+            admin.sync();
+        }
+        assert!(try_retire(&remote, false));
+    }
+}
+
+#[test]
 fn author_of_a_rekey_delivers_after_a_forced_retirement() {
     let (remote, admin) = start_remote();
     admin.migrate_to(2);

@@ -29,10 +29,15 @@ pub(crate) fn require_no_pending_work(
     let versions = log.branch.get_first_live_version().max(SchemaVersion(1))..=version;
     let clones = clones.iter().filter(|clone| may_hold_work(clone, &versions));
     let clone_names: Vec<_> = clones.map(|clone| &clone.name).collect();
-    let mut branch_names = Vec::new();
+    let (mut branch_names, mut outdated_names) = (Vec::new(), Vec::new());
     for (name, other) in &database.branches {
         if has_unmerged_writes(history, other, log, &versions)? {
             branch_names.push(name);
+        }
+        // It would go on acknowledging commits that `log` can never merge.
+        let (newest, chain_hash) = (other.branch.get_version(), other.branch.get_chain_hash());
+        if versions.contains(&newest) && log.branch.has_version(newest, chain_hash) {
+            outdated_names.push(name);
         }
     }
     let holders = [
@@ -42,6 +47,11 @@ pub(crate) fn require_no_pending_work(
             "run `migrate`, `commit` and `sync` in each, and merge and then delete its old branches",
         ),
         (branch_names, "branch(es) of the remote", "merge or delete each"),
+        (
+            outdated_names,
+            "branch(es) of the remote at such a version",
+            "run `remote delete-branch` for each, or upgrade it",
+        ),
     ];
     let descriptions: Vec<_> = (holders.iter().filter(|(names, ..)| !names.is_empty()))
         .map(|(names, noun, remedy)| {

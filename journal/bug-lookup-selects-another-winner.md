@@ -18,6 +18,7 @@ Only changed rows of the tables that supply a copy's key were traced. Here none 
 If a column that selects rows has changed in a table that the query only looks up, the query runs once more with the former
 lookup tables. A stored row whose copied cells differ from that result is the copy of another row
 (`list_reselected_rows` in `execute/attribution.rs`). Cells that depend on a lookup, an aggregate or a recursion are not compared.
+If that leaves no cell, and the key does not identify the source, those that read a lookup are compared after an update of its selecting columns.
 
 ## Attempts that failed
 
@@ -29,7 +30,8 @@ moves to another project whose name it looks up, which must merge.
 
 ## Cost
 
-One more evaluation for such a late commit. Two candidates whose copied cells are all equal are not told apart.
+One more evaluation for such a late commit. Two candidates whose copied cells are all equal are not told apart. Where every copied cell reads the
+lookup, such an update can be a false conflict, and an insert or a delete there is not examined. Including those made a plain join conflict.
 
 ## Tests
 

@@ -27,7 +27,9 @@ Asking whether the source's own changes explain those of the copy was rejected o
 ## Cost
 
 One more evaluation of the affected groups for each 65,536 updated rows. Two candidates are not told apart if they differ only in
-selecting columns that the late commit changes.
+selecting columns that the late commit changes (`renamed_second_rank_passes_update_to_other_row`, an expected failure). The changed cell
+of the copy could then be computed from the updated row. Telling that needs lineage through subqueries, which would make published
+migrations irreproducible.
 
 ## Tests
 

@@ -17,6 +17,8 @@ pub(crate) struct RowIdentity {
     pub own_cells: Vec<usize>,
     /// Those of `own_cells` that no lookup can change.
     pub copied_cells: Vec<usize>,
+    /// Whether only `own_cells` that also read a lookup tell two candidates for one key apart.
+    pub is_ambiguous: bool,
 }
 
 impl RowIdentity {
@@ -46,18 +48,24 @@ impl RowIdentity {
                     .any(|it| references.contains(&it.0))
         };
         let own_cells: Vec<_> = (0..producer.cells.len()).filter(is_own).collect();
+        let is_recursive = producer.query.as_ref().is_some_and(|query| query.is_recursive);
         let is_copied = |&index: &usize| {
             let provenance = producer.get_provenance(step, &producer.cells[index]);
             !provenance.has_unlisted_inputs
                 && provenance.columns.iter().all(|it| references.contains(&it.0))
-                && !producer.query.as_ref().is_some_and(|query| query.is_recursive)
+                && !is_recursive
         };
-        let copied_cells = own_cells.iter().copied().filter(is_copied).collect();
+        let copied_cells: Vec<_> = own_cells.iter().copied().filter(is_copied).collect();
+        let is_identified = references.iter().all(|&index| {
+            let table = &step.input_schema.tables[&get_table(index)];
+            table.primary_key.iter().all(|&column| key.columns.contains(&(index, column)))
+        });
+        let is_ambiguous = copied_cells.is_empty() && !is_identified && !is_recursive;
         let is_traced = matches!(producer.origin, Origin::Row(_));
         references.retain(|&index| !(is_traced && producer.references[index].is_source));
         let key_columns = key.columns.iter().map(|it| (get_table(it.0), it.1)).collect();
         let tables = references.into_iter().map(get_table).collect();
-        Self { tables, key_columns, own_cells, copied_cells }
+        Self { tables, key_columns, own_cells, copied_cells, is_ambiguous }
     }
 }
 

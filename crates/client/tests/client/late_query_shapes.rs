@@ -239,6 +239,35 @@ fn lookup_that_selects_another_winner_of_a_deduplication_conflicts() {
 }
 
 #[test]
+fn other_winner_conflicts_if_every_cell_reads_the_lookup() {
+    let rows = format!("{ROWS}, (7, 'ann', 'Cy', 2, 4)");
+    let query = "WITH u AS (SELECT login, name, title, \
+        row_number() OVER (PARTITION BY login ORDER BY title, users.id) AS n \
+        FROM users JOIN teams t ON t.id = team) SELECT login, coalesce(name, title), title FROM u WHERE n = 1";
+    check_grant(&rows, query, "UPDATE teams SET title = 'base' WHERE id = 1", Some("Ann"));
+    let script = format!(
+        "a publish {}
+        a push UPDATE accounts SET is_admin = 1 WHERE name = 'Ann'
+        b commit UPDATE teams SET title = 'api' WHERE id = 2
+        b migrate
+        b sync => conflict
+        b pull theirs
+        b sync
+        remote SELECT name FROM accounts WHERE is_admin => Ann",
+        create_migration(query)
+    );
+    run_scenario(SCHEMA, &rows, &script);
+}
+
+#[test]
+fn cell_that_reads_a_lookup_changes_without_a_conflict_if_no_other_is_copied() {
+    let query = "WITH u AS (SELECT * FROM users) \
+        SELECT login, iif(title = 'core', name, upper(name)), '' FROM u JOIN teams t ON t.id = team";
+    let late = "UPDATE teams SET title = 'base' WHERE id = 1; INSERT INTO teams VALUES (3, 'docs')";
+    check_grant(ROWS, query, late, Some("ANN"));
+}
+
+#[test]
 fn row_that_only_selects_the_copied_row_is_not_its_source() {
     let rows = "INSERT INTO users VALUES (5, 'ann', 'Ann', 1, 10), (6, 'bob', 'Bob', 1, 20)";
     for query in [

@@ -85,7 +85,7 @@ impl StepExecutor<'_> {
         old_tables: &CanonicalTables,
     ) -> Result<Vec<RowId>> {
         let identity = RowIdentity::new(self.step, producer);
-        if identity.tables.is_empty() || identity.copied_cells.is_empty() {
+        if identity.tables.is_empty() || identity.own_cells.is_empty() {
             return Ok(Vec::new());
         }
         let (mut tables, mut has_changed_lookup) = (self.tables.clone(), false);
@@ -102,17 +102,19 @@ impl StepExecutor<'_> {
             tables.insert(table.id, old_tables.get(&table.id).cloned().unwrap_or_default());
         }
         let mut rows = Vec::new();
-        if has_changed_lookup {
+        if has_changed_lookup && !identity.copied_cells.is_empty() {
             rows = self.list_differing_rows(producer, state, &tables, &identity.copied_cells)?;
         }
-        for &table in &identity.tables {
+        let lookups = producer.references.iter().map(|reference| reference.table);
+        let lookups = lookups.filter(|&table| identity.is_ambiguous && is_lookup(table));
+        for table in identity.tables.iter().copied().chain(lookups.unique()) {
             let table = self.input.schema.require_table(table)?;
             rows.extend(self.list_reranked_rows(producer, state, &identity, table, &old_input)?);
         }
         Ok(rows)
     }
 
-    /// Like [`Self::list_reselected_rows`], for the updates of a copied `table`. A trial cannot tell a
+    /// Like [`Self::list_reselected_rows`], for the updates of `table`. A trial cannot tell a
     /// row that selects the source of a copy from that source, since the copy requires both.
     fn list_reranked_rows(
         &self,
@@ -153,6 +155,10 @@ impl StepExecutor<'_> {
                     !restored_columns.contains(&(producer.references[reference].table, column))
                 })
             });
+            // Without other evidence, a cell that changes with the selection counts as another row's.
+            if !identity.tables.contains(&table.id) {
+                indexes.clone_from(&identity.own_cells);
+            }
             if !indexes.is_empty() {
                 let (mut input, mut tables) = (self.input.clone(), self.tables.clone());
                 input.apply_changes(self.nodes, &[(table.id, changes)])?;

@@ -1,4 +1,4 @@
-# Commits on a renumbered migration could not be merged
+# Commits on a renumbered migration cannot be merged (open)
 
 ## Who found it
 
@@ -14,22 +14,24 @@ A commit names the chain of migrations that it was written on, and the IDs of ta
 
 ## Fix
 
-`merge` recognizes a branch whose last migration the current branch has under a later number (`merging/stages/branch/renumbered.rs`). Older
-commits merge as usual. Grafts replace those of that version, and one new commit makes their net change, with tables and columns matched by
-name. It is merged by the rules of local tables. The grafts tell a later merge which changes it must not repeat.
-
-If another migration reads or rewrites a changed table, the writes would have to pass through a migration that precedes their own. That merge
-is refused, with the hint to write the rows again.
+None. Nothing is lost: the branch keeps the commits, and `show` prints the rows to write again.
 
 ## Attempts that failed
 
-The first version looked for the original commits to find what was merged. A graft does not count as its commit, so a second merge after a
-further commit would have repeated the increments.
+`merge` replaced the commits of that version by grafts, and made their net change in one new commit, with tables and columns matched by
+name. That was built and then undone, because the tester of the core, a model, showed three ways in which it gave wrong rows without an error:
+
+- The net change had no reads and no key updates, so a concurrent increment was lost, or a write landed on another row
+  (`renumbered_merge_forgets_reads_and_key_updates`).
+- `reset` dropped the grafts and kept the change, which a second merge repeated (`renumbered_merge_repeats_after_reset`).
+- `reset --hard HEAD~1` dropped the change and kept the grafts, so no later merge made it (`renumbered_merge_is_skipped_after_hard_reset`).
+
+A fix must translate each commit with its reads and marks to the other chain, and tie each copy to its original.
 
 ## Cost
 
-The commits lose their messages and their reads. `branch -d` still counts them as unmerged.
+None.
 
 ## Tests
 
-`client/tests/client/migrations/renumbering.rs`.
+The script is an expected failure. The three others accept a refusal, and pass.

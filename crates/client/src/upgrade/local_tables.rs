@@ -296,6 +296,7 @@ pub(super) fn merge_tables(
     schema: &Arc<Schema>,
     sides: [LocalTables; 3],
 ) -> Result<LocalTables> {
+    let [base, changed, existing] = sides.map(|tables| Snapshot { schema: schema.clone(), tables });
     let create_error = |cause: String| {
         Error::refuse_with_hint(
             ErrorCode::Conflict,
@@ -303,20 +304,8 @@ pub(super) fn merge_tables(
             "undo that change here or on a branch of that version, and repeat the command",
         )
     };
-    merge_table_rows(nodes, schema, sides, true, &create_error)
-}
-
-/// Like [`merge_tables`], for the local or for the synced tables. `create_error` describes a conflict.
-pub(crate) fn merge_table_rows(
-    nodes: &NodeStore,
-    schema: &Arc<Schema>,
-    sides: [LocalTables; 3],
-    is_local: bool,
-    create_error: &dyn Fn(String) -> Error,
-) -> Result<LocalTables> {
-    let [base, changed, existing] = sides.map(|tables| Snapshot { schema: schema.clone(), tables });
     let mut merged = existing.clone();
-    for table in schema.tables.values().filter(|table| table.is_local == is_local) {
+    for table in schema.tables.values().filter(|table| table.is_local) {
         let [before, after] = [&base, &changed].map(|side| side.get_rows_tree(table.id));
         for batch in &diff_rows(nodes, table, &before, &after).chunks(BULK_ROW_COUNT) {
             let mut changes = Vec::new();

@@ -31,7 +31,7 @@ use self::apply::apply_migration;
 pub(crate) use self::branch_local_tables::{keep_local_writes, prepare_local_tables};
 pub(crate) use self::check::check_migrations;
 pub use self::check::{CheckedMigration, RowCountChange};
-pub(crate) use self::local_tables::{BranchVersions, merge_table_rows, report_omissions};
+pub(crate) use self::local_tables::{BranchVersions, report_omissions};
 pub(crate) use self::switch::{apply_ddl, migrate_workspace};
 use crate::announcement::{announce_clone, announce_if_online};
 use crate::connections::ConnectionCache;

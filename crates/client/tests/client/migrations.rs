@@ -3,7 +3,6 @@
 mod local_tables;
 mod publication;
 mod rehearsals;
-mod renumbering;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};

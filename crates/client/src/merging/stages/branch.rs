@@ -2,7 +2,6 @@
 
 mod accepted_commits;
 mod legacy_abort;
-mod renumbered;
 
 use std::collections::HashSet;
 
@@ -14,7 +13,6 @@ use anabranch_tree::{Direction, Tree};
 
 use self::accepted_commits::require_no_accepted_commit;
 use self::legacy_abort::{graft_replayed_commits, has_legacy_write};
-use self::renumbered::{extract_change, find_renumbered_version};
 use super::source_log::SourceLog;
 use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::commit_factory::CommitFactory;
@@ -36,10 +34,7 @@ pub(super) fn merge_branch(
     let old: &Workspace = merger.update;
     let (history, head) = (old.get_history(), old.get_head());
     let source: Branch = history.get_nodes().get_object(&source_state.head)?;
-    let renumbered = find_renumbered_version(history, head, &source)?;
-    if renumbered.is_none() {
-        require_common_chain(head, source.get_chain(), name)?;
-    }
+    require_common_chain(head, source.get_chain(), name)?;
     if source.get_version() > head.get_version() {
         let (local, source_version) = (head.get_version(), source.get_version());
         return Err(VersionError::OlderThanSource {
@@ -55,10 +50,6 @@ pub(super) fn merge_branch(
     let index = log.find_merge_base(head)?;
     let pending = log.read_log(|log| list_pending_commits(nodes, log, source_state, index))?;
     let mut commits: Vec<_> = pending.into_iter().map(|pending| pending.commit).collect();
-    let factory = CommitFactory::new(merger.update.storage.get_options());
-    let extract =
-        |version| extract_change(&factory, old, (name, &log.branch), index, version, &mut commits);
-    let change = renumbered.map(extract).transpose()?;
     require_no_accepted_commit(merger, source_state, &commits)?;
     require_deliverable_source(old, source_state, &commits)?;
     if commits.iter().any(has_legacy_write) {
@@ -84,7 +75,7 @@ pub(super) fn merge_branch(
         message: format!("Merge {name}"),
         needs_commit: index < head.get_tip().index,
     };
-    let mut result = match merger.merge_stage(&stage)? {
+    let result = match merger.merge_stage(&stage)? {
         Ok(result) if !result.commits.is_empty() => result,
         Err(mut stop) if stop.get_version() < source.get_oldest_held_version() => {
             stop.incoming_branch = load_older_version(
@@ -110,14 +101,6 @@ pub(super) fn merge_branch(
             pins.extend(entry?.list_trees().iter().filter_map(Tree::root_hash));
         }
         new.add_pins(pins)?;
-    }
-    if let Some(change) = change
-        && let Some((commit, branch)) =
-            change.commit(&factory, history, &result.branch, new.state.branch.list_parents())?
-    {
-        (new.state.branch.tips, result.branch) = (vec![commit.to_parent()], branch);
-        (result.merged_commit_count, result.own_commit) =
-            (result.merged_commit_count + 1, Some(commit));
     }
     new.set_head(result.branch.clone());
     Ok(Ok(result))

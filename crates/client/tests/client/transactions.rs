@@ -386,3 +386,27 @@ fn imported_row_does_not_take_the_writes_of_a_deleted_row() {
     assert_fails(clone.try_sync(), ErrorCode::Conflict);
     assert_eq!(clone.query("SELECT login, name FROM users WHERE id = 1"), "a|Amy");
 }
+
+#[test]
+fn equal_inserts_conflict_only_if_they_are_computed_from_their_table() {
+    let schema =
+        "CREATE TABLE ledger (id INTEGER PRIMARY KEY, amount INTEGER, kind TEXT DEFAULT 'cash')";
+    for (rows, is_conflict) in [
+        ("SELECT id + 1, amount - 10 FROM ledger ORDER BY id DESC LIMIT 1", true),
+        ("SELECT max(id) + 1, 90 FROM ledger", true),
+        ("SELECT count(*) + 1, 90 FROM ledger", true),
+        ("VALUES ((SELECT max(id) + 1 FROM ledger), 90)", true),
+        ("SELECT 2, 90 WHERE NOT EXISTS (SELECT 1 FROM ledger WHERE amount = 90)", false),
+        ("VALUES (2, 90)", false),
+    ] {
+        let remote = Remote::start(&[schema], "INSERT INTO ledger (id, amount) VALUES (1, 100)");
+        let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+        for writer in [&clone, &other] {
+            writer.commit_sql(&format!("INSERT INTO ledger (id, amount) {rows}"));
+        }
+        other.sync();
+        let code = clone.try_sync().err().map(|error| error.get_code());
+        assert_eq!(code, is_conflict.then_some(ErrorCode::Conflict), "{rows}");
+        assert_eq!(clone.query("SELECT id, amount FROM ledger"), "1|100, 2|90");
+    }
+}

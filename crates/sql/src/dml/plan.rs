@@ -66,6 +66,7 @@ impl DmlPlan {
             read_columns.entry(id).or_default().extend(columns);
         }
         if verb == DmlVerb::Insert {
+            reads.assignment = list_derived_columns(&table, &selection);
             selection = append_defaults(&table, selection, &mut assigned_columns)?;
         } else {
             reads = find_target_reads(&table, &selection);
@@ -92,12 +93,12 @@ impl DmlPlan {
             reads,
         };
         if verb == DmlVerb::Insert {
-            plan.reads.assignment = plan.find_insert_reads();
+            plan.reads.assignment.extend(plan.find_insert_reads());
         }
         Ok(plan)
     }
 
-    /// An insert logs reads only if it could overwrite a row with values derived from that row. Two
+    /// Returns the reads of an insert that could overwrite a row with values derived from that row. Two
     /// first increments of one counter then conflict, and two inserts of equal content still merge.
     fn find_insert_reads(&self) -> BTreeSet<ColumnId> {
         let mut updates =
@@ -109,6 +110,16 @@ impl DmlPlan {
         let source_reads = source_reads.filter(|column| !self.table.primary_key.contains(column));
         source_reads.chain(updates.flat_map(|update| &update.reads.assignment)).copied().collect()
     }
+}
+
+/// Returns the columns that count as read if `selection` computes the inserted rows from `table` itself,
+/// as when it appends to a sequence. Two such inserts are two events, even if they are equal.
+fn list_derived_columns(table: &TableSchema, selection: &frontend::Query) -> BTreeSet<ColumnId> {
+    // The rule for duplicates of a content key decides whether equal rows are one.
+    let is_derived = table.content_key.is_none()
+        && find_clause_reads(selection, Clauses::Results).contains_key(&table.id);
+    let columns = table.columns.iter().map(|column| column.id);
+    columns.filter(|id| is_derived && !table.primary_key.contains(id)).collect()
 }
 
 /// Returns `selection` with a further column for each omitted column that has a default.

@@ -151,6 +151,8 @@ impl TableReads {
             .iter()
             .filter(|scan| !scan.is_assignment && scan.covers_row(table, key, row));
         let columns = scans.flat_map(|scan| scan.columns.iter().copied());
+        // DDL can have dropped a column since it was read.
+        let columns = columns.filter(|&column| table.get_column(column).is_some());
         columns.filter(|column| !table.primary_key.contains(column)).collect()
     }
 }

@@ -141,3 +141,19 @@ fn data_set_three_clones_edit_rekey_at_different_commits_and_converge_without_co
         clone.run_json(&["verify"]);
     }
 }
+
+#[test]
+fn script_that_reads_and_drops_a_column_can_write_and_be_pushed() {
+    let sandbox = Sandbox::with_cluster(1);
+    let script = "CREATE TABLE t (id INTEGER PRIMARY KEY, name TEXT, title TEXT);
+        INSERT INTO t VALUES (1, 'a', NULL); UPDATE t SET title = name; ALTER TABLE t DROP COLUMN name;
+        UPDATE t SET title = upper(title); INSERT INTO t VALUES (2, 'b')";
+    let url = sandbox.get_database_url();
+    sandbox.run_json(&["init", "a"]);
+    sandbox.run_json(&["-C", "a", "sql", script, "--commit", "Create t"]);
+    sandbox.run_json(&["-C", "a", "remote", "add", "origin", &url]);
+    sandbox.run_json(&["-C", "a", "push"]);
+    sandbox.run_json(&["clone", &url, "b"]);
+    let result = sandbox.run_json(&["-C", "b", "sql", "SELECT group_concat(title) FROM t"]);
+    assert!(result.to_string().contains(r#""A,b""#), "{result}");
+}

@@ -115,8 +115,8 @@ impl ColumnType {
                 (real < INTEGER_BOUND && real as i64 == integer).then_some(Value::Real(real))?
             }
             (Self::Integer | Self::Boolean, ValueRef::Real(real)) => {
-                let is_exact =
-                    real.fract() == 0.0 && (-INTEGER_BOUND..INTEGER_BOUND).contains(&real);
+                // A result just below the smallest INTEGER is rounded to -2^63.
+                let is_exact = real.fract() == 0.0 && real.abs() < INTEGER_BOUND;
                 self.convert(is_exact.then_some(ValueRef::Integer(real as i64))?)?
             }
             (Self::Boolean, ValueRef::Integer(integer @ (0 | 1))) => Value::Boolean(integer == 1),

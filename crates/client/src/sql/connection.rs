@@ -66,11 +66,15 @@ pub(crate) fn connect_sql_at(
     connections: &ConnectionCache,
     revision: &str,
 ) -> Result<Connection> {
-    let workspace = storage.load_workspace()?;
-    let rows = workspace
-        .get_history()
-        .get_head(&RevisionReader::new(&workspace, connections).check_out(revision)?.branch)?;
-    Ok(Connection::new(storage, connections, workspace, Some(rows)))
+    let mut workspace = Workspace::clone(&*storage.load_workspace()?);
+    let checkout = RevisionReader::new(&workspace, connections).check_out(revision)?;
+    let rows = workspace.get_history().get_head(&checkout.branch)?;
+    // The version control tables describe the revision. This workspace is never saved.
+    workspace.state.branch = checkout.state;
+    workspace.set_head(checkout.branch);
+    workspace.edit_working_set().clear();
+    workspace.state.stopped_merge = None;
+    Ok(Connection::new(storage, connections, Arc::new(workspace), Some(rows)))
 }
 
 impl Connection {

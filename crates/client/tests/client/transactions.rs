@@ -410,3 +410,25 @@ fn equal_inserts_conflict_only_if_they_are_computed_from_their_table() {
         assert_eq!(clone.query("SELECT id, amount FROM ledger"), "1|100, 2|90");
     }
 }
+
+#[test]
+fn version_control_tables_describe_the_revision_that_is_read() {
+    let remote = Remote::start(&[GRANTS_SCHEMA], USERS);
+    let clone = remote.create_clone("clone");
+    let query = "SELECT root_hash, (SELECT count(*) FROM anabranch_log),
+        (SELECT count(*) FROM anabranch_history('users', 1)) FROM anabranch_status";
+    let expected = clone.connect_sql().unwrap().query(query, &[]).unwrap().rows;
+    clone.commit_sql("UPDATE users SET name = 'committed'");
+    clone.run_sql("UPDATE users SET name = 'uncommitted'");
+    assert_eq!(clone.connect_sql_at("HEAD~1").unwrap().query(query, &[]).unwrap().rows, expected);
+}
+
+#[test]
+fn subtraction_below_the_smallest_integer_is_refused() {
+    let remote =
+        Remote::start(&[GRANTS_SCHEMA], "INSERT INTO users (id) VALUES (-9223372036854775800)");
+    let clone = remote.create_clone("clone");
+    assert!(clone.connect_sql().unwrap().query("UPDATE users SET id = id - 100", &[]).is_err());
+    clone.run_sql("UPDATE users SET id = id - 8");
+    assert_eq!(clone.query("SELECT id FROM users"), i64::MIN.to_string());
+}

@@ -87,7 +87,7 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         return import_sqlite(&repository, &arguments.sqlite.unwrap_or_default(), output);
     };
     let options = arguments.syntax.into_options(&path)?;
-    let input = open_input(&path, output.create_progress_callback())?;
+    let input = open_input(&path, repository.get_directory(), output.create_progress_callback())?;
     let report = repository.import_rows(&table, input, &options)?;
     output.print_json(json!({
         "table": report.table,
@@ -138,16 +138,32 @@ fn import_sqlite(repository: &Repository, path: &Path, output: &mut Output) -> R
     output.print_hint("run `anabranch commit -m MESSAGE` to commit the rows")
 }
 
-fn open_input(path: &Path, callback: Option<ProgressCallback>) -> Result<impl Read + Send> {
+fn open_input(
+    path: &Path,
+    temporary_directory: &Path,
+    callback: Option<ProgressCallback>,
+) -> Result<impl Read + Send> {
     use std::os::fd::AsFd;
     let file = match path.to_str() {
         // Unlike opening `/dev/stdin`, this also works if stdin is a socket.
         Some("-" | "/dev/stdin") => io::stdin().as_fd().try_clone_to_owned().map(File::from),
         _ => File::open(path),
     };
-    let file = file.map_err(|error| CommandError::from_file_error("open", path, &error))?;
+    let mut file = file.map_err(|error| CommandError::from_file_error("open", path, &error))?;
+    // The import locks the clone, so it must not wait for a producer, which may need that lock.
+    if !file.metadata()?.is_file() {
+        file = copy_to_temporary_file(file, temporary_directory)
+            .map_err(|error| CommandError::from_file_error("read", path, &error))?;
+    }
     let progress = Progress { phase: "reading".into(), done: 0, total: file.metadata()?.len() };
     Ok(ProgressReader { file, progress, callback })
+}
+
+fn copy_to_temporary_file(mut input: File, directory: &Path) -> io::Result<File> {
+    let mut copy = tempfile::tempfile_in(directory)?;
+    io::copy(&mut input, &mut copy)?;
+    io::Seek::rewind(&mut copy)?;
+    Ok(copy)
 }
 
 struct ProgressReader {

@@ -300,3 +300,19 @@ fn garbage_is_collected_although_every_process_is_short_lived() {
     });
     clone.run_json(&["verify"]);
 }
+
+#[test]
+fn import_from_a_pipe_blocks_no_writer() {
+    let sandbox = Sandbox::new();
+    let clone = sandbox.init_clone("a", "CREATE TABLE t (id INTEGER PRIMARY KEY)");
+    let mut import =
+        Process::spawn_piped(&mut clone.create_command(&["import", "t", "-", "--format", "csv"]));
+    let mut input = import.get_child().stdin.take().unwrap();
+    // This exceeds the pipe's buffer, so the import is reading when the write returns.
+    let rows: String = (1..=300_000).map(|id| format!("{id}\n")).collect();
+    std::io::Write::write_all(&mut input, format!("id\n{rows}").as_bytes()).unwrap();
+    clone.run_json(&["sql", "INSERT INTO t VALUES (0)"]);
+    drop(input);
+    import.wait_for_output().expect_success();
+    assert_eq!(clone.query_cell("SELECT count(*) FROM t"), 300_001);
+}

@@ -149,17 +149,21 @@ fn open_input(
         Some("-" | "/dev/stdin") => io::stdin().as_fd().try_clone_to_owned().map(File::from),
         _ => File::open(path),
     };
-    let mut file = file.map_err(|error| CommandError::from_file_error("open", path, &error))?;
+    let file = file.map_err(|error| CommandError::from_file_error("open", path, &error))?;
+    let metadata = file.metadata()?;
+    let progress = Progress { phase: "reading".into(), done: 0, total: metadata.len() };
+    let mut input = ProgressReader { file, progress, callback };
     // The import locks the clone, so it must not wait for a producer, which may need that lock.
-    if !file.metadata()?.is_file() {
-        file = copy_to_temporary_file(file, temporary_directory)
+    if !metadata.is_file() {
+        input.file = copy_to_temporary_file(&mut input, temporary_directory)
             .map_err(|error| CommandError::from_file_error("read", path, &error))?;
+        input.progress =
+            Progress { phase: "importing".into(), done: 0, total: input.progress.done };
     }
-    let progress = Progress { phase: "reading".into(), done: 0, total: file.metadata()?.len() };
-    Ok(ProgressReader { file, progress, callback })
+    Ok(input)
 }
 
-fn copy_to_temporary_file(mut input: File, directory: &Path) -> io::Result<File> {
+fn copy_to_temporary_file(mut input: impl Read, directory: &Path) -> io::Result<File> {
     let mut copy = tempfile::tempfile_in(directory)?;
     io::copy(&mut input, &mut copy)?;
     io::Seek::rewind(&mut copy)?;

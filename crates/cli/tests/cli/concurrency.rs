@@ -305,8 +305,8 @@ fn garbage_is_collected_although_every_process_is_short_lived() {
 fn import_from_a_pipe_blocks_no_writer() {
     let sandbox = Sandbox::new();
     let clone = sandbox.init_clone("a", "CREATE TABLE t (id INTEGER PRIMARY KEY)");
-    let mut import =
-        Process::spawn_piped(&mut clone.create_command(&["import", "t", "-", "--format", "csv"]));
+    let mut command = clone.create_command(&["import", "t", "-", "--format", "csv"]);
+    let mut import = Process::spawn_piped(command.stdin(std::process::Stdio::piped()));
     let mut input = import.get_child().stdin.take().unwrap();
     // This exceeds the pipe's buffer, so the import is reading when the write returns.
     let rows: String = (1..=300_000).map(|id| format!("{id}\n")).collect();

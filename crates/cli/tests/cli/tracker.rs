@@ -151,9 +151,9 @@ fn script_that_reads_and_drops_a_column_can_write_and_be_pushed() {
     let url = sandbox.get_database_url();
     sandbox.run_json(&["init", "a"]);
     sandbox.run_json(&["-C", "a", "sql", script, "--commit", "Create t"]);
-    sandbox.run_json(&["-C", "a", "remote", "add", "origin", &url]);
+    sandbox.run_json(&["-C", "a", "remote", "add", "origin", url]);
     sandbox.run_json(&["-C", "a", "push"]);
-    sandbox.run_json(&["clone", &url, "b"]);
+    sandbox.run_json(&["clone", url, "b"]);
     let result = sandbox.run_json(&["-C", "b", "sql", "SELECT group_concat(title) FROM t"]);
     assert!(result.to_string().contains(r#""A,b""#), "{result}");
 }

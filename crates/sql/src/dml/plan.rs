@@ -93,7 +93,10 @@ impl DmlPlan {
             reads,
         };
         if verb == DmlVerb::Insert {
-            plan.reads.assignment.extend(plan.find_insert_reads());
+            let columns = plan.find_insert_reads();
+            if !columns.is_empty() {
+                plan.reads.assignment = columns;
+            }
         }
         Ok(plan)
     }

@@ -246,7 +246,11 @@ fn reset_does_not_fuse_separated_rows() {
         clone.switch_branch("main").unwrap();
         clone.commit_sql(INSERT);
         clone.merge("topic", ConflictPolicy::Stop).unwrap();
-        for mode in [ResetMode::Hard, ResetMode::Hard, ResetMode::KeepChanges] {
+        assert_fails(clone.reset("HEAD~1", ResetMode::Hard), ErrorCode::Usage);
+        // The first reset removes the merge commit, and the others the separating commit.
+        for mode in
+            [ResetMode::KeepChanges, ResetMode::Hard, ResetMode::Hard, ResetMode::KeepChanges]
+        {
             clone.reset("HEAD~1", mode).unwrap();
             assert_eq!(clone.query_at("HEAD", COUNT_QUERY), "x|2|1");
         }

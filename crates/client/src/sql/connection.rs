@@ -43,6 +43,8 @@ pub struct Connection {
     /// The workspace whose stores `engine` reads, and which the system tables describe.
     engine_workspace: Arc<Mutex<Arc<Workspace>>>,
     pub(super) version: (SchemaVersion, ChainHash),
+    /// Whether the next script decides `version`.
+    is_version_deferred: bool,
     /// The rows of a connection to a fixed revision.
     revision_rows: Option<Snapshot>,
     pub(super) transaction: Option<OpenTransaction>,
@@ -108,6 +110,7 @@ impl Connection {
             is_read_only: false,
             is_failed: false,
             has_failed_commit: false,
+            is_version_deferred: false,
         }
     }
 
@@ -359,6 +362,20 @@ impl Connection {
     pub(super) fn begin(&self, is_exclusive: bool) -> Result<OpenTransaction> {
         let transaction = self.begin_at_any_version(is_exclusive)?;
         require_version(&transaction, self.version).map(|()| transaction)
+    }
+
+    /// Makes the next script use the clone's version at its start, instead of the connection's.
+    pub fn defer_schema_version(&mut self) {
+        self.is_version_deferred = true;
+    }
+
+    pub(super) fn begin_script(&mut self, is_exclusive: bool) -> Result<OpenTransaction> {
+        if !std::mem::take(&mut self.is_version_deferred) {
+            return self.begin(is_exclusive);
+        }
+        let transaction = self.begin_at_any_version(is_exclusive)?;
+        self.version = transaction.get_version();
+        Ok(transaction)
     }
 
     /// `BEGIN` leaves the version check to the first statement that reads rows, because a driver

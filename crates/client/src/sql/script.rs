@@ -77,8 +77,9 @@ impl Connection {
         if let Some(message) = options.commit_message.filter(|_| options.is_claim) {
             return self.execute_claim(&statements, message, options.expected_row_count, sink);
         }
-        let mut transaction = self
-            .begin(options.commit_message.is_some() || statements.iter().any(has_side_effects))?;
+        let mut transaction = self.begin_script(
+            options.commit_message.is_some() || statements.iter().any(has_side_effects),
+        )?;
         if !statements.iter().skip(1).any(is_write) {
             transaction.rows.read_set = None;
         }
@@ -115,7 +116,7 @@ impl Connection {
     ) -> Result<ScriptReport> {
         let (mut first_row_counts, mut rerun_count) = (None, 0);
         loop {
-            let transaction = self.begin(true)?;
+            let transaction = self.begin_script(true)?;
             transaction.require_claimable(&self.connections)?;
             let row_counts = self.run_script(transaction, statements, expected_row_count, sink);
             let result = row_counts.and_then(|row_counts| {

@@ -432,3 +432,21 @@ fn subtraction_below_the_smallest_integer_is_refused() {
     clone.run_sql("UPDATE users SET id = id - 8");
     assert_eq!(clone.query("SELECT id FROM users"), i64::MIN.to_string());
 }
+
+#[test]
+fn deferred_schema_version_is_that_of_the_first_script() {
+    let migrations =
+        [GRANTS_SCHEMA, "ALTER TABLE users ADD COLUMN age INTEGER", "DROP TABLE grants"];
+    let remote = Remote::start(&migrations, USERS);
+    let clone = remote.create_clone("clone");
+    let mut connection = clone.connect_sql().unwrap();
+    connection.defer_schema_version();
+    let mut run_update = || {
+        let mut rows = anabranch_client::ResultSet::default();
+        connection.execute_script("UPDATE users SET age = 7", Default::default(), &mut rows)
+    };
+    clone.migrate_to(2);
+    assert_eq!(run_update().unwrap().changed_row_count, 2);
+    clone.migrate_to(3);
+    assert_fails(run_update(), ErrorCode::SchemaVersion);
+}

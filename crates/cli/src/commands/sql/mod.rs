@@ -99,6 +99,9 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
         (None, path) => read_script(path)?,
     };
     let mut connection = arguments.connect(&repository)?;
+    if arguments.schema_version.is_none() {
+        connection.defer_schema_version();
+    }
     let options = ScriptOptions {
         commit_message: arguments.commit.as_deref(),
         is_claim: arguments.push,

@@ -89,11 +89,11 @@ fn concurrent_child_refers_to_the_reinserted_parent() {
     run_script(
         "a commit INSERT INTO children VALUES (7, 1)
         b commit DELETE FROM t
-        b commit INSERT INTO t VALUES (1, 'new', -1, 2)
+        b commit INSERT INTO t VALUES (1, 'open', -1, 2)
         b branch insertion
         b sync
         a sync
-        remote SELECT * FROM t, children => 1|new|-1|2|7|1
+        remote SELECT * FROM t, children => 1|open|-1|2|7|1
         b sync
         b revert insertion => conflict
         b commit DELETE FROM children
@@ -196,10 +196,23 @@ fn reinsert_wins_against_a_child_that_restored_the_row() {
         b sync
         a commit INSERT INTO children VALUES (8, 1)
         b push DELETE FROM t
-        b commit INSERT INTO t VALUES (1, 'new', 0, 0)
+        b commit INSERT INTO t VALUES (1, 'open', 0, 0)
         a choose ours
         b choose ours
-        remote SELECT * FROM t, children => 1|new|0|0|8|1",
+        remote SELECT * FROM t, children => 1|open|0|0|8|1",
+    );
+}
+
+#[test]
+fn different_reinsert_does_not_take_a_child_that_restored_the_row() {
+    run_script(
+        "a commit INSERT INTO children VALUES (8, 1)
+        b push DELETE FROM t
+        b commit INSERT INTO t VALUES (1, 'new', 0, 0)
+        a choose ours
+        b choose ours => conflict
+        b choose theirs
+        remote SELECT * FROM t, children => 1|open|0|10|8|1",
     );
 }
 

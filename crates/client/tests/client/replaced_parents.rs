@@ -288,3 +288,121 @@ fn key_update_does_not_hide_the_reuse_of_a_unique_value() {
          b sync => conflict";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+const DELETE: &str = "DELETE FROM issues WHERE id = 1";
+const REINSERT: &str = "INSERT INTO issues VALUES (1, 'other', 'f')";
+const CHILDREN: [&str; 2] =
+    ["INSERT INTO comments VALUES (1, 1, NULL)", "INSERT INTO comments VALUES (1, NULL, 'f')"];
+
+#[test]
+fn child_conflicts_with_a_different_row_under_the_key_of_its_deleted_parent() {
+    let cases = [
+        ("a", "b", "theirs", ""),
+        ("a", "b", "ours", " => first"),
+        ("b", "a", "theirs", " => first"),
+        ("b", "a", "ours", ""),
+    ];
+    for (child, (first, second, side, parent)) in iproduct!(CHILDREN, cases) {
+        let script = format!(
+            "a commit {DELETE}
+             a commit {REINSERT}
+             b commit {child}
+             {first} sync
+             {second} sync => conflict
+             {second} choose {side}
+             {PARENTS}{parent}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+        run_scenario(SCHEMA, ROWS, &script.replace(DELETE, &format!("{DELETE}\nall migrate")));
+    }
+}
+
+#[test]
+fn revert_does_not_give_a_child_to_a_different_row_under_the_key_of_its_parent() {
+    for child in CHILDREN {
+        let script = format!(
+            "a push {child}
+             a push DELETE FROM comments
+             a push {DELETE}
+             a push {REINSERT}
+             a revert HEAD~2 => conflict"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_of_a_reinserted_parent_merges_with_an_equal_reinsert() {
+    for (child, (first, second)) in iproduct!(CHILDREN, [("a", "b"), ("b", "a")]) {
+        let script = format!(
+            "a commit {DELETE}
+             a commit {REINSERT}
+             b commit {DELETE}
+             b commit {REINSERT}
+             b commit {child}
+             {first} sync
+             {second} sync
+             {PARENTS} => other"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn choice_in_a_cell_conflict_does_not_hide_the_reuse_of_a_unique_value() {
+    let schema = SCHEMA.replace("(slug))", "(slug) ON UPDATE CASCADE)");
+    let rename = |id, slug| format!("UPDATE issues SET slug = '{slug}' WHERE id = {id}");
+    for (pushed, slug) in [
+        (rename(2, "t"), "f"),
+        (format!("{}; {}", rename(1, "h"), rename(2, "f")), "f"),
+        (rename(1, "h"), "h"),
+    ] {
+        let script = format!(
+            "a push INSERT INTO comments VALUES (1, NULL, 'f')
+             a push {pushed}
+             b commit {}; {}
+             b sync => conflict
+             b resolve ours
+             b resolve ours
+             b sync => conflict
+             b choose theirs
+             {PARENTS} => first",
+            rename(1, "g"),
+            rename(2, slug)
+        );
+        // The second choice undoes the cascade of their rename.
+        let count = usize::from(!pushed.contains(';'));
+        run_scenario(&schema, ROWS, &script.replacen("b resolve ours\n", "", count));
+    }
+}
+
+#[test]
+fn child_of_a_row_whose_delete_was_reverted_does_not_pass_to_a_winning_insert() {
+    for child in CHILDREN {
+        let script = format!(
+            "a push {DELETE}
+             b sync
+             a revert HEAD
+             a push {child}
+             b commit {REINSERT}
+             b choose ours => conflict
+             b choose theirs
+             {PARENTS} => first"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_conflicts_with_a_reinsert_in_a_bulk_write() {
+    let script = format!(
+        "a commit {DELETE}
+         a edit WITH RECURSIVE s(i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM s WHERE i < 10100) \
+           INSERT INTO issues SELECT i, 'bulk', NULL FROM s
+         a push {REINSERT}; UPDATE issues SET title = 'edited' WHERE id = 1
+         b commit {}
+         b sync => conflict",
+        CHILDREN[0]
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}

@@ -2,8 +2,9 @@
 //!
 //! A foreign key check finds a reference to a key that has become free. It cannot find one to a key
 //! that another row has taken, through key updates, their undoing, the move of a content key, the
-//! resolution of a conflict between inserts, or the reuse of a UNIQUE value.
+//! resolution of a conflict between inserts, an insert after a delete, or the reuse of a UNIQUE value.
 
+mod reinserts;
 mod replaced_inserts;
 mod unique_values;
 
@@ -14,6 +15,7 @@ use anabranch_table::{
 };
 use itertools::Itertools;
 
+use self::reinserts::Reinsert;
 use self::replaced_inserts::ReplacedInsert;
 use self::unique_values::ValueWrites;
 use super::amended::AmendedWrite;
@@ -45,8 +47,9 @@ struct KeyChanges {
     /// The resolutions that wrote the whole row. The children of both sides refer to that row.
     resolutions: Vec<Stamp>,
     replaced_inserts: Vec<ReplacedInsert>,
-    /// The writes to a referenced UNIQUE value. The other fields concern only primary keys.
+    /// The writes to a referenced UNIQUE value. The fields above concern only primary keys.
     value_writes: Vec<ValueWrites>,
+    reinserts: Vec<Reinsert>,
 }
 
 impl KeyChanges {
@@ -57,6 +60,7 @@ impl KeyChanges {
             && self.amended_inserts.is_empty()
             && self.replaced_inserts.is_empty()
             && self.value_writes.is_empty()
+            && self.reinserts.is_empty()
     }
 }
 
@@ -70,6 +74,8 @@ struct ReferenceCheck<'a> {
     first_position: u64,
     /// If given, the rows to check instead of those that the incoming commits affect.
     unchecked_rows: Option<&'a [RowId]>,
+    /// Whether to check [`KeyChanges::reinserts`] instead of the other changes.
+    checks_reinserts: bool,
 }
 
 impl WriteCheck<'_> {
@@ -97,6 +103,7 @@ impl WriteCheck<'_> {
                         reference,
                         first_position,
                         unchecked_rows: None,
+                        checks_reinserts: false,
                     };
                     check.check_incoming_children(&mut conflicts)?;
                     if incoming_tables.contains(&table) {
@@ -107,12 +114,29 @@ impl WriteCheck<'_> {
         }
         let has_concurrent_commits = (self.entry.list_stamped_commits())
             .any(|(stamp, _)| stamp.ancestors.get_prefix() < stamp.position);
-        for child in schema.tables.values().filter(|_| has_concurrent_commits) {
+        let has_unseen_commits =
+            has_concurrent_commits || first_position < self.entry.first_position;
+        let last_positions = self.list_last_positions();
+        for child in schema.tables.values().filter(|_| has_unseen_commits) {
             for reference in &child.foreign_keys {
                 let Some(parent) = schema.get_table(reference.parent_table) else { continue };
-                if !is_same_key(&reference.parent_columns, &parent.primary_key)
-                    && parent.is_unique_key(&reference.parent_columns)
-                {
+                let is_primary = is_same_key(&reference.parent_columns, &parent.primary_key);
+                if !is_primary && !parent.is_unique_key(&reference.parent_columns) {
+                    continue;
+                }
+                let last = last_positions.get(&child.id).max(last_positions.get(&parent.id));
+                let may_have_reinserts = match last {
+                    Some(&last) => {
+                        (reader.find_first_delete(parent.id, first_position, &skipped)?)
+                            .is_some_and(|position| position < last)
+                    }
+                    None => false,
+                };
+                let passes = [
+                    (has_concurrent_commits && !is_primary).then_some(false),
+                    may_have_reinserts.then_some(true),
+                ];
+                for checks_reinserts in passes.into_iter().flatten() {
                     let check = ReferenceCheck {
                         check: self,
                         child,
@@ -120,6 +144,7 @@ impl WriteCheck<'_> {
                         reference,
                         first_position,
                         unchecked_rows,
+                        checks_reinserts,
                     };
                     check.check_incoming_children(&mut conflicts)?;
                     check.check_incoming_parents(&mut conflicts)?;
@@ -128,6 +153,16 @@ impl WriteCheck<'_> {
         }
         let get_identity = |it: &Conflict| (it.rows.clone(), it.columns.clone());
         Ok(conflicts.into_iter().unique_by(get_identity).collect())
+    }
+
+    /// Returns, for each table, the position of the last incoming commit that writes or amends its rows.
+    fn list_last_positions(&self) -> BTreeMap<TableId, u64> {
+        let mut positions = BTreeMap::new();
+        for (stamp, commit) in self.entry.list_stamped_commits() {
+            let tables = commit.list_affected_changesets().flat_map(|it| &it.tables);
+            positions.extend(tables.map(|(table, _)| (*table, stamp.position)));
+        }
+        positions
     }
 
     /// Returns [`ReferenceCheck::first_position`], and later commits for which the same holds.
@@ -255,6 +290,9 @@ impl ReferenceCheck<'_> {
     /// Reads the changes of the parent's `key`, back to the last migration that changed keys.
     fn read_changes(&self, key: &Key) -> Result<KeyChanges> {
         let (rows, mut changes) = (self.check.rows, KeyChanges::default());
+        if self.checks_reinserts {
+            return Ok(KeyChanges { reinserts: self.list_reinserts(key)?, ..changes });
+        }
         if !is_same_key(&self.reference.parent_columns, &self.parent.primary_key) {
             return Ok(KeyChanges { value_writes: self.read_value_writes(key)?, ..changes });
         }
@@ -350,13 +388,18 @@ impl ReferenceCheck<'_> {
         if !migrated_authors.is_empty() {
             authors = migrated_authors.iter().collect();
         }
+        let amended =
+            writes.amended.iter().filter(|it| columns.iter().any(|&id| it.is_writing(id)));
+        let amended = amended.collect_vec();
+        for reinsert in &changes.reinserts {
+            if self.has_deleted_parent(parent_key, reinsert, &authors, &amended)? {
+                return Ok(true);
+            }
+        }
         // A key update could not cascade to a reference that has returned since.
         let is_missed = |update: &Stamp| {
             !authors.iter().any(|author| author.includes(update))
-                && writes.amended.iter().any(|write| {
-                    columns.iter().any(|&id| write.is_writing(id))
-                        && write.is_stale_in_view(|stamp| update.includes(stamp))
-                })
+                && amended.iter().any(|it| it.is_stale_in_view(|stamp| update.includes(stamp)))
         };
         let is_resolved = |left: &Stamp, right: &Stamp| {
             changes.resolutions.iter().any(|it| it.includes(left) && it.includes(right))
@@ -384,6 +427,7 @@ impl ReferenceCheck<'_> {
                     parent_key,
                     &changes.value_writes,
                     author,
+                    &amended,
                     is_restored,
                 )?;
         }

@@ -5,6 +5,8 @@
 //! | `W` version table key         | The stamp and the write of a commit to that row    |
 //! | `X` version table key         | The same, for an overwrite; it has no `W` record   |
 //! | `E` version table key         | None: that write removes a row, and is not 0.1.0's |
+//! | `I` table                     | The position of a commit that may delete rows of it |
+//! | `J` commit ID                 | None: that commit has an `I` record and is stashed |
 //! | `B` version table             | The stamp and the bulk write of a commit           |
 //! | `F`                           | The tables of a commit's key updates, resolutions and amendments |
 //! | `C` commit ID                 | The stamp of the commit, or of a graft for it      |
@@ -26,7 +28,7 @@
 //!
 //! No subject is a prefix of another, because primary keys of one table are prefix-free.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::{compute_hash, encode};
 use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId};
@@ -73,6 +75,10 @@ pub(super) fn encode_write_subject(
 
 pub(super) fn encode_delete_subject(version: SchemaVersion, table: TableId, key: &Key) -> Vec<u8> {
     encode_subject(b'E', version, table, &key.0)
+}
+
+pub(super) fn encode_table_delete_subject(table: TableId) -> Vec<u8> {
+    [&b"I"[..], &table.0.to_be_bytes()].concat()
 }
 
 /// Returns the version, the table and the key in the subject of a write or of a delete.
@@ -123,6 +129,10 @@ pub(super) fn encode_omission_subject(
 
 pub(super) fn encode_copy_subject(version: SchemaVersion, identity: &[u8; 16]) -> Vec<u8> {
     [&b"K"[..], &version.0.to_be_bytes(), identity].concat()
+}
+
+pub(super) fn encode_stashed_delete_subject(id: &CommitId) -> Vec<u8> {
+    [&b"J"[..], &id.0].concat()
 }
 
 pub(super) fn encode_commit_subject(id: &CommitId) -> Vec<u8> {
@@ -185,6 +195,17 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
         writes.has_former_keys()
             || matches!(writes, TableWrites::Rows(rows) if rows.iter().any(|it| it.kind == WriteKind::Resolution))
     };
+    let deleting = written.clone().filter(|(_, writes)| match writes {
+        TableWrites::Rows(rows) => rows.iter().any(|it| matches!(it.delta, RowDelta::Delete(_))),
+        TableWrites::Bulk(write) => !write.before.is_empty(),
+    });
+    let deleting = BTreeSet::from_iter(deleting.map(|(table, _)| *table));
+    if commit.kind == CommitKind::Stashed && !deleting.is_empty() {
+        records.add_record(&encode_stashed_delete_subject(&stamp.id), position, &());
+    }
+    for table in deleting {
+        records.add_record(&encode_table_delete_subject(table), position, &position);
+    }
     let changed = written.filter(|(_, writes)| has_key_change(writes)).chain(amended);
     let tables = Vec::from_iter(changed.map(|(table, _)| *table));
     if !tables.is_empty() {

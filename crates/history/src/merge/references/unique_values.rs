@@ -1,5 +1,7 @@
 //! Finds references to a UNIQUE value that belonged to another row for their authors.
 
+use std::collections::BTreeSet;
+
 use anabranch_table::{ColumnId, Key, Row, RowId, SchemaVersion, TableSchema, Value};
 use itertools::Itertools;
 
@@ -67,17 +69,26 @@ impl ReferenceCheck<'_> {
     }
 
     /// Returns whether the merged parent with `key` lacked its referenced value for `author`.
-    /// `is_restored` tells whether an incoming commit amends the reference.
+    /// `amended` are the amended writes to the reference, and `is_restored` tells whether an incoming
+    /// commit amends one.
     pub(super) fn has_acquired_value(
         &self,
         key: &Key,
         versions: &[ValueWrites],
         author: &Stamp,
+        amended: &[&AmendedWrite],
         is_restored: bool,
     ) -> Result<bool> {
         let Self { check, parent, .. } = *self;
-        // A commit that had the reference has decided on it.
-        let has_met = |stamp: &Stamp| author.includes(stamp) || stamp.includes(author);
+        // A commit that had the reference has decided on it, unless that decision was undone.
+        let has_reference = |stamp: &Stamp| {
+            stamp.includes(author)
+                && !amended.iter().any(|write| write.is_stale_in_view(|it| stamp.includes(it)))
+        };
+        let choices = self.list_choices(versions, author)?;
+        let has_met = |stamp: &Stamp| {
+            author.includes(stamp) || (has_reference(stamp) && !choices.contains(&stamp.position))
+        };
         let is_unchecked = |stamp: &Stamp| {
             !has_met(stamp)
                 && (is_restored
@@ -107,6 +118,39 @@ impl ReferenceCheck<'_> {
             return Ok(false);
         }
         Ok(!self.is_released_by_resolution(&merged, author)?)
+    }
+
+    /// Returns the positions of the resolutions in `versions` that only repeat a referenced value which
+    /// was written concurrently with `author`. They choose a side of a cell, and decide on no child.
+    fn list_choices(&self, versions: &[ValueWrites], author: &Stamp) -> Result<BTreeSet<u64>> {
+        let (rows, mut concurrent, mut positions) =
+            (self.check.rows, BTreeSet::new(), BTreeSet::new());
+        if !versions
+            .iter()
+            .flat_map(|it| &it.writes)
+            .any(|it| it.write.kind == WriteKind::Resolution)
+        {
+            return Ok(positions);
+        }
+        for ValueWrites { version, writes, .. } in versions.iter().rev() {
+            let schema = rows.history.get_schema(rows.branch, *version)?;
+            let table = get_table(&schema, self.parent.id)?;
+            let columns =
+                self.reference.parent_columns.iter().filter_map(|&id| find_column(table, id));
+            for (write, at) in
+                writes.iter().filter(|it| !author.includes(&it.stamp)).cartesian_product(columns)
+            {
+                let Some(value) = write.get_written_value(at) else { continue };
+                if !write.stamp.includes(author) {
+                    concurrent.insert((at.column.id, value));
+                } else if write.write.kind == WriteKind::Resolution
+                    && concurrent.contains(&(at.column.id, value))
+                {
+                    positions.insert(write.stamp.position);
+                }
+            }
+        }
+        Ok(positions)
     }
 
     /// Returns whether the `merged` parent, whose writes are `versions`, has its referenced value with
@@ -177,7 +221,9 @@ impl ReferenceCheck<'_> {
     fn is_released_by_resolution(&self, holder: &Row, author: &Stamp) -> Result<bool> {
         let Self { check, parent, reference, .. } = *self;
         let commits = check.entry.list_stamped_commits().filter(|it| it.0.includes(author));
-        for changeset in commits.flat_map(|(_, commit)| &commit.changesets) {
+        let changesets = commits
+            .flat_map(|(stamp, it)| it.changesets.iter().map(move |it| (stamp.position, it)));
+        for (position, changeset) in changesets {
             let Some((_, TableWrites::Rows(writes))) =
                 changeset.tables.iter().find(|(id, _)| *id == parent.id)
             else {
@@ -192,7 +238,11 @@ impl ReferenceCheck<'_> {
                     let at = find_column(table, parent.columns[index].id)?;
                     Some(*get_previous_value(&write, at)? == holder[index])
                 });
-                if matches.all_equal_value() == Ok(true) {
+                if matches.all_equal_value() == Ok(true)
+                    && !self
+                        .list_choices(&self.read_value_writes(&write.write.key)?, author)?
+                        .contains(&position)
+                {
                     return Ok(true);
                 }
             }

@@ -62,6 +62,8 @@ pub struct RowWrite {
     pub original_row: Option<RowName>,
     /// For a delete that a cascade made, the columns of the foreign keys that cascade.
     pub cascading_columns: BTreeSet<ColumnNumber>,
+    /// For a delete, the row that its author had.
+    pub deleted_cells: Cells,
 }
 
 /// Writes by schema version.

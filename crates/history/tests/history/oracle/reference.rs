@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use anabranch_history::ConflictKind;
 use itertools::iproduct;
 
+use super::amendment::AmendedWrite;
 use super::row::find_heads;
 use super::schema::{ColumnNumber, RowName, list_references};
 use super::{Commit, CommitSet, Conflict, Oracle, RowWrite, State, WriteKind};
@@ -97,7 +98,9 @@ impl Oracle {
         let is_replaced = |author: &&Commit| {
             self.has_replaced_insert(commits, version - older_count..=version, parent, author)
         };
+        let versions = version - older_count..=version;
         has_returned_reference
+            || self.has_deleted_parent(commits, versions, parent, &authors, &amended)
             || (!authors.is_empty() && authors.iter().all(is_replaced))
             || authors.iter().any(|author| {
                 // A resolution that writes the parent accepts the references that it had.
@@ -121,6 +124,65 @@ impl Oracle {
                 (is_moved && !self.has_returned(commits, versions, parent, author))
                     || amended_key_updates.iter().any(|it| it.is_stale(&self.commits, &view))
             })
+    }
+
+    /// Returns whether a different row was inserted as `parent` after a delete that did not reach the
+    /// reference which `authors` wrote, and whose `amended` writes are given.
+    fn has_deleted_parent(
+        &self,
+        commits: &CommitSet,
+        versions: RangeInclusive<u32>,
+        parent: &RowName,
+        authors: &[&Commit],
+        amended: &[AmendedWrite],
+    ) -> bool {
+        let (mut writes, mut amended_parent) = (Vec::new(), Vec::new());
+        for version in versions {
+            amended_parent.extend(
+                self.collect_amended_writes(commits, version).remove(parent).into_iter().flatten(),
+            );
+            let columns = &self.schemas[version as usize][&parent.0].columns;
+            for it in self.collect_writes(commits, version).remove(parent).unwrap_or_default() {
+                let mut write = RowWrite::clone(&it.write);
+                write.cells.append(&mut write.deleted_cells);
+                write.cells.retain(|column, _| columns[column].rule.is_none());
+                writes.extend((!write.is_provisional).then_some((it.commit, write)));
+            }
+        }
+        let replacements = writes.iter().filter(|it| it.1.kind != WriteKind::Update);
+        let select_writes =
+            |kind| writes.iter().filter(move |it| it.1.kind == kind && !it.1.is_key_update);
+        let mut pairs =
+            iproduct!(select_writes(WriteKind::Delete), select_writes(WriteKind::Insert));
+        pairs.any(|((delete, deleted), (insert, inserted))| {
+            let resolutions = writes
+                .iter()
+                .filter(|it| it.1.is_resolution && it.0.ancestors.contains(&insert.number));
+            let accepted: CommitSet =
+                resolutions.flat_map(|it| it.0.list_seen()).chain(insert.list_seen()).collect();
+            let has_new_row = |author: &&Commit| {
+                let seen = author.list_seen();
+                (seen.contains(&delete.number)
+                    && !amended_parent
+                        .iter()
+                        .any(|it| it.target == delete.number && it.is_stale(&self.commits, &seen)))
+                    || replacements.clone().any(|(it, write)| {
+                        write.kind != WriteKind::Delete
+                            && seen.contains(&it.number)
+                            && !insert.list_seen().contains(&it.number)
+                    })
+            };
+            let has_returned = |write: &AmendedWrite| write.is_stale(&self.commits, &accepted);
+            insert.ancestors.contains(&delete.number)
+                && !replacements.clone().any(|it| it.0.ancestors.contains(&insert.number))
+                && deleted
+                    .cells
+                    .iter()
+                    .any(|(column, cell)| inserted.cells.get(column).is_some_and(|it| it != cell))
+                && !authors.iter().any(has_new_row)
+                && (authors.iter().any(|it| !accepted.contains(&it.number))
+                    || amended.iter().any(has_returned))
+        })
     }
 
     /// Returns the commits with the newest writes to `column` of `child` or of the rows that it is a copy of.

@@ -86,6 +86,7 @@ pub fn create_write(kind: WriteKind, cells: Cells) -> RowWrite {
         is_former_key: false,
         original_row: None,
         cascading_columns: BTreeSet::new(),
+        deleted_cells: Cells::new(),
     }
 }
 
@@ -168,7 +169,11 @@ impl Replica {
             let (table, row) = (&schema[&name.0], checker.get_row_id(version, name));
             let mut write = match (before.rows.get(name), after.get(name)) {
                 (before, after) if before == after => continue,
-                (_, None) => create_write(WriteKind::Delete, Cells::new()),
+                (before, None) => {
+                    let mut write = create_write(WriteKind::Delete, Cells::new());
+                    write.deleted_cells = before.unwrap().clone();
+                    write
+                }
                 (None, Some(after)) => create_write(WriteKind::Insert, after.clone()),
                 (Some(before), Some(after)) => {
                     let changed = after.iter().filter(|(column, value)| before[column] != **value);

@@ -243,7 +243,12 @@ impl Checker {
                 let TableWrites::Rows(writes) = writes.clone() else { unreachable!() };
                 for RowWrite { key, delta, kind, relative_columns, .. } in writes {
                     let mut write = match delta {
-                        RowDelta::Delete(_) => create_write(WriteKind::Delete, Cells::new()),
+                        RowDelta::Delete(row) => {
+                            let row = definition.decode_row(&key, &row).unwrap();
+                            let mut write = create_write(WriteKind::Delete, Cells::new());
+                            write.deleted_cells = table.columns.keys().copied().zip(row).collect();
+                            write
+                        }
                         RowDelta::Insert(row) => {
                             let row = definition.decode_row(&key, &row).unwrap();
                             let cells = table.columns.keys().copied().zip(row);

@@ -54,8 +54,8 @@ pub struct Write {
     pub changes: Vec<Change>,
     pub freed_keys: Vec<(RowKey, Token)>,
     pub taken_keys: Vec<(RowKey, Token)>,
-    /// For an insert, the deleted rows that its author knew under its key. It inserts that key
-    /// again, so a reference to one of them may lead to it.
+    /// For an insert, the rows with its key whose deletes are uncommitted. The commit records an update
+    /// of that key, so a reference to one of them may lead to it.
     pub predecessors: Vec<Token>,
 }
 

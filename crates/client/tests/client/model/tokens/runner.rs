@@ -220,7 +220,9 @@ impl Runner {
             let holders = known.flat_map(|it| &it.taken_keys);
             let holders =
                 holders.filter(|(key, it)| *key == rows[&id].key && !rows.contains_key(it));
-            write.predecessors = holders.map(|(_, token)| *token).collect();
+            let head = self.read_head()?.rows;
+            write.predecessors =
+                holders.map(|(_, token)| *token).filter(|it| head.contains_key(it)).collect();
         }
         if let Edit::Insert(..) | Edit::Increment(_) = edit {
             self.next_amount = amount.saturating_mul(4);

@@ -1,5 +1,7 @@
 //! Finds the amendments that revert a commit.
 
+mod children;
+
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use anabranch_sql::ReadColumns;
@@ -13,7 +15,7 @@ use crate::merge::{
     DecodedWrite, WriteReader, WriteStatus, compute_copy_identity, list_amended_writes,
     visit_entries,
 };
-use crate::timeline::TimelineReader;
+use crate::timeline::{SkippedCopies, TimelineReader};
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitKind, Conflict, ConflictKind,
     History, Result, RowDelta, RowWrite, TableWrites, Timeline, WriteKind,
@@ -51,7 +53,11 @@ impl History {
             {
                 return Ok(Err(conflict));
             }
+            if let Some(conflict) = find_repeated_delete(writes, amendment, &amendments)? {
+                return Ok(Err(conflict));
+            }
         }
+        amendments.extend(children::retract_remaining_cascades(writes, &later, &amendments)?);
         Ok(Ok(amendments))
     }
 }
@@ -106,6 +112,68 @@ fn find_copied_update(
                     Some(_) => break,
                     None => {}
                 }
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns a conflict if `amendment`, one of `amendments`, retracts the delete of a row whose key was then
+/// inserted and deleted again, and that insert is undone. The second delete would remove this row.
+fn find_repeated_delete(
+    writes: WriteReader,
+    Amendment { target, kind, writes: changeset }: &Amendment,
+    amendments: &[Amendment],
+) -> Result<Option<Conflict>> {
+    let WriteReader { history, branch, reader } = writes;
+    let target = reader.find_commit_near(target, u64::MAX)?;
+    let Some(target) = target.filter(|_| *kind == AmendmentKind::Retract) else { return Ok(None) };
+    let (schema, position) = (history.get_schema(branch, changeset.version)?, target.position + 1);
+    for (id, amended) in &changeset.tables {
+        if reader.find_first_delete(*id, position, &SkippedCopies::None)?.is_none() {
+            continue;
+        }
+        for item in amended.list_deltas(history.get_nodes(), get_table(&schema, *id)?) {
+            let (key, RowDelta::Delete(_)) = item? else { continue };
+            let table = get_table(&schema, *id)?;
+            let mut earlier =
+                list_amended_writes(reader, changeset.version, table, &key, position)?;
+            earlier.retain(|write| write.target.id == target.id);
+            let is_repeated = |write: &DecodedWrite| {
+                write.is_counted_delete()
+                    && !write.write.kind.is_resolution()
+                    && write.stamp.descends_from(&target)
+                    && !earlier.iter().any(|it| it.is_stale_for(write))
+                    && amendments.iter().all(|it| it.target != write.stamp.id)
+            };
+            for version in (changeset.version.0..=branch.get_version().0).map(SchemaVersion) {
+                let record = history.get_record(branch, version)?;
+                let keeps_keys =
+                    version == changeset.version || record.lineage_map.is_identity(*id);
+                let Some(table) = record.schema.get_table(*id).filter(|_| keeps_keys) else {
+                    break;
+                };
+                let (live, _) =
+                    writes.list_live_with_newest_values(version, table, &key, position)?;
+                let Some(next) =
+                    live.iter().find(|it| !it.is_update() && it.stamp.descends_from(&target))
+                else {
+                    continue;
+                };
+                if is_repeated(next) {
+                    let message = format!(
+                        "the key {} of {} was inserted and deleted again",
+                        table.format_key(&key),
+                        table.name
+                    );
+                    let conflict = create_move_conflict(version, table, key);
+                    return Ok(Some(Conflict {
+                        kind: ConflictKind::Existence,
+                        message,
+                        ..conflict
+                    }));
+                }
+                break;
             }
         }
     }
@@ -212,13 +280,14 @@ fn remove_settled_writes(
     Ok(())
 }
 
-/// Returns the commits since `commits` that have amendments, copies, provisional writes or key updates.
+/// Returns the commits since `commits` that have amendments, copies, resolving writes or key updates.
 fn list_later_commits(reader: &TimelineReader, commits: &[Commit]) -> Result<Vec<Commit>> {
     let first = commits.first().map(|first| reader.find_commit_near(&first.id(), u64::MAX));
     let first_position = first.transpose()?.flatten().map_or(u64::MAX, |stamp| stamp.position);
     let is_relevant = |commit: &&Commit| {
         !commit.amendments.is_empty()
             || is_automatic(commit)
+            || has_resolving_writes(commit)
             || list_rekeyed_tables(commit).next().is_some()
     };
     let mut later = Vec::new();
@@ -226,6 +295,11 @@ fn list_later_commits(reader: &TimelineReader, commits: &[Commit]) -> Result<Vec
         later.extend(entry.commits.iter().map(|it| &it.commit).filter(is_relevant).cloned());
     })?;
     Ok(later)
+}
+
+fn has_resolving_writes(commit: &Commit) -> bool {
+    let mut writes = commit.changesets.iter().flat_map(Changeset::list_row_writes);
+    writes.any(|(_, write)| write.kind.is_resolution())
 }
 
 fn is_automatic(commit: &Commit) -> bool {

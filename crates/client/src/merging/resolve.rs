@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{CommitId, Conflict, ConflictOrigin, History, HistoryError};
+use anabranch_history::{CommitId, Conflict, ConflictOrigin, History, HistoryError, Resolution};
 use anabranch_table::RowId;
 
 use super::attempt::Attempt;
@@ -205,7 +205,12 @@ impl Merging<'_> {
             Err(error @ HistoryError::RefusedChoice(_)) => error.to_string(),
             result => return Ok(result.map(drop)?),
         };
-        let hint = "choose the other side, or correct the rows with `anabranch resolve --sql`";
+        let mut hint =
+            "choose the other side, or correct the rows with `anabranch resolve --sql`".to_owned();
+        if !self.resolutions.iter().all(Resolution::is_empty) {
+            hint += "; the earlier choices of this merge still apply, so to change them run \
+                `anabranch merge --abort` and repeat the merge or the sync";
+        }
         Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint))
     }
 }

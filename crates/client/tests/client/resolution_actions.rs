@@ -233,3 +233,84 @@ fn theirs_keeps_the_siblings_of_a_row_whose_key_update_loses() {
          b SELECT title FROM issues ORDER BY 1 => edited, epic, three";
     run_scenario(schema, rows, script);
 }
+
+#[test]
+fn row_returns_to_a_former_key_under_which_another_row_was_inserted_and_deleted() {
+    let script = format!(
+        "a commit UPDATE issues SET id = 3 WHERE id = 2
+         a commit INSERT INTO issues VALUES (2, 'temporary'); INSERT INTO comments VALUES (3, 2, 'ada')
+         a push DELETE FROM issues WHERE id = 2
+         b commit INSERT INTO issues VALUES (3, 'third')
+         b choose ours
+         remote SELECT * FROM issues => 1|first, 2|second, 3|third
+         {CHILDREN} => 1,2|1,2"
+    );
+    let schema = SCHEMA.replace("title TEXT", "title TEXT, views INTEGER DEFAULT 1 MERGE SUM");
+    let name_columns = |sql: &str| {
+        sql.replace("issues VALUES", "issues (id, title) VALUES").replace('*', "id, title")
+    };
+    run_scenario(&schema, &name_columns(ROWS), &name_columns(&script));
+}
+
+#[test]
+fn cascaded_child_returns_when_the_later_delete_of_its_other_parent_is_reverted() {
+    let script = format!(
+        "a push DELETE FROM issues WHERE id = 1
+         a push DELETE FROM users WHERE id = 'bob'
+         a push DELETE FROM users WHERE id = 'ada'
+         a branch delete
+         b commit UPDATE issues SET title = 'new'
+         b choose ours
+         {CHILDREN} => NULL|NULL
+         a sync
+         a revert delete
+         a sync
+         {CHILDREN} => 1|1"
+    );
+    run_scenario(SCHEMA, ROWS, &script.replace("a revert", "all migrate\na revert"));
+    run_scenario(
+        SCHEMA,
+        ROWS,
+        &format!("{script}\na revert HEAD\na sync\n{CHILDREN} => NULL|NULL"),
+    );
+}
+
+#[test]
+fn revert_of_a_delete_is_refused_while_a_second_delete_of_its_key_stands() {
+    let script = "a push DELETE FROM issues WHERE id = 2
+         a push INSERT INTO issues VALUES (2, 'new')
+         a push DELETE FROM issues WHERE id = 2
+         a revert HEAD~1
+         a revert HEAD~3 => conflict
+         a revert HEAD~1
+         a revert HEAD~4
+         a sync
+         remote SELECT title FROM issues WHERE id = 2 => second";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+#[test]
+fn revert_of_a_delete_restores_a_reference_that_a_resolution_set_to_null() {
+    let script = "a push INSERT INTO comments VALUES (3, 1, 'ada')
+         b commit DELETE FROM users WHERE id = 'ada'
+         b branch delete
+         b choose ours
+         remote SELECT author FROM comments => NULL, bob, NULL
+         b revert delete
+         b sync
+         remote SELECT author FROM comments => ada, bob, ada";
+    let schema = SCHEMA.replace("users ON DELETE CASCADE", "users ON DELETE SET NULL");
+    run_scenario(&schema, ROWS, &script.replace("FROM comments", "FROM comments ORDER BY id"));
+}
+
+#[test]
+fn child_of_a_losing_insert_does_not_follow_the_key_update_of_another_row() {
+    let script = format!(
+        "a push INSERT INTO issues VALUES (3, 'theirs'); INSERT INTO comments VALUES (3, 3, 'ada')
+         b commit INSERT INTO issues VALUES (3, 'ours')
+         b commit UPDATE issues SET id = 4 WHERE id = 3
+         b choose ours
+         {CHILDREN} => 1,2|1,2"
+    );
+    run_scenario(&SCHEMA.replace("issues ON", "issues ON UPDATE CASCADE ON"), ROWS, &script);
+}

@@ -132,3 +132,29 @@ fn child_that_follows_the_push_of_its_parent_does_not_pass_to_an_identical_row()
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn opposite_choices_about_one_key_update_do_not_duplicate_its_row() {
+    let histories = [
+        "a push UPDATE issues SET id = 2
+         a push UPDATE issues SET title = 'theirs'
+         b commit UPDATE issues SET title = 'ours'",
+        "b push UPDATE issues SET id = 2
+         a commit UPDATE issues SET title = 'theirs'
+         a pull ours
+         a sync
+         b commit UPDATE issues SET title = 'ours'",
+    ];
+    let endings = [("b resolve ours\nb sync", "ours"), ("b pull theirs\nb sync", "theirs")];
+    for (history, (ending, title)) in itertools::iproduct!(histories, endings) {
+        let script = format!(
+            "{history}
+             b pull ours => conflict
+             b resolve theirs => conflict
+             {ending}
+             remote SELECT title FROM issues => {title}"
+        );
+        let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)";
+        run_scenario(schema, "INSERT INTO issues VALUES (1, 'first')", &script);
+    }
+}

@@ -45,13 +45,13 @@ pub(super) struct Cascades {
 /// Returns the further cells that were written by the statements of `undone`, and by those that
 /// `resolution` has retracted: their effects may have waited for a parent or for a later write to be
 /// undone. No commit below `side_position` belongs to the losing side alone. `is_removed_later`
-/// selects the rows of a version that stay deleted at a newer one.
+/// selects the rows of a version that stay deleted after a commit, although the merged rows have their key.
 pub(super) fn list_cascaded_cells(
     choice: &Choice,
     resolution: &Resolution,
     undone: &[SideWrite],
     side_position: u64,
-    is_removed_later: impl Fn(SchemaVersion, RowId) -> Result<bool>,
+    is_removed_later: impl Fn(CommitId, SchemaVersion, RowId) -> Result<bool>,
 ) -> Result<Cascades> {
     let merge = choice.merge;
     let ConflictedMerge { history, branch, merged, request, .. } = *merge;
@@ -147,7 +147,7 @@ pub(super) fn list_cascaded_cells(
         let orphan_count = orphans.len();
         for (id, version, index, cells) in &cascaded {
             let change = &index.changes[index.by_row[&cells.row]];
-            let is_removed = |row| is_removed_later(*version, row);
+            let is_removed = |row| is_removed_later(*id, *version, row);
             let is_updated = |key: &_, values: &_| choice.has_updated_parent(*version, key, values);
             if change.after.is_none()
                 && !index.has_parents(change, &restored, is_removed, is_updated)?

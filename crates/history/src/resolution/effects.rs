@@ -8,7 +8,7 @@ use super::cascades::list_cascaded_cells;
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
 use super::{Resolution, Side};
-use crate::{AmendmentKind, CommitId, Result, WriteKind};
+use crate::{AmendmentKind, CommitId, Result, RowDelta, WriteKind};
 
 impl Choice<'_> {
     /// Adds to `undone` its foreign key actions and the writes to the children of its rows, and returns
@@ -25,7 +25,8 @@ impl Choice<'_> {
         let (referenced_tables, mut visited) = (self.list_referenced_tables()?, BTreeSet::new());
         loop {
             self.add_writes_of_reused_keys(undone)?;
-            let is_removed_later = |version, row| self.is_removed_later(undone, version, row);
+            let is_removed_later =
+                |id, version, row| self.is_removed_later(undone, id, version, row);
             let cascades =
                 list_cascaded_cells(self, resolution, undone, side_position, is_removed_later)?;
             let cascading_ids = cascades.cells.iter().map(|(id, ..)| *id).collect();
@@ -59,6 +60,7 @@ impl Choice<'_> {
             }
             if children.is_empty() {
                 undone.extend(effects);
+                self.add_repeated_deletes(undone)?;
                 self.restore_references(resolution, undone, cascades.restored_references)?;
                 self.keep_cells_of_key_updates(resolution, undone)?;
                 return Ok(cascading_ids);
@@ -67,26 +69,54 @@ impl Choice<'_> {
         }
     }
 
-    /// Returns whether the loser's last write to `row` removes it after `version`, and is not `undone`.
+    /// Where `undone` returns a row to its former key, adds the loser's writes that inserted and deleted
+    /// other rows there. The last delete would remove this row. Their children stay deleted.
+    fn add_repeated_deletes(&self, undone: &mut Vec<SideWrite>) -> Result<()> {
+        let (mut parts, mut added) =
+            (BTreeSet::from_iter(undone.iter().map(SideWrite::to_part)), Vec::new());
+        let is_delete = |it: &SideWrite| it.is_own && matches!(it.delta, RowDelta::Delete(_));
+        for delete in undone.iter().filter(|it| is_delete(it) && it.kind == WriteKind::FormerKey) {
+            let version = self.sides.find_last_version(delete.version, &delete.row)?;
+            let cells = Cells { row: delete.row.clone(), columns: None };
+            let mut later = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
+            later.retain(|it| {
+                it.is_own && it.row == delete.row && it.stamp.descends_from(&delete.stamp)
+            });
+            if later.iter().max_by_key(|it| it.stamp.position).is_some_and(is_delete)
+                && later.iter().all(|it| !it.kind.is_key_update())
+            {
+                added.extend(later.into_iter().filter(|it| parts.insert(it.to_part())));
+            }
+        }
+        undone.extend(added);
+        Ok(())
+    }
+
+    /// Returns whether the loser's last write to `row` removes it after `version`, or whether it has
+    /// deleted the row since the commit `id` and inserted its key again. Writes in `undone` do not count.
     fn is_removed_later(
         &self,
         undone: &[SideWrite],
+        id: CommitId,
         version: SchemaVersion,
         row: RowId,
     ) -> Result<bool> {
         let last_version = self.sides.find_last_version(version, &row)?;
-        if last_version == version {
-            return Ok(false);
-        }
         let cells = Cells { row, columns: None };
         let writes = self.sides.list_writes(self.winner.to_opposite(), last_version, &cells)?;
         let last_write = writes.iter().max_by_key(|it| (it.version, it.stamp.position));
-        Ok(last_write.is_some_and(|last| {
-            last.version > version
-                && last.is_removal()
-                && !last.kind.is_key_update()
-                && undone.iter().all(|it| it.row != last.row || it.stamp.id != last.stamp.id)
-        }))
+        let is_standing = |write: &SideWrite| {
+            write.is_removal()
+                && !write.kind.is_key_update()
+                && undone.iter().all(|it| it.row != write.row || it.stamp.id != write.stamp.id)
+        };
+        for delete in writes.iter().filter(|it| it.is_own && is_standing(it)) {
+            let commit = self.sides.get_reader().find_commit_near(&id, u64::MAX)?;
+            if commit.is_some_and(|it| delete.stamp.includes(&it)) {
+                return Ok(true);
+            }
+        }
+        Ok(last_write.is_some_and(|last| last.version > version && is_standing(last)))
     }
 
     /// Returns the loser's writes to `cascades`, the cells of the foreign key actions of `undone`. An

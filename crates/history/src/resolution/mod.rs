@@ -260,7 +260,16 @@ impl Resolution {
         let conflicts = conflicts.iter().map(|conflict| parents::add_parent_row(merge, conflict));
         let conflicts = &conflicts.collect::<Result<Vec<_>>>()?;
         let mut next = self.clone();
-        Choice::run(merge, version, winner, |it| it.resolve(&mut next, conflicts, keeps_children))?;
+        Choice::run(merge, version, winner, |choice| {
+            choice.resolve(&mut next, conflicts, keeps_children)?;
+            let rows = conflicts.iter().filter_map(|conflict| conflict.rows.first());
+            let mut inserted = rows.filter(|row| {
+                let delta = next.writes.find_delta(version, row);
+                matches!(delta, Some(RowDelta::Insert(_)))
+                    && delta != self.writes.find_delta(version, row)
+            });
+            inserted.try_for_each(|row| choice.check_decided_key(self, row))
+        })?;
         if next.writes == self.writes
             && next.amendments == self.amendments
             && next.accepted_consequences == self.accepted_consequences

@@ -13,7 +13,9 @@ use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution, Side};
 use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::{AmendmentKind, CellChange, Result, RowDelta, WriteKind};
+use crate::merge::{WriteReader, list_amended_writes};
+use crate::timeline::WriteFilter;
+use crate::{AmendmentKind, CellChange, HistoryError, Result, RowDelta, WriteKind};
 
 /// Changes of some cells of one row.
 pub(super) type CellUpdate = (SchemaVersion, RowId, Vec<CellChange>);
@@ -54,6 +56,44 @@ impl Choice<'_> {
                     Some(&row),
                     Some(&indexes),
                 )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the winner has `row` under a key from which `resolution` has moved it, by undoing or
+    /// restoring a key update. Writing it there again would duplicate it.
+    pub fn check_decided_key(&self, resolution: &Resolution, row: &RowId) -> Result<()> {
+        let (ConflictedMerge { history, merged, .. }, reader) =
+            (*self.merge, self.sides.get_reader());
+        if self.merge.find_side_row(self.winner, self.version, row)?.flatten().is_none() {
+            return Ok(());
+        }
+        let writes = WriteReader { history, branch: merged, reader };
+        for version in (1..=self.version.0).rev().map(SchemaVersion) {
+            let record = history.get_record(merged, version)?;
+            let Some(table) = record.schema.get_table(row.table) else { break };
+            for write in
+                list_amended_writes(reader, version, table, &row.key, self.incoming.first_position)?
+            {
+                let part = (version, write.target.id, row.clone(), None);
+                let filter = WriteFilter {
+                    is_included: &|position, _| position == write.target.position,
+                    ..WriteFilter::from_position(write.target.position)
+                };
+                if resolution.amendments.get(&part).is_some_and(|it| it.0 != AmendmentKind::Confirm)
+                    && (writes.select_all(version, table, &row.key, filter)?.iter())
+                        .any(|it| it.write.kind.is_key_update())
+                {
+                    return Err(HistoryError::RefusedChoice(format!(
+                        "an earlier choice has given row {} of {} another key",
+                        table.format_key(&row.key),
+                        table.name
+                    )));
+                }
+            }
+            if !record.lineage_map.is_identity(row.table) {
+                break;
             }
         }
         Ok(())

@@ -37,12 +37,25 @@ impl Choice<'_> {
         };
         let cells = if removals.iter().any(is_delete) {
             self.compute_action(table, key, key.on_delete, None)?
-        } else if let Some(row) = self.find_current_row(self.winner, self.version, parent)? {
+        } else if !self.has_losing_insert(parent)?
+            && let Some(row) = self.find_current_row(self.winner, self.version, parent)?
+        {
             self.compute_action(table, key, key.on_update, Some(&row))?
         } else {
             None
         };
         Ok(cells.and_then(|cells| take_inserts(conflict, parent, &cells, losing)))
+    }
+
+    /// Returns whether the loser has inserted a row of its own as `parent`. Its children mean that row.
+    fn has_losing_insert(&self, parent: &RowId) -> Result<bool> {
+        let cells = Cells { row: parent.clone(), columns: None };
+        let writes = self.sides.list_all_writes(self.winner.to_opposite(), self.version, &cells)?;
+        Ok(writes.iter().any(|it| {
+            it.is_own
+                && (matches!(it.delta, RowDelta::Insert(_))
+                    || (it.is_update() && it.kind == WriteKind::FormerKey))
+        }))
     }
 
     /// Like [`Self::take_inserted_children`], if the winner has updated the referenced UNIQUE value.

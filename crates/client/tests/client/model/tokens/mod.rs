@@ -22,8 +22,7 @@ use super::seeds::{
     run_seeds, run_with_timeout,
 };
 
-const EXPECTED_FAILURES: &[ExpectedFailure] =
-    &[(35, "delete_of_reverted_insert_removes_former_row", "property 5, reverted delete")];
+const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
 
 fn run_steps(steps: &[Step]) -> Result<Counts, String> {
     let mut steps = Vec::from(steps).into_iter();

@@ -15,7 +15,8 @@ learner that never votes.
 
 ## Fix
 
-The leader asks the address for its status, and refuses if a node with another address answers.
+The leader asks the address for its status, and refuses if a node with another address answers. `remote status` shows
+an alias that is already a member as down, under its own name, so that it can be removed.
 
 ## Attempts that failed
 
@@ -27,4 +28,5 @@ Up to 0.5 s for each `add-node`. An alias of a node that is down, or that its ce
 
 ## Tests
 
-`node_is_not_added_under_a_second_spelling_of_its_address` in `crates/server/tests/remote/operations.rs`.
+The script `remote/status_counts_alias_as_voter`, and `node_is_not_added_under_a_second_spelling_of_its_address` and
+`alias_that_was_added_while_its_node_was_stopped_is_reported_as_down` in `crates/server/tests/remote/operations.rs`.

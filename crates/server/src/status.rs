@@ -85,6 +85,8 @@ impl StatusReporter {
         let mut nodes = vec![self.get_node_status()];
         for (member, reply) in self.cluster.ask_members(&PeerRequest::GetNodeStatus).await? {
             let address = member.peer.get_address();
+            // A node that has another address is not this member.
+            let reply = reply.filter(|status: &NodeStatus| status.address == address);
             nodes.push(reply.unwrap_or_else(|| NodeStatus::create_down(address.to_owned())));
         }
         nodes.sort_by(|left, right| left.address.cmp(&right.address));

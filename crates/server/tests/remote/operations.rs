@@ -78,6 +78,20 @@ fn node_is_not_added_under_a_second_spelling_of_its_address() {
 }
 
 #[test]
+fn alias_that_was_added_while_its_node_was_stopped_is_reported_as_down() {
+    let mut cluster = TestCluster::start(3);
+    let client = create_tracker(&cluster).client;
+    let alias = cluster.get_report().nodes[2].address.replace(':', ":0");
+    cluster.stop_node(2);
+    client.add_node(&alias, true).unwrap();
+    cluster.start_node(2);
+    wait_until("only the alias is down", || {
+        let nodes = client.get_cluster_status().unwrap().nodes;
+        nodes.iter().filter(|it| it.role == NodeRole::Down).map(|it| &it.address).eq([&alias])
+    });
+}
+
+#[test]
 fn voter_is_replaced_online() {
     let mut cluster = TestCluster::start(3);
     let mut clone = create_tracker(&cluster);

@@ -10,6 +10,7 @@ use bytes::Bytes;
 
 use crate::log_records::{
     create_excerpt_insertion, decode_index, encode_first_key, list_insertions, read_records,
+    remove_records,
 };
 use crate::memory::list_batches;
 use crate::timeline::Excerpt;
@@ -135,6 +136,31 @@ impl Branch {
             expected = entry.previous;
         }
         self.insert_log_records(nodes, entries)
+    }
+
+    /// Adds the entries up to `common`, and their trees, that only `other` holds. Both logs must have
+    /// that entry, and this value must hold the later ones. Only those are read.
+    pub fn adopt_entries(
+        &mut self,
+        nodes: &NodeStore,
+        other: &Self,
+        common: EntryReference,
+    ) -> Result<()> {
+        if !self.contains_entry(nodes, &common)? || !other.contains_entry(nodes, &common)? {
+            return Err(HistoryError::BrokenLog { index: common.index, tip: self.tip });
+        }
+        if other.find_first_held_index(nodes)? < self.find_first_held_index(nodes)? {
+            let later_indexes = common.index + 1..=u64::MAX;
+            let log = remove_records(nodes, &other.log, later_indexes.clone())?;
+            let mut extended = Self { log, ..self.clone() };
+            for batch in self.read_entry_batches(nodes, later_indexes, Direction::Forward)? {
+                extended.insert_log_records(nodes, &batch?)?;
+            }
+            *self = extended;
+        }
+        let trees = other.bulk_trees.range(..=common.index);
+        self.bulk_trees.extend(trees.map(|(&index, trees)| (index, trees.clone())));
+        Ok(())
     }
 
     /// Records that the chunks of [`Entry::list_trees`] are present for this entry of the log.

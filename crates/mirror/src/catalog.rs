@@ -167,6 +167,15 @@ impl Catalog {
         self.find_latest_start(&self.sibling_prefix, range)
     }
 
+    /// Returns the readable mirrors of the branch and of its siblings.
+    pub(crate) fn list_sibling_branches(&self) -> Result<Vec<Branch>> {
+        let hashes = list_reference_hashes(&self.store, &self.sibling_prefix)?;
+        Ok(hashes
+            .iter()
+            .filter_map(|it| self.store.history.get_nodes().get_object(it).ok())
+            .collect())
+    }
+
     fn find_latest_start(&self, prefix: &str, range: VersionRange) -> Result<Option<Mirror>> {
         let mut candidates = Vec::new();
         for (name, hash) in self.store.chunks.list_references(prefix)? {

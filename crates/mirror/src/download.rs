@@ -23,6 +23,9 @@ const RECENT_ENTRY_COUNT: u64 = 256;
 /// It comes with fewer once they hold this many commits, since one entry can hold thousands.
 const RECENT_COMMIT_COUNT: usize = 10_000;
 
+/// The most commits after an earlier mirror's log that are downloaded in order to continue that log.
+const MAX_GAP_COMMIT_COUNT: u64 = 50_000;
+
 /// Older entries are fetched in batches of about this many commits and row writes.
 const BATCH_WRITE_COUNT: u64 = 8192;
 /// The number of entries in the first of those batches, and by which each may exceed the previous one.
@@ -142,6 +145,40 @@ impl Downloader<'_> {
             entries.splice(..0, self.remote.fetch_entries(first_index, last_index - count)?);
         }
         Ok(entries)
+    }
+
+    /// Returns the downloaded `branch` with the entries of its log that `earlier` holds, and with those
+    /// in between. Returns `None` if there are none, or too many in between.
+    pub(crate) fn continue_log(&self, branch: &Branch, earlier: &Branch) -> Result<Option<Branch>> {
+        let (history, nodes) = (&self.store.history, self.store.history.get_nodes());
+        let first_held = branch.find_first_held_index(nodes)?;
+        let find_common_entry = |index: u64| -> Result<_> {
+            let entry = match index + 1 >= first_held {
+                true => branch.find_entry_reference(nodes, index)?.unwrap_or_default(),
+                false => self.remote.fetch_entry_reference(index)?,
+            };
+            Ok(earlier.contains_entry(nodes, &entry)?.then_some(entry))
+        };
+        // The logs differ only after a restore, so the search starts at their end.
+        let mut index = earlier.get_tip().index.min(branch.get_tip().index);
+        let (mut candidates, mut common) = (earlier.find_first_held_index(nodes)?..index + 1, None);
+        while !candidates.is_empty() {
+            match find_common_entry(index)? {
+                None => candidates.end = index,
+                entry => (candidates.start, common) = (index + 1, entry),
+            }
+            index = candidates.start.midpoint(candidates.end);
+        }
+        let Some(common) = common else { return Ok(None) };
+        let position =
+            earlier.get_end_position() - earlier.count_commits_after(nodes, common.index)?;
+        if branch.get_end_position().saturating_sub(position) > MAX_GAP_COMMIT_COUNT {
+            return Ok(None);
+        }
+        let mut branch = branch.clone();
+        self.prepend_entries(history, &mut branch, common.index + 1..first_held)?;
+        branch.adopt_entries(nodes, earlier, common)?;
+        Ok(Some(branch))
     }
 
     pub(crate) fn download_entry_trees(

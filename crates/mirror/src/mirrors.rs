@@ -6,10 +6,11 @@
 //! Other processes move a mirror meanwhile, perhaps along another history. A pull therefore returns
 //! only a mirror whose last entry its own remote has confirmed by ID.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{EntryReference, HistoryError};
+use anabranch_history::{Branch, EntryReference, HistoryError};
 use anabranch_protocol::{PullRequest, SyncReply, SyncRequest};
 use anabranch_table::SchemaVersion;
 
@@ -115,15 +116,15 @@ impl Mirrors {
         if is_from_sibling {
             stored = self.catalog.find_sibling_start(range)?;
         }
+        let mut removed = Vec::new();
         loop {
             let is_downloaded = stored.is_none();
+            let download = |range| self.download_successor(range, removed.clone());
             let start = match stored.take() {
                 Some(mirror) => mirror,
-                None => match self.download_mirror(VersionRange::from_version(range.oldest)) {
+                None => match download(VersionRange::from_version(range.oldest)) {
                     // The oldest version is retired, and the remote serves the live ones instead.
-                    Err(error) if error.get_code() == ErrorCode::SchemaVersion => {
-                        self.download_mirror(range)?
-                    }
+                    Err(error) if error.get_code() == ErrorCode::SchemaVersion => download(range)?,
                     mirror => mirror?,
                 },
             };
@@ -132,6 +133,7 @@ impl Mirrors {
                 // The mirror has entries that the remote lost. The caller checks its own entry.
                 Err(error) if error.get_code() == ErrorCode::HistoryMismatch && !is_downloaded => {
                     if !is_from_sibling {
+                        removed = self.catalog.list_sibling_branches()?;
                         self.catalog.remove_all()?;
                     }
                     continue;
@@ -180,9 +182,39 @@ impl Mirrors {
 
     /// Copies the trees of the live versions in `range`, or of the remote's newest if that is older.
     pub(crate) fn download_mirror(&self, range: VersionRange) -> Result<Mirror> {
+        self.download_successor(range, Vec::new())
+    }
+
+    /// Like [`Mirrors::download_mirror`], after the mirrors `removed` have left the catalog.
+    ///
+    /// A pull gives its clone the mirror's log, from which `push --recover` delivers lost commits. The
+    /// download therefore continues the log of an earlier mirror that reaches back furthest.
+    fn download_successor(&self, range: VersionRange, removed: Vec<Branch>) -> Result<Mirror> {
+        let (branch, nodes) = (self.download_branch(range)?, self.get_store().history.get_nodes());
+        let mut earlier_branches = [removed, self.catalog.list_sibling_branches()?].concat();
+        earlier_branches.sort_by_cached_key(|it| {
+            (it.find_first_held_index(nodes).unwrap_or(u64::MAX), Reverse(it.get_tip().index))
+        });
+        for earlier in &earlier_branches {
+            match self.get_downloader().continue_log(&branch, earlier) {
+                Ok(Some(continued)) => return self.catalog.publish_branch(&continued),
+                // A damaged mirror is left to the repair.
+                Err(error)
+                    if !matches!(error.get_code(), ErrorCode::Corrupt | ErrorCode::Missing) =>
+                {
+                    return Err(error);
+                }
+                _ => {}
+            }
+        }
+        self.catalog.publish_branch(&branch)
+    }
+
+    /// Like [`Mirrors::download_mirror`], with only the end of the log and without a reference.
+    pub(crate) fn download_branch(&self, range: VersionRange) -> Result<Branch> {
         let mut complete_roots = RunCache::list_roots(self.get_store())?;
         complete_roots.extend(list_all_hashes(self.get_store())?);
-        self.catalog.publish_branch(&self.get_downloader().download_branch(range, &complete_roots)?)
+        self.get_downloader().download_branch(range, &complete_roots)
     }
 
     /// Continues the result of `read_mirror` as its writer, or waits until another process has.

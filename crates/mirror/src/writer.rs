@@ -24,7 +24,8 @@ impl MirrorWriter<'_> {
     /// Returns `mirror` with the entries that `pulled` has or announces.
     pub fn apply_pull(mut self, mut mirror: Mirror, pulled: &Pulled) -> Result<Mirror> {
         if pulled.is_tree_difference_cheaper {
-            return self.mirrors.download_mirror(self.range);
+            let branch = self.mirrors.download_branch(self.range)?;
+            return self.mirrors.get_catalog().publish_branch(&branch);
         }
         let (start_index, last_index) = (mirror.get_last_index(), pulled.last_index);
         // Other writers may have moved the mirror since the request.

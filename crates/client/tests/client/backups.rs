@@ -813,3 +813,42 @@ fn recovered_late_commit_conflicts_only_if_it_loses_a_row_that_nobody_has_accept
         assert_eq!(lost.query(query), expected, "{lost_sql}: {side:?}");
     }
 }
+
+#[test]
+fn new_clone_does_not_shorten_the_log_of_another_clone_of_its_store() {
+    let mut remote = Remote { shares_store: true, ..Remote::start_tracker() };
+    back_up(&remote);
+    let mut old = remote.create_clone("old");
+    old.commit_sql(&format_event_insert(11_000));
+    push_long_history(&old, 1);
+    remote.shares_store = false;
+    push_long_history(&remote.upgrade_to(2), 1000);
+    remote.shares_store = true;
+    remote.create_clone("new");
+    old.migrate_to(2);
+    old.sync();
+    old.collect_garbage(false).unwrap();
+    old.verify().unwrap();
+    restore_backup(&mut remote, &mut [&mut old]);
+    assert_eq!(old.push(RECOVER).unwrap().recovery_branch, None);
+    assert_converged(&remote, &[&old]);
+    assert_eq!(old.query(COMMENT_COUNT), "540");
+    assert_eq!(old.query("SELECT count(*) FROM events"), "11002");
+}
+
+#[test]
+fn recovery_does_not_shorten_the_log_of_its_clone() {
+    let remote = Remote::start_tracker();
+    let (clone, client) = (remote.create_clone("clone"), remote.cluster.create_client("tracker"));
+    for (name, first_id) in [("older", 1), ("newer", 1000)] {
+        back_up_database(&client, &remote.get_path(name), &|_| {}).unwrap();
+        push_long_history(&clone, first_id);
+    }
+    for name in ["newer", "older"] {
+        client.delete_database(client.get_database_status().unwrap().id).unwrap();
+        restore_database(&remote.get_path(name), &client).unwrap();
+        assert_eq!(clone.push(RECOVER).unwrap().recovery_branch, None);
+        assert_converged(&remote, &[&clone]);
+        assert_eq!(clone.query(COMMENT_COUNT), "540");
+    }
+}

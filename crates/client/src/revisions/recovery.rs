@@ -119,8 +119,11 @@ fn is_upstream_entry_lost(update: &Update, state: &BranchState) -> Result<bool> 
     let connections = create_short_timeout_connections(&update.storage);
     let mut remote = connections.get_remote_branch(update, Some(&upstream.remote))?;
     remote.upstream = upstream.clone();
-    let branches = remote.client.get_database_status()?.branches;
-    let find_branch = |name: &str| branches.iter().find(|branch| branch.name == name);
+    let status = remote.client.get_database_status()?;
+    if remote.database_id.is_some_and(|id| id != status.id) {
+        return Ok(true);
+    }
+    let find_branch = |name: &str| status.branches.iter().find(|branch| branch.name == name);
     // Without a restore or a forced recovery, a branch is absent only because a user has deleted it.
     if find_branch(DEFAULT_BRANCH).is_some_and(|branch| branch.resumption_indexes.is_empty()) {
         return Ok(false);

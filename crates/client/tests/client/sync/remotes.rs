@@ -26,6 +26,19 @@ fn revision_of_a_recreated_database_is_refused() {
     assert_eq!(clone.query("SELECT id FROM issues"), "a, b");
 }
 
+#[test]
+fn pushed_branch_of_a_recreated_database_is_not_deleted() {
+    let remote = Remote::start_tracker();
+    let (clone, client) = (remote.create_clone("clone"), remote.cluster.create_client("tracker"));
+    clone.create_branch("task", None, true).unwrap();
+    clone.commit_sql(INCREMENT);
+    clone.sync();
+    clone.switch_branch("main").unwrap();
+    client.delete_database(client.get_database_status().unwrap().id).unwrap();
+    create_unrelated_database(&remote, "tracker");
+    assert_fails(clone.delete_branch("task", false), ErrorCode::Usage);
+}
+
 fn push_to(
     clone: &TestClone,
     remote: &str,

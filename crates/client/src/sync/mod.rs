@@ -86,8 +86,11 @@ impl Update {
     /// Makes the entries that the upstream has lost the branch's own work, without saving that. Its
     /// lost migrations are then unpublished, and it holds the rows from before them.
     pub(crate) fn rewind_to_common_entry(&mut self, connections: &ConnectionCache) -> Result<()> {
-        let remote = self.state.branch.upstream.as_ref().map(|upstream| upstream.remote.clone());
-        let mut exchange = Exchange::new(self, connections, remote.as_deref(), LockPolicy::Keep)?;
+        let Some(upstream) = self.state.branch.upstream.clone() else { return Ok(()) };
+        let mut exchange =
+            Exchange::new(self, connections, Some(&upstream.remote), LockPolicy::Keep)?;
+        // A branch that was never pushed has the upstream of its source.
+        exchange.remote.upstream = upstream;
         exchange.run_with_restarts(|it| attach_upstream(it, Attachment::Rewind).map(drop))?;
         let (head, index) =
             (exchange.update.get_head(), exchange.update.state.branch.progress.common_index);

@@ -852,3 +852,20 @@ fn recovery_does_not_shorten_the_log_of_its_clone() {
         assert_eq!(clone.query(COMMENT_COUNT), "540");
     }
 }
+
+#[test]
+fn lost_migration_is_aborted_on_a_branch_that_was_never_pushed() {
+    let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY)";
+    let mut remote = Remote::start(&[schema, "DELETE FROM items"], "INSERT INTO items VALUES (1)");
+    back_up(&remote);
+    remote.upgrade_to(2);
+    let mut clone = remote.create_clone("clone");
+    clone.create_branch("task", None, true).unwrap();
+    clone.commit_sql("INSERT INTO items VALUES (2)");
+    restore_backup(&mut remote, &mut [&mut clone]);
+    assert_eq!(clone.abort_migration().unwrap().skipped_commits, []);
+    clone.sync();
+    let other = remote.create_clone("other");
+    assert_eq!(other.query("SELECT * FROM items"), "1");
+    assert_eq!(other.query_at("origin/task", "SELECT * FROM items"), "1, 2");
+}

@@ -8,7 +8,7 @@ mod branch_creation;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError, Parent};
-use anabranch_mirror::{Downloader, MissingHistory};
+use anabranch_mirror::{Downloader, MissingHistory, RemoteLog};
 use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncReply, SyncRequest};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
@@ -80,6 +80,9 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
             result => result?,
         }
     };
+    if attachment == Attachment::Recover && !is_grafted {
+        require_same_branch(exchange, index)?;
+    }
     let (head, old_state) =
         (exchange.update.get_head().clone(), exchange.update.state.branch.clone());
     record_pushed_commits(exchange.update, &head, &old_state)?;
@@ -107,6 +110,48 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
     (state.upstream, state.progress) = (Some(exchange.remote.upstream.clone()), progress);
     exchange.remote.record_contact(exchange.update);
     Ok(reply.tip.index == 0)
+}
+
+/// Fails if the backup has another branch under the name of the lost one: both have entries of their
+/// own, but the last common one, at `common_index`, is an entry of the default branch.
+fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()> {
+    let (log, state) = (exchange.remote.to_log(), &exchange.update.state.branch);
+    let name = &log.branch_name;
+    if name == DEFAULT_BRANCH
+        || common_index >= state.published.index
+        || state.upstream.as_ref() != Some(&exchange.remote.upstream)
+    {
+        return Ok(());
+    }
+    let branches = log.client.get_database_status()?.branches;
+    let find_branch = |name: &str| branches.iter().find(|branch| branch.name == name);
+    let default_log = RemoteLog { branch_name: DEFAULT_BRANCH.to_owned(), ..log.clone() };
+    let is_inherited = |index: u64| -> Result<bool> {
+        Ok(find_branch(DEFAULT_BRANCH).is_some_and(|branch| index <= branch.tip.index)
+            && log.fetch_entry_reference(index)? == default_log.fetch_entry_reference(index)?)
+    };
+    let backup_end = find_branch(name).and_then(|it| it.resumption_indexes.last().copied());
+    let Some(backup_end) = backup_end.filter(|index| *index > common_index) else { return Ok(()) };
+    if is_inherited(backup_end)? || !is_inherited(common_index)? {
+        return Ok(());
+    }
+    // After an earlier restore, another clone can have recovered the same branch.
+    let nodes = exchange.update.stores.get_nodes();
+    let first_lost = exchange.update.get_head().find_entry_reference(nodes, common_index + 1)?;
+    if !exchange.remote.settle_commits(first_lost.map(Parent::Entry).as_slice())?.is_empty() {
+        return Ok(());
+    }
+    Err(Error::refuse_with_hint(
+        ErrorCode::Usage,
+        format!(
+            "the remote's branch {name:?} is another branch of that name, which shares only commits \
+             of {DEFAULT_BRANCH} with this one"
+        ),
+        format!(
+            "run `anabranch switch -c NEW_NAME`, or discard the remote's branch with `anabranch remote \
+             delete-branch {name}`; then repeat the command"
+        ),
+    ))
 }
 
 /// A downloaded log lacks the trees of bulk commits. This collects those of the last entries that the

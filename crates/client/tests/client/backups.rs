@@ -869,3 +869,46 @@ fn lost_migration_is_aborted_on_a_branch_that_was_never_pushed() {
     assert_eq!(other.query("SELECT * FROM items"), "1");
     assert_eq!(other.query_at("origin/task", "SELECT * FROM items"), "1, 2");
 }
+
+#[test]
+fn lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup() {
+    for name in ["task", "renamed"] {
+        let mut remote = Remote::start_tracker();
+        let [discarded, mut clone] = ["discarded", "clone"].map(|name| remote.create_clone(name));
+        discarded.create_branch("task", None, true).unwrap();
+        discarded.commit_sql("DELETE FROM events");
+        discarded.sync();
+        back_up(&remote);
+        remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+        clone.create_branch("task", None, true).unwrap();
+        clone.commit_sql(INCREMENT);
+        clone.sync();
+        restore_backup(&mut remote, &mut [&mut clone]);
+        assert_fails(clone.push(RECOVER), ErrorCode::Usage);
+        match name {
+            "task" => remote.cluster.create_client("tracker").delete_branch(name).unwrap(),
+            _ => clone.create_branch(name, None, true).unwrap(),
+        }
+        clone.push(RECOVER).unwrap();
+        let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
+        assert_eq!(remote.create_clone("other").query_at(&format!("origin/{name}"), query), "1|2");
+    }
+}
+
+#[test]
+fn branch_that_another_clone_has_recovered_before_a_second_restore_is_recovered() {
+    let mut remote = Remote::start_tracker();
+    back_up(&remote);
+    let [mut first, mut second] = ["first", "second"].map(|name| remote.create_clone(name));
+    for clone in [&first, &second] {
+        clone.create_branch("task", None, true).unwrap();
+        clone.commit_sql(INCREMENT);
+        clone.sync();
+    }
+    restore_backup(&mut remote, &mut [&mut first]);
+    first.push(RECOVER).unwrap();
+    back_up(&remote);
+    restore_backup(&mut remote, &mut [&mut second]);
+    second.push(RECOVER).unwrap();
+    assert_eq!(second.query_at("origin/task", "SELECT sum(view_count) FROM issues"), "2");
+}

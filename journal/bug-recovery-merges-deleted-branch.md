@@ -1,0 +1,32 @@
+# A recovery merged a branch with a deleted one of the same name
+
+## Who found it
+
+The model tester of the operator's tools.
+
+## How it showed
+
+`remote/recover_merges_deleted_branch_of_same_name`: after a restore, `push --recover` and `sync` gave a branch the commits of a
+discarded branch that had its name in the backup.
+
+## Cause
+
+A remote branch has only a name, and any common entry was enough for a recovery.
+
+## Fix
+
+The recovery is refused if the backup's branch has entries of its own, shares only entries of `main` with the clone's, and has not
+received the clone's first lost entry in an earlier recovery.
+
+## Attempts that failed
+
+None.
+
+## Cost
+
+Up to six more requests. The logs show no difference if the clone has never pulled its branch, lacks the start of its log, or if
+both branches started from a third. Those cases need an ID for each branch, which was not built.
+
+## Tests
+
+`lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup` in `crates/client/tests/client/backups.rs`.

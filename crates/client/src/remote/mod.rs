@@ -17,8 +17,8 @@ use anabranch_table::SchemaVersion;
 
 pub(crate) use self::leader_hint::read_leader_hint;
 use self::leader_hint::write_leader_hint;
-use self::work_versions::find_delivered_entry;
 pub(crate) use self::work_versions::list_work_versions;
+use self::work_versions::{find_delivered_entry, list_reported_versions};
 use crate::storage::{
     CloneState, CloneStorage, RemoteConfig, Stores, Update, Upstream, Workspace, edit_configuration,
 };
@@ -145,7 +145,7 @@ pub(crate) fn create_identity(workspace: &Workspace, remote: &str) -> Result<Clo
         version: workspace.get_version(),
         chain_hash: workspace.get_head().get_chain_hash(),
         push_epoch: state.remotes.get(remote).map_or(0, |config| config.push_epoch),
-        work_versions: list_work_versions(workspace)?,
+        work_versions: list_reported_versions(workspace, remote)?,
         delivered_entry: find_delivered_entry(workspace, remote),
         ancestry: state.ancestry.clone(),
     })

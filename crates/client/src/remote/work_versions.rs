@@ -40,6 +40,21 @@ pub(crate) fn list_work_versions(workspace: &Workspace) -> Result<BTreeSet<Schem
     Ok(versions)
 }
 
+/// Returns the work versions that `remote` is told. A branch that has pulled from another remote does
+/// not know which of its commits the default one lacks.
+pub(super) fn list_reported_versions(
+    workspace: &Workspace,
+    remote: &str,
+) -> Result<BTreeSet<SchemaVersion>> {
+    let (state, mut versions) = (&workspace.state, list_work_versions(workspace)?);
+    if remote == state.get_default_remote()
+        && state.branch.upstream.as_ref().is_some_and(|upstream| upstream.remote != remote)
+    {
+        versions.extend((1..workspace.get_version().0).map(SchemaVersion));
+    }
+    Ok(versions)
+}
+
 /// Returns the branch of `remote` and the entry whose commits [`list_work_versions`] leaves out. Only
 /// the remote can tell whether a restore has lost them.
 pub(super) fn find_delivered_entry(

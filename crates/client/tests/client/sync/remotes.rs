@@ -1,8 +1,8 @@
 //! A clone exchanges commits only with the database that the user means.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions, ResetMode};
+use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions, ResetMode, SchemaVersion};
 
-use crate::support::{INCREMENT, Remote, TestClone, assert_fails, copy_directory};
+use crate::support::{INCREMENT, Remote, SWITCH, TestClone, assert_fails, copy_directory};
 
 /// Creates the database `name` with the tracker's schema and one issue, and returns its clone.
 fn create_unrelated_database(remote: &Remote, name: &str) -> TestClone {
@@ -139,4 +139,26 @@ fn stale_leader_at_an_unlisted_address_is_dropped() {
     let (url, credentials) = (remote.cluster.get_url("tracker"), remote.cluster.get_credentials());
     let client = anabranch_protocol::RemoteClient::new(url, &credentials, options).unwrap();
     client.settle_commits("main", Default::default(), 0, &[]).unwrap();
+}
+
+#[test]
+fn retirement_waits_for_a_late_commit_that_only_a_second_remote_has() {
+    let remote = Remote::start_tracker();
+    let (clone, client) = (remote.create_clone("clone"), remote.cluster.create_client("tracker"));
+    clone.commit_sql(INCREMENT);
+    let publisher = remote.open_clone("founder", remote.get_options());
+    publisher.migrate_to(2);
+    publisher.push(SWITCH).unwrap();
+    publisher.sync();
+    clone.migrate_to(2);
+    clone.add_remote("mirror", &remote.cluster.get_url("mirror").to_string()).unwrap();
+    push_to(&clone, "mirror").unwrap();
+    clone.pull(Some("mirror"), ConflictPolicy::Stop).unwrap();
+    clone.try_pull().unwrap();
+    let error = client.retire_version("main", SchemaVersion(1), false).unwrap_err();
+    assert!(error.to_string().contains("[\"clone\"]"), "{error}");
+    clone.pull(Some("mirror"), ConflictPolicy::Stop).unwrap();
+    clone.sync();
+    client.retire_version("main", SchemaVersion(1), false).unwrap();
+    assert_eq!(remote.create_clone("other").query("SELECT view_count FROM issues"), "1, 1");
 }

@@ -1,0 +1,31 @@
+# A retirement ignored a commit that only a second remote had
+
+## Who found it
+
+The model tester of the operator's tools.
+
+## How it showed
+
+`remote/retirement_overlooks_commit_synced_to_second_remote`: after `sync mirror` and a `pull`, an unforced retirement on `origin`
+made the clone's late commit undeliverable.
+
+## Cause
+
+The clone computed its report from the progress of its upstream, whichever remote that was.
+
+## Fix
+
+While its upstream is on another remote, the clone reports every older version to the default one. A pull or sync finds the common
+entry, and then corrects the report.
+
+## Attempts that failed
+
+None.
+
+## Cost
+
+One more request in such a pull. Only the current branch and the default remote are covered.
+
+## Tests
+
+`retirement_waits_for_a_late_commit_that_only_a_second_remote_has` in `crates/client/tests/client/sync/remotes.rs`.

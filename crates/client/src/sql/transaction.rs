@@ -8,7 +8,7 @@ use anabranch_sql::{
     InterruptHandle, ReadLog, ReadSet, RowOrigin, SqlError, Transaction, UnchangedRows,
     UncommittedChanges, find_check_violations,
 };
-use anabranch_store::WriteGuard;
+use anabranch_store::{LayeredStore, WriteGuard};
 use anabranch_table::{
     ChainHash, DuplicateRule, Key, KeyDeriver, RowChange, RowId, SchemaVersion, Snapshot,
     TableSchema, Violation, find_violations, list_ordinal_rows,
@@ -205,8 +205,12 @@ impl OpenTransaction {
         if let Some(reads) =
             self.rows.read_set.as_ref().filter(|_| !Arc::ptr_eq(&start, &self.start))
         {
-            let (nodes, current) = (start.stores.get_nodes(), self.start.get_snapshot()?);
-            let changes = ConcurrentChanges::find(nodes, start.get_snapshot()?, &current, reads)?;
+            // If the stores were reopened meanwhile, neither reads the inline chunks of the other.
+            let chunks =
+                LayeredStore::new(self.start.stores.chunks.clone(), start.stores.chunks.clone());
+            let nodes = start.stores.get_nodes().with_chunk_store(Arc::new(chunks));
+            let current = self.start.get_snapshot()?;
+            let changes = ConcurrentChanges::find(&nodes, start.get_snapshot()?, &current, reads)?;
             self.set_concurrent_changes(changes.map(Arc::new));
         }
         let mut workspace = locked?;

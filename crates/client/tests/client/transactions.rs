@@ -450,3 +450,19 @@ fn deferred_schema_version_is_that_of_the_first_script() {
     clone.migrate_to(3);
     assert_fails(run_update(), ErrorCode::SchemaVersion);
 }
+
+#[test]
+fn transaction_commits_after_the_permissions_of_its_clone_were_set() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    let mut connection = clone.connect_sql().unwrap();
+    connection.query("BEGIN", &[]).unwrap();
+    connection.query("UPDATE issues SET view_count = 1 WHERE id = 'a'", &[]).unwrap();
+    let mut command = std::process::Command::new("chmod");
+    assert!(command.args(["-R", "u+rw"]).arg(clone.get_directory()).status().unwrap().success());
+    let other = remote.open_clone("clone", remote.get_options());
+    other.run_sql("UPDATE issues SET view_count = 2 WHERE id = 'b'");
+    connection.query("SELECT anabranch_commit('Count')", &[]).unwrap();
+    connection.query("COMMIT", &[]).unwrap();
+    assert_eq!(clone.query_at("HEAD", "SELECT view_count FROM issues"), "1, 2");
+}

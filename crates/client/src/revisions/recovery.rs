@@ -4,7 +4,6 @@ use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
-use anabranch_protocol::DEFAULT_BRANCH;
 use anabranch_tree::{Direction, NodeStore};
 
 use super::RECOVERY_BRANCH;
@@ -44,8 +43,8 @@ pub(crate) fn require_complete_merge(
     ))
 }
 
-/// Fails if the branch `name` with `state` has commits that the current branch lacks, and its upstream
-/// has lost an entry that it had acknowledged, or does not tell whether it has.
+/// Fails if the branch `name` with `state` has commits that every other branch lacks, and its upstream
+/// no longer has an entry that it had acknowledged, or does not tell whether it has.
 pub(super) fn require_no_lost_commits(
     update: &Update,
     name: &str,
@@ -55,6 +54,13 @@ pub(super) fn require_no_lost_commits(
     let branch: Branch = nodes.get_object(&state.head)?;
     if state.upstream.is_none() || has_all_held_commits(nodes, update.get_head(), &branch)? {
         return Ok(());
+    }
+    for (other_name, other) in &update.read_saved_branches()?.0 {
+        let has_commits = || has_all_held_commits(nodes, &nodes.get_object(&other.head)?, &branch);
+        // A branch that cannot be read keeps nothing.
+        if other_name != name && has_commits().unwrap_or(false) {
+            return Ok(());
+        }
     }
     let is_recovery_unfinished = state.progress.common_index < state.published.index
         && state.progress.pushed_position < branch.get_end_position();
@@ -79,8 +85,8 @@ pub(super) fn require_no_lost_commits(
         ErrorCode::Usage,
         format!("the branch {name:?} has unmerged commits that the remote no longer has"),
         format!(
-            "run `anabranch push --recover` on that branch, or `anabranch merge {name}`, or \
-             `anabranch branch -D {name}` to discard them"
+            "run `anabranch pull` if they were merged there; otherwise run `anabranch push --recover` \
+             on that branch, or `anabranch merge {name}`, or `anabranch branch -D {name}` to discard them"
         ),
     ))
 }
@@ -123,11 +129,7 @@ fn is_upstream_entry_lost(update: &Update, state: &BranchState) -> Result<bool> 
     if remote.database_id.is_some_and(|id| id != status.id) {
         return Ok(true);
     }
-    let find_branch = |name: &str| status.branches.iter().find(|branch| branch.name == name);
-    // Without a restore or a forced recovery, a branch is absent only because a user has deleted it.
-    if find_branch(DEFAULT_BRANCH).is_some_and(|branch| branch.resumption_indexes.is_empty()) {
-        return Ok(false);
-    }
-    Ok(find_branch(&upstream.branch).is_none_or(|branch| branch.tip.index < entry.index)
+    let branch = status.branches.iter().find(|branch| branch.name == upstream.branch);
+    Ok(branch.is_none_or(|branch| branch.tip.index < entry.index)
         || remote.to_log().fetch_entry_reference(entry.index)? != entry)
 }

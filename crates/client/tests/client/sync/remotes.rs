@@ -39,6 +39,24 @@ fn pushed_branch_of_a_recreated_database_is_not_deleted() {
     assert_fails(clone.delete_branch("task", false), ErrorCode::Usage);
 }
 
+#[test]
+fn last_copy_of_a_deleted_remote_branch_is_not_deleted() {
+    let remote = Remote::start_tracker();
+    let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+    clone.create_branch("task", None, true).unwrap();
+    clone.commit_sql(INCREMENT);
+    clone.sync();
+    clone.create_branch("copy", None, false).unwrap();
+    clone.switch_branch("main").unwrap();
+    other.merge("origin/task", ConflictPolicy::Stop).unwrap();
+    remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+    clone.delete_branch("copy", false).unwrap();
+    assert_fails(clone.delete_branch("task", false), ErrorCode::Usage);
+    other.sync();
+    clone.try_pull().unwrap();
+    clone.delete_branch("task", false).unwrap();
+}
+
 fn push_to(
     clone: &TestClone,
     remote: &str,

@@ -62,6 +62,12 @@ impl Workspace {
         Ok(object.map(|hash| self.stores.get_nodes().get_object(&hash)).transpose()?)
     }
 
+    /// Returns whether a claim is in doubt that writes to a local table.
+    pub(crate) fn has_claim_with_local_writes(&self) -> Result<bool> {
+        let Some(claim) = self.read_claim()? else { return Ok(false) };
+        Ok(!self.list_different_tables(claim.local_tables.each_ref())?.is_empty())
+    }
+
     /// Returns the local tables whose rows differ between `left` and `right`.
     fn list_different_tables(&self, [left, right]: [&LocalTables; 2]) -> Result<Vec<TableId>> {
         let mut different = Vec::new();

@@ -87,3 +87,12 @@ fn claim_with_an_invalid_token_is_not_in_doubt() {
     clone.sync();
     assert_eq!(clone.query("SELECT count(assignee) FROM issues"), "0");
 }
+
+#[test]
+fn push_that_settles_a_claim_with_local_writes_also_brings_its_other_rows() {
+    let mut remote = Remote::start_tracker();
+    let clone =
+        create_claim_in_doubt(&mut remote, &format!("{CLAIM}; INSERT INTO leases VALUES ('a')"));
+    clone.push(PushOptions::default()).unwrap();
+    assert_eq!(clone.query("SELECT assignee FROM issues WHERE id IN (SELECT * FROM leases)"), "me");
+}

@@ -14,15 +14,16 @@ The tables were given the clone's workspace.
 
 ## Fix
 
-They get a copy whose head is the revision.
+The status, a row's history and the log without an argument get a copy whose head is the revision.
 
 ## Attempts that failed
 
-None.
+Giving that copy to all tables made the name of the current branch mean the revision. A model tester found that
+(`as_of_redefines_current_branch_name`).
 
 ## Cost
 
-Under `--as-of`, `HEAD` in their arguments now means that revision.
+None.
 
 ## Tests
 

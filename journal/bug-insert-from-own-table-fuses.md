@@ -19,7 +19,8 @@ it makes the insert idempotent.
 
 ## Attempts that failed
 
-None.
+The analysis of `UPDATE` also counts join conditions and compound queries, so idempotent inserts conflicted. A model tester found that
+(`guarded_equal_inserts_conflict`).
 
 ## Cost
 

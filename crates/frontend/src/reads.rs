@@ -53,8 +53,18 @@ pub fn find_clause_reads(query: &Query, clauses: Clauses) -> ColumnReads {
     collector.into_reads()
 }
 
+/// Returns the columns from which the results of `query` are computed, and the tables that they
+/// aggregate. What only selects or joins rows does not count.
+pub fn find_value_reads(query: &Query) -> ColumnReads {
+    let mut collector = Collector { ignores_selection: true, ..Collector::default() };
+    collector.add_selection(query);
+    collector.add_results(query);
+    collector.into_reads()
+}
+
 #[derive(Default)]
 struct Collector<'q> {
+    ignores_selection: bool,
     reads: ColumnReads,
     sources: BTreeMap<NodeId, &'q Source>,
     /// The expressions that are evaluated but not yet visited.
@@ -94,12 +104,23 @@ impl<'q> Collector<'q> {
             if let Arm::Select(select) = arm {
                 let Select { from, filter, group_by, having, .. } = &**select;
                 self.add_joins(from);
-                self.pending.extend(filter.iter().chain(group_by).chain(having));
+                if let (true, Some(Source::Table(table, _))) =
+                    (select.is_aggregate, from.first().map(|join| &join.item.source))
+                {
+                    self.reads.entry(table.id).or_default();
+                }
+                self.add_conditions(filter.iter().chain(group_by).chain(having));
             }
         }
-        self.pending.extend(query.list_ordering_expressions());
+        self.add_conditions(query.list_ordering_expressions());
         if selects_by_results(query) {
             self.add_results(query);
+        }
+    }
+
+    fn add_conditions(&mut self, expressions: impl IntoIterator<Item = &'q Expression>) {
+        if !self.ignores_selection {
+            self.pending.extend(expressions);
         }
     }
 
@@ -121,8 +142,9 @@ impl<'q> Collector<'q> {
             if self.sources.insert(item.id, &item.source).is_some() {
                 continue;
             }
-            self.pending.extend(condition);
+            self.add_conditions(condition);
             match &item.source {
+                Source::Table(..) if self.ignores_selection => {}
                 Source::Table(table, _) => _ = self.reads.entry(table.id).or_default(),
                 Source::Function { arguments, .. } => self.pending.extend(arguments),
                 Source::Joins(joins) => self.add_joins(joins),

@@ -45,8 +45,8 @@ pub struct Connection {
     pub(super) version: (SchemaVersion, ChainHash),
     /// Whether the next script decides `version`.
     is_version_deferred: bool,
-    /// The rows of a connection to a fixed revision.
-    revision_rows: Option<Snapshot>,
+    /// The rows of a connection to a fixed revision, and an unsaved workspace whose head it is.
+    revision_rows: Option<(Snapshot, Arc<Workspace>)>,
     pub(super) transaction: Option<OpenTransaction>,
     is_read_only: bool,
     is_failed: bool,
@@ -68,15 +68,14 @@ pub(crate) fn connect_sql_at(
     connections: &ConnectionCache,
     revision: &str,
 ) -> Result<Connection> {
-    let mut workspace = Workspace::clone(&*storage.load_workspace()?);
+    let workspace = storage.load_workspace()?;
     let checkout = RevisionReader::new(&workspace, connections).check_out(revision)?;
     let rows = workspace.get_history().get_head(&checkout.branch)?;
-    // The version control tables describe the revision. This workspace is never saved.
-    workspace.state.branch = checkout.state;
-    workspace.set_head(checkout.branch);
-    workspace.edit_working_set().clear();
-    workspace.state.stopped_merge = None;
-    Ok(Connection::new(storage, connections, Arc::new(workspace), Some(rows)))
+    let mut state = Workspace::clone(&workspace);
+    (state.state.branch, state.state.stopped_merge) = (checkout.state, None);
+    state.set_head(checkout.branch);
+    state.edit_working_set().clear();
+    Ok(Connection::new(storage, connections, workspace, Some((rows, Arc::new(state)))))
 }
 
 impl Connection {
@@ -84,12 +83,12 @@ impl Connection {
         storage: &CloneStorage,
         connections: &ConnectionCache,
         workspace: Arc<Workspace>,
-        revision_rows: Option<Snapshot>,
+        revision_rows: Option<(Snapshot, Arc<Workspace>)>,
     ) -> Self {
         let mut engine = Engine::new(workspace.stores.get_nodes().clone());
         engine.set_bulk_context(workspace.get_history().get_context().clone());
         let version = match &revision_rows {
-            Some(rows) => (rows.schema.version, rows.schema.chain_hash),
+            Some((rows, _)) => (rows.schema.version, rows.schema.chain_hash),
             None => (workspace.get_version(), workspace.get_head().get_chain_hash()),
         };
         let engine_workspace = Arc::new(Mutex::new(workspace));
@@ -97,7 +96,7 @@ impl Connection {
             &mut engine,
             connections,
             &engine_workspace,
-            revision_rows.is_none(),
+            revision_rows.as_ref().map(|(_, workspace)| workspace),
         );
         Self {
             storage: storage.clone(),
@@ -384,7 +383,7 @@ impl Connection {
         let is_exclusive = is_exclusive && self.revision_rows.is_none();
         let mut transaction =
             OpenTransaction::begin(&self.storage, is_exclusive, self.get_interrupt_handle())?;
-        if let Some(rows) = &self.revision_rows {
+        if let Some((rows, _)) = &self.revision_rows {
             transaction.rows = Transaction::new(rows.clone(), &[]);
             transaction.rows.has_local_rows = false;
         }

@@ -125,19 +125,29 @@ pub(super) fn register_system_tables(
     engine: &mut Engine,
     connections: &ConnectionCache,
     workspace: &Arc<Mutex<Arc<Workspace>>>,
-    is_working_set: bool,
+    revision: Option<&Arc<Workspace>>,
 ) {
     for SystemTable { name, columns, parameters, read } in SYSTEM_TABLES {
         let (connections, workspace) = (connections.clone(), Arc::clone(workspace));
+        let revision = revision.cloned();
         let start_scan = move |snapshot: &Snapshot, arguments: &[Value], used: UsedColumns| {
             let omits_root = name == STATUS_TABLE && !used.contains(ROOT_HASH_COLUMN_INDEX);
             let read = if omits_root { read_status_without_root } else { read };
-            let mut workspace = Arc::clone(&workspace.lock());
+            let arguments = arguments.iter().map(convert_to_text).collect_vec();
+            let describes_head = matches!(
+                (name, &arguments[..]),
+                (STATUS_TABLE | "anabranch_history", _) | ("anabranch_log", [None])
+            );
+            let mut workspace = match &revision {
+                Some(revision) if describes_head => Arc::clone(revision),
+                _ => Arc::clone(&workspace.lock()),
+            };
             let nodes = workspace.stores.get_nodes();
-            if is_working_set && !snapshot.has_equal_tables(nodes, &workspace.get_snapshot()?)? {
+            if revision.is_none()
+                && !snapshot.has_equal_tables(nodes, &workspace.get_snapshot()?)?
+            {
                 Arc::make_mut(&mut workspace).set_snapshot(snapshot, &ReadLog::default())?;
             }
-            let arguments = arguments.iter().map(convert_to_text).collect_vec();
             read(&ReadView { workspace, connections: connections.clone() }, &arguments)
         };
         let columns = columns.iter().copied().flatten();

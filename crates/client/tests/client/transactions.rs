@@ -397,6 +397,11 @@ fn equal_inserts_conflict_only_if_they_are_computed_from_their_table() {
         ("SELECT count(*) + 1, 90 FROM ledger", true),
         ("VALUES ((SELECT max(id) + 1 FROM ledger), 90)", true),
         ("SELECT 2, 90 WHERE NOT EXISTS (SELECT 1 FROM ledger WHERE amount = 90)", false),
+        ("SELECT 2, 90 UNION ALL SELECT 3, 0 WHERE NOT EXISTS (SELECT 1 FROM ledger)", false),
+        (
+            "SELECT a, b FROM (SELECT 2 a), (SELECT 90 b) LEFT JOIN ledger ON id = a WHERE id IS NULL",
+            false,
+        ),
         ("VALUES (2, 90)", false),
     ] {
         let remote = Remote::start(&[schema], "INSERT INTO ledger (id, amount) VALUES (1, 100)");
@@ -421,6 +426,8 @@ fn version_control_tables_describe_the_revision_that_is_read() {
     clone.commit_sql("UPDATE users SET name = 'committed'");
     clone.run_sql("UPDATE users SET name = 'uncommitted'");
     assert_eq!(clone.connect_sql_at("HEAD~1").unwrap().query(query, &[]).unwrap().rows, expected);
+    let query = "SELECT count(*) FROM anabranch_diff('users', 'main~1', 'main') WHERE after ->> 'name' = 'committed'";
+    assert_eq!(clone.query_at("HEAD~1", query), "2");
 }
 
 #[test]

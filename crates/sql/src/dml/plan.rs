@@ -120,7 +120,7 @@ impl DmlPlan {
 fn list_derived_columns(table: &TableSchema, selection: &frontend::Query) -> BTreeSet<ColumnId> {
     // The rule for duplicates of a content key decides whether equal rows are one.
     let is_derived = table.content_key.is_none()
-        && find_clause_reads(selection, Clauses::Results).contains_key(&table.id);
+        && frontend::find_value_reads(selection).contains_key(&table.id);
     let columns = table.columns.iter().map(|column| column.id);
     columns.filter(|id| is_derived && !table.primary_key.contains(id)).collect()
 }

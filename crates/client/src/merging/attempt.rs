@@ -11,7 +11,7 @@ use anabranch_protocol::DEFAULT_BRANCH;
 use super::stages::StageMerger;
 use super::stop::Stop;
 use super::widening::{convert_to_pull, widen_merge_target};
-use super::{ConflictPolicy, MergeReport, MergeSource, Merging};
+use super::{ConflictPolicy, MergeReport, MergeSource, Merging, Side};
 use crate::merging::undeliverable::{
     has_pulled_further, keep_undeliverable_commits, keep_undeliverable_source,
 };
@@ -146,7 +146,13 @@ impl Merging<'_> {
             };
             self.remove_reproduced_refusals(&stop);
             let merge = stop.to_merge(self.update.get_history());
-            if !self.resolutions[stop.stage].resolve_obsolete_conflicts(&merge, &stop.conflicts)? {
+            let is_accepted =
+                |it: &&_| self.accepts_consequences && stop.accepts_consequences(it, Side::Ours);
+            let accepted = Vec::from_iter(stop.conflicts.iter().filter(is_accepted).cloned());
+            let resolution = &mut self.resolutions[stop.stage];
+            if !resolution.choose_side(&merge, &accepted, Side::Ours)?
+                && !resolution.resolve_obsolete_conflicts(&merge, &stop.conflicts)?
+            {
                 return Ok(Attempt::Stopped(stop));
             }
         }

@@ -94,6 +94,7 @@ pub(crate) struct Merging<'a> {
     signature: Signature,
     lists_all_conflicts: bool,
     fetches_history: bool,
+    accepts_consequences: bool,
 }
 
 impl<'a> Merging<'a> {
@@ -111,6 +112,7 @@ impl<'a> Merging<'a> {
             signature,
             lists_all_conflicts: false,
             fetches_history: true,
+            accepts_consequences: false,
         }
     }
 
@@ -118,6 +120,12 @@ impl<'a> Merging<'a> {
     /// for the network.
     pub fn without_fetching(self) -> Self {
         Self { fetches_history: false, ..self }
+    }
+
+    /// With `accepts_consequences`, rows that migrations drop or rekey because of the clone's writes are
+    /// no conflict. That suits a clone that wrote all migrations, each after those writes.
+    pub fn with_accepted_consequences(self, accepts_consequences: bool) -> Self {
+        Self { accepts_consequences, ..self }
     }
 
     /// Continues the stopped merge, and returns the conflicts that it lists. Its resolutions are

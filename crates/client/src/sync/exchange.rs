@@ -55,6 +55,8 @@ pub(super) struct Exchange<'a> {
     pub remote: RemoteBranch,
     pub report: SyncReport,
     pub former_branch: Option<FormerBranch>,
+    /// Whether the operation has found the database empty, and so publishes all of its migrations.
+    pub is_first_push: bool,
     lock_policy: LockPolicy,
     restart_count: u32,
     /// The work versions in the last request.
@@ -78,6 +80,7 @@ impl<'a> Exchange<'a> {
             remote,
             report: SyncReport::default(),
             former_branch: None,
+            is_first_push: false,
             lock_policy,
             restart_count: 0,
             has_seen_change: false,

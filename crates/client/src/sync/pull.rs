@@ -109,7 +109,7 @@ fn merge_mirror(
     policy: ConflictPolicy,
     refusals: &[Conflict],
 ) -> Result<()> {
-    let Exchange { update, connections, report, .. } = exchange;
+    let Exchange { update, connections, report, is_first_push, .. } = exchange;
     require_common_chain(update.get_head(), mirror.branch.get_chain(), "the remote")?;
     require_last_entry(update, mirror)?;
     keep_undeliverable_commits(update, &mirror.branch, pending)?;
@@ -125,9 +125,11 @@ fn merge_mirror(
         update.set_stored_branch(state, mirror.branch.clone());
         update.state.stopped_merge = None;
     } else {
+        let is_only_author = *is_first_push && mirror.branch.get_commit_count() == known_count;
         let (mirror, refusals) = (mirror.hash, refusals.to_vec());
         let source = MergeSource::Remote { mirror, refusals, checks_late_commits: true };
-        let merged = Merging::new(update, connections, source).without_fetching().run(policy)?;
+        let merging = Merging::new(update, connections, source).without_fetching();
+        let merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
         report.resolved_conflict_count += merged.resolved_conflict_count;
         // The commits that the merge found in the mirror were delivered by an unanswered push.
         let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;

@@ -52,7 +52,14 @@ pub(super) fn push_commits(
 ) -> StepResult<PushResult> {
     let attachment =
         if options.recovers_lost_commits { Attachment::Recover } else { Attachment::Push };
+    // A clone that has used another database may have its migrations, and late commits for them.
+    let state = &exchange.update.state;
+    let is_new_database = state.branch.published.index == 0
+        && state.remotes.len() == 1
+        && !options.recovers_lost_commits;
     let is_remote_empty = select_upstream(exchange, attachment)?;
+    exchange.is_first_push |=
+        is_new_database && is_remote_empty && exchange.remote.get_name() == DEFAULT_BRANCH;
     settle_outdated_claim(exchange)?;
     match options.upgrade {
         // The first push creates the database, with all of its versions.

@@ -4,7 +4,7 @@ mod claims_in_doubt;
 mod remotes;
 mod repeated_commits;
 
-use anabranch_client::{ErrorCode, PushOptions};
+use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions};
 use anabranch_server::{back_up_database, restore_database};
 
 use crate::support::{Remote, assert_converged, assert_fails, run_with_both_stores};
@@ -112,6 +112,37 @@ fn first_push_creates_the_database_with_every_version() {
         remote.get_options(),
     );
     assert_eq!([founder.get_root(), remote.wrap(copy.unwrap()).get_root()], [root, root]);
+}
+
+#[test]
+fn first_push_has_no_conflict_with_the_migrations_that_it_publishes() {
+    let remote = Remote::start_tracker();
+    let founder = remote.init("second-founder");
+    founder.run_sql("CREATE TABLE issues (id INTEGER PRIMARY KEY)");
+    for id in 1..=2 {
+        founder.run_sql(&format!(
+            "CREATE TABLE staging (line TEXT); INSERT INTO staging VALUES ('{id}');
+             INSERT INTO issues SELECT line FROM staging"
+        ));
+        founder.commit_sql("DROP TABLE staging");
+    }
+    let (url, root) = (remote.cluster.get_url("other").to_string(), founder.get_root());
+    founder.add_remote("origin", &url).unwrap();
+    founder.sync();
+    assert_eq!((founder.get_root(), &founder.query("SELECT id FROM issues")[..]), (root, "1, 2"));
+}
+
+#[test]
+fn push_to_an_empty_second_remote_accepts_no_loss_of_a_late_row() {
+    let migrations = ["CREATE TABLE staging (line TEXT)", "DROP TABLE staging"];
+    let remote = Remote::start(&migrations, "INSERT INTO staging VALUES ('old')");
+    let clone = remote.create_clone("late");
+    remote.upgrade_to(2);
+    clone.run_sql("INSERT INTO staging VALUES ('late')");
+    clone.migrate_from_remote();
+    clone.commit("edit").unwrap();
+    clone.add_remote("mirror", &remote.cluster.get_url("other").to_string()).unwrap();
+    assert_fails(clone.repository.sync(Some("mirror"), ConflictPolicy::Stop), ErrorCode::Conflict);
 }
 
 #[test]

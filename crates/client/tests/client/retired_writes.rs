@@ -139,3 +139,28 @@ fn exchange_of_retired_parents_conflicts_with_their_children() {
         }
     }
 }
+
+#[test]
+fn hints_work_after_ours_is_refused_against_a_retired_cascade() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY); CREATE TABLE comments
+        (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE, body TEXT)";
+    let rows = "INSERT INTO issues VALUES (1), (2);
+        INSERT INTO comments VALUES (1, 1, NULL), (2, 1, NULL), (3, 2, NULL)";
+    for (resolution, expected) in
+        [("theirs", "3|new"), ("INSERT INTO issues VALUES (1)", "1|new, 2|new, 3|new")]
+    {
+        let script = format!(
+            "b commit DELETE FROM issues WHERE id = 1
+            all migrate
+            a sync
+            b sync
+            a retire 1
+            a commit UPDATE comments SET body = 'new'
+            a pull ours => conflict
+            a resolve {resolution}
+            a sync
+            remote SELECT id, body FROM comments => {expected}"
+        );
+        run_scenario(schema, rows, &script);
+    }
+}

@@ -811,6 +811,21 @@ impl Choice<'_> {
             ConflictKind::Existence | ConflictKind::Moved => {
                 moves.write_winning_row(&mut resolution.writes, &conflict.rows[0])?
             }
+            // An earlier round has written children again, but could not restore their parent.
+            ConflictKind::ForeignKey if let Some(parent) = self.find_absent_parent(conflict)? => {
+                let (loser, mut undone) = (self.winner.to_opposite(), Vec::new());
+                for row in conflict.rows.iter().filter(|row| **row != parent.row) {
+                    if self.merge.find_side_row(self.winner, self.version, row)? == Some(None)
+                        && resolution.writes.take_insert(self.version, row).is_some()
+                    {
+                        let version = self.sides.find_last_version(self.version, row)?;
+                        let cells = Cells { row: row.clone(), columns: None };
+                        undone
+                            .extend(self.sides.list_decisive_writes(loser, version, &cells, true)?);
+                    }
+                }
+                return Ok(undone);
+            }
             _ => {}
         }
         Ok(Vec::new())

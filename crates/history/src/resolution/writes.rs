@@ -45,6 +45,11 @@ impl ResolvingWrites {
         self.take_if(version, row, |write| matches!(write.delta, RowDelta::Update(_)))
     }
 
+    /// Removes and returns the write to `row`, if it is an insert.
+    pub(super) fn take_insert(&mut self, version: SchemaVersion, row: &RowId) -> Option<RowWrite> {
+        self.take_if(version, row, |write| matches!(write.delta, RowDelta::Insert(_)))
+    }
+
     pub(super) fn mark_provisional(&mut self, version: SchemaVersion, row: &RowId) {
         let write = self.writes.get_mut(&version).and_then(|writes| writes.get_mut(row));
         write.expect("the row has been set").kind = WriteKind::Provisional;

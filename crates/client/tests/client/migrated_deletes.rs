@@ -127,3 +127,32 @@ fn child_that_a_later_migration_rekeys_moves_with_its_parent() {
         remote SELECT p.name, c.name FROM children c JOIN parents p ON p.id = parent_id => new|child",
     );
 }
+
+#[test]
+fn rekeyed_children_follow_a_delete_that_wins_against_a_late_set_null() {
+    let schema = "CREATE TABLE users (id INTEGER PRIMARY KEY);
+        CREATE TABLE issues (id INTEGER PRIMARY KEY, owner INTEGER REFERENCES users ON DELETE SET NULL);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE, body TEXT)";
+    let rows = "INSERT INTO users VALUES (1); INSERT INTO issues VALUES (1, 1), (2, 1);
+        INSERT INTO comments VALUES (1, 1, 'first'), (2, 1, 'second'), (3, 2, 'other')";
+    let select = "SELECT (SELECT count(*) FROM users), issues.id, owner, body \
+        FROM issues LEFT JOIN comments ON issue = issues.id ORDER BY body";
+    for migration in [UNRELATED, "a publish ALTER TABLE comments REKEY id FROM (body)"] {
+        for (side, expected) in [
+            ("ours", "0|2|NULL|other"),
+            ("theirs", "0|1|NULL|first, 0|2|NULL|other, 0|1|NULL|second"),
+        ] {
+            let script = format!(
+                "b commit DELETE FROM users
+                {migration}
+                a commit DELETE FROM issues WHERE id = 1
+                b migrate
+                b sync
+                a pull {side}
+                a sync
+                remote {select} => {expected}"
+            );
+            run_scenario(schema, rows, &script);
+        }
+    }
+}

@@ -93,6 +93,16 @@ impl Resolution {
                     Some(Agreement { kept, indexes, heads }) => {
                         (kept, indexes, heads.into_iter().map(|it| (row.clone(), it)).collect())
                     }
+                    None if *kind == ConflictKind::ForeignKey
+                        && rows.last().is_some_and(|parent| {
+                            parent != row && previous.is_provisional_delete(version, parent)
+                        }) =>
+                    {
+                        let Some(deletes) = search.find_deletes_of_child(version, row)? else {
+                            continue;
+                        };
+                        (None, None, deletes)
+                    }
                     None => match search.find_prevailing_deletes(conflict, row)? {
                         Some(deletes) => (None, None, deletes),
                         None => continue,

@@ -50,6 +50,12 @@ impl ResolvingWrites {
         self.take_if(version, row, |write| matches!(write.delta, RowDelta::Insert(_)))
     }
 
+    pub(super) fn is_provisional_delete(&self, version: SchemaVersion, row: &RowId) -> bool {
+        self.writes.get(&version).and_then(|writes| writes.get(row)).is_some_and(|write| {
+            write.kind == WriteKind::Provisional && matches!(write.delta, RowDelta::Delete(_))
+        })
+    }
+
     pub(super) fn mark_provisional(&mut self, version: SchemaVersion, row: &RowId) {
         let write = self.writes.get_mut(&version).and_then(|writes| writes.get_mut(row));
         write.expect("the row has been set").kind = WriteKind::Provisional;

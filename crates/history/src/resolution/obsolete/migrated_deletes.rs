@@ -75,6 +75,30 @@ impl AgreementSearch<'_> {
         Ok(can_confirm.then_some(newer_deletes))
     }
 
+    /// Returns the deletes with which one side has removed `row` of `version` under its newer keys, if
+    /// they saw all writes to it. The row can then follow the provisional delete of its parent.
+    pub(super) fn find_deletes_of_child(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<Option<RowWrites>> {
+        let writes = self.read_writes(version, row)?;
+        for branch in [Side::Ours, Side::Theirs].map(|side| self.merge.get_side_branch(side)) {
+            let Some(branch) = branch.filter(|_| writes.amended.is_empty()) else { continue };
+            let Some(found) = self.find_newer_deletes(branch, version, row)? else { continue };
+            let deletes = found.iter().map(|(_, delete)| delete.clone()).collect_vec();
+            let mut older =
+                writes.list_writes().chain(writes.uncopied_updates.iter().map(|it| &it.1));
+            if older.all(|write| deletes.iter().all(|it| it.1.stamp.includes(&write.stamp)))
+                && !self.has_unseen_older_write(version, row, &deletes)?
+                && self.can_confirm(&deletes)
+            {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns whether `writes` to `row` only update columns that a published migration drops unread.
     fn are_discarded(&self, row: &RowId, writes: &[VersionedWrite]) -> Result<bool> {
         let ConflictedMerge { history, branch, incoming_side, .. } = *self.merge;

@@ -8,6 +8,8 @@
 
 mod migrated_deletes;
 
+use std::collections::BTreeSet;
+
 use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
 use itertools::{Itertools, izip};
 
@@ -170,6 +172,11 @@ impl AgreementSearch<'_> {
         } else if is_parent {
             restore_parent(table, &writes, version).filter(|_| is_absent)
         } else if heads.iter().all(|(_, head)| head.is_delete()) {
+            if conflict.kind == ConflictKind::ForeignKey
+                && self.has_derived_values(conflict, row, &heads)?
+            {
+                return Ok(None);
+            }
             let has_unseen_write = self.has_unseen_older_write(version, row, &heads)?
                 || self.has_unseen_uncopied_update(version, row, &writes, &heads)?;
             (!has_unseen_write).then_some(Agreement {
@@ -202,6 +209,36 @@ impl AgreementSearch<'_> {
             })
         };
         Ok(agreement.filter(|it| self.can_confirm(&it.heads)))
+    }
+
+    /// Returns whether a migration between `conflict` and `deletes` computes other tables from that of
+    /// `row` or of its descendants. The deleting side may have adjusted such a value, as it would a
+    /// count, and deleting `row` before the migration would change it again.
+    fn has_derived_values(
+        &self,
+        conflict: &Conflict,
+        row: &RowId,
+        deletes: &[VersionedWrite],
+    ) -> Result<bool> {
+        let (ConflictedMerge { history, merged, .. }, version) = (*self.merge, conflict.version);
+        let schema = history.get_schema(merged, version)?;
+        let (mut tables, mut pending) = (BTreeSet::new(), vec![row.table]);
+        while let Some(table) = pending.pop() {
+            if tables.insert(table) {
+                pending.extend(schema.list_references_to(table).map(|(child, _)| child.id));
+            }
+        }
+        let newest = deletes.iter().map(|it| it.0).fold(version, Ord::max);
+        for next in (version.0 + 1..=newest.0).map(SchemaVersion) {
+            let mut dependent = tables.clone();
+            history.get_plan(merged, next)?.get_data_flow().add_dependent_tables(&mut dependent);
+            // A count in the absent parent is gone with it.
+            dependent.retain(|&table| conflict.rows.last().is_none_or(|it| it.table != table));
+            if !dependent.is_subset(&tables) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The resolving commit can confirm only the writes of its ancestors.

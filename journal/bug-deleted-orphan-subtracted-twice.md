@@ -1,0 +1,32 @@
+# A deleted child was subtracted twice from a migrated count
+
+## Who found it
+
+A model, while looking for other cases of [a fault of an undone fix](bug-corrected-violation.md).
+
+## How it showed
+
+`migration/deleted_orphan_is_subtracted_twice`: a migration counted each user's comments. A commit deleted a comment and decremented the
+count. A late commit then deleted the comment's issue, and the count became -1 without a conflict.
+
+## Cause
+
+The comment had no parent at the old version. The merge deleted it there provisionally, so the migration no longer counted it.
+
+## Fix
+
+The conflict is reported if a migration before the delete computes another table from the child's table or from those of its descendants.
+The table of the absent parent is exempt, because a count of children is usually stored there.
+
+## Attempts that failed
+
+None.
+
+## Cost
+
+The conflict is also reported if nobody adjusted the derived value. A count in another row of the child's or the parent's own table is still
+changed twice.
+
+## Tests
+
+`deleted_orphan_is_not_subtracted_twice_from_a_migrated_count` in `crates/client/tests/client/migrated_deletes.rs`, and the script.

@@ -25,6 +25,8 @@ refused until the user has reverted their commit on the kept branch. A second re
 ## Attempts that failed
 
 - The first fix applied only to a branch named `aborted-migration-*`, and only to visible commits.
+- The second handled one direction only, and also refused a `main` into which 0.1.0 had merged the kept branch. A model tester found both
+  (`merge_of_main_repeats_commit_of_legacy_abort`, `merged_legacy_abort_blocks_merge_of_main`).
 - The first hint proposed `reset` and a new commit. That keeps the commit's ID while another branch has it, so the refusal repeated.
 
 ## Cost

@@ -140,6 +140,11 @@ impl Repository {
         sql::connect_sql_at(&self.storage, &self.connections, revision)
     }
 
+    /// Returns the directory inside the clone that has its files.
+    pub fn get_metadata_directory(&self) -> std::path::PathBuf {
+        self.get_directory().join(crate::storage::METADATA_DIRECTORY)
+    }
+
     /// Runs `edit` as one exclusive transaction on the working set, for edits that are not SQL
     /// statements. `edit` must keep the constraints. If it fails, nothing changes.
     pub fn edit_rows<T>(

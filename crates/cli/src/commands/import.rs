@@ -87,7 +87,8 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         return import_sqlite(&repository, &arguments.sqlite.unwrap_or_default(), output);
     };
     let options = arguments.syntax.into_options(&path)?;
-    let input = open_input(&path, repository.get_directory(), output.create_progress_callback())?;
+    let input =
+        open_input(&path, &repository.get_metadata_directory(), output.create_progress_callback())?;
     let report = repository.import_rows(&table, input, &options)?;
     output.print_json(json!({
         "table": report.table,
@@ -142,7 +143,7 @@ fn open_input(
     path: &Path,
     temporary_directory: &Path,
     callback: Option<ProgressCallback>,
-) -> Result<impl Read + Send> {
+) -> Result<ProgressReader> {
     use std::os::fd::AsFd;
     let file = match path.to_str() {
         // Unlike opening `/dev/stdin`, this also works if stdin is a socket.
@@ -155,8 +156,9 @@ fn open_input(
     let mut input = ProgressReader { file, progress, callback };
     // The import locks the clone, so it must not wait for a producer, which may need that lock.
     if !metadata.is_file() {
-        input.file = copy_to_temporary_file(&mut input, temporary_directory)
-            .map_err(|error| CommandError::from_file_error("read", path, &error))?;
+        input.file = copy_to_temporary_file(&mut input, temporary_directory).map_err(|error| {
+            CommandError::from_file_error("make a temporary copy of", path, &error)
+        })?;
         input.progress =
             Progress { phase: "importing".into(), done: 0, total: input.progress.done };
     }

@@ -21,7 +21,7 @@ use super::{
 use crate::{Error, Options, Result};
 
 /// The subdirectory of a clone that holds all of its data.
-const METADATA_DIRECTORY: &str = ".anabranch";
+pub(crate) const METADATA_DIRECTORY: &str = ".anabranch";
 const STATE_FILE: &str = "state";
 
 /// Work that the storage layer starts and the layers above it implement.

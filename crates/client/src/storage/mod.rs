@@ -19,7 +19,7 @@ mod version_1;
 mod workspace;
 
 pub(crate) use cache::{StateCache, load_state};
-pub(crate) use clone_storage::{CloneStorage, Maintenance};
+pub(crate) use clone_storage::{CloneStorage, METADATA_DIRECTORY, Maintenance};
 pub(crate) use collection::find_oldest_version;
 pub(crate) use identity::{Fingerprint, Location, require_own_files};
 pub(crate) use lock::CloneLock;

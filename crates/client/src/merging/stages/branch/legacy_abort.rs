@@ -23,7 +23,8 @@ pub(super) fn has_legacy_write(commit: &Commit) -> bool {
 }
 
 /// Replaces by a graft each of `commits` that the abort copied to one of `target_commits`, and its
-/// stashed changes. Such a copy is at an older version, and keeps the author, time and message.
+/// stashed changes. Such a copy is at an older version, and keeps the author, time and message. If the
+/// target has the original instead, the copy becomes a graft.
 ///
 /// Fails if the branch `name` has changes that were uncommitted at the abort, because nothing records
 /// whether their copy was committed.
@@ -33,7 +34,8 @@ pub(super) fn graft_replayed_commits(
     target_commits: &[Commit],
 ) -> Result<()> {
     let amendments = commits.iter().chain(target_commits).flat_map(|commit| &commit.amendments);
-    let mut excluded_ids: HashSet<_> = amendments.map(|amendment| amendment.target).collect();
+    let amended_ids: HashSet<_> = amendments.map(|amendment| amendment.target).collect();
+    let mut excluded_ids = amended_ids.clone();
     excluded_ids.extend(target_commits.iter().map(Commit::id));
     let source_ids: HashSet<_> = commits.iter().map(Commit::id).collect();
     let copies: HashMap<_, _> = (target_commits.iter())
@@ -42,15 +44,21 @@ pub(super) fn graft_replayed_commits(
         })
         .map(|it| ((it.time, it.author.clone(), it.message.clone()), it))
         .collect();
+    // If 0.1.0 has merged the kept branch, its changes belong to the source like any others.
+    let is_merged = commits.iter().any(|it| it.message.starts_with("Merge aborted-migration-"));
     for parts in commits.split_inclusive_mut(Commit::is_visible) {
         let last = parts.last().filter(|it| it.is_visible() && !excluded_ids.contains(&it.id()));
         let Some(commit) = last else { continue };
-        if commit.message == UNCOMMITTED_CHANGES_MESSAGE && parts.iter().any(has_legacy_write) {
+        let is_legacy = parts.iter().any(has_legacy_write);
+        if is_legacy && !is_merged && commit.message == UNCOMMITTED_CHANGES_MESSAGE {
             return Err(create_uncommitted_changes_error(name, commit));
         }
         if let Some(copy) =
             copies.get(&(commit.time, commit.author.clone(), commit.message.clone()))
-            && copy.schema_version < commit.schema_version
+            && (copy.schema_version < commit.schema_version
+                || is_legacy
+                    && copy.schema_version > commit.schema_version
+                    && !amended_ids.contains(&copy.id()))
         {
             for part in parts.iter_mut().filter(|it| !excluded_ids.contains(&it.id())) {
                 if part.is_visible() || part.kind == CommitKind::Stashed {
@@ -132,5 +140,16 @@ mod tests {
             [create_legacy_commit(CommitKind::Regular, 2, UNCOMMITTED_CHANGES_MESSAGE)];
         let error = graft_replayed_commits("kept", &mut commits, &[]).unwrap_err();
         assert_eq!(error.get_code(), ErrorCode::Conflict);
+        let merge = create_legacy_commit(CommitKind::Regular, 2, "Merge aborted-migration-2");
+        graft_replayed_commits("main", &mut [commits[0].clone(), merge], &[]).unwrap();
+    }
+
+    #[test]
+    fn copy_becomes_a_graft_if_the_target_has_the_original() {
+        let [copy, original] =
+            [1, 2].map(|it| create_legacy_commit(CommitKind::Regular, it, "Edit"));
+        let mut commits = [copy.clone()];
+        graft_replayed_commits("main", &mut commits, &[original]).unwrap();
+        assert_eq!(commits[0].kind, CommitKind::Graft { missing: copy.id() });
     }
 }

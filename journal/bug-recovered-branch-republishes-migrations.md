@@ -15,18 +15,21 @@ A clone that held the whole log created an empty branch and filled it, without l
 
 ## Fix
 
-The branch starts from a common entry, as it does for a clone with a part of the log. It starts empty only if that entry's version
-is retired.
+The branch starts from a common entry, as it does for a clone with a part of the log. It starts empty only if the database has a
+retired version, and the branch has no irreproducible migration.
 
 ## Attempts that failed
 
-None.
+At first it started empty only if the remote refused the common entry. The model that tested this fix showed that the remote
+instead moves a fork past the commits of a retired version, so the branch gained later commits of `main`
+(`remote/recovered_branch_gets_later_commits_of_main`).
 
 ## Cost
 
-A few more requests. A branch at a retired version that follows an irreproducible migration must still be merged instead of
-pushed, as the error says.
+A few more requests. A branch that cannot start empty still starts after the last commit of a retired version, as it does on a
+first push.
 
 ## Tests
 
-`clone_with_the_whole_log_recovers_a_branch_without_publishing_its_migrations_again` in `crates/client/tests/client/backups.rs`.
+`clone_with_the_whole_log_recovers_a_branch_without_publishing_its_migrations_again` and
+`branch_that_is_recovered_after_a_retirement_gets_no_later_commit_of_main` in `crates/client/tests/client/backups.rs`.

@@ -912,3 +912,23 @@ fn branch_that_another_clone_has_recovered_before_a_second_restore_is_recovered(
     second.push(RECOVER).unwrap();
     assert_eq!(second.query_at("origin/task", "SELECT sum(view_count) FROM issues"), "2");
 }
+
+#[test]
+fn branch_that_is_recovered_after_a_retirement_gets_no_later_commit_of_main() {
+    let mut remote = Remote::start_tracker();
+    let mut late = remote.create_clone("late");
+    late.commit_sql("UPDATE issues SET view_count = view_count + 10");
+    remote.upgrade_to(2);
+    back_up(&remote);
+    let mut clone = remote.create_clone("clone");
+    clone.create_branch("task", None, true).unwrap();
+    clone.commit_sql(INCREMENT);
+    clone.sync();
+    restore_backup(&mut remote, &mut [&mut clone, &mut late]);
+    late.migrate_to(2);
+    late.sync();
+    remote.cluster.create_client("tracker").retire_version("main", SchemaVersion(1), true).unwrap();
+    clone.push(RECOVER).unwrap();
+    clone.sync();
+    assert_eq!(clone.query("SELECT sum(view_count) FROM issues"), "1");
+}

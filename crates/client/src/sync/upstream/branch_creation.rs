@@ -45,25 +45,26 @@ pub(super) fn create_remote_branch(
             result => return result.and_then(|()| remote.request_status(stores)),
         }
     }
-    // The push fills an empty branch if the clone holds the whole log, or can get it elsewhere. That
-    // publishes every migration again, which an irreproducible one does not allow.
-    let create_empty_branch = || fork(DEFAULT_BRANCH, EntryReference::default());
-    if upstream.is_none() && attachment != Attachment::Recover {
-        create_empty_branch()?;
+    // The push fills an empty branch if the clone can get the whole log from another remote.
+    if (upstream.is_none() && attachment != Attachment::Recover)
+        || should_start_empty(remote, stores, head)?
+    {
+        fork(DEFAULT_BRANCH, EntryReference::default())?;
     } else {
         let (source, entry) = find_fork_point(remote, stores, state, head, source)?;
-        match fork(&source, entry) {
-            // The version of `entry` is retired.
-            Err(error)
-                if error.get_code() == ErrorCode::SchemaVersion
-                    && find_last_absent_index(stores.get_nodes(), head)? == 0 =>
-            {
-                create_empty_branch()?
-            }
-            result => result?,
-        }
+        fork(&source, entry)?;
     }
     remote.request_status(stores)
+}
+
+/// After a retirement, the remote may refuse a fork or move it past commits that `head` lacks. An empty
+/// branch avoids that, but needs the whole log, and every migration must be reproducible.
+fn should_start_empty(remote: &RemoteBranch, stores: &Stores, head: &Branch) -> Result<bool> {
+    let branches = remote.client.get_database_status()?.branches;
+    let mut irreproducible = branches.iter().flat_map(|branch| &branch.irreproducible_versions);
+    Ok(branches.iter().any(|branch| branch.first_live_version.0 > 1)
+        && irreproducible.all(|&version| version > head.get_version())
+        && find_last_absent_index(stores.get_nodes(), head)? == 0)
 }
 
 /// Returns a remote branch, and its entry on top of which the commits that `head` holds belong.

@@ -278,3 +278,20 @@ fn a_branch_does_not_compute_an_irreproducible_migration_of_main() {
         assert_eq!(query_csv(&clone, "SELECT * FROM notes"), ALL_NOTES);
     });
 }
+
+#[test]
+fn published_rows_are_kept_if_a_remote_computes_their_migration_again() {
+    run_with_node(|fixture, url| {
+        fixture.sandbox.run_json(&["clone", &format!("{url}/join"), "join"]);
+        let clone = fixture.verify_clone("join");
+        let published_rows = query_csv(&clone, "SELECT * FROM issues");
+        clone.run_json(&["remote", "add", "other", &format!("{url}/other")]);
+        let output = clone.run_command(&["push", "other", "--json"]);
+        assert!(output.expect_error("schema_version").contains("before-recovery"), "{output:?}");
+        clone.run_json(&["push", "other", "--upgrade"]);
+        clone.run_json(&["sync", "other"]);
+        assert_ne!(query_csv(&clone, "SELECT * FROM issues"), published_rows);
+        clone.run_json(&["switch", "before-recovery"]);
+        assert_eq!(query_csv(&clone, "SELECT * FROM issues"), published_rows);
+    });
+}

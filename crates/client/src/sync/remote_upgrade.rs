@@ -1,15 +1,18 @@
 //! Publishing the clone's migrations.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::CommitKind;
+use anabranch_history::{CommitKind, Entry};
 use anabranch_protocol::{ExpectedHistory, PushStatus, UpgradeProgress, UpgradeState};
-use anabranch_table::SchemaVersion;
+use anabranch_table::{RootHash, SchemaVersion};
+use anabranch_tree::Direction;
+use itertools::Itertools;
 
 use super::batches::{PushPlan, push_batches};
 use super::exchange::{Exchange, Interruption, StepResult};
 use super::pull::pull_entries;
+use super::upstream::save_recovery_branch;
 use crate::remote::require_common_chain;
-use crate::{ConflictPolicy, Error};
+use crate::{ConflictPolicy, Error, Result};
 
 /// What a push does with migrations that the remote lacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,7 +60,12 @@ pub(super) fn upgrade_remote(exchange: &mut Exchange, mode: UpgradeMode) -> Step
             )
         })?;
         match state? {
-            UpgradeState::Switched { .. } => exchange.report.upgraded_versions.push(next),
+            UpgradeState::Switched { entry_index } => {
+                exchange.report.upgraded_versions.push(next);
+                if !must_restart {
+                    check_repeated_upgrade(exchange, next, entry_index)?;
+                }
+            }
             UpgradeState::Staged => {
                 exchange.report.staged_version = Some(next);
                 return Ok(());
@@ -79,6 +87,53 @@ pub(super) fn upgrade_remote(exchange: &mut Exchange, mode: UpgradeMode) -> Step
         exchange.update.state.branch.progress.upstream_version = next;
     }
     Ok(())
+}
+
+/// Fails if the remote's upgrade at `entry_index` has repeated the published one to `version` on equal
+/// rows, with another result. A new local branch then keeps the rows that a pull would replace.
+fn check_repeated_upgrade(
+    exchange: &mut Exchange,
+    version: SchemaVersion,
+    entry_index: u64,
+) -> Result<()> {
+    let (nodes, head) = (exchange.update.stores.get_nodes(), exchange.update.get_head());
+    let index = head.get_version_info(version).unwrap_or_default().entry_index;
+    let first_held = head.find_first_held_index(nodes)?;
+    if version > exchange.update.state.branch.published_version || index <= first_held {
+        return Ok(());
+    }
+    let entries = head.read_entries(nodes, first_held..=index, Direction::Backward)?;
+    let published = find_upgrade_roots(entries, version)?;
+    let log = exchange.remote.to_log();
+    let entries = (1..=entry_index).rev().map(|index| log.fetch_entries(index, index));
+    let repeated = find_upgrade_roots(entries.flatten_ok(), version)?;
+    if published.zip(repeated).is_none_or(|(old, new)| old.0 != new.0 || old.1 == new.1) {
+        return Ok(());
+    }
+    save_recovery_branch(exchange)?;
+    let name = exchange.report.recovery_branch.as_deref().unwrap_or_default();
+    Err(Error::refuse_with_hint(
+        ErrorCode::SchemaVersion,
+        format!(
+            "the remote has computed migration {version} again, with other rows than an earlier \
+             release had published; the branch {name:?} keeps the former rows"
+        ),
+        format!(
+            "repeat the command with `--upgrade` and run `anabranch sync`; `anabranch diff {name}` then \
+             shows the rows that have changed"
+        ),
+    ))
+}
+
+/// Returns the root hashes before and after the upgrade to `version`. `entries` go backward from it.
+fn find_upgrade_roots<E>(
+    mut entries: impl Iterator<Item = Result<Entry, E>>,
+    version: SchemaVersion,
+) -> Result<Option<(RootHash, RootHash)>, E> {
+    let after = entries.next().transpose()?.and_then(|entry| entry.get_root_hash(version));
+    let mut roots =
+        entries.filter_map_ok(|entry| entry.get_root_hash(SchemaVersion(version.0 - 1)));
+    Ok(roots.next().transpose()?.zip(after))
 }
 
 fn get_failure_hint(code: ErrorCode) -> &'static str {

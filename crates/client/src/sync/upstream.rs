@@ -242,7 +242,7 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
 }
 
 /// Copies the current branch to a local one, which keeps the rows that the remote may lack.
-fn save_recovery_branch(exchange: &mut Exchange) -> Result<()> {
+pub(super) fn save_recovery_branch(exchange: &mut Exchange) -> Result<()> {
     exchange.update.store_objects()?;
     let state = exchange.update.state.branch.clone();
     exchange.report.recovery_branch = Some(exchange.update.add_branch(RECOVERY_BRANCH, state)?);

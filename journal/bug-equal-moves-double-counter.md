@@ -17,7 +17,8 @@ concurrent inserts add up.
 ## Fix
 
 If the losing side deleted the row and inserted one of the rows that it has become, and that table has a counter, the insert is
-undone too (`resolution/equal_moves.rs`). Its children stay, because the migration's copy is the same row.
+undone too (`resolution/equal_moves.rs`). Its children stay, because the migration's copy is the same row. [A later fix](bug-equal-moves-discard-insert.md)
+limits that to `--theirs`.
 
 ## Attempts that failed
 

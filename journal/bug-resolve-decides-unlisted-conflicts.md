@@ -1,30 +1,34 @@
-# `resolve` decided conflicts that nobody had seen
+# `resolve` decided conflicts that it had not listed
 
 ## Who found it
-The oracle report, by a model.
+
+The [token model](model-test.md#the-token-model), in seeds 1087, 1672, 2582 and 2992.
 
 ## How it showed
-`conflicts` listed one cell. `resolve --ours` then also accepted that a migration deletes a user and two posts
-(`resolve_accepts_unlisted_row_loss`). `resolve --theirs TABLE` counted a conflict on a computed cell as resolved and left it open
-(`resolve_table_leaves_counted_conflict`).
+
+- A losing row returned to a UNIQUE value that a third row had taken, and that row was discarded
+  (`former_unique_value_discards_unlisted_row`).
+- A restored key update discarded the row that had taken its new key (`restored_key_update_discards_unlisted_row`), or undid the
+  delete of a child.
+- The losing key update of a child undid an unrelated key update of its parent in the same commit.
 
 ## Cause
-Without a table, `resolve` ran the merge with the policy of `--on-conflict`. With a table it ran exactly one round, although a round
-searches for the causes of computed cells only if it has nothing else to undo.
+
+A `unique` conflict counted as listed by its first row alone. The other conflicts counted as dependent on the first choice.
 
 ## Fix
-`resolve` compares each conflict with the stored list, which also covers a write to the clone after the stop. Without a table it adds
-the conflicts of writes that depend on a retracted one. Whatever else appears is listed, and the command prints the first of them. With a
-table it repeats until the selected conflicts are gone. A policy accepts a migration's consequence only in its first round.
 
-A list that was cut off at 10,000 conflicts stands for all conflicts of its kinds and version.
+A `unique` conflict is listed only with all of its rows. The other conflicts are listed next, and need a choice of their own.
+`--on-conflict ours` stops before it discards the row that has taken a restored key.
 
 ## Attempts that failed
-The first version failed with status 3 when conflicts remained. That broke a caller which repeats `resolve` while conflicts are listed,
-as the manual allows, so it now succeeds and reports the number left, like the other forms.
+
+None.
 
 ## Cost
-A user may have to run `resolve` more than once. Speed was not measured. No format changed.
+
+One more `resolve` in those cases.
 
 ## Tests
-`crates/client/tests/client/resolution_scope.rs`: the three `resolve_…` tests and `ours_accepts_no_loss_of_rows_that_another_conflict_hid`.
+
+The two scripts, and `crates/client/tests/client/undone_key_updates.rs`.

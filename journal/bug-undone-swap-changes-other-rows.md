@@ -27,7 +27,7 @@ None. Keeping the later key update with a corrected reference was not tried.
 
 ## Cost
 
-That conflict cannot be won with `--ours`. The parents' swap is undone even if no returning row refers to them.
+That conflict cannot be won with `--ours`.
 
 ## Tests
 

@@ -1,6 +1,8 @@
 //! Finds the amendments that revert a commit.
 
 mod children;
+mod moved_cells;
+mod references;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
@@ -33,6 +35,11 @@ impl History {
         let reader = TimelineReader::new(self, branch, timeline);
         let mut amendments = invert_commits(commits);
         let later = list_later_commits(&reader, commits)?;
+        let writes = WriteReader { history: self, branch, reader: &reader };
+        if let Some(conflict) = moved_cells::find_copy_of_retracted_write(writes, commits, &later)?
+        {
+            return Ok(Err(conflict));
+        }
         let automatic = Vec::from_iter(later.iter().filter(|it| is_automatic(it)).cloned());
         for resolving in automatic.iter().filter(|it| !commits.contains(it)) {
             amendments.extend(retract_provisional_writes(self, branch, resolving, commits)?);
@@ -45,9 +52,15 @@ impl History {
             remove_settled_writes(self, &reader, &later, amendment)?;
         }
         amendments.retain(|amendment| !amendment.writes.tables.is_empty());
+        for amendment in &amendments {
+            if let Some(conflict) =
+                references::find_redirected_reference(writes, amendment, commits)?
+            {
+                return Ok(Err(conflict));
+            }
+        }
         let others = later.iter().filter(|it| !commits.contains(it));
         let rekeyed_tables: BTreeSet<_> = others.flat_map(list_rekeyed_tables).collect();
-        let writes = WriteReader { history: self, branch, reader: &reader };
         for amendment in &amendments {
             if let Some(conflict) = find_copied_update(writes, amendment, commits, &rekeyed_tables)?
             {

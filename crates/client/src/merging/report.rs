@@ -40,6 +40,8 @@ pub struct ConflictReport {
 pub(super) struct ListedConflicts {
     /// The kind, the table, the key and each column of a conflict, or `None` if it has no columns.
     cells: HashSet<(ConflictKind, String, Key, Option<String>)>,
+    /// The table, the first key and each other key of a `unique` conflict.
+    unique_pairs: HashSet<(String, Key, Key)>,
     /// The kinds in a list that was cut off at [`MAX_CONFLICT_COUNT`]. They stand for the rest.
     truncated_kinds: HashSet<(SchemaVersion, ConflictKind)>,
     version: Option<SchemaVersion>,
@@ -48,13 +50,22 @@ pub(super) struct ListedConflicts {
 impl ListedConflicts {
     pub fn new(reports: &[ConflictReport]) -> Self {
         let mut cells = HashSet::new();
-        for ConflictReport { kind, table, key, columns, .. } in reports {
-            let key = Key::from_values(key.iter().map(|(_, value)| value));
+        let mut unique_pairs = HashSet::new();
+        let encode_key = |key: &NamedRow| Key::from_values(key.iter().map(|(_, value)| value));
+        for ConflictReport { kind, table, key, columns, related_rows, .. } in reports {
+            let key = encode_key(key);
             cells.extend(list_columns(columns).map(|it| (*kind, table.clone(), key.clone(), it)));
+            let others = related_rows.iter().filter(|_| *kind == ConflictKind::Unique);
+            unique_pairs.extend(others.map(|it| (table.clone(), key.clone(), encode_key(&it.1))));
         }
         let truncated = reports.iter().filter(|_| reports.len() >= MAX_CONFLICT_COUNT);
         let truncated_kinds = truncated.map(|it| (it.schema_version, it.kind)).collect();
-        Self { cells, truncated_kinds, version: reports.first().map(|it| it.schema_version) }
+        Self {
+            cells,
+            unique_pairs,
+            truncated_kinds,
+            version: reports.first().map(|it| it.schema_version),
+        }
     }
 
     /// Returns whether `conflict` of `stop` is listed. Writes to the same cells can conflict at
@@ -72,6 +83,13 @@ impl ListedConflicts {
             }
             None => Default::default(),
         };
+        // The value that a losing row returns to can belong to a row that no conflict has named.
+        for row in rows.iter().skip(1).filter(|_| *kind == ConflictKind::Unique) {
+            let other = Key::from_values(&schema.require_table(row.table)?.decode_key(&row.key)?);
+            if !self.unique_pairs.contains(&(table.clone(), key.clone(), other)) {
+                return Ok(false);
+            }
+        }
         let is_listed = |column| self.cells.contains(&(*kind, table.clone(), key.clone(), column));
         Ok((kind.is_write_conflict() || self.version == Some(*version))
             && list_columns(columns).all(is_listed))

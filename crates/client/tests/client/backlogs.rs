@@ -255,7 +255,7 @@ fn large_values_of_one_push_all_count_under_a_merge_rule() {
     other.sync();
     clone.sync();
     // The last value is below the one that the clone had pulled, and still replaces it.
-    for digit in [6, 7, 2, 1] {
+    for digit in [6, 7, 8, 2, 1] {
         clone.commit_sql(&format!("UPDATE t SET body = printf('{digit}%.*c', 600000, 'x')"));
     }
     other.commit_sql("INSERT INTO t VALUES (2, '')");

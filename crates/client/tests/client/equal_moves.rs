@@ -44,9 +44,7 @@ fn ours_does_not_discard_a_later_increment_of_the_archived_row() {
         b commit {CLOSE}
         b migrate
         b sync => conflict
-        b pull ours => conflict
-        b pull theirs
-        b sync
+        b choose ours
         remote SELECT * FROM archive => a-1|closed|11"
     );
     let rows = "INSERT INTO issues VALUES ('a-1', 'open', 10)";
@@ -78,4 +76,23 @@ fn row_that_both_sides_archive_keeps_its_children() {
         "INSERT INTO issues VALUES ('a-1', 'open', 10); INSERT INTO notes VALUES ('n-1', 'a-1')",
         &script,
     );
+}
+
+#[test]
+fn ours_keeps_a_concurrent_increment_and_is_refused_for_one_in_the_moving_commit() {
+    const INCREMENT: &str = "UPDATE archive SET views = views + 1";
+    for ending in [
+        format!("\nb choose ours\na push {INCREMENT}"),
+        format!("; {INCREMENT}\nb pull ours => conflict\nb choose theirs"),
+    ] {
+        let script = format!(
+            "a publish CREATE TABLE archive {COLUMNS}; {COPY}; {DELETE}
+            b commit {CLOSE}
+            b migrate
+            a push {CLOSE}; {COPY}; {DELETE}{ending}
+            remote SELECT * FROM archive => a-1|closed|11"
+        );
+        let rows = "INSERT INTO issues VALUES ('a-1', 'open', 10)";
+        run_scenario(&format!("CREATE TABLE issues {COLUMNS}"), rows, &script);
+    }
 }

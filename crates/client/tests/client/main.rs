@@ -47,6 +47,7 @@ mod system_tables;
 mod transactions;
 mod uncommitted;
 mod undo;
+mod undone_key_updates;
 mod undone_values;
 mod untraced_moves;
 mod versions;

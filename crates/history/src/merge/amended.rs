@@ -32,7 +32,8 @@ pub(crate) struct AmendedWrite {
     /// Whether this is a cell of an update by which another row took the key. The key then identifies
     /// a different row with and without the write.
     pub is_key_reuse: bool,
-    /// Whether this is the undone insert of a key update, so that the row has its former key again.
+    /// Whether this is the undone insert of a key update, or its delete, which may have been restored
+    /// since. Whoever had it with another status then had another row under the key, or none.
     is_undone_move: bool,
     /// In position order.
     amendments: Vec<(Stamp, AmendmentKind)>,
@@ -80,6 +81,11 @@ impl AmendedWrite {
             .any(|(stamp, kind)| stamp == commit && *kind == AmendmentKind::Confirm)
     }
 
+    /// Returns whether the amendments of this write have moved a row to or from its key.
+    pub fn has_moved_row(&self) -> bool {
+        self.is_key_reuse || self.is_undone_move
+    }
+
     pub fn is_stale_for(&self, write: &DecodedWrite) -> bool {
         self.is_stale_in_view(|stamp| write.stamp.includes(stamp))
     }
@@ -112,7 +118,7 @@ impl AmendedWrite {
     }
 
     /// Returns whether this write's status and `head` disagree on whether the row exists. The delete
-    /// of a key update keeps the row under another key, and so does the undoing of its insert. A cascade
+    /// of a key update keeps the row under another key, and so does an amendment of one. A cascade
     /// depends on the row's references.
     pub fn has_existence_conflict(&self, head: &DecodedWrite) -> bool {
         if let Some(column) = &self.column {
@@ -193,7 +199,8 @@ impl AmendmentReader<'_> {
     fn mark_key_updates(&self, writes: &mut [AmendedWrite]) -> Result<()> {
         let Self { reader, version, table, key } = *self;
         let is_candidate = |write: &AmendedWrite| {
-            write.column.is_some() || write.get_status() != WriteStatus::Live
+            write.column.is_some()
+                || write.amendments.iter().any(|it| it.1 == AmendmentKind::Retract)
         };
         let candidates = writes.iter().filter(|write| is_candidate(write));
         let targets: BTreeSet<_> = candidates.map(|write| write.target.position).collect();
@@ -223,7 +230,10 @@ impl AmendmentReader<'_> {
         for write in writes.iter_mut().filter(|write| is_candidate(write)) {
             match write.column {
                 Some(_) => write.is_key_reuse = departures.contains(&write.target.position),
-                None => write.is_undone_move = arrivals.contains(&write.target.position),
+                None if arrivals.contains(&write.target.position) => {
+                    write.is_undone_move = write.get_status() != WriteStatus::Live
+                }
+                None => write.is_undone_move = departures.contains(&write.target.position),
             }
         }
         Ok(())

@@ -128,7 +128,7 @@ impl Choice<'_> {
                             resolution.writes.take_update(self.version, row);
                         }
                     }
-                    let inserts = self.list_repeated_inserts(conflict, &writes)?;
+                    let inserts = self.remove_repeated_counts(resolution, conflict, &writes)?;
                     if (conflict.kind, self.winner) == (ConflictKind::Moved, Side::Ours) {
                         let parts = writes.iter().chain(&inserts).map(SideWrite::to_part);
                         won_moves.push((conflict, parts.collect()));
@@ -383,6 +383,7 @@ impl Choice<'_> {
             if (prefers_write || self.has_other_cells(conflict, &losing, &winning)?)
                 && winning.iter().all(|write| write.is_own)
                 && !self.has_counter(conflict)?
+                && !self.needs_retraction(conflict, &losing)?
             {
                 return Ok(Decision::Supersede);
             }

@@ -8,7 +8,7 @@ use super::choice::Choice;
 use super::sides::{Cells, SideWrite, Sides};
 use super::{ConflictedMerge, Side};
 use crate::merge::index_commits;
-use crate::{Conflict, ConflictKind, Result, RowDelta, WriteKind};
+use crate::{AmendmentKind, Conflict, ConflictKind, Result, RowDelta, WriteKind};
 
 impl ConflictedMerge<'_> {
     /// Returns those of `former_keys` from which a side has moved one of `rows`. All are of `version`.
@@ -43,8 +43,15 @@ impl ConflictedMerge<'_> {
                     };
                     arrivals.push(arrival);
                 }
+                // Undoing a key update moves the row from its new key back to the former one.
+                let mut returns = list_writes(version, row)?;
+                returns.retain(|it| {
+                    (it.kind, it.undo) == (WriteKind::FormerKey, AmendmentKind::Restore)
+                });
                 let found = departures.iter().find(|(key, departure)| {
-                    !selected.contains(key) && arrivals.iter().any(|it| may_be_pair(departure, it))
+                    !selected.contains(key)
+                        && (arrivals.iter().any(|it| may_be_pair(departure, it))
+                            || returns.iter().any(|it| may_be_pair(it, departure)))
                 });
                 selected.extend(found.map(|(key, _)| *key));
             }

@@ -10,6 +10,7 @@ use anabranch_table::{ColumnId, RowId};
 use super::choice::{Choice, Decision};
 use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution, Side, parents};
+use crate::history::get_table;
 use crate::{AmendmentKind, CommitId, Conflict, ConflictKind, Result, RowDelta, WriteKind};
 
 /// How a conflict relates to the resolution so far.
@@ -105,6 +106,12 @@ impl OriginSearch<'_> {
         for cells in self.choice.list_cells(conflict)? {
             let is_about_existence =
                 conflict.kind == ConflictKind::Existence || absent_parent.as_ref() == Some(&cells);
+            if matches!(conflict.kind, ConflictKind::Cell | ConflictKind::Existence)
+                && self.is_key_taken_again(&cells.row)
+                && self.discards_values(conflict)?
+            {
+                return Ok(ConflictOrigin::SideEffect);
+            }
             let Some(undo) = self.find_undo(&cells, is_about_existence)? else { continue };
             if absent_parent.is_some()
                 && !is_about_existence
@@ -141,6 +148,14 @@ impl OriginSearch<'_> {
         })
     }
 
+    /// Returns whether the resolution has restored an insert of `row`, which no decided conflict has
+    /// named. The key was free for the loser, so its writes to that key concern another row.
+    fn is_key_taken_again(&self, row: &RowId) -> bool {
+        let mut undone = self.undone_writes.get(row).into_iter().flatten();
+        !self.decided_rows.contains(row)
+            && undone.any(|it| matches!(it, (_, AmendmentKind::Restore, RowDelta::Insert(_), _)))
+    }
+
     /// Returns whether the resolution has undone only deletes of `row`, with amendments of `kind`.
     fn has_only_undone_deletes(&self, row: &RowId, kind: AmendmentKind) -> bool {
         let writes = self.undone_writes.get(row).into_iter().flatten();
@@ -157,8 +172,11 @@ impl OriginSearch<'_> {
             ConflictKind::Existence => {
                 let row = &conflict.rows[0];
                 !self.decided_rows.contains(row)
-                    && self.has_only_undone_deletes(row, AmendmentKind::Retract)
-                    && self.discards_values(conflict)?
+                    && match self.discards_values(conflict)? {
+                        true => self.has_only_undone_deletes(row, AmendmentKind::Retract),
+                        // The loser had restored the row in order to delete it.
+                        false => self.has_only_undone_deletes(row, AmendmentKind::Restore),
+                    }
             }
             // A restored child needs a parent that another commit than its own has removed.
             ConflictKind::ForeignKey => {
@@ -169,10 +187,15 @@ impl OriginSearch<'_> {
                 };
                 let undone =
                     children.iter().filter_map(|row| self.undone_writes.get(row)).flatten();
-                let ids: BTreeSet<_> = undone.map(|(.., id)| *id).collect();
-                writes
-                    .iter()
-                    .any(|it| it.row == *parent && it.is_removal() && !ids.contains(&it.stamp.id))
+                let ids: BTreeSet<_> = undone.clone().map(|(.., id)| *id).collect();
+                // The parent's key update has changed the child's key only if the reference is a part of it.
+                let table = get_table(&self.choice.merged_rows.schema, conflict.rows[0].table)?;
+                let key_names = table.get_column_names(&table.primary_key);
+                let is_separate = !conflict.columns.iter().any(|name| key_names.contains(name))
+                    && undone.clone().any(|(column, ..)| column.is_none());
+                writes.iter().filter(|it| it.row == *parent && it.is_removal()).any(|it| {
+                    !ids.contains(&it.stamp.id) || (is_separate && it.kind == WriteKind::FormerKey)
+                })
             }
             _ => false,
         })

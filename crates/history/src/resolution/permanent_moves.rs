@@ -16,9 +16,10 @@ use super::{AmendedPart, ConflictedMerge, Resolution, ResolvingWrites, Side};
 use crate::base_view::LineageView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::merge::{WriteStatus, list_amended_writes, merge_cells};
+use crate::merge::{AmendedWrite, WriteStatus, list_amended_writes, merge_cells};
 use crate::{
-    AmendmentKind, CellChange, Conflict, ConflictKind, Result, RowDelta, WriteKind, add_difference,
+    AmendmentKind, CellChange, CommitId, Conflict, ConflictKind, HistoryError, Result, RowDelta,
+    WriteKind, add_difference,
 };
 
 pub(super) struct PermanentMoves<'a> {
@@ -30,6 +31,10 @@ pub(super) struct PermanentMoves<'a> {
     successors: Successors<'a>,
     /// The updates of that version which earlier rounds restored. They belong to neither side.
     restored_updates: BTreeMap<RowId, Vec<(AmendedPart, RowDelta)>>,
+    /// The versions and the commits of the writes to each row that earlier rounds retracted or restored.
+    undone_writes: BTreeMap<RowId, BTreeSet<(SchemaVersion, CommitId)>>,
+    /// The rows among them with a retracted insert.
+    retracted_inserts: BTreeSet<RowId>,
 }
 
 impl<'a> PermanentMoves<'a> {
@@ -41,7 +46,15 @@ impl<'a> PermanentMoves<'a> {
         resolution: &Resolution,
     ) -> Self {
         let mut restored_updates: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (part @ (version, _, row, column), (kind, delta)) in &resolution.amendments {
+        let mut undone_writes: BTreeMap<_, BTreeSet<_>> = BTreeMap::new();
+        let mut retracted_inserts = BTreeSet::new();
+        for (part @ (version, id, row, column), (kind, delta)) in &resolution.amendments {
+            if let (AmendmentKind::Retract, RowDelta::Insert(_)) = (kind, delta) {
+                retracted_inserts.insert(row.clone());
+            }
+            if *kind != AmendmentKind::Confirm {
+                undone_writes.entry(row.clone()).or_default().insert((*version, *id));
+            }
             if (*version, *kind) == (merged_rows.schema.version, AmendmentKind::Restore)
                 && column.is_some()
             {
@@ -52,7 +65,42 @@ impl<'a> PermanentMoves<'a> {
             }
         }
         let successors = Successors::new(merge, merged_rows.schema.version, winner);
-        Self { merge, sides, merged_rows, winner, successors, restored_updates }
+        Self {
+            merge,
+            sides,
+            merged_rows,
+            winner,
+            successors,
+            restored_updates,
+            undone_writes,
+            retracted_inserts,
+        }
+    }
+
+    /// Fails if an earlier choice has retracted an insert of `row`, or has undone or restored a key update
+    /// from or to it. The winner's row would return under two keys, or with a reference to another parent.
+    fn check_earlier_choices(&self, row: &RowId) -> Result<()> {
+        let (ConflictedMerge { history, merged, branch, .. }, reader) =
+            (*self.merge, self.sides.get_reader());
+        let undone = self.undone_writes.get(row).into_iter().flatten();
+        for &(version, id) in undone.filter(|it| it.0 <= self.merged_rows.schema.version) {
+            let schema = history.get_schema(merged, version)?;
+            let table = get_table(&schema, row.table)?;
+            let amended =
+                list_amended_writes(reader, version, table, &row.key, branch.end_position)?;
+            let is_undone = |write: &AmendedWrite| {
+                write.has_moved_row()
+                    || (write.column.is_none() && self.retracted_inserts.contains(row))
+            };
+            if amended.iter().any(|write| write.target.id == id && is_undone(write)) {
+                return Err(HistoryError::RefusedChoice(format!(
+                    "an earlier choice of the other side has removed row {} of {}, or changed its primary key",
+                    table.format_key(&row.key),
+                    table.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Repeats the winner's updates and deletes of `row` on the one of `targets` that it has become,
@@ -163,6 +211,7 @@ impl<'a> PermanentMoves<'a> {
 
     /// Writes the whole `row` as the winner has it, if the winner's rows are held.
     pub fn write_winning_row(&self, resolving: &mut ResolvingWrites, row: &RowId) -> Result<()> {
+        self.check_earlier_choices(row)?;
         let ConflictedMerge { history, merged, .. } = *self.merge;
         let version = self.merged_rows.schema.version;
         match self.merge.find_side_row(self.winner, version, row)? {

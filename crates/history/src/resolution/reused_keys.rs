@@ -6,9 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
-    ColumnId, ForeignKey, ForeignKeyAction, Key, RowId, Schema, TableId, TableSchema,
+    ColumnId, ForeignKey, ForeignKeyAction, Key, Row, RowId, Schema, Snapshot, TableId, TableSchema,
 };
 use anabranch_tree::NodeStore;
+use itertools::Itertools;
 
 use super::Side;
 use super::cascades::is_writing;
@@ -61,6 +62,43 @@ impl Choice<'_> {
         }
         self.check_separated_rows(conflict, &key_changes)?;
         Ok(if key_changes.is_empty() { Decision::Unresolved } else { Decision::Undo(key_changes) })
+    }
+
+    /// Returns whether writing the winner's cells over the `losing` writes would overwrite a row that a
+    /// key update has brought there, or would refer to another row.
+    pub fn needs_retraction(&self, conflict: &Conflict, losing: &[SideWrite]) -> Result<bool> {
+        let is_arrival = |write: &SideWrite| {
+            (write.kind, write.undo) == (WriteKind::KeyUpdate, AmendmentKind::Retract)
+                && matches!(write.delta, RowDelta::Insert(_))
+        };
+        Ok(losing.iter().any(is_arrival)
+            || (!losing.is_empty() && self.has_moved_parent(conflict)?))
+    }
+
+    /// Returns whether a conflicting cell of the winner refers to a primary key that the loser has
+    /// updated. Writing that value again would make it a reference to the row that has the key now.
+    fn has_moved_parent(&self, conflict: &Conflict) -> Result<bool> {
+        let (schema, row) = (&self.merged_rows.schema, &conflict.rows[0]);
+        let table = get_table(schema, row.table)?;
+        for key in &table.foreign_keys {
+            if !table.get_column_names(&key.columns).iter().any(|it| conflict.columns.contains(it))
+            {
+                continue;
+            }
+            let Some(child) = self.merge.find_side_row(self.winner, self.version, row)?.flatten()
+            else {
+                break;
+            };
+            let parent = get_table(schema, key.parent_table)?;
+            let Some(key) = find_parent_key(table, key, parent, &child) else { continue };
+            let row = RowId { table: parent.id, key };
+            let cells = Cells { row, columns: None };
+            let writes = self.sides.list_writes(self.winner.to_opposite(), self.version, &cells)?;
+            if writes.iter().any(|write| write.kind.is_key_update()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the loser's writes that gave `parent` the value to which the child of `conflict` refers.
@@ -123,8 +161,8 @@ impl Choice<'_> {
                     continue;
                 };
                 let schema = history.get_schema(self.merge.merged, version)?;
-                for cells in list_renumbered_cells(history.get_nodes(), &schema, changeset, tables)?
-                {
+                let rows = history.get_head_at(self.merge.merged, version)?;
+                for cells in list_renumbered_cells(history.get_nodes(), &rows, changeset, tables)? {
                     let last_version = self.sides.find_last_version(version, &cells.row)?;
                     let mut writes = self.sides.list_writes(loser, last_version, &cells)?;
                     writes.retain(|it| {
@@ -132,6 +170,13 @@ impl Choice<'_> {
                             && it.version >= version
                             && it.stamp.includes(&stamp)
                     });
+                    // A reference that was cleared later depends on no key.
+                    let newest = writes.iter().max_by_key(|it| (it.version, it.stamp.position));
+                    if cells.columns.as_ref().is_some_and(|columns| columns.len() == 1)
+                        && newest.is_some_and(|it| it.stamp.id != stamp.id && is_null_edit(it))
+                    {
+                        continue;
+                    }
                     writes.retain(|it| parts.insert(it.to_part()));
                     // A child's later key update has copied its reference, but no conflict names it.
                     let is_unnamed =
@@ -155,14 +200,37 @@ impl Choice<'_> {
     }
 }
 
+fn is_null_edit(write: &SideWrite) -> bool {
+    write.kind == WriteKind::Edit
+        && matches!(&write.delta, RowDelta::Update(cells) if cells[0].after.is_null())
+}
+
+/// Returns the keys of `table` whose rows are known to have another key after `changeset`.
+fn list_original_keys(
+    nodes: &NodeStore,
+    changeset: &Changeset,
+    table: TableId,
+) -> Result<BTreeSet<Key>> {
+    match changeset.tables.iter().find(|(id, _)| *id == table).map(|(_, writes)| writes) {
+        None => Ok(BTreeSet::new()),
+        Some(TableWrites::Rows(writes)) => {
+            Ok(writes.iter().filter_map(|it| it.original_key.clone()).collect())
+        }
+        Some(TableWrites::Bulk(write)) => {
+            write.list_key_updates(nodes).filter_map_ok(|it| it.1).collect()
+        }
+    }
+}
+
 /// Returns the rows of the key updates in those of `tables` in which `changeset` reuses a key, and the
 /// cells that the foreign key actions of their children may have written.
 fn list_renumbered_cells(
     nodes: &NodeStore,
-    schema: &Schema,
+    merged_rows: &Snapshot,
     changeset: &Changeset,
     tables: BTreeSet<TableId>,
 ) -> Result<BTreeSet<Cells>> {
+    let schema = &*merged_rows.schema;
     let list_writes = |table| list_table_writes(nodes, schema, changeset, table);
     let has_reused_key = |table| -> Result<bool> {
         let is_reused = |(_, kind, delta): &(_, _, _)| {
@@ -176,8 +244,12 @@ fn list_renumbered_cells(
         if reached.insert(table) && has_reused_key(table)? {
             pending.push(table);
             // The rows return with their former references, which need the parents' former keys.
-            let keys = get_table(schema, table)?.foreign_keys.iter();
-            candidates.extend(keys.filter(|it| is_writing(it.on_update)).map(|it| it.parent_table));
+            let table = get_table(schema, table)?;
+            for key in table.foreign_keys.iter().filter(|it| is_writing(it.on_update)) {
+                if has_followed_parent(nodes, merged_rows, changeset, table, key)? {
+                    candidates.push(key.parent_table);
+                }
+            }
         }
     }
     let (mut found, mut visited) = (BTreeSet::new(), BTreeSet::new());
@@ -189,6 +261,7 @@ fn list_renumbered_cells(
             found.insert(Cells { row: RowId { table, key }, columns: None });
         }
         let primary_key = &get_table(schema, table)?.primary_key;
+        let moved_keys = list_original_keys(nodes, changeset, table)?;
         for (child, foreign_key) in schema.list_references_to(table) {
             // A row that was deleted before another took its key returns too, and so do its children.
             if is_writing(foreign_key.on_delete) {
@@ -196,7 +269,8 @@ fn list_renumbered_cells(
                     let parent =
                         find_detached_parent(child, foreign_key, primary_key, &key, &delta)?;
                     if parent.is_some_and(|key| {
-                        found.contains(&Cells { row: RowId { table, key }, columns: None })
+                        !moved_keys.contains(&key)
+                            && found.contains(&Cells { row: RowId { table, key }, columns: None })
                     }) {
                         let is_update = matches!(delta, RowDelta::Update(_));
                         let columns = is_update.then(|| foreign_key.columns.clone());
@@ -223,6 +297,56 @@ fn list_renumbered_cells(
         }
     }
     Ok(found)
+}
+
+/// Returns whether `changeset` updates the primary keys of a row of `child` and of the row that its
+/// `reference` led to. `merged_rows` supply the cells that an update omits.
+fn has_followed_parent(
+    nodes: &NodeStore,
+    merged_rows: &Snapshot,
+    changeset: &Changeset,
+    child: &TableSchema,
+    reference: &ForeignKey,
+) -> Result<bool> {
+    let list_key_updates = |table| -> Result<_> {
+        let writes = list_table_writes(nodes, &merged_rows.schema, changeset, table)?;
+        Ok(writes.into_iter().filter(|it| it.1.is_key_update()))
+    };
+    let parent = get_table(&merged_rows.schema, reference.parent_table)?;
+    let parent_keys: BTreeSet<_> = list_key_updates(parent.id)?.map(|it| it.0).collect();
+    for (key, _, delta) in list_key_updates(child.id)?.filter(|_| !parent_keys.is_empty()) {
+        let before = match delta {
+            RowDelta::Insert(_) => continue,
+            RowDelta::Delete(row) => Some(child.decode_row(&key, &row)?),
+            RowDelta::Update(_) => match merged_rows.get_row(nodes, child.id, &key)? {
+                Some(row) => delta.invert().apply(child, &key, Some(row))?,
+                None => None,
+            },
+        };
+        let is_following = |row: Row| {
+            find_parent_key(child, reference, parent, &row)
+                .is_some_and(|it| parent_keys.contains(&it))
+        };
+        if before.is_none_or(is_following) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the primary key of `parent` that `row` of `child` refers to, if `reference` covers that key.
+fn find_parent_key(
+    child: &TableSchema,
+    reference: &ForeignKey,
+    parent: &TableSchema,
+    row: &Row,
+) -> Option<Key> {
+    let find_value = |column: &ColumnId| {
+        let index = reference.parent_columns.iter().position(|it| it == column)?;
+        Some(row[child.get_column_index(reference.columns[index])?].clone())
+    };
+    let values: Option<Vec<_>> = parent.primary_key.iter().map(find_value).collect();
+    values.map(|values| Key::from_values(&values))
 }
 
 /// If the `ON DELETE` action of `foreign_key` can have made `delta`, returns the parent's primary key.

@@ -113,6 +113,7 @@ pub fn merge_existence(
                 && write.is_stale(amended.commits, view)
                 && (!is_delete(head)
                     || head.write.is_key_update
+                    || write.is_former_key
                     || (write.is_moved_row && write.is_retracted(amended.commits, None))
                     || write.is_disputed(amended.commits, None))
         }) {

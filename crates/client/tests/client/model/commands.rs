@@ -102,7 +102,17 @@ pub fn write_row(
             let absent = absent.filter(|_| matches!(edit, Edit::InsertIssue));
             row = absent.map_or(format!("i{id}"), str::to_owned);
             // With another count, it merges as an insert even in the commit that deleted the row.
-            let (key, views) = (format_key(connection, "issues", &row), 4i64.pow(exponent));
+            let views = if selector.is_multiple_of(3) { 0 } else { 4i64.pow(exponent) };
+            let key = format_key(connection, "issues", &row);
+            let head = &mut user.clone.connect_sql_at("HEAD").unwrap();
+            let head = Contents::read(head, &mut user.record.names_by_key)?;
+            if head.rows.get(&row).is_some_and(|cells| cells["views"] == views) {
+                user.record.ledger.record_replacement(
+                    id,
+                    &row,
+                    &(&contents.receipts - &head.receipts),
+                );
+            }
             (
                 Effect::Insert,
                 format!("INSERT INTO issues (id, name, views) VALUES ({key}, '{row}', {views});"),

@@ -60,6 +60,13 @@ pub fn is_within(row: &str, parent: &str) -> bool {
 }
 
 impl Ledger {
+    /// Records that the insert `id` and the `uncommitted` deletes of `row` have the net change of an update.
+    pub fn record_replacement(&mut self, id: WriteId, row: &str, uncommitted: &BTreeSet<WriteId>) {
+        let is_delete =
+            |id: &&WriteId| self.writes[id].effect == Effect::Delete && self.writes[id].row == row;
+        self.overruled.extend(uncommitted.iter().filter(is_delete).chain([&id]));
+    }
+
     /// Checks the `contents` of the remote, which has acknowledged the writes `acknowledged`.
     pub fn check_contents(
         &self,

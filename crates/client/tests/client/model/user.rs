@@ -73,6 +73,17 @@ impl User<'_> {
             let first_effect = *first_effects.entry(write.row.clone()).or_insert(write.effect);
             write.cancels_insert = (first_effect, write.effect) == (Effect::Insert, Effect::Delete);
         }
+        // The commit of a delete has none of the row's earlier uncommitted updates.
+        let writes = ledger.writes.iter().filter(|(id, _)| uncommitted.contains(id));
+        for (id, update) in writes.clone().filter(|(_, write)| write.get_column().is_some()) {
+            if writes.clone().any(|(later_id, later)| {
+                later_id > id
+                    && later.effect == Effect::Delete
+                    && is_within(&update.row, &later.row)
+            }) {
+                ledger.overruled.insert(*id);
+            }
+        }
         Ok(())
     }
 

@@ -41,6 +41,7 @@ pub fn format_edit(
             let value = format_value(get_table(token)?, *column, *value).filter(|_| is_change)?;
             format_update(token, format!("{} = {value}", column.get_name()))
         }
+        Edit::Increment(_) if amount == 0 => None,
         Edit::Increment(token) => format_update(token, format!("views = views + {amount}")),
         Edit::Delete(token) => {
             Some(format!("DELETE FROM {} WHERE token = {token}", get_table(token)?.get_name()))

@@ -42,7 +42,7 @@ impl Generator {
         migrations.extend([Migration::AddColumns, Migration::RebuildWatches]);
         migrations.shuffle(&mut random);
         Self {
-            step_ids: 1..=random.random_range(8..=40),
+            step_ids: i64::from(seed % 4 != 3)..=random.random_range(8..=40),
             commit_probability: *[1.0, 0.7].choose(&mut random).unwrap(),
             random,
             command_weights,
@@ -58,7 +58,11 @@ impl Generator {
 
     /// Returns `None` at the end of the history.
     pub fn draw_step(&mut self, runner: &Runner) -> Option<Step> {
-        let (id, index) = (self.step_ids.next()?, self.random.random_range(0..CLONE_COUNT));
+        let id = self.step_ids.next()?;
+        if id == 0 {
+            return Some((id, 0, Command::RestartWithoutCounters));
+        }
+        let index = self.random.random_range(0..CLONE_COUNT);
         let branch = &runner.users[index].current;
         let command = match self.draw_index(self.command_weights) {
             0 => (0..20).find_map(|_| self.draw_edit(id, &branch.rows)).map(|edit| {

@@ -52,7 +52,7 @@ pub struct Runner {
 
 /// Runs the steps that `next_step` returns, delivers all work, and then reverts it.
 pub fn run_history(mut next_step: impl FnMut(&Runner) -> Option<Step>) -> Result<Counts, String> {
-    let mut runner = Runner::start();
+    let mut runner = Runner::start(INITIAL_SCHEMA);
     let (initial_rows, mut result) = (runner.remote_state.rows.clone(), Ok(()));
     while result.is_ok()
         && let Some((id, user_index, command)) = next_step(&runner)
@@ -72,8 +72,8 @@ pub fn format_error(error: Error) -> String {
 }
 
 impl Runner {
-    fn start() -> Self {
-        let remote = Remote::start(&[INITIAL_SCHEMA], INITIAL_ROWS);
+    fn start(schema: &str) -> Self {
+        let remote = Remote::start(&[schema], INITIAL_ROWS);
         let admin = remote.open_clone("founder", remote.get_options());
         let rows = read_snapshot(&mut admin.connect_sql().unwrap()).unwrap();
         let (mut ledger, mut events) = (Ledger::default(), EventSet::new());
@@ -127,6 +127,11 @@ impl Runner {
     fn run_command(&mut self, id: StepId, command: &Command) -> Result<(), String> {
         let is_on_main = self.get_user().branch_index == 0;
         match *command {
+            Command::RestartWithoutCounters => {
+                *self = Self::start(&INITIAL_SCHEMA.replace("DEFAULT 0 MERGE SUM", "DEFAULT 0"));
+                self.next_amount = 0;
+                self.log("start without counters", "");
+            }
             Command::Write(ref edit) => self.write_rows(id, edit)?,
             Command::Commit(ref edit) => self.write_rows(id, edit).and_then(|()| self.commit())?,
             Command::WriteLocal => {
@@ -354,6 +359,7 @@ impl Runner {
 
     fn publish_migration(&mut self, migration: Migration) -> Result<(), String> {
         let (version, text) = (self.admin.migrations.len() as u32 + 1, migration.format_text());
+        let text = if self.next_amount == 0 { text.replace(" MERGE SUM", "") } else { text };
         self.log("upgrade", text.split_whitespace().join(" "));
         let file = MigrationFile { version: SchemaVersion(version), name: "step".into(), text };
         self.admin.migrations.push(file);

@@ -49,6 +49,8 @@ pub enum Choice {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
+    /// Starts again without the rule `MERGE SUM`, which changes how `ours` wins. Every amount is then 0.
+    RestartWithoutCounters,
     /// Leaves the edit uncommitted.
     Write(Edit),
     /// Commits the edit, together with the uncommitted ones.

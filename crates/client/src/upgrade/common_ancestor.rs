@@ -22,7 +22,7 @@ type Side<'a> = (&'a Branch, &'a BranchState);
 
 /// Moves `run`, the run of `plan` on the current branch, to the commits that any other branch with the
 /// schema of `plan` has too. Returns `run` itself if the clone cannot compute that state, and `None` if
-/// the current branch has all of their commits, so that its result supersedes the earlier one.
+/// there is no such branch, so that the new result supersedes the earlier one.
 pub(super) fn compute_common_run(
     workspace: &Workspace,
     plan: &Plan,
@@ -40,13 +40,7 @@ pub(super) fn compute_common_run(
             others.push((branch, state));
         }
     }
-    let mut has_all_commits = true;
-    for (branch, state) in &others {
-        let is_contained =
-            ignore_unavailable(is_contained_in(workspace, (branch, state), head, version))?;
-        has_all_commits &= is_contained == Some(true);
-    }
-    if has_all_commits {
+    if others.is_empty() {
         return Ok(None);
     }
     let (current, heads) =
@@ -86,24 +80,6 @@ fn list_later_commits(
     let pending = list_pending_commits(nodes, branch, state, entry.index)?;
     let commits = pending.into_iter().map(|pending| pending.commit);
     Ok((entry.index, commits.filter(|commit| commit.schema_version <= version).collect()))
-}
-
-/// Returns whether `other` has every write that `side` has at `version` or an older one.
-fn is_contained_in(
-    workspace: &Workspace,
-    side: Side,
-    other: &Branch,
-    version: SchemaVersion,
-) -> Result<bool> {
-    let history = workspace.get_history();
-    let is_shared = |entry: &_| Ok(other.contains_entry(history.get_nodes(), entry)?);
-    let (_, mut commits) = list_later_commits(workspace, side, version, is_shared)?;
-    let is_writing = |commit: &Commit| commit.get_oldest_written_version().is_some();
-    commits.truncate(commits.iter().rposition(is_writing).map_or(0, |index| index + 1));
-    Ok(!history
-        .list_missing_commits(other, &LogTimeline::default(), &commits)?
-        .iter()
-        .any(is_writing))
 }
 
 /// Returns `branch` without the commits that all `others` lack, at `version` of the chain of `migrated`.

@@ -411,3 +411,19 @@ fn a_third_branch_derives_its_changes_to_the_rows_of_both_earlier_ones() {
         assert_eq!(clone.query("SELECT * FROM own_notes"), expected_rows);
     }
 }
+
+#[test]
+fn a_stale_branch_keeps_the_local_copy_of_a_row_that_was_uncommitted() {
+    let copied_notes = [MOVED_NOTES[0], MOVED_NOTES[1].trim_end_matches("; DROP TABLE notes")];
+    for migrations in [MOVED_NOTES, copied_notes] {
+        let remote = Remote::start(&migrations, "INSERT INTO notes VALUES ('a', 'first')");
+        let clone = remote.create_clone("clone");
+        clone.create_branch("topic", None, false).unwrap();
+        clone.run_sql("INSERT INTO notes VALUES ('b', 'second')");
+        clone.migrate_to(2);
+        clone.commit("Add a note").unwrap();
+        clone.switch_branch("topic").unwrap();
+        clone.migrate_to(2);
+        assert_eq!(clone.query("SELECT * FROM own_notes"), "a|first, b|second");
+    }
+}

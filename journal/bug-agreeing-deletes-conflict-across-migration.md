@@ -24,7 +24,10 @@ in a pull, where its migration is published.
 
 ## Attempts that failed
 
-None was built. A rule in the merge would need all targets that an author saw, which no write records.
+The first version took a swap of keys for a write to a dropped column if the rows differed only there. An independent tester, a model, showed
+that the delete then removed the other row (`dropped_column_hides_key_swap_from_delete`).
+
+A rule in the merge would need all targets that an author saw, which no write records.
 
 ## Cost
 

@@ -186,3 +186,15 @@ fn deleted_orphan_is_not_subtracted_twice_from_a_migrated_count() {
         );
     }
 }
+
+#[test]
+fn key_swap_conflicts_with_a_delete_if_the_rows_differ_only_in_a_dropped_column() {
+    let script = "b commit DELETE FROM issues WHERE id = 1
+        a push UPDATE issues SET id = 3 - id
+        a publish ALTER TABLE issues DROP COLUMN tags
+        b migrate
+        b sync => conflict
+        b choose theirs
+        remote SELECT id FROM issues => 1, 2";
+    run_scenario(SCHEMA, &format!("{ROWS}, (2, 'old', '[]')"), script);
+}

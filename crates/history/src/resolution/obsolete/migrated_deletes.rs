@@ -12,7 +12,7 @@ use crate::history::get_table;
 use crate::merge::{DecodedWrite, VersionedWrite};
 use crate::resolution::{ConflictedMerge, Side};
 use crate::stamp::find_heads;
-use crate::{Branch, Conflict, ConflictKind, Result};
+use crate::{Branch, Conflict, ConflictKind, Result, WriteKind};
 
 /// A write with its row.
 type RowWrites = Vec<(RowId, VersionedWrite)>;
@@ -103,6 +103,10 @@ impl AgreementSearch<'_> {
     fn are_discarded(&self, row: &RowId, writes: &[VersionedWrite]) -> Result<bool> {
         let ConflictedMerge { history, branch, incoming_side, .. } = *self.merge;
         for (version, write) in writes {
+            // Such an update gives the key to another row, whichever cells differ.
+            if write.write.kind.is_key_update() || write.write.kind == WriteKind::Replacement {
+                return Ok(false);
+            }
             for part in write.write.delta.list_amendable_parts() {
                 // Only a pull merges into the remote's branch, whose migrations nobody can abort.
                 let Some(column) = part.filter(|_| incoming_side == Side::Ours) else {

@@ -22,11 +22,17 @@ the updated rows. A stored row whose other copied cells differ from that result 
 
 ## Attempts that failed
 
+The first version compared no cell whose column had changed in any row, so a rename in another group hid the change
+(`unrelated_rename_hides_reranked_copy`, by another model tester). Such cells are now compared with each other column restored alone.
+
 Asking whether the source's own changes explain those of the copy was rejected on paper. It fails if the commit also renames the member.
 
 ## Cost
 
-One more evaluation of the affected groups for each 65,536 updated rows. Two candidates are not told apart if they differ only in
+One more evaluation of the affected groups for each 65,536 updated rows, and at most one for each changed selecting column. Changes of
+two such columns that cancel each other can be a false conflict.
+
+Two candidates are not told apart if they differ only in
 selecting columns that the late commit changes (`renamed_second_rank_passes_update_to_other_row`, an expected failure). The changed cell
 of the copy could then be computed from the updated row. Telling that needs lineage through subqueries, which would make published
 migrations irreproducible.

@@ -303,6 +303,28 @@ fn row_that_only_selects_the_copied_row_is_not_its_source() {
 }
 
 #[test]
+fn changed_tie_breaker_of_another_group_hides_no_change_of_rank() {
+    let query = "SELECT team, name, '' FROM (SELECT *, \
+        row_number() OVER (PARTITION BY team ORDER BY manager, name, id) AS n FROM users) WHERE n = 2";
+    let rows = "INSERT INTO users VALUES (5, '', 'Ann', 1, 20), (6, '', 'Bob', 1, 10), (7, '', 'Cy', 2, 10)";
+    for (manager, outcome, expected) in [(5, " => conflict", "Ann"), (15, "", "ANN")] {
+        let script = format!(
+            "a publish {}
+            a push UPDATE accounts SET is_admin = 1
+            b commit UPDATE users SET name = upper(name) WHERE id = 7 OR {manager} > 10
+            b commit UPDATE users SET manager = {manager} WHERE id = 5
+            b migrate
+            b sync{outcome}
+            b pull theirs
+            b sync
+            remote SELECT name FROM accounts WHERE is_admin => {expected}",
+            create_migration(query).trim_end_matches("; DROP TABLE users")
+        );
+        run_scenario(SCHEMA, rows, &script);
+    }
+}
+
+#[test]
 fn cell_that_depends_on_a_lookup_changes_without_a_conflict() {
     for note in [
         "EXISTS (SELECT 1 FROM teams WHERE id = team AND title = 'core')",

@@ -135,33 +135,38 @@ impl StepExecutor<'_> {
             it.before.is_some() && it.after.is_some() && it.affects_columns(table, &columns)
         });
         for batch in &updates.chunks(RESTORED_ROW_COUNT) {
-            let (mut changes, mut restored_columns) = (Vec::new(), BTreeSet::new());
-            for update in batch {
-                let RowChange { key, before: Some(old_row), after: Some(row) } = update? else {
-                    continue;
-                };
-                let mut restored = row.clone();
-                for index in table.get_column_indexes(&columns).filter(|&it| row[it] != old_row[it])
-                {
-                    restored[index] = old_row[index].clone();
-                    restored_columns.insert((table.id, table.columns[index].id));
+            let updates: Vec<_> = batch.try_collect()?;
+            let is_changed =
+                |id: &ColumnId| updates.iter().any(|it| it.affects_columns(table, &[*id]));
+            let changed = columns.iter().copied().filter(is_changed).collect_vec();
+            let list_compared_cells = |restored: &[ColumnId]| {
+                // Without other evidence, a cell that changes with the selection counts as another row's.
+                if !identity.tables.contains(&table.id) {
+                    return identity.own_cells.clone();
                 }
-                changes.push(RowChange { key, before: Some(row), after: Some(restored) });
-            }
-            let mut indexes = identity.copied_cells.clone();
-            indexes.retain(|&index| {
-                let sources = producer.get_provenance(self.step, &producer.cells[index]).columns;
-                sources.into_iter().all(|(reference, column)| {
-                    !restored_columns.contains(&(producer.references[reference].table, column))
-                })
+                let is_unaffected = |index: &usize| {
+                    let sources =
+                        producer.get_provenance(self.step, &producer.cells[*index]).columns;
+                    sources.iter().all(|(reference, column)| {
+                        producer.references[*reference].table != table.id
+                            || !restored.contains(column)
+                    })
+                };
+                identity.copied_cells.iter().copied().filter(is_unaffected).collect_vec()
+            };
+            // The cells that one restored column hides are compared when another is restored alone.
+            let common = list_compared_cells(&changed);
+            let single_columns = changed.chunks(1).map(|column| {
+                let indexes = list_compared_cells(column).into_iter();
+                (column, indexes.filter(|index| !common.contains(index)).collect_vec())
             });
-            // Without other evidence, a cell that changes with the selection counts as another row's.
-            if !identity.tables.contains(&table.id) {
-                indexes.clone_from(&identity.own_cells);
-            }
-            if !indexes.is_empty() {
+            for (restored, indexes) in single_columns.chain([(&changed[..], common.clone())]) {
+                if indexes.is_empty() {
+                    continue;
+                }
+                let changes = updates.iter().filter_map(|it| restore_cells(table, it, restored));
                 let (mut input, mut tables) = (self.input.clone(), self.tables.clone());
-                input.apply_changes(self.nodes, &[(table.id, changes)])?;
+                input.apply_changes(self.nodes, &[(table.id, changes.collect_vec())])?;
                 tables.insert(table.id, input.tables[&table.id].compact(self.nodes)?);
                 rows.extend(self.list_differing_rows(producer, state, &tables, &indexes)?);
             }
@@ -420,6 +425,19 @@ impl Trials<'_> {
     fn compute_fingerprint(&self, entry: Entry<'_>) -> Result<Fingerprint> {
         self.executor.compute_fingerprint(entry, &self.identity.own_cells)
     }
+}
+
+/// Returns the change that undoes `update` in `columns`, if it changed any of them.
+fn restore_cells(
+    table: &TableSchema,
+    update: &RowChange,
+    columns: &[ColumnId],
+) -> Option<RowChange> {
+    let (old_row, mut row) = (update.before.as_ref()?, update.after.clone()?);
+    table.get_column_indexes(columns).for_each(|index| row[index] = old_row[index].clone());
+    let change =
+        RowChange { key: update.key.clone(), before: update.after.clone(), after: Some(row) };
+    (change.before != change.after).then_some(change)
 }
 
 fn list_origins(rows: &DependentRows) -> BTreeSet<Key> {

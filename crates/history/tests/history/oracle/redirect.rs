@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::consequence::VersionedRow;
-use super::row::find_heads;
-use super::schema::{RowName, list_references};
+use super::migration::run_migration;
+use super::row::{ObservedWrite, find_heads};
+use super::schema::{RowName, Rows, list_references};
 use super::{Commit, CommitSet, Oracle, WriteKind};
 
 impl Oracle {
@@ -67,20 +68,75 @@ impl Oracle {
         })
     }
 
-    /// Returns whether the newest writes of a row delete it, and the author of an insert at a later
-    /// version, up to `newest`, missed one of them.
-    pub fn has_missed_delete(&self, commits: &CommitSet, newest: u32) -> bool {
+    /// Returns whether `row` is one of two: a row whose newest writes delete it, and a row that the
+    /// migrations up to `newest` would have made of it, which an author who missed such a delete inserted.
+    pub fn has_missed_delete(&self, commits: &CommitSet, newest: u32, row: &VersionedRow) -> bool {
+        let is_delete = |it: &ObservedWrite| it.write.kind == WriteKind::Delete;
         (1..newest).any(|version| {
-            let later = (version + 1..=newest).flat_map(|it| self.collect_writes(commits, it));
-            let inserts: Vec<_> =
-                later.flat_map(|it| it.1).filter(|it| it.write.kind == WriteKind::Insert).collect();
-            self.collect_writes(commits, version).into_iter().any(|(_, writes)| {
-                let heads = find_heads(writes.iter());
-                heads.iter().all(|head| head.write.kind == WriteKind::Delete)
-                    && itertools::iproduct!(&heads, &inserts).any(|(head, insert)| {
-                        !insert.commit.list_seen().contains(&head.commit.number)
-                    })
+            let mut deleted_rows = self.collect_writes(commits, version);
+            deleted_rows.retain(|_, writes| find_heads(writes.iter()).into_iter().all(is_delete));
+            let deletes = deleted_rows.iter().flat_map(|(name, writes)| {
+                let deletes = writes.iter().filter(|it| is_delete(it));
+                deletes.map(|it| (name.clone(), it.write.deleted_cells.clone()))
+            });
+            deletes.clone().any(|(name, cells)| {
+                let (heads, deleted) =
+                    (find_heads(deleted_rows[&name].iter()), (version, name.clone()));
+                let is_missing_delete = |it: &ObservedWrite| {
+                    it.write.kind == WriteKind::Insert
+                        && heads
+                            .iter()
+                            .any(|head| !it.commit.list_seen().contains(&head.commit.number))
+                };
+                // The key of a copy can depend on other deleted rows.
+                [Rows::new(), deletes.clone().collect()].into_iter().any(|mut added| {
+                    added.insert(name.clone(), cells.clone());
+                    self.list_potential_copies(commits, &deleted, &added, newest).iter().any(
+                        |copy| {
+                            let writes = self.collect_writes(commits, copy.0);
+                            (*row == deleted || row == copy)
+                                && writes.get(&copy.1).into_iter().flatten().any(is_missing_delete)
+                        },
+                    )
+                })
             })
         })
+    }
+
+    /// Returns the rows that the migrations up to `newest` would make of a row, if its version also had
+    /// the `added` rows, which include it.
+    fn list_potential_copies(
+        &self,
+        commits: &CommitSet,
+        (version, name): &VersionedRow,
+        added: &Rows,
+        newest: u32,
+    ) -> Vec<VersionedRow> {
+        let (index, mut copies) = (*version as usize, Vec::new());
+        let state = self.compute_state_in_chain(commits, *version, newest);
+        if *version == newest || state.version != *version {
+            return copies;
+        }
+        let (mut rows, mut schema) = (state.rows.clone(), self.schemas[index].clone());
+        rows.extend(added.clone());
+        // The row may lack its parent, or violate a constraint together with rows that replaced it.
+        let migrated = loop {
+            let row_count = rows.len();
+            match run_migration(&self.migrations[index], &schema, &rows) {
+                Ok(migrated) => break migrated,
+                Err(failed) => rows.retain(|other, _| other == name || !failed.contains(other)),
+            }
+            let constraints = &mut schema.get_mut(&name.0).unwrap().constraints;
+            if rows.len() == row_count && std::mem::take(constraints).is_empty() {
+                return copies;
+            }
+        };
+        let targets = added.keys().flat_map(|it| migrated.list_targets(it));
+        let added = targets.map(|it| (it.clone(), migrated.rows[&it].clone())).collect();
+        for copy in migrated.list_targets(name).into_iter().map(|it| (version + 1, it)) {
+            copies.extend(self.list_potential_copies(commits, &copy, &added, newest));
+            copies.push(copy);
+        }
+        copies
     }
 }

@@ -92,14 +92,14 @@ pub fn check_redirects(
                 || it.message.contains(REINSERT_MESSAGE))
     };
     for Conflict { version, rows, message, .. } in conflicts.iter().filter(is_redirect) {
+        let row = (version.0, checker.get_row_name(*version, &rows[0]));
         if message.contains(REINSERT_MESSAGE) {
             assert!(
-                checker.oracle.has_missed_delete(commits, newest.0),
+                checker.oracle.has_missed_delete(commits, newest.0, &row),
                 "unexpected conflict: {message}"
             );
             continue;
         }
-        let row = (version.0, checker.get_row_name(*version, &rows[0]));
         assert!(
             checker.oracle.is_redirected(commits, &row, !checker.lists_all_redirects),
             "unexpected conflict: {message}"

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Conflict, ConflictKind, Side};
+use anabranch_history::{CellChange, Conflict, ConflictKind, Side};
 use anabranch_sql::{
     Engine, ReadColumns, ReadLog, ReadSet, ResultSet, RowOrigin, SqlError, StatementKind,
     Transaction, UncommittedChanges, parse_statements,
 };
 use anabranch_table::{
-    ColumnId, DuplicateRule, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema,
+    ColumnId, DuplicateRule, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema, Value,
 };
 use itertools::Itertools;
 
@@ -20,6 +20,28 @@ use crate::{Error, Result};
 
 fn is_counter(table: &TableSchema, index: usize) -> bool {
     table.columns[index].merge_rule == Some(MergeRule::Sum)
+}
+
+/// Returns `current + after - before`, or `None` unless all are integers and the result is one.
+fn add_difference(current: &Value, before: &Value, after: &Value) -> Option<Value> {
+    let [&Value::Integer(current), &Value::Integer(before), &Value::Integer(after)] =
+        [current, before, after]
+    else {
+        return None;
+    };
+    current.checked_add(after.checked_sub(before)?).map(Value::Integer)
+}
+
+/// Returns `row` with the differences of `cells` added, except for those that overflow.
+fn add_increments(table: &TableSchema, mut row: Row, cells: &[CellChange]) -> Row {
+    for CellChange { column, before, after } in cells {
+        if let Some(index) = table.get_column_index(*column)
+            && let Some(sum) = add_difference(&row[index], before, after)
+        {
+            row[index] = sum;
+        }
+    }
+    row
 }
 
 fn list_columns(conflict: &Conflict, table: &TableSchema) -> Vec<usize> {
@@ -222,13 +244,34 @@ impl Merging<'_> {
                 "the statements write none of the conflicting rows",
             ));
         }
-        let resolution = &mut self.resolutions[stop.stage];
         let conflicts: Vec<_> = rejected_deletes.values().cloned().collect();
-        resolution.keep_written_rows(&stop.to_merge(history), &conflicts)?;
+        self.resolutions[stop.stage].keep_written_rows(&stop.to_merge(history), &conflicts)?;
+        let mut revealed = self.resolutions[stop.stage]
+            .list_revealed_updates(&stop.to_merge(history), &conflicts)?;
+        // An assignment replaces the updates that the rejected delete had hidden.
+        for (row, cells) in &mut revealed {
+            let table = merged.schema.require_table(row.table)?;
+            let Some(Some(written)) = columns.get_mut(row) else { continue };
+            cells.retain(|cell| {
+                let Some(index) = table.get_column_index(cell.column) else { return false };
+                if !written.contains(&index)
+                    && has_unchanged_assignment(&read_set, row, &[cell.column])
+                {
+                    written.push(index);
+                }
+                written.contains(&index) && is_counter(table, index)
+            });
+        }
+        revealed.retain(|_, cells| !cells.is_empty());
+        let mut adjusted_rows = self.subtract_increments(&merged, &edited, sql, &revealed)?;
+        let resolution = &mut self.resolutions[stop.stage];
         let named_rows = BTreeSet::from_iter(stop.conflicts.iter().flat_map(|it| &it.rows));
         let mut has_increment = false;
         for (row, columns) in columns.iter().filter(|(_, it)| it.as_deref() != Some(&[])) {
-            let chosen = edited.get_row(nodes, row.table, &row.key)?;
+            let chosen = match adjusted_rows.remove(row) {
+                Some(adjusted) => Some(adjusted),
+                None => edited.get_row(nodes, row.table, &row.key)?,
+            };
             let branch =
                 if rejected_deletes.contains_key(row) { &stop.start } else { &stop.conflicted };
             let writes = &mut resolution.writes;
@@ -261,6 +304,46 @@ impl Merging<'_> {
         }
         violations.iter().for_each(|conflict| resolution.record_decided_rows(conflict));
         Ok(resolved_count + violations.len())
+    }
+
+    /// Returns the rows to record so that the counters which `sql` assigns have their values in `edited`
+    /// once `increments`, which `merged` lacks, count too. A counter that `sql` increments keeps them.
+    fn subtract_increments(
+        &self,
+        merged: &Snapshot,
+        edited: &Snapshot,
+        sql: &str,
+        increments: &BTreeMap<RowId, Vec<CellChange>>,
+    ) -> Result<BTreeMap<RowId, Row>> {
+        let (nodes, mut adjusted_rows) = (self.update.stores.get_nodes(), BTreeMap::new());
+        if increments.is_empty() {
+            return Ok(adjusted_rows);
+        }
+        let mut incremented = merged.clone();
+        for (row, cells) in increments {
+            let table = merged.schema.require_table(row.table)?;
+            let before = merged.get_row(nodes, row.table, &row.key)?;
+            let after = before.clone().map(|row| add_increments(table, row, cells));
+            let change = RowChange { key: row.key.clone(), before, after };
+            incremented.apply_changes(nodes, &[(row.table, [change])])?;
+        }
+        let repeated = self.run_statements(&incremented, sql).ok().map(|it| it.snapshot);
+        for (row, cells) in increments {
+            let get_row = |rows: &Snapshot| rows.get_row(nodes, row.table, &row.key);
+            let Some(mut chosen) = get_row(edited)? else { continue };
+            let sums =
+                add_increments(merged.schema.require_table(row.table)?, chosen.clone(), cells);
+            let repeated_row = repeated.as_ref().map(get_row).transpose()?.flatten();
+            for (index, (value, sum)) in chosen.iter_mut().zip(sums).enumerate() {
+                if repeated_row.as_ref().is_none_or(|it| it[index] != sum)
+                    && let Some(adjusted) = add_difference(value, &sum, value)
+                {
+                    *value = adjusted;
+                }
+            }
+            adjusted_rows.insert(row.clone(), chosen);
+        }
+        Ok(adjusted_rows)
     }
 
     /// Returns the conflicting keys that neither side has any more and whose conflicts `changes` resolve.

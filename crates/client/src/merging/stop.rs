@@ -33,6 +33,7 @@ pub(super) struct Stop {
     pub incoming_side: Side,
     pub incoming_branch: Branch,
     pub has_unmerged_writes: bool,
+    pub has_shared_commits: bool,
 }
 
 impl Stop {
@@ -59,6 +60,7 @@ impl Stop {
             incoming_side: self.incoming_side,
             incoming_branch: Some(&self.incoming_branch),
             has_unmerged_writes: self.has_unmerged_writes,
+            has_shared_commits: self.has_shared_commits,
         }
     }
 }

@@ -26,6 +26,7 @@ mod migrated_deletes;
 mod migration_shapes;
 mod migrations;
 mod model;
+mod opposite_resolutions;
 mod permanent_moves;
 mod recovered_rows;
 mod refused_upgrades;

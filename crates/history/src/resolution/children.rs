@@ -4,17 +4,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
-    ColumnId, DuplicateRule, ForeignKey, Row, RowId, SchemaVersion, Snapshot, TableId, TableSchema,
-    Value,
+    ColumnId, DuplicateRule, ForeignKey, ForeignKeyAction, Row, RowId, SchemaVersion, Snapshot,
+    TableId, TableSchema, Value,
 };
 
+use super::cascades::evaluate_default;
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
 use crate::merge::WriteStatus;
 use crate::stamp::find_heads;
-use crate::{AmendmentKind, HistoryError, Result, RowDelta};
+use crate::{AmendmentKind, HistoryError, Result, RowDelta, WriteKind};
 
 /// The rows of one table that refer to one parent.
 struct Children<'a> {
@@ -155,9 +156,12 @@ impl Choice<'_> {
         )))
     }
 
-    /// Returns the writes to the winner's children of the row of `restored`, an insert, that the loser
-    /// retracted together with it.
+    /// Returns the writes to the winner's children of the row of `restored` that the loser retracted
+    /// together with that insert, or in favor of that delete.
     pub fn list_restored_children(&self, restored: &SideWrite) -> Result<Vec<SideWrite>> {
+        if restored.undo == AmendmentKind::Retract && restored.is_removal() {
+            return self.list_defeated_children(restored);
+        }
         let (RowDelta::Insert(_), AmendmentKind::Restore, Some(parent)) =
             (&restored.delta, restored.undo, &restored.amended)
         else {
@@ -184,6 +188,57 @@ impl Choice<'_> {
             }
         }
         Ok(dependents)
+    }
+
+    /// Returns what the loser's resolutions did to the winner's references that conflicted with `delete`.
+    fn list_defeated_children(&self, delete: &SideWrite) -> Result<Vec<SideWrite>> {
+        let version = self.sides.find_last_version(delete.version, &delete.row)?;
+        let Some(winning) = self.find_side_rows(self.winner, version)? else {
+            return Ok(Vec::new());
+        };
+        let (loser, mut defeated) = (self.winner.to_opposite(), Vec::new());
+        for Children { key, rows, .. } in
+            self.list_children(&winning, &delete.row, |_, _| Ok(true))?
+        {
+            let Some(first) = rows.first() else { continue };
+            let table = get_table(&winning.schema, first.table)?;
+            let is_reference = |write: &SideWrite| match write.to_part().3 {
+                Some(column) => key.columns.contains(&column),
+                None => matches!(write.delta, RowDelta::Insert(_)),
+            };
+            for row in rows {
+                let cells = Cells { row, columns: None };
+                let mut writes = self.sides.list_writes(loser, winning.schema.version, &cells)?;
+                let has_defeated_insert = (writes.iter())
+                    .any(|it| !it.is_update() && is_reference(it) && it.is_defeated_by(delete));
+                // A resolution keeps a child by applying the foreign key action that the delete missed.
+                let is_action = |write: &SideWrite| {
+                    (write.kind, write.undo) == (WriteKind::Resolution, AmendmentKind::Retract)
+                        && write.stamp.descends_from(&delete.stamp)
+                        && is_delete_action(table, key, &write.delta)
+                };
+                let is_reassigned =
+                    writes.iter().any(|it| it.is_own && is_reference(it) && !is_action(it));
+                if is_reassigned {
+                    continue;
+                }
+                writes.retain(|write| match is_reference(write) {
+                    true => write.is_defeated_by(delete) || is_action(write),
+                    false => has_defeated_insert && write.is_defeated_by(delete),
+                });
+                let mut are_dependent = writes.iter().map(|it| self.needs_retracted_write(it));
+                if !are_dependent.try_fold(false, |any, it| it.map(|it| any || it))? {
+                    defeated.extend(writes);
+                }
+            }
+        }
+        let parent = Cells { row: delete.row.clone(), columns: None };
+        if !defeated.is_empty()
+            && delete.deletes_other_row(&self.sides.list_writes(loser, version, &parent)?)
+        {
+            defeated.clear();
+        }
+        Ok(defeated)
     }
 
     /// Returns the rows of `side` at `version` or at its own older version, if they are held.
@@ -216,6 +271,18 @@ impl Choice<'_> {
             found.push(Children { key, values, rows });
         }
         Ok(found)
+    }
+}
+
+/// Returns whether `delta`, which has one cell, writes what the `ON DELETE` action of `key` would.
+fn is_delete_action(table: &TableSchema, key: &ForeignKey, delta: &RowDelta) -> bool {
+    let RowDelta::Update(cells) = delta else { return false };
+    match (key.on_delete, table.get_column_index(cells[0].column)) {
+        (ForeignKeyAction::SetNull, _) => cells[0].after.is_null(),
+        (ForeignKeyAction::SetDefault, Some(index)) => {
+            evaluate_default(table, index).as_ref() == Some(&cells[0].after)
+        }
+        _ => false,
     }
 }
 

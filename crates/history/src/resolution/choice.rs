@@ -6,6 +6,7 @@
 //! and where the losing write is at a retired version.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use anabranch_base::encode;
 use anabranch_table::{ColumnId, DuplicateRule, MergeRule, Row, RowId, SchemaVersion, Snapshot};
@@ -35,9 +36,11 @@ pub(super) struct Choice<'a> {
     pub version: SchemaVersion,
     pub merged_rows: Snapshot,
     pub winner: Side,
-    /// Whether a clone's own commits meet its remote. Otherwise two branches meet, and the other one
-    /// may resolve the same conflicts.
+    /// Whether a clone's own commits meet its remote. Otherwise another branch has both sides' commits,
+    /// or can merge them, and may resolve the same conflicts.
     pub is_private: bool,
+    /// The index of the losing side, once it has been needed.
+    pub dependency_index: OnceLock<DependencyIndex>,
 }
 
 /// How one conflict is resolved.
@@ -87,7 +90,9 @@ impl Choice<'_> {
             merged_rows: merge.history.get_head_at(merge.merged, version)?,
             version,
             winner,
+            dependency_index: OnceLock::new(),
             is_private: merge.incoming_side == Side::Ours
+                && !merge.has_shared_commits
                 && commits.all(|commit| commit.is_visible() || commit.kind == CommitKind::Stashed),
         })
     }
@@ -190,6 +195,7 @@ impl Choice<'_> {
             let losing = self.list_conflicting_writes(loser, conflict)?;
             replaced.extend(losing.into_iter().filter(|write| !write.is_update()));
         }
+        undone.extend(self.list_overruled_retractions(resolution, &undone)?);
         let cause_count = undone.len();
         let cascading_ids = self.add_effects(resolution, &mut undone, replaced, keeps_children)?;
         // The migration's copy is the same row, so the children of such an insert stay.
@@ -208,6 +214,7 @@ impl Choice<'_> {
         });
         self.record_won_moves(resolution, won_moves)?;
         undone.extend(self.list_dependent_writes(conflicts, &undone, side_position)?);
+        undone.extend(self.list_defeated_updates(conflicts, &undone)?);
         for write in &undone {
             resolution.writes.remove_provisional(write.version, &write.row);
         }

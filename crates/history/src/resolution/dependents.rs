@@ -1,15 +1,23 @@
-//! Finds the writes that were retracted only because they depended on a write that is now restored.
+//! Finds the writes that were retracted only because they depended on a write that is now restored,
+//! or conflicted with one that is now retracted.
 //!
 //! Those that both sides have are restored like any write that the losing side retracted. The others
 //! must be restored too, or the result would depend on when the winning side last pulled.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::ConflictedMerge;
-use super::sides::SideWrite;
+use anabranch_table::{RowId, TableId};
+
+use super::cascades::is_writing;
+use super::choice::Choice;
+use super::sides::{Cells, SideWrite};
+use super::{AmendedPart, ConflictedMerge, Resolution};
+use crate::history::get_table;
 use crate::merge::{AmendedWrite, WriteStatus, visit_entries};
 use crate::stamp::Stamp;
-use crate::{Entry, Result};
+use crate::{
+    AmendmentKind, CellChange, Commit, CommitId, Conflict, ConflictKind, Entry, Result, RowDelta,
+};
 
 /// The entry boundaries and resolution parts among the commits of the losing side.
 #[derive(Default)]
@@ -18,6 +26,8 @@ pub(super) struct DependencyIndex {
     /// The entries that were copied from other branches, in position order.
     headers: Vec<Stamp>,
     part_positions: BTreeSet<u64>,
+    /// The commit and the table of each write that has been retracted.
+    retracted_tables: BTreeSet<(CommitId, TableId)>,
 }
 
 impl DependencyIndex {
@@ -35,6 +45,11 @@ impl DependencyIndex {
     fn add_entry(&mut self, entry: &Entry) {
         self.entry_positions.insert(entry.first_position);
         for (stamp, commit) in entry.list_stamped_commits() {
+            for amendment in commit.amendments.iter().filter(|it| it.kind == AmendmentKind::Retract)
+            {
+                let tables = amendment.writes.tables.iter();
+                self.retracted_tables.extend(tables.map(|(table, _)| (amendment.target, *table)));
+            }
             if commit.is_resolution_part() {
                 self.part_positions.insert(stamp.position);
             } else if commit.is_header() {
@@ -83,6 +98,23 @@ impl DependencyIndex {
             && amended.list_retractions().into_iter().all(is_consequence)
     }
 
+    /// Returns whether `update` is retracted only because it conflicted with one of the `deletes` of its row.
+    fn has_lost_to_delete(&self, update: &SideWrite, deletes: &[&SideWrite]) -> bool {
+        let Some(amended) = &update.amended else { return false };
+        let is_consequence = |retraction: &Stamp| {
+            let is_earlier = |it: &Stamp| {
+                retraction.descends_from(it) && !self.part_positions.contains(&it.position)
+            };
+            amended.get_status_in_view(is_earlier) != WriteStatus::Retracted
+                // An update that one delete supersedes conflicts with no other.
+                && !deletes.iter().any(|it| it.stamp.includes(&update.stamp) && is_earlier(&it.stamp))
+                // Otherwise its author chose `theirs` before pushing it, so it counts as never made.
+                && (!update.is_own || self.is_pushed_before(&update.stamp, retraction))
+        };
+        deletes.iter().any(|delete| update.is_defeated_by(delete))
+            && amended.list_retractions().into_iter().all(is_consequence)
+    }
+
     /// Returns whether some log entry has `commit` without `retraction`.
     fn is_pushed_before(&self, commit: &Stamp, retraction: &Stamp) -> bool {
         let start = self.headers.partition_point(|it| it.position < commit.position);
@@ -93,5 +125,201 @@ impl DependencyIndex {
                 .range(commit.position + 1..=retraction.position)
                 .next()
                 .is_some()
+    }
+}
+
+impl Choice<'_> {
+    fn get_dependency_index(&self) -> Result<&DependencyIndex> {
+        if let Some(index) = self.dependency_index.get() {
+            return Ok(index);
+        }
+        let position = self.sides.get_first_position(self.winner.to_opposite());
+        let index = DependencyIndex::new(self.merge, self.incoming, position)?;
+        Ok(self.dependency_index.get_or_init(|| index))
+    }
+
+    /// Returns whether `write` cannot be restored alone: it is a part of a key update, or may be the
+    /// foreign key action of a write that the loser has retracted.
+    pub fn needs_retracted_write(&self, write: &SideWrite) -> Result<bool> {
+        let (version, id, row, column) = write.to_part();
+        let schema = self.merge.history.get_schema(self.merge.merged, version)?;
+        let retracted_tables = &self.get_dependency_index()?.retracted_tables;
+        Ok(write.kind.is_key_update()
+            || get_table(&schema, row.table)?.foreign_keys.iter().any(|key| {
+                column.is_some_and(|it| key.columns.contains(&it))
+                    && (is_writing(key.on_delete) || is_writing(key.on_update))
+                    && retracted_tables.contains(&(id, key.parent_table))
+            }))
+    }
+
+    /// Returns the updates that the loser's resolutions retracted in favor of a delete which `undone`
+    /// or the winner retracts. They cause no conflict, so no later round would restore them.
+    pub fn list_defeated_updates(
+        &self,
+        conflicts: &[Conflict],
+        undone: &[SideWrite],
+    ) -> Result<Vec<SideWrite>> {
+        let deletes =
+            undone.iter().filter(|it| it.undo == AmendmentKind::Retract && it.is_removal());
+        let disputed =
+            undone.iter().filter(|it| it.undo == AmendmentKind::Restore && it.is_disputed);
+        let parts = BTreeSet::from_iter(deletes.clone().map(SideWrite::to_part));
+        // A migration can have given the deleted row another key.
+        let named =
+            conflicts.iter().filter(|it| it.kind == ConflictKind::Existence && !parts.is_empty());
+        let named = BTreeSet::from_iter(named.map(|it| &it.rows[0]));
+        let mut rows = BTreeSet::from_iter(named.iter().map(|&row| (self.version, row)));
+        rows.extend(deletes.chain(disputed).map(|it| (it.version, &it.row)));
+        let (loser, mut defeated) = (self.winner.to_opposite(), Vec::new());
+        for (version, row) in rows {
+            let version = self.sides.find_last_version(version, row)?;
+            let cells = Cells { row: row.clone(), columns: None };
+            let writes = self.sides.list_all_writes(loser, version, &cells)?.into_iter();
+            let (updates, others): (Vec<_>, Vec<_>) =
+                writes.partition(|it| it.is_update() && it.undo == AmendmentKind::Restore);
+            let removals = others.iter().filter(|it| it.is_removal() && !it.is_own_and_retracted());
+            let removals = Vec::from_iter(removals);
+            if updates.is_empty()
+                || removals.iter().any(|it| it.deletes_other_row(&others))
+                || !removals.iter().all(|it| parts.contains(&it.to_part()))
+            {
+                continue;
+            }
+            let index = self.get_dependency_index()?;
+            let winning = self.sides.list_writes(self.winner, version, &cells)?;
+            let precedes_removals = |write: &&SideWrite| {
+                write.is_update() && !removals.iter().any(|it| write.stamp.includes(&it.stamp))
+            };
+            let (retracted, mut kept): (Vec<_>, Vec<_>) = winning.iter().partition(|it| {
+                matches!((&it.delta, it.undo), (RowDelta::Delete(_), AmendmentKind::Restore))
+            });
+            kept.extend(others.iter().filter(precedes_removals));
+            let deletes = Vec::from_iter(removals.iter().copied().chain(retracted));
+            for update in updates {
+                let can_win = !update.is_own && named.contains(row);
+                if index.has_lost_to_delete(&update, &deletes)
+                    && !self.needs_retracted_write(&update)?
+                    && (can_win || !self.has_conflicting_write(&update, &kept)?)
+                {
+                    defeated.push(update);
+                }
+            }
+        }
+        Ok(defeated)
+    }
+
+    /// Returns the winner's writes that a resolution of the loser has retracted, if `undone` retracts the
+    /// last of the writes that it confirmed. The opposite resolution confirms nothing if its commits
+    /// were private at that time, and then those retractions cause no conflict of their own.
+    pub fn list_overruled_retractions(
+        &self,
+        resolution: &Resolution,
+        undone: &[SideWrite],
+    ) -> Result<Vec<SideWrite>> {
+        let disputed =
+            undone.iter().filter(|it| it.undo == AmendmentKind::Retract && it.is_disputed);
+        let retractions = disputed.flat_map(|it| &it.amended).flat_map(|it| it.list_retractions());
+        let winning_ids = BTreeSet::from_iter(retractions.map(|stamp| stamp.id));
+        if winning_ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut confirming = Vec::new();
+        let mut add_entry = |entry: &Entry| {
+            let commits = entry.commits.iter().map(|accepted| &accepted.commit);
+            let is_confirming =
+                |it: &&Commit| it.amendments.iter().any(|it| it.kind == AmendmentKind::Confirm);
+            confirming.extend(commits.filter(is_confirming).cloned());
+        };
+        let position = self.sides.get_first_position(self.merge.incoming_side.to_opposite());
+        visit_entries(self.merge.history.get_nodes(), self.merge.branch, position, &mut add_entry)?;
+        add_entry(self.incoming);
+        if confirming.iter().any(|commit| winning_ids.contains(&commit.id())) {
+            return Ok(Vec::new());
+        }
+        let parts = BTreeSet::from_iter(undone.iter().map(SideWrite::to_part));
+        let mut retracted = BTreeSet::new();
+        for commit in confirming {
+            let confirmed = self.list_amended_parts(&commit, AmendmentKind::Confirm)?;
+            let was_retracted =
+                |part| matches!(resolution.amendments.get(part), Some((AmendmentKind::Retract, _)));
+            if confirmed.iter().any(|part| parts.contains(part))
+                && confirmed.iter().all(|part| parts.contains(part) || was_retracted(part))
+            {
+                retracted.extend(self.list_amended_parts(&commit, AmendmentKind::Retract)?);
+            }
+        }
+        retracted.retain(|part| !parts.contains(part));
+        let mut writes = Vec::new();
+        for (version, row) in BTreeSet::from_iter(retracted.iter().map(|it| (it.0, &it.2))) {
+            let cells = Cells { row: row.clone(), columns: None };
+            writes.extend(self.sides.list_writes(self.winner.to_opposite(), version, &cells)?);
+        }
+        writes.retain(|it| it.undo == AmendmentKind::Restore && retracted.remove(&it.to_part()));
+        Ok(writes)
+    }
+
+    /// Returns the writes at live versions that the amendments of `kind` in `commit` name.
+    fn list_amended_parts(&self, commit: &Commit, kind: AmendmentKind) -> Result<Vec<AmendedPart>> {
+        let (ConflictedMerge { history, branch, merged, .. }, mut parts) =
+            (*self.merge, Vec::new());
+        for amendment in commit.amendments.iter().filter(|it| it.kind == kind) {
+            let version = amendment.writes.version;
+            if !(branch.first_live_version..=merged.get_version()).contains(&version) {
+                continue;
+            }
+            let schema = history.get_schema(merged, version)?;
+            for &(table, ref writes) in &amendment.writes.tables {
+                for delta in writes.list_deltas(history.get_nodes(), get_table(&schema, table)?) {
+                    let (key, delta) = delta?;
+                    let columns = delta.list_amendable_parts().into_iter();
+                    let row = RowId { table, key };
+                    parts.extend(columns.map(|it| (version, amendment.target, row.clone(), it)));
+                }
+            }
+        }
+        Ok(parts)
+    }
+
+    /// Returns whether `update` would not merge with `writes`, which are to the same row.
+    fn has_conflicting_write(&self, update: &SideWrite, writes: &[&SideWrite]) -> Result<bool> {
+        let (version, _, row, column) = update.to_part();
+        let schema = self.merge.history.get_schema(self.merge.merged, version)?;
+        let table = get_table(&schema, row.table)?;
+        let has_rule = column.and_then(|id| table.get_column(id)?.merge_rule).is_some();
+        let mut unseen = writes.iter().filter(|it| !update.stamp.includes(&it.stamp));
+        Ok(unseen.any(|it| !it.is_update() || (!has_rule && it.to_part().3 == column)))
+    }
+}
+
+impl Resolution {
+    /// Returns the updates that take effect on each row of `conflicts` because [`Self::keep_written_rows`]
+    /// has undone its delete. The rows of `merge` lack them.
+    pub fn list_revealed_updates(
+        &self,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+    ) -> Result<BTreeMap<RowId, Vec<CellChange>>> {
+        let mut revealed = BTreeMap::<_, Vec<_>>::new();
+        let Some(first) = conflicts.first() else { return Ok(revealed) };
+        Choice::run(merge, first.version, merge.incoming_side.to_opposite(), |choice| {
+            for row in conflicts.iter().map(|conflict| &conflict.rows[0]) {
+                let cells = Cells { row: row.clone(), columns: None };
+                for write in
+                    choice.sides.list_all_writes(merge.incoming_side, first.version, &cells)?
+                {
+                    let amendment = self.amendments.get(&write.to_part());
+                    let is_undone = amendment.is_some_and(|(kind, _)| *kind == write.undo);
+                    let delta = match (write.is_own_and_retracted(), is_undone, write.undo) {
+                        (true, true, _) | (false, false, AmendmentKind::Retract) => write.delta,
+                        (false, false, _) => write.delta.invert(),
+                        _ => continue,
+                    };
+                    if let (RowDelta::Update(cells), true) = (delta, write.row.table == row.table) {
+                        revealed.entry(row.clone()).or_default().extend(cells);
+                    }
+                }
+            }
+            Ok(revealed)
+        })
     }
 }

@@ -90,6 +90,8 @@ pub struct ConflictedMerge<'a> {
     pub incoming_branch: Option<&'a Branch>,
     /// Whether uncommitted changes or other branches may descend from the incoming commits.
     pub has_unmerged_writes: bool,
+    /// Whether another local or remote branch has one of our incoming commits.
+    pub has_shared_commits: bool,
 }
 
 impl<'a> ConflictedMerge<'a> {
@@ -112,6 +114,7 @@ impl<'a> ConflictedMerge<'a> {
             incoming_side: Side::Ours,
             incoming_branch: None,
             has_unmerged_writes: false,
+            has_shared_commits: false,
         }
     }
 

@@ -57,13 +57,17 @@ impl Choice<'_> {
             let is_counter =
                 |write: &SideWrite| write.to_part().3.map(|id| vec![id]) == counter.columns;
             let disputed = Vec::from_iter(losing.iter().filter(|it| it.is_disputed));
-            if !disputed.is_empty() {
+            let has_dispute = !disputed.is_empty();
+            if has_dispute {
                 increments
                     .retain(|write| disputed.iter().any(|it| write.stamp.includes(&it.stamp)));
             } else if increments.is_empty() || list_increments(self.winner)?.is_empty() {
                 continue;
             }
-            losing.retain(|write| write.is_disputed || !is_counter(write));
+            losing.retain(|write| {
+                let is_defeated = has_dispute && write.undo == AmendmentKind::Restore;
+                write.is_disputed || is_defeated || !is_counter(write)
+            });
             losing.extend(increments);
         }
         Ok(())

@@ -65,6 +65,26 @@ impl SideWrite {
         self.is_own && self.undo == AmendmentKind::Restore
     }
 
+    /// Returns whether the side has retracted this write, and only by commits that met it with the
+    /// concurrent write `winner`. If the two conflict, those are resolutions and not reverts.
+    pub fn is_defeated_by(&self, winner: &Self) -> bool {
+        let mut retractions = self.amended.iter().flat_map(|it| it.list_retractions()).peekable();
+        self.undo == AmendmentKind::Restore
+            && !self.stamp.includes(&winner.stamp)
+            && !winner.stamp.includes(&self.stamp)
+            && retractions.peek().is_some()
+            && retractions.all(|retraction| retraction.descends_from(&winner.stamp))
+    }
+
+    /// Returns whether `writes`, those of the side to this row, insert it before this delete. Undoing
+    /// the delete then restores that row, and not the one that the other side has.
+    pub fn deletes_other_row(&self, writes: &[Self]) -> bool {
+        let earlier = writes.iter().filter(|it| self.stamp.descends_from(&it.stamp));
+        let earlier = earlier.filter(|it| !it.is_update() && it.undo == AmendmentKind::Retract);
+        let first = earlier.min_by_key(|it| it.stamp.position);
+        first.is_some_and(|it| matches!(it.delta, RowDelta::Insert(_)))
+    }
+
     /// Returns whether the side removed the row with this write or with its retraction.
     pub fn is_removal(&self) -> bool {
         matches!(
@@ -226,12 +246,22 @@ impl<'a> Sides<'a> {
         writes.retain(|write| {
             replacements.is_empty() || replacements.iter().any(|it| write.stamp.includes(it))
         });
-        // Under a rule, the other updates of a cell merge once the dispute is resolved.
+        // The other updates of a cell merge once the dispute is resolved, or conflict in the next round.
+        // One that was retracted in favor of a disputed write would do neither.
         if cells.columns.is_some()
             && replacements.is_empty()
             && writes.iter().any(|write| write.is_disputed)
         {
-            writes.retain(|write| write.is_disputed);
+            let disputed = writes.iter().filter(|it| it.is_disputed);
+            let disputed = Vec::from_iter(disputed.flat_map(|it| &it.amended));
+            let is_decisive = |write: &SideWrite| {
+                let mut retractions = write.amended.iter().flat_map(|it| it.list_retractions());
+                write.is_disputed
+                    || retractions
+                        .any(|commit| disputed.iter().any(|it| it.is_confirmed_by(commit)))
+            };
+            let mut are_decisive = Vec::from_iter(writes.iter().map(is_decisive)).into_iter();
+            writes.retain(|_| are_decisive.next() == Some(true));
         }
         Ok(writes)
     }

@@ -28,6 +28,7 @@ use crate::commit_factory::Signature;
 use crate::connections::ConnectionCache;
 use crate::merging::undeliverable::list_deliverable_commits;
 use crate::pending::{MAX_BATCH_SIZE, count_batch_commits, estimate_decoded_size, find_tips};
+use crate::revisions::list_shared_commits;
 use crate::storage::{Update, Workspace};
 use crate::uncommitted::drop_retracted_commits;
 use crate::{Error, Result};
@@ -269,6 +270,8 @@ impl StageMerger<'_> {
             has_unmerged_writes: stage.index == 0
                 && (self.update.get_working_set().is_dirty()
                     || !self.update.read_saved_branches()?.0.is_empty()),
+            has_shared_commits: (stage.index, stage.incoming.0) == (0, Side::Ours)
+                && !list_shared_commits(self.update, stage.commits, &[])?.is_empty(),
         })))
     }
 }

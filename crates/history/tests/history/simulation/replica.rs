@@ -515,6 +515,7 @@ impl Replica {
                         // A pull is resolved with only what the remote knows of it.
                         incoming_branch: (incoming.side == Side::Theirs).then_some(incoming.branch),
                         has_unmerged_writes: false,
+                        has_shared_commits: false,
                     };
                     if !resolver.resolve(checker, random, &merge, &result.conflicts)? {
                         return Ok(None);

@@ -15,17 +15,16 @@ The comment had no parent at the old version. The merge deleted it there provisi
 
 ## Fix
 
-The conflict is reported if a migration before the delete computes another table from the child's table or from those of its descendants.
-The table of the absent parent is exempt, because a count of children is usually stored there.
+The conflict is reported if a migration before the delete computes other rows from the child's table or from those of its descendants.
 
 ## Attempts that failed
 
-None.
+The first version exempted counts in the tables of the child and of its absent parent. An independent tester, a model, showed the fault in both
+(`orphan_is_subtracted_twice_in_own_or_parent_table`, `ours_delete_subtracts_counted_children_twice`).
 
 ## Cost
 
-The conflict is also reported if nobody adjusted the derived value. A count in another row of the child's or the parent's own table is still
-changed twice.
+The conflict is also reported if nobody adjusted the derived value, or if that value was in the deleted parent.
 
 ## Tests
 

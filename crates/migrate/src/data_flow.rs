@@ -51,6 +51,12 @@ impl<'a> DataFlow<'a> {
             || self.list_writing_steps().flat_map(Step::list_read_tables).any(|id| id == table)
     }
 
+    /// Returns whether a step reads rows of `table` other than the one that it rewrites or copies.
+    pub fn is_looked_up(self, table: TableId) -> bool {
+        let producers = self.list_writing_steps().flat_map(Step::list_producers);
+        producers.flat_map(|it| &it.references).any(|it| it.table == table && !it.is_source)
+    }
+
     /// Adds to `tables` those whose output can change if the input rows of `tables` do.
     pub fn add_dependent_tables(self, tables: &mut BTreeSet<TableId>) {
         for step in self.list_writing_steps() {

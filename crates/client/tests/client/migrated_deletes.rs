@@ -160,30 +160,22 @@ fn rekeyed_children_follow_a_delete_that_wins_against_a_late_set_null() {
 #[test]
 fn deleted_orphan_is_not_subtracted_twice_from_a_migrated_count() {
     let schema = "CREATE TABLE users (id INTEGER PRIMARY KEY); CREATE TABLE issues (id INTEGER PRIMARY KEY);
-        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues, author INTEGER)";
-    for (table, column, decrement, outcome) in [
-        (
-            "users",
-            "author",
-            "; UPDATE users SET total = total - 1",
-            " => conflict\nb choose theirs\nremote SELECT total FROM users => 0",
-        ),
-        ("issues", "issue", "", "\nremote SELECT count(*) FROM issues => 0"),
-    ] {
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues, target INTEGER)";
+    let rows = "INSERT INTO users VALUES (2); INSERT INTO issues VALUES (1), (2);
+        INSERT INTO comments VALUES (2, 2, NULL)";
+    for table in ["users", "issues", "comments"] {
         let script = format!(
-            "b commit DELETE FROM issues
-            a push INSERT INTO comments VALUES (1, 1, 1)
+            "b commit DELETE FROM issues WHERE id = 1
+            a push INSERT INTO comments VALUES (1, 1, 2)
             a publish ALTER TABLE {table} ADD COLUMN total INTEGER NOT NULL DEFAULT 0 MERGE SUM; \
-                UPDATE {table} SET total = (SELECT count(*) FROM comments WHERE {column} = {table}.id)
-            a push DELETE FROM comments{decrement}
+                UPDATE {table} SET total = (SELECT count(*) FROM comments c WHERE c.target = {table}.id)
+            a push DELETE FROM comments WHERE id = 1; UPDATE {table} SET total = total - 1 WHERE id = 2
             b migrate
-            b sync{outcome}"
+            b sync => conflict
+            b choose theirs
+            remote SELECT total FROM {table} WHERE id = 2 => 0"
         );
-        run_scenario(
-            schema,
-            "INSERT INTO users VALUES (1); INSERT INTO issues VALUES (1)",
-            &script,
-        );
+        run_scenario(schema, rows, &script);
     }
 }
 

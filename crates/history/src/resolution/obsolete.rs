@@ -211,7 +211,7 @@ impl AgreementSearch<'_> {
         Ok(agreement.filter(|it| self.can_confirm(&it.heads)))
     }
 
-    /// Returns whether a migration between `conflict` and `deletes` computes other tables from that of
+    /// Returns whether a migration between `conflict` and `deletes` computes other rows from the table of
     /// `row` or of its descendants. The deleting side may have adjusted such a value, as it would a
     /// count, and deleting `row` before the migration would change it again.
     fn has_derived_values(
@@ -230,11 +230,11 @@ impl AgreementSearch<'_> {
         }
         let newest = deletes.iter().map(|it| it.0).fold(version, Ord::max);
         for next in (version.0 + 1..=newest.0).map(SchemaVersion) {
-            let mut dependent = tables.clone();
-            history.get_plan(merged, next)?.get_data_flow().add_dependent_tables(&mut dependent);
-            // A count in the absent parent is gone with it.
-            dependent.retain(|&table| conflict.rows.last().is_none_or(|it| it.table != table));
-            if !dependent.is_subset(&tables) {
+            let (plan, mut dependent) = (history.get_plan(merged, next)?, tables.clone());
+            let data_flow = plan.get_data_flow();
+            data_flow.add_dependent_tables(&mut dependent);
+            if !dependent.is_subset(&tables) || tables.iter().any(|&it| data_flow.is_looked_up(it))
+            {
                 return Ok(true);
             }
         }

@@ -31,3 +31,9 @@ later `push --upgrade` drops. `resolve --ours` accepts it.
 ## Tests
 
 `first_push_has_no_conflict_with_the_migrations_that_it_publishes` in `crates/client/tests/client/sync.rs`, and the script.
+
+## Open
+
+A branch from before the first push lacks the resolving commit, and still has the conflict
+(`branch_conflicts_with_own_drop_table_after_first_push`, an expected failure, by a model tester). No fix was built. The acceptance would
+have to be a part of the commit itself.

@@ -29,3 +29,9 @@ None.
 ## Tests
 
 `rekeyed_children_follow_a_delete_that_wins_against_a_late_set_null` in `crates/client/tests/client/migrated_deletes.rs`, and the script.
+
+## Open
+
+`ours` is still refused if our side gave a child another parent at the newer version (`ours_delete_is_refused_after_move_of_child`, an
+expected failure, by a model tester). The old version would need that update, and [moving corrections there](bug-corrected-violation.md)
+was built and undone because it lost rows.

@@ -164,3 +164,31 @@ fn hints_work_after_ours_is_refused_against_a_retired_cascade() {
         run_scenario(schema, rows, &script);
     }
 }
+
+#[test]
+fn child_is_not_written_again_for_a_row_that_replaced_its_parent() {
+    let schema = "CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT); CREATE TABLE grants
+        (id INTEGER PRIMARY KEY, holder TEXT REFERENCES users ON DELETE CASCADE, role TEXT)";
+    let rows =
+        "INSERT INTO users VALUES ('al', 'Alice'); INSERT INTO grants VALUES (1, 'al', 'reader')";
+    let insert = "INSERT INTO users VALUES ('al', 'Albert')";
+    for (late, outcome, expected) in [
+        (format!("DELETE FROM users\nb commit {insert}"), " => conflict", "NULL"),
+        (format!("DELETE FROM users; {insert}"), " => conflict", "NULL"),
+        ("DELETE FROM grants; UPDATE users SET name = 'Ali'".to_owned(), "", "Ali"),
+    ] {
+        let script = format!(
+            "b commit {late}
+            all migrate
+            a sync
+            b sync
+            a retire 1
+            a commit UPDATE grants SET role = 'admin'
+            a pull ours{outcome}
+            a pull theirs
+            a sync
+            remote SELECT max(name) FROM grants JOIN users ON holder = users.id => {expected}"
+        );
+        run_scenario(schema, rows, &script);
+    }
+}

@@ -16,7 +16,7 @@ use super::{AmendedPart, ConflictedMerge, Resolution, ResolvingWrites, Side};
 use crate::base_view::LineageView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::merge::{AmendedWrite, WriteStatus, list_amended_writes, merge_cells};
+use crate::merge::{AmendedWrite, WriteReader, WriteStatus, list_amended_writes, merge_cells};
 use crate::{
     AmendmentKind, CellChange, CommitId, Conflict, ConflictKind, HistoryError, Result, RowDelta,
     WriteKind, add_difference,
@@ -209,17 +209,71 @@ impl<'a> PermanentMoves<'a> {
         Ok(amended.iter().map(|it| (version, it.target.id, row.clone(), it.column)).collect())
     }
 
-    /// Writes the whole `row` as the winner has it, if the winner's rows are held.
+    /// Writes the whole `row` as the winner has it, if the winner's rows are held and its parents are not replaced.
     pub fn write_winning_row(&self, resolving: &mut ResolvingWrites, row: &RowId) -> Result<()> {
         self.check_earlier_choices(row)?;
         let ConflictedMerge { history, merged, .. } = *self.merge;
         let version = self.merged_rows.schema.version;
         match self.merge.find_side_row(self.winner, version, row)? {
+            Some(Some(cells)) if self.has_replaced_parent(row, &cells)? => Ok(()),
             Some(chosen) => {
                 resolving.overwrite_row(history, merged, version, row, chosen.as_ref(), None)
             }
             None => Ok(()),
         }
+    }
+
+    /// Returns whether the loser deleted a parent of `cells`, the winner's `row`, at a retired version,
+    /// and the migrated rows have another one under its key.
+    fn has_replaced_parent(&self, row: &RowId, cells: &Row) -> Result<bool> {
+        let (ConflictedMerge { history, merged, .. }, rows) = (*self.merge, self.merged_rows);
+        let (version, table) = (rows.schema.version, get_table(&rows.schema, row.table)?);
+        let winning = self.merge.get_side_branch(self.winner);
+        let Some(winning) =
+            winning.filter(|it| it.get_version() >= version && merged.first_live_version.0 > 1)
+        else {
+            return Ok(false);
+        };
+        let writes = WriteReader { history, branch: merged, reader: self.sides.get_reader() };
+        let position = self.sides.get_first_position(self.winner.to_opposite());
+        for reference in &table.foreign_keys {
+            let values = table
+                .get_column_indexes(&reference.columns)
+                .map(|it| cells[it].clone())
+                .collect_vec();
+            if values.iter().any(|value| value.is_null()) {
+                continue;
+            }
+            let (parent_table, columns) =
+                (get_table(&rows.schema, reference.parent_table)?, &reference.parent_columns);
+            for key in rows.find_keys(history.get_nodes(), parent_table, columns, &values, 1)? {
+                let parent = RowId { table: parent_table.id, key };
+                if history.get_base_row(winning, version, &parent)?
+                    == history.get_base_row(merged, version, &parent)?
+                {
+                    continue;
+                }
+                for older in (1..version.0).rev().map(SchemaVersion) {
+                    let (schema, next) =
+                        (history.get_schema(merged, older)?, SchemaVersion(older.0 + 1));
+                    let keeps_keys =
+                        history.get_record(merged, next)?.lineage_map.is_identity(parent.table);
+                    let Some(old_table) = schema.get_table(parent.table).filter(|_| keeps_keys)
+                    else {
+                        break;
+                    };
+                    let (live, _) =
+                        writes.list_live(older, old_table, &parent.key, position, |_| true)?;
+                    if live
+                        .iter()
+                        .any(|it| it.is_delete() || it.write.kind == WriteKind::Replacement)
+                    {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether the merged rows may have the winner's migrated `row` under another key, which

@@ -15,7 +15,8 @@ A settled claim's local writes apply at once, and its other rows arrive with the
 
 ## Fix
 
-A push that settles a claim with local writes also pulls.
+A push that settles a claim with local writes also pulls. If `reset`, `branch` or `migrate abort` learns that the remote has
+such a claim, it fails and asks for a `sync` (`clone/branch_settles_claim_without_its_rows`).
 
 ## Attempts that failed
 
@@ -24,7 +25,7 @@ None.
 ## Cost
 
 Such a push can stop at a conflict of uncommitted changes, as a pull does. The local rows still come first for a reader during
-that pull, if the pull fails, or if `reset`, `branch` or `migrate abort` settles the claim.
+that pull, or if the pull fails.
 
 ## Tests
 

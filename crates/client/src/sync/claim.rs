@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{ClaimGuard, CommitId, CommitKind, ConflictKind};
+use anabranch_history::{ClaimGuard, CommitId, CommitKind, ConflictKind, EntryReference};
 use anabranch_protocol::PushStatus;
 use anabranch_sql::{ReadLog, ReadSet};
 
@@ -101,7 +101,24 @@ impl Update {
             let mut exchange = Exchange::new(self, connections, remote, LockPolicy::Release)?;
             exchange.run_with_restarts(|exchange| {
                 require_same_branch(exchange.update)?;
-                settle_pushes(exchange).map(drop)
+                let settlement = request_settlement(exchange)?;
+                // Only a pull brings the rows that belong to the claim's local writes.
+                if settlement.tip.is_some()
+                    && let Some(claim) = exchange.update.read_claim()?
+                    && settlement.accepted.contains(&claim.commit.id())
+                    && exchange.update.has_claim_with_local_writes()?
+                {
+                    return Err(Error::refuse_with_hint(
+                        ErrorCode::Usage,
+                        format!(
+                            "the remote has accepted the claim {:.12}, whose rows this clone lacks",
+                            claim.commit.id()
+                        ),
+                        "run `anabranch sync`, then repeat the command",
+                    )
+                    .into());
+                }
+                record_settlement(exchange, settlement).map(drop)
             })?;
             self.save()?;
         }
@@ -204,6 +221,19 @@ pub(super) fn settle_outdated_claim(exchange: &mut Exchange) -> StepResult<()> {
 
 /// Returns the unacknowledged commits that the remote has, and the claim if it has that.
 fn settle_pushes(exchange: &mut Exchange) -> StepResult<HashSet<CommitId>> {
+    let settlement = request_settlement(exchange)?;
+    record_settlement(exchange, settlement)
+}
+
+/// The remote's answer about the commits in doubt.
+struct Settlement {
+    pending: Vec<PendingCommit>,
+    accepted: HashSet<CommitId>,
+    /// An entry that has the `accepted` commits together with their ancestors.
+    tip: Option<EntryReference>,
+}
+
+fn request_settlement(exchange: &mut Exchange) -> StepResult<Settlement> {
     let claim = exchange.update.read_claim()?;
     let pending = exchange.update.list_unacknowledged_commits()?;
     let mut commits: Vec<_> = pending.iter().map(|pending| pending.commit.to_parent()).collect();
@@ -220,7 +250,15 @@ fn settle_pushes(exchange: &mut Exchange) -> StepResult<HashSet<CommitId>> {
         }
     })?;
     exchange.remote.record_contact(exchange.update);
+    Ok(Settlement { pending, accepted, tip })
+}
 
+fn record_settlement(
+    exchange: &mut Exchange,
+    settlement: Settlement,
+) -> StepResult<HashSet<CommitId>> {
+    let (Settlement { pending, accepted, tip }, claim) =
+        (settlement, exchange.update.read_claim()?);
     if let Some(tip) = tip {
         exchange.update.state.branch.progress.set_acknowledging_entry(tip);
     }

@@ -96,3 +96,17 @@ fn push_that_settles_a_claim_with_local_writes_also_brings_its_other_rows() {
     clone.push(PushOptions::default()).unwrap();
     assert_eq!(clone.query("SELECT assignee FROM issues WHERE id IN (SELECT * FROM leases)"), "me");
 }
+
+#[test]
+fn command_without_a_pull_does_not_apply_the_local_writes_of_a_claim() {
+    let mut remote = Remote::start_tracker();
+    let clone =
+        create_claim_in_doubt(&mut remote, &format!("{CLAIM}; INSERT INTO leases VALUES ('a')"));
+    copy_directory(clone.get_directory(), &remote.get_path("copy"));
+    remote.open_clone("copy", remote.get_options()).sync();
+    assert_fails(clone.create_branch("task", None, false), ErrorCode::Usage);
+    assert_eq!(clone.query("SELECT count(*) FROM leases"), "0");
+    clone.sync();
+    clone.create_branch("task", None, false).unwrap();
+    assert_eq!(clone.query("SELECT assignee FROM issues WHERE id IN (SELECT * FROM leases)"), "me");
+}

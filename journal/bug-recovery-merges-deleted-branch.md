@@ -24,7 +24,8 @@ None.
 
 ## Cost
 
-Up to six more requests. The logs show no difference if the clone has never pulled its branch, lacks the start of its log, or if
+Up to six more requests. The logs show no difference if the clone has never pulled its branch and that is the longer one
+(`remote/unpulled_branch_is_recovered_into_deleted_one`, an expected failure), if it lacks the start of its log, or if
 both branches started from a third. Those cases need an ID for each branch, which was not built.
 
 ## Tests

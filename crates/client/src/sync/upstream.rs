@@ -117,10 +117,7 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
 fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()> {
     let (log, state) = (exchange.remote.to_log(), &exchange.update.state.branch);
     let name = &log.branch_name;
-    if name == DEFAULT_BRANCH
-        || common_index >= state.published.index
-        || state.upstream.as_ref() != Some(&exchange.remote.upstream)
-    {
+    if name == DEFAULT_BRANCH || state.upstream.as_ref() != Some(&exchange.remote.upstream) {
         return Ok(());
     }
     let branches = log.client.get_database_status()?.branches;
@@ -135,10 +132,15 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
     if is_inherited(backup_end)? || !is_inherited(common_index)? {
         return Ok(());
     }
-    // After an earlier restore, another clone can have recovered the same branch.
     let nodes = exchange.update.stores.get_nodes();
-    let first_lost = exchange.update.get_head().find_entry_reference(nodes, common_index + 1)?;
-    if !exchange.remote.settle_commits(first_lost.map(Parent::Entry).as_slice())?.is_empty() {
+    let lost_entry = match common_index < state.published.index {
+        true => exchange.update.get_head().find_entry_reference(nodes, common_index + 1)?,
+        // The clone has pulled no entry of the branch, and a later one can follow the backup.
+        false => state.progress.get_acknowledging_entry().filter(|entry| entry.index <= backup_end),
+    };
+    let Some(lost_entry) = lost_entry else { return Ok(()) };
+    // After an earlier restore, another clone can have recovered the same branch.
+    if !exchange.remote.settle_commits(&[Parent::Entry(lost_entry)])?.is_empty() {
         return Ok(());
     }
     Err(Error::refuse_with_hint(

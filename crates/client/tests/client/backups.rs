@@ -872,7 +872,9 @@ fn lost_migration_is_aborted_on_a_branch_that_was_never_pushed() {
 
 #[test]
 fn lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup() {
-    for name in ["task", "renamed"] {
+    for (name, has_pulled) in
+        [("task", true), ("task", false), ("renamed", true), ("renamed", false)]
+    {
         let mut remote = Remote::start_tracker();
         let [discarded, mut clone] = ["discarded", "clone"].map(|name| remote.create_clone(name));
         discarded.create_branch("task", None, true).unwrap();
@@ -882,7 +884,10 @@ fn lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup(
         remote.cluster.create_client("tracker").delete_branch("task").unwrap();
         clone.create_branch("task", None, true).unwrap();
         clone.commit_sql(INCREMENT);
-        clone.sync();
+        clone.push(PushOptions::default()).unwrap();
+        if has_pulled {
+            clone.sync();
+        }
         restore_backup(&mut remote, &mut [&mut clone]);
         assert_fails(clone.push(RECOVER), ErrorCode::Usage);
         match name {

@@ -215,3 +215,34 @@ fn three_parts_of_a_lost_history_give_its_rows() {
         assert_rows(&first, &expected);
     }
 }
+
+#[test]
+fn last_part_of_a_lost_history_does_not_lose_to_the_resolutions_of_the_others() {
+    let newest_last = [(1, Side::Ours), (0, Side::Theirs), (2, Side::Ours)];
+    let middle_last = [(2, Side::Ours), (0, Side::Theirs), (1, Side::Theirs)];
+    for recoveries in [newest_last, middle_last] {
+        let mut remote = start_remote(1);
+        let mut first = remote.create_clone("first");
+        first.commit_sql("DELETE FROM steps");
+        first.commit_sql("DELETE FROM jobs");
+        first.commit_sql("INSERT INTO jobs VALUES (0, 'again', 9, 1), (1, 'new', 9, 1)");
+        push_long_history(&first, 1);
+        let update = "UPDATE jobs SET runs = runs + 10 WHERE id = 0;
+            UPDATE jobs SET priority = priority - 1 WHERE id = 1";
+        let mut second = remote.create_clone("second");
+        second.commit_sql(update);
+        second.sync();
+        if recoveries == middle_last {
+            push_long_history(&second, 1000);
+        }
+        let mut third = remote.create_clone("third");
+        third.commit_sql(update);
+        third.sync();
+        restore_backup(&mut remote, &mut [&mut first, &mut second, &mut third]);
+        for (index, side) in recoveries {
+            recover([&first, &second, &third][index], side);
+        }
+        assert_converged(&remote, &[&first, &second, &third]);
+        assert_eq!(first.query(JOBS), "0|again|9|21, 1|new|7|1");
+    }
+}

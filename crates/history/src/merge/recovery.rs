@@ -108,6 +108,17 @@ pub(super) fn list_possibly_replaced_values(
                 {
                     return change.is_some_and(|it| may_replace(rule, it, &candidate.value, true));
                 }
+                // The resolution of an earlier recovery can repeat a value that `write` has replaced.
+                if candidate.is_resolution
+                    && let Some(stamp) = &candidate.stamp
+                    && !stamp.includes(&write.stamp)
+                    && !heads.heads.iter().any(|head| head.stamp.descends_from(stamp))
+                    && let Some(lost) = LostAncestors::find(grafts, &write.stamp, WriteKind::Edit)
+                    && lost.precedes(stamp)
+                    && change.is_some_and(|it| may_replace(rule, it, &candidate.value, false))
+                {
+                    return true;
+                }
                 let is_older =
                     candidate.stamp.as_ref().is_some_and(|it| it.time <= write.stamp.time);
                 change.is_some_and(|change| may_replace(rule, change, &candidate.value, is_older))

@@ -99,7 +99,11 @@ impl Choice<'_> {
         let Some(lost) = lost.filter(|_| concerns_whole_rows) else { return Ok(Vec::new()) };
         let opposing = self.list_side_writes(side.to_opposite(), &conflict.rows)?;
         let is_successor = match is_winner {
-            true => opposing.iter().all(|write| lost.may_contain(&write.stamp)),
+            // The resolutions of earlier recoveries repeat those writes.
+            true => opposing.iter().all(|write| {
+                lost.may_contain(&write.stamp)
+                    || (write.kind == WriteKind::Resolution && lost.precedes(&write.stamp))
+            }),
             false => opposing.is_empty() && !lost.are_recovered(),
         };
         if self.merge.incoming_branch.is_none() || !is_successor {
@@ -160,7 +164,33 @@ impl Choice<'_> {
         {
             return Ok(None);
         }
-        let writes = [older, newer].concat();
+        // The result of an earlier replay would hide the writes that have been recovered since.
+        let mut writes: Vec<&DecodedWrite> = Vec::new();
+        for write in [older, newer].concat() {
+            if write.write.kind == WriteKind::Resolution && !write.is_update() {
+                let ancestors = writes.iter().filter(|it| write.stamp.descends_from(&it.stamp));
+                let ancestors = ancestors.copied().collect_vec();
+                if ancestors.iter().any(|it| may_be_lost(&it.stamp))
+                    && let Some(replayed) = self.apply_writes(row, position, &ancestors)?
+                    && replayed.cells.as_ref() == write.get_inserted_row()
+                {
+                    continue;
+                }
+            }
+            writes.push(write);
+        }
+        self.apply_writes(row, position, &writes)
+    }
+
+    /// Returns the result of `writes`, which are those to `row` from `position` on.
+    fn apply_writes(
+        &self,
+        row: &RowId,
+        position: u64,
+        writes: &[&DecodedWrite],
+    ) -> Result<Option<ReplayedRow>> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let table = get_table(&self.merged_rows.schema, row.table)?;
         let (start, mut cells) = match writes.iter().rposition(|write| !write.is_update()) {
             Some(index) => (index + 1, writes[index].get_inserted_row().cloned()),
             None if position <= merged.get_first_position(self.version) => {

@@ -28,7 +28,8 @@ every pull would repeat work in proportion to the whole log.
 A download into a store with an older mirror fetches the entries of up to 50,000 more commits, and the store keeps its log.
 
 A store that is further behind, or that the remote tells to copy the differing chunks, still starts a new log, because a log has
-no gaps. Its clones then recover as new clones do, and keep their rows on `before-recovery`. Fetching every missed entry would
+no gaps. Its clones then recover as new clones do, and keep their rows on `before-recovery`
+(`remote/copied_rows_shorten_recoverable_log`, an expected failure). Fetching every missed entry would
 make the cost of a pull unbounded again.
 
 ## Tests

@@ -26,7 +26,8 @@ Restoring the published result was not built. The remote has no request that acc
 ## Cost
 
 Two more requests for each such migration. The hashes show nothing if the remote has other rows before the upgrade, as after a new
-write or a partial recovery, or if the push is killed directly after the switch. The rows then still change silently.
+write or a partial recovery, or if the push is killed directly after the switch. The rows then still change silently
+(`remote/new_write_hides_changed_result_of_recovered_migration`, an expected failure).
 
 ## Tests
 

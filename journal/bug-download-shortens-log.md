@@ -23,6 +23,9 @@ that log's tree and its bulk trees, and fetches the entries in between.
 Extending the mirror in each pull that finds it too short was rejected on paper. A fetch daemon replaces the extended mirror, so
 every pull would repeat work in proportion to the whole log.
 
+The first version held all added entries in memory, as the model that tested it showed
+(`clone/clone_into_older_store_holds_log_gap_in_memory`). Each batch is now written.
+
 ## Cost
 
 A download into a store with an older mirror fetches the entries of up to 50,000 more commits, and the store keeps its log.

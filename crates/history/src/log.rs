@@ -155,6 +155,8 @@ impl Branch {
             let mut extended = Self { log, ..self.clone() };
             for batch in self.read_entry_batches(nodes, later_indexes, Direction::Forward)? {
                 extended.insert_log_records(nodes, &batch?)?;
+                nodes.put_object(&extended, &[])?;
+                extended = extended.to_stored()?;
             }
             *self = extended;
         }

@@ -20,7 +20,8 @@ received the clone's first lost entry in an earlier recovery.
 
 ## Attempts that failed
 
-None.
+Asking only for the first lost entry refused a branch that an earlier recovery had delivered without its entries, as the model that
+tested this fix showed (`remote/second_recovery_takes_same_branch_for_another`). The first commit of that entry now counts too.
 
 ## Cost
 

@@ -139,8 +139,13 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
         false => state.progress.get_acknowledging_entry().filter(|entry| entry.index <= backup_end),
     };
     let Some(lost_entry) = lost_entry else { return Ok(()) };
-    // After an earlier restore, another clone can have recovered the same branch.
-    if !exchange.remote.settle_commits(&[Parent::Entry(lost_entry)])?.is_empty() {
+    // After an earlier restore, another clone can have recovered that entry, or only the commits.
+    let mut lost = vec![Parent::Entry(lost_entry)];
+    let indexes = common_index + 1..=common_index + 1;
+    for entry in exchange.update.get_head().read_entries(nodes, indexes, Direction::Forward)? {
+        lost.extend(entry?.commits.first().map(|accepted| accepted.commit.to_parent()));
+    }
+    if !exchange.remote.settle_commits(&lost)?.is_empty() {
         return Ok(());
     }
     Err(Error::refuse_with_hint(

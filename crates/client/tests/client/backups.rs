@@ -908,8 +908,9 @@ fn branch_that_another_clone_has_recovered_before_a_second_restore_is_recovered(
     for clone in [&first, &second] {
         clone.create_branch("task", None, true).unwrap();
         clone.commit_sql(INCREMENT);
-        clone.sync();
+        clone.push(PushOptions::default()).unwrap();
     }
+    second.sync();
     restore_backup(&mut remote, &mut [&mut first]);
     first.push(RECOVER).unwrap();
     back_up(&remote);

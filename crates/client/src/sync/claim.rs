@@ -185,6 +185,7 @@ pub(super) fn push_claim(
         }
         _ => Some(create_version_error(exchange.update.get_head(), &reply.chain)),
     };
+    let needs_settlement = refusal.is_some();
     if let Some(refusal) = refusal
         && (!has_earlier_attempt || !settle_pushes(exchange)?.contains(&claim.commit.id()))
     {
@@ -195,8 +196,10 @@ pub(super) fn push_claim(
     let is_logged = claim.guard.has_matched_rows;
     exchange.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
     let Some(edited) = edited.filter(|_| is_logged) else {
-        // The next pull brings the claim's rows, if it has any.
-        exchange.update.accept_local_tables(claim)?;
+        // The next pull brings the claim's rows, if it has any. A settlement applies the local ones.
+        if !needs_settlement {
+            exchange.update.accept_local_tables(claim)?;
+        }
         return Ok(());
     };
     *exchange.update.edit_working_set() = edited.get_working_set().clone();

@@ -110,3 +110,16 @@ fn command_without_a_pull_does_not_apply_the_local_writes_of_a_claim() {
     clone.create_branch("task", None, false).unwrap();
     assert_eq!(clone.query("SELECT assignee FROM issues WHERE id IN (SELECT * FROM leases)"), "me");
 }
+
+#[test]
+fn claim_that_is_settled_after_a_refusal_applies_its_local_writes_without_an_error() {
+    let mut remote = Remote::start_tracker();
+    let clone =
+        create_claim_in_doubt(&mut remote, &format!("{CLAIM}; INSERT INTO leases VALUES ('a')"));
+    copy_directory(clone.get_directory(), &remote.get_path("copy"));
+    remote.open_clone("copy", remote.get_options()).sync();
+    clone.commit_sql(INCREMENT);
+    remote.upgrade_to(2);
+    assert_fails(clone.try_sync(), ErrorCode::SchemaVersion);
+    assert_eq!(clone.query("SELECT * FROM leases"), "a");
+}

@@ -24,7 +24,8 @@ None.
 
 ## Cost
 
-One more request in such a pull. Only the current branch and the default remote are covered.
+One more request in such a pull. Any local branch that follows a second remote blocks an unforced retirement on the default one
+(`remote/retirement_overlooks_saved_branch_of_second_remote`). Retirements on other remotes are not covered.
 
 ## Tests
 

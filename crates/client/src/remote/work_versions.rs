@@ -47,8 +47,12 @@ pub(super) fn list_reported_versions(
     remote: &str,
 ) -> Result<BTreeSet<SchemaVersion>> {
     let (state, mut versions) = (&workspace.state, list_work_versions(workspace)?);
+    let has_other_remote =
+        |branch: &BranchState| branch.upstream.as_ref().is_some_and(|it| it.remote != remote);
     if remote == state.get_default_remote()
-        && state.branch.upstream.as_ref().is_some_and(|upstream| upstream.remote != remote)
+        && state.remotes.len() > 1
+        && (has_other_remote(&state.branch)
+            || workspace.read_saved_branches()?.0.values().any(has_other_remote))
     {
         versions.extend((1..workspace.get_version().0).map(SchemaVersion));
     }

@@ -35,6 +35,10 @@ no gaps. Its clones then recover as new clones do, and keep their rows on `befor
 (`remote/copied_rows_shorten_recoverable_log`, an expected failure). Fetching every missed entry would
 make the cost of a pull unbounded again.
 
+The log also starts again if `gc` or a repair has removed every mirror of the branch (`remote/gc_on_migrated_branch_truncates_log_of_main`
+and `remote/repair_of_other_clone_truncates_log`, expected failures). The download would have to continue the log that the clone has
+pinned. That was not attempted.
+
 ## Tests
 
 `new_clone_does_not_shorten_the_log_of_another_clone_of_its_store` and `recovery_does_not_shorten_the_log_of_its_clone` in

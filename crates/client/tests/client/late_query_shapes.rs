@@ -268,6 +268,28 @@ fn cell_that_reads_a_lookup_changes_without_a_conflict_if_no_other_is_copied() {
 }
 
 #[test]
+fn insert_that_selects_another_winner_conflicts_if_every_cell_reads_another_lookup() {
+    for (user, outcome) in [(6, " => conflict"), (4, "")] {
+        let script = format!(
+            "a publish CREATE TABLE leaders (team INTEGER PRIMARY KEY, label TEXT, phone TEXT); \
+                INSERT INTO leaders (team, label) SELECT team, label FROM (SELECT team, name || title AS label, \
+                row_number() OVER (PARTITION BY team ORDER BY (SELECT count(*) FROM votes WHERE id = u.id) DESC, \
+                u.id, t.id) AS n FROM users u JOIN teams t ON t.id = team) WHERE n = 1
+            a push UPDATE leaders SET phone = '1'
+            b commit INSERT INTO votes VALUES ({user}); UPDATE teams SET title = '!'
+            b migrate
+            b sync{outcome}
+            remote SELECT substr(label, 1, 4), phone FROM leaders => Root|1"
+        );
+        run_scenario(
+            &format!("{SCHEMA}; CREATE TABLE votes (id INTEGER PRIMARY KEY)"),
+            ROWS,
+            &script,
+        );
+    }
+}
+
+#[test]
 fn row_that_only_selects_the_copied_row_is_not_its_source() {
     let rows = "INSERT INTO users VALUES (5, 'ann', 'Ann', 1, 10), (6, 'bob', 'Bob', 1, 20)";
     for query in [

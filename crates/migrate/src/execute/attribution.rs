@@ -105,6 +105,18 @@ impl StepExecutor<'_> {
         if has_changed_lookup && !identity.copied_cells.is_empty() {
             rows = self.list_differing_rows(producer, state, &tables, &identity.copied_cells)?;
         }
+        if has_changed_lookup && identity.is_ambiguous {
+            // Only the lookups that no compared cell reads keep their former rows.
+            let mut indexes = identity.own_cells.clone();
+            indexes.retain(|&index| {
+                let provenance = producer.get_provenance(self.step, &producer.cells[index]);
+                for table in provenance.columns.iter().map(|it| producer.references[it.0].table) {
+                    tables.insert(table, self.tables.get(&table).cloned().unwrap_or_default());
+                }
+                !provenance.has_unlisted_inputs
+            });
+            rows = self.list_differing_rows(producer, state, &tables, &indexes)?;
+        }
         let lookups = producer.references.iter().map(|reference| reference.table);
         let lookups = lookups.filter(|&table| identity.is_ambiguous && is_lookup(table));
         for table in identity.tables.iter().copied().chain(lookups.unique()) {

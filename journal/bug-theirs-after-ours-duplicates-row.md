@@ -16,7 +16,8 @@ row again, as it does after a delete at a retired version.
 
 ## Fix
 
-That choice is refused. Every refusal that follows earlier choices says how to discard them.
+That choice is refused, also for a child that an earlier choice has deleted, whose reference could lead to another row.
+Every refusal that follows earlier choices says how to discard them.
 
 ## Attempts that failed
 

@@ -406,3 +406,59 @@ fn child_conflicts_with_a_reinsert_in_a_bulk_write() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn ours_keeps_both_inserts_of_a_key_if_one_row_has_moved() {
+    let (insert, child) = LOSERS[0];
+    for (first, second) in [("a", "b"), ("b", "a")] {
+        let script = format!(
+            "a commit {insert}; {child}
+             b commit {WINNER}
+             b commit UPDATE issues SET id = 8 WHERE id = 7; INSERT INTO comments VALUES (2, 8, NULL)
+             {first} sync
+             {second} choose ours
+             {PARENTS} ORDER BY c.id => loser, winner"
+        );
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_keeps_its_unique_value_when_the_key_update_of_its_parent_loses() {
+    for (first, second, side) in [("a", "b", "ours"), ("b", "a", "theirs")] {
+        let script = format!(
+            "a commit UPDATE issues SET id = 3 WHERE id = 1
+             a commit INSERT INTO comments VALUES (1, NULL, 'f')
+             b commit UPDATE issues SET title = 'edited' WHERE id = 1
+             {first} sync
+             {second} choose {side}
+             {PARENTS} => edited"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn opposite_choice_does_not_write_a_deleted_child_again() {
+    let script = format!(
+        "a push INSERT INTO comments VALUES (1, NULL, 'f', NULL)
+         b sync
+         c sync
+         b commit DELETE FROM issues WHERE id = 2
+         b commit UPDATE issues SET slug = 's'
+         c push {DELETE}
+         c commit INSERT INTO comments VALUES (2, NULL, 's', NULL)
+         a commit UPDATE comments SET body = 'edited'
+         a pull ours
+         a sync
+         b sync
+         c pull ours => conflict
+         c resolve theirs => conflict
+         c pull theirs
+         c sync
+         {PARENTS} => first"
+    );
+    let schema =
+        SCHEMA.replace("(slug))", "(slug) ON UPDATE CASCADE ON DELETE CASCADE, body TEXT)");
+    run_scenario(&schema, ROWS, &script);
+}

@@ -310,7 +310,17 @@ fn child_of_a_losing_insert_does_not_follow_the_key_update_of_another_row() {
          b commit INSERT INTO issues VALUES (3, 'ours')
          b commit UPDATE issues SET id = 4 WHERE id = 3
          b choose ours
+         {CHILDREN} => 1,2,3|1,2
+         remote SELECT title FROM comments c JOIN issues i ON issue = i.id WHERE c.id = 3 => theirs"
+    );
+    let schema = SCHEMA.replace("issues ON", "issues ON UPDATE CASCADE ON");
+    run_scenario(&schema, ROWS, &script);
+    let script = format!(
+        "a push INSERT INTO issues VALUES (3, 'theirs'); INSERT INTO comments VALUES (3, 3, 'ada')
+         b commit UPDATE issues SET id = 3 WHERE id = 2
+         b commit UPDATE issues SET id = 4 WHERE id = 3
+         b choose ours
          {CHILDREN} => 1,2|1,2"
     );
-    run_scenario(&SCHEMA.replace("issues ON", "issues ON UPDATE CASCADE ON"), ROWS, &script);
+    run_scenario(&schema, ROWS, &script);
 }

@@ -69,6 +69,8 @@ impl Choice<'_> {
                 return Ok(false);
             }
             let holder = winning.find_keys(nodes, parent_table, columns, values, 1)?.pop();
+            // The row of an undone key update keeps its UNIQUE values, and their children.
+            let holder = holder.filter(|key| replaced.original_key.as_ref() != Some(key));
             Ok(holder.is_some_and(|key| column.is_none() || key != replaced.row.key))
         };
         let mut redirected = Vec::new();

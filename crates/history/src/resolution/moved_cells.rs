@@ -62,7 +62,8 @@ impl Choice<'_> {
     }
 
     /// Fails if the winner has `row` under a key from which `resolution` has moved it, by undoing or
-    /// restoring a key update. Writing it there again would duplicate it.
+    /// restoring a key update. Writing it there again would duplicate it. So it does for a child that
+    /// `resolution` has deleted, whose references would be written again for whichever rows have them.
     pub fn check_decided_key(&self, resolution: &Resolution, row: &RowId) -> Result<()> {
         let (ConflictedMerge { history, merged, .. }, reader) =
             (*self.merge, self.sides.get_reader());
@@ -83,10 +84,10 @@ impl Choice<'_> {
                 };
                 if resolution.amendments.get(&part).is_some_and(|it| it.0 != AmendmentKind::Confirm)
                     && (writes.select_all(version, table, &row.key, filter)?.iter())
-                        .any(|it| it.write.kind.is_key_update())
+                        .any(|it| it.write.kind.is_key_update() || !table.foreign_keys.is_empty())
                 {
                     return Err(HistoryError::RefusedChoice(format!(
-                        "an earlier choice has given row {} of {} another key",
+                        "an earlier choice has deleted row {} of {} or given it another key",
                         table.format_key(&row.key),
                         table.name
                     )));

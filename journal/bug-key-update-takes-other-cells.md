@@ -15,19 +15,24 @@ A key update is stored as a delete and an insert, which are retracted whole.
 
 ## Fix
 
-`ours` writes the other changed cells to the row under its former key, except those that it has written itself. An `ON DELETE`
-action on a row that moved is undone by an update under the new key.
+`ours` is refused and names the other cells, unless our side has written them too or has removed the row. `theirs` works, and so
+does `--sql` that moves the row back. An `ON DELETE` action on a row that moved is undone by an update under the new key.
 
 ## Attempts that failed
 
-None.
+The first fix wrote the other cells again under the former key. The model tester of the fixes showed five faults: the copies
+survived a revert, counted twice if two clones resolved, beat newer `MERGE LATEST` values, restored corrected values, and could
+not lose a later conflict.
 
 ## Cost
 
-`theirs` still retracts the other cells of our own key update, like later writes under the new key. Referenced columns are not
-kept, nor is anything if the commit does not record which keys belong together.
+`ours` stops in this case. `theirs` still retracts the other cells of our own key update, like later writes under the new key.
+Nothing is refused if the commit does not record which keys belong together. If rows took each other's keys, a cell is compared
+only if the commit's net change has it under both keys.
 
 ## Tests
 
-`losing_key_update_keeps_the_other_cells_of_its_commit` and the test after it in crates/client/tests/client/resolution_actions.rs,
-and the scripts merge/losing_key_update_discards_other_cells.sh and merge/losing_delete_undoes_update_of_renamed_child.sh.
+`ours_does_not_discard_the_other_cells_of_a_key_update`, the test after it and
+`ours_does_not_discard_the_other_cells_of_rows_that_took_each_others_keys` in crates/client/tests/client/resolution_actions.rs.
+The scripts in merge are losing_key_update_discards_other_cells, losing_delete_undoes_update_of_renamed_child and those with
+ours_against_key in their names.

@@ -134,7 +134,25 @@ impl Merging<'_> {
             let is_changed = conflict.rows.iter().any(|row| changes.contains_key(row));
             let is_write_conflict = conflict.kind.is_write_conflict();
             let Some(row) = conflict.rows.first().filter(|_| is_write_conflict) else {
-                violations.extend(is_changed.then_some(conflict));
+                // Assigning such a reference, even its present value, chooses the row that has the key.
+                let mut is_assigned = false;
+                if let (ConflictKind::ReusedKey, Some(child)) =
+                    (conflict.kind, conflict.rows.first())
+                {
+                    let table = merged.schema.require_table(child.table)?;
+                    let indexes = list_columns(conflict, table);
+                    let ids = Vec::from_iter(indexes.iter().map(|&index| table.columns[index].id));
+                    is_assigned = has_unchanged_assignment(&read_set, child, &ids);
+                    if is_assigned {
+                        match columns.entry(child.clone()).or_insert(Some(Vec::new())) {
+                            Some(written) if !indexes.iter().all(|&it| table.is_key_column(it)) => {
+                                written.extend(indexes)
+                            }
+                            written => *written = None,
+                        }
+                    }
+                }
+                violations.extend((is_changed || is_assigned).then_some(conflict));
                 continue;
             };
             let table = merged.schema.require_table(row.table)?;

@@ -383,9 +383,15 @@ fn key_updates_within_a_bulk_write_conflict_only_in_their_rows() {
     let update = "UPDATE steps SET state = 'done' WHERE id IN (1, 3)";
     let exchanged = "1|test|open|31, 2|build|open|11, 3|step|done|1";
     let updated = "1|build|done|10, 2|test|open|30, 3|step|done|1";
+    // Undoing this exchange would also discard the increments of its two rows.
+    run_scenario(
+        SCHEMA,
+        &rows,
+        &format!("a push {bulk}\nb commit {update}\nb pull ours => conflict"),
+    );
     for (theirs, ours, side, expected) in [
         (bulk, update, "theirs", exchanged),
-        (bulk, update, "ours", updated),
+        (&bulk.replace("minutes + 1", "minutes + 1 WHERE id > 2")[..], update, "ours", updated),
         (update, bulk, "theirs", updated),
     ] {
         let script = format!(

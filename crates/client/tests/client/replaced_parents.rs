@@ -462,3 +462,49 @@ fn opposite_choice_does_not_write_a_deleted_child_again() {
         SCHEMA.replace("(slug))", "(slug) ON UPDATE CASCADE ON DELETE CASCADE, body TEXT)");
     run_scenario(&schema, ROWS, &script);
 }
+
+#[test]
+fn sql_gives_a_child_to_the_reinserted_row_by_assigning_its_reference() {
+    for child in CHILDREN {
+        let script = format!(
+            "a commit {DELETE}
+             a push {REINSERT}
+             b commit {child}
+             b sync => conflict
+             b resolve UPDATE comments SET issue = issue, slug = slug
+             b sync
+             {PARENTS} => other"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn child_follows_the_key_update_of_a_parent_that_both_sides_inserted() {
+    for command in ["commit", "push"] {
+        let script = format!(
+            "a {command} {WINNER}
+             b push {WINNER}; INSERT INTO comments VALUES (1, 7, NULL)
+             a commit UPDATE issues SET id = 8 WHERE id = 7
+             a choose ours
+             {PARENTS} => winner"
+        );
+        run_scenario(&SCHEMA.replace("issues,", "issues ON UPDATE CASCADE,"), ROWS, &script);
+    }
+}
+
+#[test]
+fn child_of_a_reinserted_row_does_not_pass_to_the_row_that_a_choice_restores() {
+    let script = format!(
+        "a commit {DELETE}
+         a push {REINSERT}
+         a commit {}
+         b commit UPDATE issues SET title = 'edited' WHERE id = 1
+         b choose ours
+         a sync => conflict
+         a choose theirs
+         {PARENTS}",
+        CHILDREN[0]
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}

@@ -176,18 +176,37 @@ const RENAME_ROWS: &str = "INSERT INTO users VALUES ('ada', 'Ada');
 const ISSUES: &str = "remote SELECT * FROM issues";
 
 #[test]
-fn losing_key_update_keeps_the_other_cells_of_its_commit() {
-    for (write, expected) in [
-        ("INSERT INTO comments VALUES (2, 'a-1')", "new|110"),
-        ("UPDATE issues SET title = 'ours', views = views + 1", "ours|111"),
+fn ours_does_not_discard_the_other_cells_of_a_key_update() {
+    for (write, assignments, expected) in [
+        ("INSERT INTO comments VALUES (2, 'a-1')", "", "new|110"),
+        (
+            "UPDATE issues SET title = 'ours', views = views + 1",
+            ", title = 'ours', views = views + 1",
+            "ours|111",
+        ),
     ] {
+        let confirmation = if assignments.is_empty() {
+            "\nb resolve UPDATE comments SET issue = 'a-1'"
+        } else {
+            ""
+        };
         let script = format!(
             "a push UPDATE issues SET id = 'b-1', title = 'new', views = views + 100
              b commit {write}
-             b choose ours
+             b pull ours => conflict
+             b attempt UPDATE issues SET id = 'a-1'{assignments} WHERE id = 'b-1'{confirmation}
+             b sync
              {ISSUES} => a-1|{expected}|ada"
         );
-        run_scenario_with_migrations(RENAME_SCHEMA, RENAME_ROWS, &script);
+        run_scenario(RENAME_SCHEMA, RENAME_ROWS, &script);
+        // A migration at any other line would end the stopped merge.
+        for line in ["b commit", "b pull", "b sync", "remote"] {
+            run_scenario(
+                RENAME_SCHEMA,
+                RENAME_ROWS,
+                &script.replace(line, &format!("all migrate\n{line}")),
+            );
+        }
     }
 }
 
@@ -323,4 +342,28 @@ fn child_of_a_losing_insert_does_not_follow_the_key_update_of_another_row() {
          {CHILDREN} => 1,2|1,2"
     );
     run_scenario(&schema, ROWS, &script);
+}
+
+#[test]
+fn ours_does_not_discard_the_other_cells_of_rows_that_took_each_others_keys() {
+    let script = "a push UPDATE items SET id = id + 1, stock = stock + 5
+         b commit UPDATE items SET title = 'second' WHERE id = 2
+         b choose ours => conflict
+         b choose theirs
+         remote SELECT stock FROM items => 15, 25";
+    let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT, stock INTEGER MERGE SUM)";
+    run_scenario(schema, "INSERT INTO items VALUES (1, 'one', 10), (2, 'two', 20)", script);
+}
+
+#[test]
+fn child_of_a_deleted_parent_does_not_follow_the_unique_value_of_the_next_row_with_its_key() {
+    let schema = "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE);
+        CREATE TABLE posts (id INTEGER PRIMARY KEY,
+          author TEXT REFERENCES users (login) ON UPDATE CASCADE ON DELETE CASCADE)";
+    let script = "a push INSERT INTO posts VALUES (1, 'ada')
+         b edit DELETE FROM users
+         b commit INSERT INTO users VALUES (1, 'bob')
+         b choose ours
+         remote SELECT author FROM posts";
+    run_scenario(schema, "INSERT INTO users VALUES (1, 'ada')", script);
 }

@@ -8,6 +8,7 @@ mod reinserts;
 mod replaced_inserts;
 mod unique_values;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
@@ -17,8 +18,8 @@ use itertools::Itertools;
 
 use self::reinserts::Reinsert;
 use self::replaced_inserts::ReplacedInsert;
-use self::unique_values::ValueWrites;
-use super::amended::AmendedWrite;
+use self::unique_values::{FormerWrites, ValueWrites};
+use super::amended::{AmendedWrite, WriteStatus};
 use super::cell::{ColumnReference, DecodedWrite};
 use super::consequence::is_same_key;
 use super::key_writes::KeyWrites;
@@ -47,6 +48,8 @@ struct KeyChanges {
     /// The resolutions that wrote the whole row. The children of both sides refer to that row.
     resolutions: Vec<Stamp>,
     replaced_inserts: Vec<ReplacedInsert>,
+    /// The inserts that are retracted together with the delete of the different row that has the key again.
+    undone_reinserts: Vec<AmendedWrite>,
     /// The writes to a referenced UNIQUE value. The fields above concern only primary keys.
     value_writes: Vec<ValueWrites>,
     reinserts: Vec<Reinsert>,
@@ -59,6 +62,7 @@ impl KeyChanges {
             && self.amended_key_updates.is_empty()
             && self.amended_inserts.is_empty()
             && self.replaced_inserts.is_empty()
+            && self.undone_reinserts.is_empty()
             && self.value_writes.is_empty()
             && self.reinserts.is_empty()
     }
@@ -76,6 +80,7 @@ struct ReferenceCheck<'a> {
     unchecked_rows: Option<&'a [RowId]>,
     /// Whether to check [`KeyChanges::reinserts`] instead of the other changes.
     checks_reinserts: bool,
+    former_writes: RefCell<FormerWrites>,
 }
 
 impl WriteCheck<'_> {
@@ -104,6 +109,7 @@ impl WriteCheck<'_> {
                         first_position,
                         unchecked_rows: None,
                         checks_reinserts: false,
+                        former_writes: RefCell::default(),
                     };
                     check.check_incoming_children(&mut conflicts)?;
                     if incoming_tables.contains(&table) {
@@ -116,6 +122,11 @@ impl WriteCheck<'_> {
             .any(|(stamp, _)| stamp.ancestors.get_prefix() < stamp.position);
         let has_unseen_commits =
             has_concurrent_commits || first_position < self.entry.first_position;
+        // In one series of plain commits on the tip, every author had all earlier writes.
+        let stamps = self.entry.list_stamped_commits().map(|(stamp, _)| stamp);
+        let is_serial = first_position == self.entry.first_position
+            && stamps.tuple_windows().all(|(earlier, later)| later.descends_from(&earlier))
+            && self.entry.commits.iter().all(|it| it.commit.amendments.is_empty());
         let last_positions = self.list_last_positions();
         for child in schema.tables.values().filter(|_| has_unseen_commits) {
             for reference in &child.foreign_keys {
@@ -125,7 +136,7 @@ impl WriteCheck<'_> {
                     continue;
                 }
                 let last = last_positions.get(&child.id).max(last_positions.get(&parent.id));
-                let may_have_reinserts = match last {
+                let may_have_reinserts = match last.filter(|_| !is_serial) {
                     Some(&last) => {
                         (reader.find_first_delete(parent.id, first_position, &skipped)?)
                             .is_some_and(|position| position < last)
@@ -145,6 +156,7 @@ impl WriteCheck<'_> {
                         first_position,
                         unchecked_rows,
                         checks_reinserts,
+                        former_writes: RefCell::default(),
                     };
                     check.check_incoming_children(&mut conflicts)?;
                     check.check_incoming_parents(&mut conflicts)?;
@@ -296,7 +308,7 @@ impl ReferenceCheck<'_> {
         if !is_same_key(&self.reference.parent_columns, &self.parent.primary_key) {
             return Ok(KeyChanges { value_writes: self.read_value_writes(key)?, ..changes });
         }
-        let mut has_decision = false;
+        let (mut has_decision, mut is_rewritten, mut retracted) = (false, false, Vec::new());
         for version in (1..=rows.version.0).rev().map(SchemaVersion) {
             let record = rows.history.get_record(rows.branch, version)?;
             let Some(table) = record.schema.get_table(self.parent.id) else { break };
@@ -304,6 +316,9 @@ impl ReferenceCheck<'_> {
                 rows.get_writes().list_live(version, table, key, self.first_position, |_| true)?;
             has_decision |= amended.iter().any(|write| write.column.is_none())
                 || live.iter().any(|write| write.write.kind.is_resolution());
+            is_rewritten |= live
+                .iter()
+                .any(|it| it.get_inserted_row().is_some() && it.write.kind.is_resolution());
             for write in live {
                 if write.is_former_key() {
                     changes.key_updates.push(write.stamp);
@@ -325,10 +340,26 @@ impl ReferenceCheck<'_> {
                     changes.amended_key_updates.push(write);
                 } else if table.content_key.is_some() && target.get_inserted_row().is_some() {
                     changes.amended_inserts.push((version, write));
+                } else if !target.is_update()
+                    && !target.write.kind.is_resolution()
+                    && write.get_status() == WriteStatus::Retracted
+                {
+                    let cells = self.list_plain_cells(version, target)?.into_iter();
+                    let cells = BTreeMap::from_iter(cells.map(|(id, value)| (id, value.clone())));
+                    retracted.push((target.is_delete(), cells, write));
                 }
             }
             if !record.lineage_map.is_identity(table.id) {
                 break;
+            }
+        }
+        let (deletes, inserts): (Vec<_>, Vec<_>) = retracted.into_iter().partition(|it| it.0);
+        for (_, cells, insert) in inserts.into_iter().filter(|_| !is_rewritten) {
+            let mut earlier = deletes.iter().filter(|it| insert.target.descends_from(&it.2.target));
+            if earlier.any(|(_, deleted, _)| {
+                deleted.iter().any(|(id, value)| cells.get(id).is_some_and(|it| it != value))
+            }) {
+                changes.undone_reinserts.push(insert);
             }
         }
         if has_decision {
@@ -422,7 +453,15 @@ impl ReferenceCheck<'_> {
                     && !(insert.decisions.iter().chain([&insert.winner]))
                         .all(|it| self.check.are_acknowledged(it, author))
             };
+            let is_undone = |insert: &AmendedWrite| {
+                insert.is_stale_in_view(|it| author.includes(it))
+                    && insert.get_newest_amendment().is_some_and(|it| {
+                        (is_restored || it.position.max(author.position) >= entry_position)
+                            && !self.check.are_acknowledged(it, author)
+                    })
+            };
             is_redirected &= changes.replaced_inserts.iter().any(is_replaced)
+                || changes.undone_reinserts.iter().any(is_undone)
                 || self.has_acquired_value(
                     parent_key,
                     &changes.value_writes,

@@ -13,7 +13,7 @@ use crate::{AmendmentKind, CommitId, Result, RowDelta, WriteKind};
 impl Choice<'_> {
     /// Adds to `undone` its foreign key actions and the writes to the children of its rows, and returns
     /// the commits that have such actions. The `replaced` inserts lose without being undone. What cannot be
-    /// undone or kept by an amendment is written to `resolution`.
+    /// undone by an amendment is written to `resolution`.
     pub fn add_effects(
         &self,
         resolution: &mut Resolution,
@@ -62,7 +62,7 @@ impl Choice<'_> {
                 undone.extend(effects);
                 self.add_repeated_deletes(undone)?;
                 self.restore_references(resolution, undone, cascades.restored_references)?;
-                self.keep_cells_of_key_updates(resolution, undone)?;
+                self.check_cells_of_key_updates(undone)?;
                 return Ok(cascading_ids);
             }
             undone.extend(children);

@@ -99,13 +99,14 @@ impl Choice<'_> {
         Ok(None)
     }
 
-    /// Returns whether two inserts differ in a column without a rule.
-    fn are_different_inserts(&self, left: &SideWrite, right: &SideWrite) -> Result<bool> {
+    /// Returns whether the rows of two inserts, or undone deletes, differ in a column without a rule.
+    pub fn are_different_inserts(&self, left: &SideWrite, right: &SideWrite) -> Result<bool> {
         let mut cells = BTreeMap::new();
         for write in [left, right] {
             let schema = self.merge.history.get_schema(self.merge.merged, write.version)?;
             let table = get_table(&schema, write.row.table)?;
-            let row = write.delta.apply(table, &write.row.key, None)?.unwrap_or_default();
+            let (RowDelta::Insert(row) | RowDelta::Delete(row)) = &write.delta else { continue };
+            let row = table.decode_row(&write.row.key, row)?;
             for (column, value) in
                 table.columns.iter().zip(row).filter(|it| it.0.merge_rule.is_none())
             {

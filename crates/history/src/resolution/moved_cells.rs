@@ -1,11 +1,12 @@
 //! Separates an update of a primary key from the other cells that its commit wrote to the row.
 //!
 //! Both are stored as one insert of the new key, which can only be retracted whole. Where just one of
-//! them loses, the resolution writes the other cells.
+//! them loses, the resolution writes the restored references or is refused.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion};
+use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Value};
+use itertools::Itertools;
 
 use super::cascades::has_action;
 use super::choice::Choice;
@@ -15,7 +16,7 @@ use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{WriteReader, list_amended_writes};
 use crate::timeline::WriteFilter;
-use crate::{AmendmentKind, CellChange, HistoryError, Result, RowDelta, WriteKind};
+use crate::{AmendmentKind, CellChange, HistoryError, Result, RowDelta};
 
 /// Changes of some cells of one row.
 pub(super) type CellUpdate = (SchemaVersion, RowId, Vec<CellChange>);
@@ -100,13 +101,9 @@ impl Choice<'_> {
         Ok(())
     }
 
-    /// Where `ours` retracts a key update among `undone`, writes the other cells that it changed to the
-    /// row under its former key. A cell that the winner has written keeps the winner's value.
-    pub fn keep_cells_of_key_updates(
-        &self,
-        resolution: &mut Resolution,
-        undone: &[SideWrite],
-    ) -> Result<()> {
+    /// Fails if `ours` would retract a key update among `undone` whose commit changed other cells of the
+    /// row, because no conflict names those. A cell that the winner has written does not count.
+    pub fn check_cells_of_key_updates(&self, undone: &[SideWrite]) -> Result<()> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
         let key_updates = undone.iter().filter(|it| {
             self.winner == Side::Ours
@@ -114,50 +111,72 @@ impl Choice<'_> {
                 && it.undo == AmendmentKind::Retract
                 && it.kind.is_key_update()
         });
-        let deletes = key_updates.clone().filter(|it| it.kind == WriteKind::FormerKey);
-        let deletes: BTreeMap<_, _> =
-            deletes.map(|it| ((it.stamp.id, it.row.clone()), &it.delta)).collect();
         let undone_tables: BTreeSet<_> = undone.iter().map(|write| write.row.table).collect();
-        for insert @ SideWrite { version, delta, original_key, .. } in key_updates {
-            let (RowDelta::Insert(after), Some(key)) = (delta, original_key) else { continue };
-            let row = RowId { table: insert.row.table, key: key.clone() };
-            let Some(RowDelta::Delete(before)) = deletes.get(&(insert.stamp.id, row.clone()))
-            else {
-                continue;
-            };
+        // The cells of each row before and after a commit, by its key before that commit.
+        let mut rows = BTreeMap::<_, [BTreeMap<ColumnId, Value>; 2]>::new();
+        for SideWrite { version, row, stamp, delta, original_key, .. } in key_updates {
             let schema = history.get_schema(merged, *version)?;
             let table = get_table(&schema, row.table)?;
-            let (before, after) = (table.decode_row(key, before)?, table.decode_row(key, after)?);
-            let Some(RowDelta::Update(mut cells)) =
-                RowDelta::compute(table, Some(&before), Some(&after))
-            else {
-                continue;
-            };
-            let last_version = self.sides.find_last_version(*version, &row)?;
-            let winning = self.sides.list_writes(
-                self.winner,
-                last_version,
-                &Cells { row: row.clone(), columns: None },
-            )?;
-            if !winning.iter().all(SideWrite::is_update)
-                || self.merge.find_side_row(self.winner, *version, &row)?.flatten().is_none()
-            {
+            let states =
+                [(Some(&row.key), &delta.clone().invert()), (original_key.as_ref(), delta)];
+            for (index, (key, delta)) in states.into_iter().enumerate() {
+                let Some(key) = key.cloned() else { continue };
+                let cells = &mut rows
+                    .entry((stamp.id, *version, RowId { table: row.table, key }))
+                    .or_default()[index];
+                match delta {
+                    RowDelta::Insert(encoded) => cells.extend(
+                        table
+                            .columns
+                            .iter()
+                            .map(|it| it.id)
+                            .zip(table.decode_row(&row.key, encoded)?),
+                    ),
+                    RowDelta::Update(changes) => {
+                        cells.extend(changes.iter().map(|it| (it.column, it.after.clone())))
+                    }
+                    RowDelta::Delete(_) => {}
+                }
+            }
+        }
+        for ((_, version, row), [before, after]) in rows {
+            let schema = history.get_schema(merged, version)?;
+            let table = get_table(&schema, row.table)?;
+            // The foreign key actions of the undone writes are undone too.
+            let keys = table
+                .foreign_keys
+                .iter()
+                .filter(|it| has_action(it) && undone_tables.contains(&it.parent_table));
+            let excluded: BTreeSet<_> =
+                keys.flat_map(|it| &it.columns).chain(&table.primary_key).collect();
+            let mut changed = Vec::from_iter(table.columns.iter().filter(|it| {
+                !excluded.contains(&it.id)
+                    && before
+                        .get(&it.id)
+                        .zip(after.get(&it.id))
+                        .is_some_and(|(old, new)| old != new)
+            }));
+            if changed.is_empty() {
                 continue;
             }
-            // The foreign key actions of the undone writes are undone too.
-            let keys = table.foreign_keys.iter();
-            let keys = keys.filter(|it| has_action(it) && undone_tables.contains(&it.parent_table));
-            let referenced =
-                schema.list_references_to(table.id).flat_map(|(_, it)| &it.parent_columns);
-            let mut excluded: BTreeSet<ColumnId> =
-                keys.flat_map(|it| &it.columns).chain(referenced).copied().collect();
-            let is_counter =
-                |id| table.get_column(id).is_some_and(|it| it.merge_rule == Some(MergeRule::Sum));
-            excluded.extend(
-                winning.iter().filter_map(|it| it.to_part().3).filter(|&id| !is_counter(id)),
-            );
-            cells.retain(|cell| !excluded.contains(&cell.column));
-            resolution.writes.add_update(history, merged, *version, &row, cells)?;
+            let last_version = self.sides.find_last_version(version, &row)?;
+            let cells = Cells { row: row.clone(), columns: None };
+            let winning = self.sides.list_writes(self.winner, last_version, &cells)?;
+            changed.retain(|column| {
+                column.merge_rule == Some(MergeRule::Sum)
+                    || winning.iter().all(|it| it.to_part().3 != Some(column.id))
+            });
+            if !changed.is_empty()
+                && winning.iter().all(SideWrite::is_update)
+                && self.merge.find_side_row(self.winner, version, &row)?.flatten().is_some()
+            {
+                return Err(HistoryError::RefusedChoice(format!(
+                    "the commit that changed the key of row {} of {} would also lose its writes to {}",
+                    table.format_key(&row.key),
+                    table.name,
+                    changed.iter().map(|column| &column.name).join(", ")
+                )));
+            }
         }
         Ok(())
     }

@@ -47,15 +47,26 @@ impl Choice<'_> {
         Ok(cells.and_then(|cells| take_inserts(conflict, parent, &cells, losing)))
     }
 
-    /// Returns whether the loser has inserted a row of its own as `parent`. Its children mean that row.
+    /// Returns whether the loser has inserted a different row as `parent`. Its children mean that row.
     fn has_losing_insert(&self, parent: &RowId) -> Result<bool> {
         let cells = Cells { row: parent.clone(), columns: None };
-        let writes = self.sides.list_all_writes(self.winner.to_opposite(), self.version, &cells)?;
-        Ok(writes.iter().any(|it| {
-            it.is_own
-                && (matches!(it.delta, RowDelta::Insert(_))
-                    || (it.is_update() && it.kind == WriteKind::FormerKey))
-        }))
+        let mut losing =
+            self.sides.list_all_writes(self.winner.to_opposite(), self.version, &cells)?;
+        losing.retain(|write| write.is_own);
+        let mut winning = self.sides.list_writes(self.winner, self.version, &cells)?;
+        winning.retain(|write| !write.is_update() && !write.is_removal());
+        let has_delete = losing.iter().any(|write| matches!(write.delta, RowDelta::Delete(_)));
+        for insert in losing.iter().filter(|write| matches!(write.delta, RowDelta::Insert(_))) {
+            // Without an insert of the winner's own, it has merged with one that both sides have.
+            let mut is_same_row = winning.is_empty();
+            for other in &winning {
+                is_same_row |= !self.are_different_inserts(insert, other)?;
+            }
+            if has_delete || !is_same_row {
+                return Ok(true);
+            }
+        }
+        Ok(losing.iter().any(|write| write.is_update() && write.kind == WriteKind::FormerKey))
     }
 
     /// Like [`Self::take_inserted_children`], if the winner has updated the referenced UNIQUE value.

@@ -252,3 +252,21 @@ fn new_children_read_the_missed_writes_of_their_parent_once() {
     let record_count = timeline.record_count.into_inner();
     assert!(record_count < 5 * WRITE_COUNT, "{record_count}");
 }
+
+#[test]
+fn new_child_reads_the_missed_key_updates_of_its_parent_once() {
+    const UPDATE_COUNT: usize = 100;
+    let old = Database::new(
+        "CREATE TABLE parents (id INTEGER PRIMARY KEY, name TEXT UNIQUE);
+         CREATE TABLE children (id INTEGER PRIMARY KEY, parent TEXT REFERENCES parents (name))",
+    )
+    .execute("INSERT INTO parents VALUES (1, 'open'), (2, 'done')");
+    let commits = [old.commit("INSERT INTO children VALUES (1, 'open')")];
+    let new = (0..UPDATE_COUNT).fold(old, |it, _| it.execute("UPDATE parents SET id = 3 - id"));
+    let timeline = <CountingTimeline>::default();
+    let request = MergeRequest { commits: &commits, ..MergeRequest::default() };
+    let outcome = new.history.merge(&new.branch, &timeline, request).unwrap();
+    assert!(matches!(outcome, MergeOutcome::Merged(_)));
+    let record_count = timeline.record_count.into_inner();
+    assert!(record_count < 10 * UPDATE_COUNT, "{record_count}");
+}

@@ -63,8 +63,7 @@ impl ReferenceCheck<'_> {
                         && !delete.write.kind.is_key_update()
                         && insert.stamp.descends_from(&delete.stamp)
                         && self.list_plain_cells(version, delete)?.iter().any(is_changed)
- // One user's commit updates the row, even if it stores the delete separately.
- && !(insert.stamp.position == delete.stamp.position + 1 && rows.reader.has_stashed_deletes(&delete.stamp)?)
+                        && !self.are_parts_of_one_commit(&delete.stamp, &insert.stamp)?
                     {
                         reinserts.push(Reinsert {
                             delete: delete.stamp.clone(),
@@ -82,8 +81,14 @@ impl ReferenceCheck<'_> {
         Ok(reinserts)
     }
 
+    /// Returns whether `delete` holds stashed changes of `insert`. Such a commit updates the row.
+    fn are_parts_of_one_commit(&self, delete: &Stamp, insert: &Stamp) -> Result<bool> {
+        Ok(insert.position == delete.position + 1
+            && self.check.rows.reader.has_stashed_deletes(delete)?)
+    }
+
     /// Returns the cells without a merge rule of the row that `write` inserts or deletes at `version`.
-    fn list_plain_cells<'w>(
+    pub(super) fn list_plain_cells<'w>(
         &self,
         version: SchemaVersion,
         write: &'w DecodedWrite,

@@ -1,6 +1,7 @@
 //! Finds references to a UNIQUE value that belonged to another row for their authors.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use anabranch_table::{ColumnId, Key, Row, RowId, SchemaVersion, TableSchema, Value};
 use itertools::Itertools;
@@ -12,6 +13,25 @@ use crate::merge::cell::{ColumnReference, DecodedWrite};
 use crate::stamp::Stamp;
 use crate::timeline::WriteFilter;
 use crate::{Result, TableWrites, WriteKind};
+
+/// The number of writes above which [`FormerWrites`] is cleared.
+const MAX_CACHED_WRITE_COUNT: usize = 1 << 17;
+
+/// The writes to the keys that parents have left. A row can return to one key many times.
+#[derive(Default)]
+pub(super) struct FormerWrites {
+    by_key: BTreeMap<Key, Rc<[ValueWrites]>>,
+    write_count: usize,
+}
+
+/// How a row got a referenced value, as far as the writes to one key tell.
+#[derive(PartialEq)]
+enum ValueOrigin {
+    Retained,
+    Acquired,
+    /// The commit at that position moved the row, with the value, from that key.
+    FormerKey(Key, u64),
+}
 
 /// The writes of one version to the referenced columns of one row, retracted or not.
 pub(super) struct ValueWrites {
@@ -101,7 +121,7 @@ impl ReferenceCheck<'_> {
         let Some(merged) = check.head.get_row(check.rows.reader.nodes, parent.id, key)? else {
             return Ok(false);
         };
-        if self.has_value_in_view(&merged, versions, &has_met, u64::MAX)? {
+        if self.has_value_in_view(&merged, versions, &has_met)? {
             return Ok(false);
         }
         // The author can have had an earlier write of the value, which those of `versions` did not have.
@@ -112,7 +132,6 @@ impl ReferenceCheck<'_> {
                 &merged,
                 &self.read_value_writes_from(key, prefix)?,
                 &has_met,
-                u64::MAX,
             )?
         {
             return Ok(false);
@@ -154,66 +173,90 @@ impl ReferenceCheck<'_> {
     }
 
     /// Returns whether the `merged` parent, whose writes are `versions`, has its referenced value with
-    /// only the commits that `has_met` accepts. Key updates from `end_position` on are not followed.
+    /// only the commits that `has_met` accepts.
     fn has_value_in_view(
         &self,
         merged: &Row,
         versions: &[ValueWrites],
         has_met: &dyn Fn(&Stamp) -> bool,
-        end_position: u64,
     ) -> Result<bool> {
-        let Self { check, parent, reference, .. } = *self;
-        for index in parent.get_column_indexes(&reference.parent_columns) {
-            let (id, value) = (parent.columns[index].id, Some(&merged[index]));
-            let mut had_value = true;
-            for ValueWrites { version, writes, amended } in versions {
-                let schema = check.rows.history.get_schema(check.rows.branch, *version)?;
-                let Some(at) = find_column(get_table(&schema, parent.id)?, id) else { break };
-                let mut unseen = writes
-                    .iter()
-                    .filter(|it| it.stamp.position < end_position && !has_met(&it.stamp));
-                // The author's parent can have come from another key. A hidden key identifies no row.
-                if let Some(arrival) = unseen.rfind(|write| {
-                    let is_reinserted =
-                        parent.get_hidden_key_index().is_some() && !write.is_update();
-                    (write.write.kind.is_key_update() || is_reinserted)
-                        && write.get_written_value(at) == value
-                }) {
-                    had_value = match &arrival.write.original_key {
-                        Some(key) => {
-                            let former = self.read_value_writes(key)?;
-                            self.has_value_in_view(
-                                merged,
-                                &former,
-                                has_met,
-                                arrival.stamp.position,
-                            )?
-                        }
-                        None => true,
-                    };
-                    break;
-                }
-                let mut seen = writes.iter().filter(|it| has_met(&it.stamp)).cloned().collect_vec();
-                remove_retracted(&mut seen, amended, has_met);
-                if let Some(last) = seen.iter().rfind(|write| write.is_writing(id)) {
-                    had_value = last.get_written_value(at) == value;
-                    break;
-                }
-                if let Some(first) = writes.iter().find(|write| write.is_writing(id)) {
-                    had_value = match first.get_inserted_row() {
-                        // Any other insert can repeat an existing row, or be its move by release 0.1.0.
-                        Some(row) => {
-                            first.write.kind != WriteKind::Edit && Some(&row[at.index]) == value
-                        }
-                        None => get_previous_value(first, at) == value,
-                    };
-                }
+        for index in self.parent.get_column_indexes(&self.reference.parent_columns) {
+            let cell = (self.parent.columns[index].id, &merged[index]);
+            let mut origin = self.find_value_origin(cell, versions, has_met, u64::MAX)?;
+            while let ValueOrigin::FormerKey(key, position) = origin {
+                origin = self.find_value_origin(
+                    cell,
+                    &self.read_former_writes(key)?,
+                    has_met,
+                    position,
+                )?;
             }
-            if !had_value {
+            if origin == ValueOrigin::Acquired {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Like [`Self::read_value_writes`], through the cache of former keys.
+    fn read_former_writes(&self, key: Key) -> Result<Rc<[ValueWrites]>> {
+        let mut cache = self.former_writes.borrow_mut();
+        if let Some(versions) = cache.by_key.get(&key) {
+            return Ok(Rc::clone(versions));
+        }
+        if cache.write_count > MAX_CACHED_WRITE_COUNT {
+            *cache = FormerWrites::default();
+        }
+        let versions: Rc<[_]> = self.read_value_writes(&key)?.into();
+        cache.write_count += 1 + versions.iter().map(|it| it.writes.len()).sum::<usize>();
+        cache.by_key.insert(key, Rc::clone(&versions));
+        Ok(versions)
+    }
+
+    /// Returns how the row with the writes `versions` got `value` in the column `id`, given only the
+    /// commits that `has_met` accepts. Key updates from `end_position` on are not followed.
+    fn find_value_origin(
+        &self,
+        (id, value): (ColumnId, &Value),
+        versions: &[ValueWrites],
+        has_met: &dyn Fn(&Stamp) -> bool,
+        end_position: u64,
+    ) -> Result<ValueOrigin> {
+        let Self { check, parent, .. } = *self;
+        let (value, mut had_value) = (Some(value), true);
+        for ValueWrites { version, writes, amended } in versions {
+            let schema = check.rows.history.get_schema(check.rows.branch, *version)?;
+            let Some(at) = find_column(get_table(&schema, parent.id)?, id) else { break };
+            let earlier = &writes[..writes.partition_point(|it| it.stamp.position < end_position)];
+            // The author's parent can have come from another key. A hidden key identifies no row.
+            if let Some(arrival) = earlier.iter().rfind(|write| {
+                let is_reinserted = parent.get_hidden_key_index().is_some() && !write.is_update();
+                !has_met(&write.stamp)
+                    && (write.write.kind.is_key_update() || is_reinserted)
+                    && write.get_written_value(at) == value
+            }) {
+                return Ok(match &arrival.write.original_key {
+                    Some(key) => ValueOrigin::FormerKey(key.clone(), arrival.stamp.position),
+                    None => ValueOrigin::Retained,
+                });
+            }
+            let mut seen = writes.iter().filter(|it| has_met(&it.stamp)).cloned().collect_vec();
+            remove_retracted(&mut seen, amended, has_met);
+            if let Some(last) = seen.iter().rfind(|write| write.is_writing(id)) {
+                had_value = last.get_written_value(at) == value;
+                break;
+            }
+            if let Some(first) = writes.iter().find(|write| write.is_writing(id)) {
+                had_value = match first.get_inserted_row() {
+                    // Any other insert can repeat an existing row, or be its move by release 0.1.0.
+                    Some(row) => {
+                        first.write.kind != WriteKind::Edit && Some(&row[at.index]) == value
+                    }
+                    None => get_previous_value(first, at) == value,
+                };
+            }
+        }
+        Ok(if had_value { ValueOrigin::Retained } else { ValueOrigin::Acquired })
     }
 
     /// Returns whether an incoming resolution that had `author` took the referenced value of `holder`

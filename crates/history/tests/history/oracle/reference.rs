@@ -97,6 +97,12 @@ impl Oracle {
         });
         let is_replaced = |author: &&Commit| {
             self.has_replaced_insert(commits, version - older_count..=version, parent, author)
+                || self.has_undone_reinsert(
+                    commits,
+                    version - older_count..=version,
+                    parent,
+                    author,
+                )
         };
         let versions = version - older_count..=version;
         has_returned_reference
@@ -182,6 +188,49 @@ impl Oracle {
                 && !authors.iter().any(has_new_row)
                 && (authors.iter().any(|it| !accepted.contains(&it.number))
                     || amended.iter().any(has_returned))
+        })
+    }
+
+    /// Returns whether `author` had an insert of `parent` that is retracted, as is the delete of a different row before it.
+    fn has_undone_reinsert(
+        &self,
+        commits: &CommitSet,
+        versions: RangeInclusive<u32>,
+        parent: &RowName,
+        author: &Commit,
+    ) -> bool {
+        let (mut deletes, mut inserts) = (Vec::new(), Vec::new());
+        for version in versions {
+            let live = self.collect_writes(commits, version).remove(parent).unwrap_or_default();
+            let table = &self.schemas[version as usize][&parent.0];
+            if live.iter().any(|it| it.write.kind == WriteKind::Restore) {
+                return false;
+            }
+            for it in
+                self.collect_amended_writes(commits, version).remove(parent).into_iter().flatten()
+            {
+                let write = &self.commits[it.target].writes[&version][parent];
+                if write.is_former_key
+                    || write.is_resolution
+                    || !it.is_retracted(&self.commits, None)
+                {
+                    continue;
+                }
+                let cells = write.cells.iter().chain(&write.deleted_cells);
+                let cells = Vec::from_iter(cells.filter(|it| table.columns[it.0].rule.is_none()));
+                if write.kind == WriteKind::Delete {
+                    deletes.push((it.target, cells));
+                } else if write.kind == WriteKind::Insert
+                    && !table.has_content_key
+                    && it.is_stale(&self.commits, &author.list_seen())
+                {
+                    inserts.push((it.target, cells));
+                }
+            }
+        }
+        iproduct!(&deletes, &inserts).any(|((delete, deleted), (insert, inserted))| {
+            self.commits[*insert].ancestors.contains(delete)
+                && iproduct!(deleted, inserted).any(|(old, new)| old.0 == new.0 && old.1 != new.1)
         })
     }
 

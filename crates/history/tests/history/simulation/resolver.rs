@@ -144,7 +144,7 @@ impl Resolver {
 }
 
 /// Asserts that `theirs` writes nothing, except to keep the remote's values in a row that our commits
-/// have inserted too, and to delete again a row of a table in which they deleted at an older version.
+/// have inserted too, and to repeat a delete of theirs that it retracts at an older version.
 fn assert_only_undoes(checker: &Checker, merge: &ConflictedMerge, content: &CommitContent) {
     let ours = merge.request.commits.iter().filter(|it| Some(it.id()) != merge.resolving_commit);
     for changeset in &content.changesets {
@@ -160,7 +160,20 @@ fn assert_only_undoes(checker: &Checker, merge: &ConflictedMerge, content: &Comm
                         && own.any(|it| it.1 == row.key && matches!(it.2, RowDelta::Insert(_)))
                 }
                 RowDelta::Delete(_) => {
-                    own.any(|it| it.0 < changeset.version && matches!(it.2, RowDelta::Delete(_)))
+                    let retractions = content.amendments.iter().filter(|it| {
+                        it.kind == AmendmentKind::Retract
+                            && it.writes.version < changeset.version
+                            && ours.clone().any(|commit| commit.id() == it.target)
+                    });
+                    let mut retracted = retractions.flat_map(|it| {
+                        let tables =
+                            it.writes.tables.iter().filter(|(table, _)| *table == row.table);
+                        tables.flat_map(|(table, writes)| {
+                            checker.list_deltas(it.writes.version, *table, writes)
+                        })
+                    });
+                    retracted
+                        .any(|(key, delta)| key == row.key && matches!(delta, RowDelta::Delete(_)))
                 }
                 RowDelta::Insert(_) => false,
             };
@@ -198,6 +211,27 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
         };
         let [our_state, their_state] = [&ours, &theirs].map(|it| oracle.compute_state(it, version));
         let mut shared_keys = their_state.rows.keys().filter(|it| our_state.rows.contains_key(it));
+        // One of their commits has changed both the key of the named row and another of its cells.
+        for (commit, rows) in
+            losing.iter().filter_map(|commit| commit.writes.get(&version).map(|it| (commit, it)))
+        {
+            for (write, original) in
+                rows.values().filter_map(|it| Some((it, it.original_row.as_ref()?)))
+            {
+                let ((table, key), key_columns) =
+                    (describe_row(original), &oracle.schemas[version as usize][&original.0].key);
+                if reason.contains(&format!("changed the key of row {key} of {table} would"))
+                    && let Some(before) =
+                        oracle.compute_state(&commit.ancestors, version).rows.get(original)
+                    && write
+                        .cells
+                        .iter()
+                        .any(|(id, cell)| !key_columns.contains(id) && before[id] != *cell)
+                {
+                    return true;
+                }
+            }
+        }
         [&our_state, &their_state].iter().all(|state| state.version == version)
             && shared_keys.any(|name| {
                 let is_inserting = |commit: &Commit| {

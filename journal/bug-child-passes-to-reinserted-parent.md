@@ -25,6 +25,10 @@ The first version reported a conflict between the parts of a recovered history, 
 which are stored as two commits if they reset a counter. The history simulation showed that it missed a reference which a revert
 restores.
 
+The model tester of the fixes found two faults of the second version. `resolve --sql` could not keep the child with the new row, and
+now does if it assigns the reference (merge/sql_cannot_keep_child_of_reinserted_parent.sh). A reload of a table without concurrent
+commits was checked row by row, which is now skipped.
+
 ## Cost
 
 The timeline has one more record for each table in which a commit deletes rows. A push reads those of the commits that it missed,

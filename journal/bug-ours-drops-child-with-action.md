@@ -23,7 +23,8 @@ or UNIQUE value. If the reference is a part of the child's primary key, the chil
 The first version wrote that move as a plain delete and insert. The model test showed that a revert of the child's own write then
 left it under two keys, so the move is recorded as a key update.
 
-It also let the child of a losing insert follow our different row with that key. A child now follows only a row that both sides had.
+It also let the child of a losing insert follow our different row with that key. A child now follows only a row that both sides had,
+or that both inserted with equal cells (merge/ours_rename_drops_child_of_equal_insert.sh).
 
 ## Cost
 

@@ -14,9 +14,10 @@ use itertools::Itertools;
 use crate::changeset::{edit_rows, read_row};
 use crate::history::get_table;
 use crate::merge::{
-    DecodedWrite, WriteReader, WriteStatus, compute_copy_identity, list_amended_writes,
-    visit_entries,
+    AmendedWrite, DecodedWrite, WriteReader, WriteStatus, compute_copy_identity,
+    list_amended_writes, visit_entries,
 };
+use crate::stamp::Stamp;
 use crate::timeline::{SkippedCopies, TimelineReader};
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitKind, Conflict, ConflictKind,
@@ -49,7 +50,7 @@ impl History {
             Err(conflict) => return Ok(Err(conflict)),
         }
         for amendment in &mut amendments {
-            remove_settled_writes(self, &reader, &later, amendment)?;
+            remove_settled_writes(self, &reader, commits, &later, amendment)?;
         }
         amendments.retain(|amendment| !amendment.writes.tables.is_empty());
         for amendment in &amendments {
@@ -232,6 +233,7 @@ fn invert_commits(commits: &[Commit]) -> Vec<Amendment> {
 fn remove_settled_writes(
     history: &History,
     reader: &TimelineReader,
+    reverted: &[Commit],
     later: &[Commit],
     amendment: &mut Amendment,
 ) -> Result<()> {
@@ -240,11 +242,29 @@ fn remove_settled_writes(
     let (nodes, schema) = (history.get_nodes(), history.get_schema(reader.branch, *version)?);
     let status =
         if *kind == AmendmentKind::Retract { WriteStatus::Retracted } else { WriteStatus::Live };
+    // A resolution of uncommitted changes is reverted with their commit, so it settles nothing, and its
+    // revert must not undo a revert of the writes that lost.
+    let stashed = later.iter().filter(|it| it.kind == CommitKind::Stashed && !it.moves_rows());
+    let stashed_ids: HashSet<_> = stashed.map(Commit::id).collect();
+    let is_reverted = |stamp: &Stamp| reverted.iter().any(|commit| commit.id() == stamp.id);
+    let is_settled = |write: &AmendedWrite| {
+        let mut retractions = write.list_retractions().into_iter();
+        match (write.get_status(), status) {
+            (WriteStatus::Retracted, WriteStatus::Retracted) => {
+                retractions.any(|it| is_reverted(it) || !stashed_ids.contains(&it.id))
+            }
+            (WriteStatus::Retracted, _) => {
+                write.list_commits().any(|it| stashed_ids.contains(&it.id) && is_reverted(it))
+                    && retractions.any(|it| !is_reverted(it) && !stashed_ids.contains(&it.id))
+            }
+            (current, _) => current == status,
+        }
+    };
     for (table, writes) in tables.iter_mut() {
         let table = get_table(&schema, *table)?;
         let remove_settled = |key: &Key, mut delta: RowDelta| -> Result<Option<RowDelta>> {
             let mut settled = list_amended_writes(reader, *version, table, key, target.position)?;
-            settled.retain(|it| it.target.id == target.id && it.get_status() == status);
+            settled.retain(|it| it.target.id == target.id && is_settled(it));
             if let RowDelta::Update(cells) = &mut delta {
                 cells.retain(|cell| !settled.iter().any(|it| it.is_writing(cell.column)));
                 settled.retain(|_| cells.is_empty());

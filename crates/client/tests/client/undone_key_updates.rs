@@ -222,3 +222,24 @@ fn sql_resolves_a_delete_under_an_undone_key_by_deleting_the_row_under_its_forme
          remote USERS => 2|bob, 3|eve",
     );
 }
+
+#[test]
+fn reverted_write_stays_reverted_when_the_uncommitted_edit_that_beat_it_is_reverted() {
+    for pull in ["a sync", "a SELECT 1 => 1"] {
+        run_script(&format!(
+            "a push DELETE FROM users WHERE id = 1
+             a branch deleted
+             b edit UPDATE users SET name = 'anna' WHERE id = 1
+             b pull ours
+             b commit
+             b branch edited
+             b sync
+             {pull}
+             a revert deleted
+             a sync
+             b sync
+             b revert edited
+             b USERS => 1|ann, 2|bob, 3|eve"
+        ));
+    }
+}

@@ -6,7 +6,7 @@ The history simulation.
 
 ## How it showed
 
-Seeds 3075, 3564, 12390 and 12818 failed after 39ea749. A later run of the first 8,000 seeds also failed for these:
+Besides [the seeds that have a test](bug-open-model-failures.md), a run of the first 8,000 seeds failed for these:
 
 | Seeds | Failure |
 |---|---|

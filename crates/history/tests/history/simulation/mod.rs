@@ -261,6 +261,14 @@ impl Simulation {
     }
 }
 
+/// `journal/bug-open-model-failures.md` describes the failures.
+#[test]
+fn histories_that_meet_open_bugs_still_fail() {
+    for seed in [3075, 3564, 10371, 12390, 12818] {
+        assert!(catch_unwind(|| Simulation::new(seed).run()).is_err(), "seed {seed} now passes");
+    }
+}
+
 #[test]
 fn random_histories_match_the_oracle() {
     let thread_count =
@@ -275,11 +283,7 @@ fn random_histories_match_the_oracle() {
                 .inspect_err(|_| println!("ANABRANCH_HISTORY_SEEDS={seed}..{} failed", seed + 1))
                 .ok()
         };
-        seeds
-            .take_while(|_| !has_failed.load(Ordering::Relaxed))
-            .filter_map(run_seed)
-            .flatten()
-            .collect()
+        seeds.filter_map(run_seed).flatten().collect()
     };
     let statistics = std::thread::scope(|scope| {
         let threads =

@@ -17,12 +17,11 @@ use self::generator::Generator;
 use self::runner::run_history;
 use self::steps::{Step, format_steps, parse_steps};
 use super::Counts;
-use super::seeds::{
-    ExpectedFailure, assert_still_failing, describe_failure, get_failure_kind, list_seeds,
-    run_seeds, run_with_timeout,
-};
+use super::seeds::{describe_failure, get_failure_kind, list_seeds, run_seeds, run_with_timeout};
 
-const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
+/// Has a minimized history for each open bug. Its first line is `# ` and the kind of the failure.
+const OPEN_BUGS_DIRECTORY: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/client/model/tokens/open_bugs");
 
 fn run_steps(steps: &[Step]) -> Result<Counts, String> {
     let mut steps = Vec::from(steps).into_iter();
@@ -62,7 +61,7 @@ fn random_edits_stay_on_their_rows_and_references_on_their_parents() {
         let steps = parse_steps(&std::fs::read_to_string(path).unwrap());
         return run_steps(&steps).map(drop).unwrap_or_else(|failure| panic!("{failure}"));
     }
-    run_seeds(list_seeds("ANABRANCH_TOKEN_SEEDS", 0..100, EXPECTED_FAILURES), |seed| {
+    run_seeds(list_seeds("ANABRANCH_TOKEN_SEEDS", 0..100, &[]), |seed| {
         let (steps, result) = run_seed(seed);
         result.map_err(|failure| describe_failure(failure, |it| minimize_failure(steps, it)))
     });
@@ -70,5 +69,15 @@ fn random_edits_stay_on_their_rows_and_references_on_their_parents() {
 
 #[test]
 fn edits_that_meet_open_bugs_still_fail() {
-    assert_still_failing(EXPECTED_FAILURES, |seed| run_seed(seed).1);
+    let mut changed = Vec::new();
+    for entry in std::fs::read_dir(OPEN_BUGS_DIRECTORY).unwrap() {
+        let path = entry.unwrap().path();
+        let text = std::fs::read_to_string(&path).unwrap();
+        let result = run_steps(&parse_steps(&text));
+        let actual = result.as_ref().map_or_else(|it| get_failure_kind(it), |_| "no failure");
+        if !text.starts_with(&format!("# {actual}\n")) {
+            changed.push(format!("{} now has {actual}", path.display()));
+        }
+    }
+    assert!(changed.is_empty(), "update or remove these histories: {changed:#?}");
 }

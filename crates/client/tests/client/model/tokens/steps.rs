@@ -79,5 +79,8 @@ pub fn format_steps(steps: &[Step]) -> String {
 }
 
 pub fn parse_steps(text: &str) -> Vec<Step> {
-    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    text.lines()
+        .filter(|line| !line.starts_with('#'))
+        .map(|line| serde_json::from_str(line).unwrap())
+        .collect()
 }

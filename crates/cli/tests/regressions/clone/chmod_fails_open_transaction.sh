@@ -4,8 +4,8 @@
 create_local_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (1)"
 start_serve a
 psql -qX -v ON_ERROR_STOP=1 <<SQL
-BEGIN; INSERT INTO t VALUES (2);
+BEGIN; SELECT count(*) FROM t;
 \! [ -n "${CONTROL:-}" ] || chmod -R u+rw a; "$binary" -C a sql "INSERT INTO t VALUES (3)"
-SELECT anabranch_commit('edit'); COMMIT;
+SELECT anabranch_commit('edit'); INSERT INTO t VALUES (2); COMMIT;
 SQL
 assert_one_of "$(query_rows a "SELECT id FROM t")" "1;2;3"

@@ -16,18 +16,26 @@ A choice undid the delete and the writes that descend from it. A write that lost
 The statements run on the remote's row, and only the cells that they changed were recorded. Retracting the delete then revealed the updates beneath it.
 
 ## Fix
-`list_defeated_updates` restores an update if it is concurrent with an undone delete and each of its retractions descends from that delete. The two cannot both be live,
+`list_defeated_updates` restores an update that the winner has if it is concurrent with an undone delete and each of its retractions descends from that delete. The two cannot both be live,
 so such a retraction is no revert, unless another delete had superseded the update. `list_defeated_children` does the same for the winner's references, and undoes a
-`SET NULL` or `SET DEFAULT` that a resolution wrote for the delete. A third clone's update stays retracted if it conflicts with a remaining write, because the next round would discard both.
+`SET NULL` or `SET DEFAULT` that a resolution wrote for the delete.
 
-`apply_sql` records an unchanged assignment if a revealed update writes that cell. It runs the statements again with the revealed increments to tell an increment, which keeps them,
-from an assignment, which replaces them.
+`apply_sql` records an unchanged assignment if a revealed update writes that cell. An assigned counter replaces the revealed increments, unless its
+new value reads the counter.
 
 ## Attempts that failed
 The first version restored every such write. The token model showed a `SET NULL` that returned without its delete, one part of a shift of keys, and a child that attached to the loser's
 own row under the same key. Those now stay retracted.
 
+Restoring the updates that the winner had not pulled was undone. The revert of a retracted write makes no commit, so a model tester got back a reverted increment
+that neither side had (`ours_restores_reverted_update`).
+
+Telling increments from assignments by running the statements again failed if their `WHERE` read the counter (`guarded_sql_increment_drops_revealed_increments`).
 Recording every unchanged assignment was rejected, because `SET title = title` would then conflict with the updates of other clones.
+
+## Open
+An update that the winner has still returns after such a revert (`ours_restores_pulled_update_after_its_revert`). The revert would have to record a second retraction,
+and the revert of that revert would have to skip it. That was not attempted.
 
 ## Cost
 One more lookup of writes for each undone delete and for each child that the winner has of it. Speed was not measured. A restored update can violate a constraint, which is then

@@ -32,11 +32,11 @@ fn add_difference(current: &Value, before: &Value, after: &Value) -> Option<Valu
     current.checked_add(after.checked_sub(before)?).map(Value::Integer)
 }
 
-/// Returns `row` with the differences of `cells` added, except for those that overflow.
-fn add_increments(table: &TableSchema, mut row: Row, cells: &[CellChange]) -> Row {
+/// Returns `row` with the differences of `cells` subtracted, except for those that overflow.
+fn subtract_increments(table: &TableSchema, mut row: Row, cells: &[CellChange]) -> Row {
     for CellChange { column, before, after } in cells {
         if let Some(index) = table.get_column_index(*column)
-            && let Some(sum) = add_difference(&row[index], before, after)
+            && let Some(sum) = add_difference(&row[index], after, before)
         {
             row[index] = sum;
         }
@@ -277,25 +277,25 @@ impl Merging<'_> {
                 {
                     written.push(index);
                 }
-                written.contains(&index) && is_counter(table, index)
+                // A value that is computed from the counter, such as an increment, keeps them.
+                written.contains(&index)
+                    && is_counter(table, index)
+                    && !reads.get_read_columns(row).assignment.contains(&cell.column)
             });
         }
-        revealed.retain(|_, cells| !cells.is_empty());
-        let mut adjusted_rows = self.subtract_increments(&merged, &edited, sql, &revealed)?;
         let resolution = &mut self.resolutions[stop.stage];
         let named_rows = BTreeSet::from_iter(stop.conflicts.iter().flat_map(|it| &it.rows));
         let mut has_increment = false;
         for (row, columns) in columns.iter().filter(|(_, it)| it.as_deref() != Some(&[])) {
-            let chosen = match adjusted_rows.remove(row) {
-                Some(adjusted) => Some(adjusted),
-                None => edited.get_row(nodes, row.table, &row.key)?,
-            };
+            let (table, increments) =
+                (merged.schema.require_table(row.table)?, revealed.remove(row).unwrap_or_default());
+            let chosen = edited.get_row(nodes, row.table, &row.key)?;
+            let chosen = chosen.map(|it| subtract_increments(table, it, &increments));
             let branch =
                 if rejected_deletes.contains_key(row) { &stop.start } else { &stop.conflicted };
             let writes = &mut resolution.writes;
             writes.set_row(history, branch, version, row, chosen.as_ref(), columns.as_deref())?;
             let read = reads.get_read_columns(row);
-            let table = merged.schema.require_table(row.table)?;
             writes.record_reads(version, table, row, &read.filter | &read.assignment);
             if table.content_key.as_ref().is_some_and(|it| it.on_duplicate == DuplicateRule::Keep)
                 && changes.get(row).is_some_and(|change| change.before.is_none())
@@ -322,46 +322,6 @@ impl Merging<'_> {
         }
         violations.iter().for_each(|conflict| resolution.record_decided_rows(conflict));
         Ok(resolved_count + violations.len())
-    }
-
-    /// Returns the rows to record so that the counters which `sql` assigns have their values in `edited`
-    /// once `increments`, which `merged` lacks, count too. A counter that `sql` increments keeps them.
-    fn subtract_increments(
-        &self,
-        merged: &Snapshot,
-        edited: &Snapshot,
-        sql: &str,
-        increments: &BTreeMap<RowId, Vec<CellChange>>,
-    ) -> Result<BTreeMap<RowId, Row>> {
-        let (nodes, mut adjusted_rows) = (self.update.stores.get_nodes(), BTreeMap::new());
-        if increments.is_empty() {
-            return Ok(adjusted_rows);
-        }
-        let mut incremented = merged.clone();
-        for (row, cells) in increments {
-            let table = merged.schema.require_table(row.table)?;
-            let before = merged.get_row(nodes, row.table, &row.key)?;
-            let after = before.clone().map(|row| add_increments(table, row, cells));
-            let change = RowChange { key: row.key.clone(), before, after };
-            incremented.apply_changes(nodes, &[(row.table, [change])])?;
-        }
-        let repeated = self.run_statements(&incremented, sql).ok().map(|it| it.snapshot);
-        for (row, cells) in increments {
-            let get_row = |rows: &Snapshot| rows.get_row(nodes, row.table, &row.key);
-            let Some(mut chosen) = get_row(edited)? else { continue };
-            let sums =
-                add_increments(merged.schema.require_table(row.table)?, chosen.clone(), cells);
-            let repeated_row = repeated.as_ref().map(get_row).transpose()?.flatten();
-            for (index, (value, sum)) in chosen.iter_mut().zip(sums).enumerate() {
-                if repeated_row.as_ref().is_none_or(|it| it[index] != sum)
-                    && let Some(adjusted) = add_difference(value, &sum, value)
-                {
-                    *value = adjusted;
-                }
-            }
-            adjusted_rows.insert(row.clone(), chosen);
-        }
-        Ok(adjusted_rows)
     }
 
     /// Returns the conflicting keys that neither side has any more and whose conflicts `changes` resolve.

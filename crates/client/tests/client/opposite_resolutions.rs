@@ -275,7 +275,10 @@ fn check_update_after_lost_conflict(removal: &str) {
         let remote = Remote::start(&[SCHEMA], ROWS);
         let [a, b, c] = ["a", "b", "c"].map(|name| remote.create_clone(name));
         let reference = remote.create_clone("reference");
-        commit_lines(&reference, &[first_update, second_update].join("\n"));
+        if first_author == "b" {
+            reference.commit_sql(first_update);
+        }
+        reference.commit_sql(second_update);
         commit_lines(&a, removal);
         let author = if first_author == "b" { &b } else { &c };
         author.commit_sql(first_update);
@@ -337,6 +340,7 @@ fn updates_that_lost_to_a_delete_return_at_any_version() {
         "a commit {DELETE}
          b push {UPDATE_TITLE}
          c push {DECREMENT}
+         b sync
          a choose ours
          b commit {UPDATE_OWNER}
          b choose ours
@@ -354,6 +358,10 @@ fn undone_delete_restores_no_reverted_or_dropped_update() {
         format!(
             "a commit {DELETE}\nb push {UPDATE_TITLE}\nc sync\nc branch update\nc push {DELETE}
              a sync\nc sync\nc revert update\nc sync"
+        ),
+        format!(
+            "a commit {DELETE}\nc push {UPDATE_TITLE}\nc branch update\na pull ours\na sync
+             c sync\nc revert update\nc sync"
         ),
         format!("a push {DELETE}\nc commit {UPDATE_TITLE}\nc pull theirs\nc sync"),
     ] {
@@ -373,8 +381,7 @@ fn assignment_replaces_the_updates_that_a_rejected_delete_had_hidden() {
     let histories = [
         format!("a commit {update}\na commit {DELETE}\nb push {UPDATE_OWNER}\na sync"),
         format!(
-            "b commit {DELETE}\nc push {update}\nb pull ours\nb sync\na commit {UPDATE_OWNER}
-             a merge origin/main"
+            "b commit {update}\nb commit {DELETE}\nb sync\na commit {UPDATE_OWNER}\na merge origin/main"
         ),
     ];
     let assignments = [
@@ -388,7 +395,7 @@ fn assignment_replaces_the_updates_that_a_rejected_delete_had_hidden() {
     for (history, (assignment, expected)) in iproduct!(histories, assignments) {
         let script = format!(
             "{history} => conflict
-             a resolve UPDATE issues SET {assignment} WHERE id = 1
+             a resolve UPDATE issues SET {assignment} WHERE id = 1 AND budget = 100
              a sync
              remote SELECT title, owner, budget FROM issues WHERE id = 1 => {expected}"
         );

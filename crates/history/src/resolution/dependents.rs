@@ -108,8 +108,6 @@ impl DependencyIndex {
             amended.get_status_in_view(is_earlier) != WriteStatus::Retracted
                 // An update that one delete supersedes conflicts with no other.
                 && !deletes.iter().any(|it| it.stamp.includes(&update.stamp) && is_earlier(&it.stamp))
-                // Otherwise its author chose `theirs` before pushing it, so it counts as never made.
-                && (!update.is_own || self.is_pushed_before(&update.stamp, retraction))
         };
         deletes.iter().any(|delete| update.is_defeated_by(delete))
             && amended.list_retractions().into_iter().all(is_consequence)
@@ -152,8 +150,8 @@ impl Choice<'_> {
             }))
     }
 
-    /// Returns the updates that the loser's resolutions retracted in favor of a delete which `undone`
-    /// or the winner retracts. They cause no conflict, so no later round would restore them.
+    /// Returns the winner's updates that the loser's resolutions retracted in favor of a delete which
+    /// `undone` or the winner retracts. They cause no conflict, so no later round would restore them.
     pub fn list_defeated_updates(
         &self,
         conflicts: &[Conflict],
@@ -174,10 +172,10 @@ impl Choice<'_> {
         for (version, row) in rows {
             let version = self.sides.find_last_version(version, row)?;
             let cells = Cells { row: row.clone(), columns: None };
-            let writes = self.sides.list_all_writes(loser, version, &cells)?.into_iter();
+            let writes = self.sides.list_writes(loser, version, &cells)?.into_iter();
             let (updates, others): (Vec<_>, Vec<_>) =
                 writes.partition(|it| it.is_update() && it.undo == AmendmentKind::Restore);
-            let removals = others.iter().filter(|it| it.is_removal() && !it.is_own_and_retracted());
+            let removals = others.iter().filter(|it| it.is_removal());
             let removals = Vec::from_iter(removals);
             if updates.is_empty()
                 || removals.iter().any(|it| it.deletes_other_row(&others))
@@ -196,7 +194,7 @@ impl Choice<'_> {
             kept.extend(others.iter().filter(precedes_removals));
             let deletes = Vec::from_iter(removals.iter().copied().chain(retracted));
             for update in updates {
-                let can_win = !update.is_own && named.contains(row);
+                let can_win = named.contains(row);
                 if index.has_lost_to_delete(&update, &deletes)
                     && !self.needs_retracted_write(&update)?
                     && (can_win || !self.has_conflicting_write(&update, &kept)?)

@@ -32,6 +32,7 @@ histories of the token model and grouped them. The list is not complete, and the
 | 166, 254 | An update stays visible although its side lost an `existence` conflict of an older version |
 | 187 | An update that changes a content key is lost when `ours` restores its row against a newer delete |
 | 194 | A late delete meets no conflict with a row that was deleted and inserted again after a rekey |
+| 150, 418, 474, 477, 479, 521, 545, 724, 734, 806, 841 | Not diagnosed, and without a test. 724 strands a clone with an invalid commit |
 
 | Seed of the history simulation | Failure |
 |---|---|

@@ -30,8 +30,9 @@ Confirming only our own winning writes in a private sync was built. It left half
 A sync that has conflicts reads the unpushed entries of the other local branches. If it has shared commits, its resolution also copies the winning writes,
 and conflicts with a concurrent revert of them. Speed was not measured. No format and no merge rule changed.
 
+## Open
 A commit does not record which retraction belongs to which confirmation. If a resolution of commits that were still private overrules only some of the other's
-choices, a write in another row, such as the other holder of a UNIQUE value, stays retracted.
+choices, a write in another row, such as the other holder of a UNIQUE value, stays retracted (`partly_overruled_resolution_keeps_neither_unique_value`).
 
 ## Tests
 The ten tests `resolutions_of_*` in `crates/client/tests/client/opposite_resolutions.rs`. Each runs one kind of conflict through 14 ways of resolving it twice

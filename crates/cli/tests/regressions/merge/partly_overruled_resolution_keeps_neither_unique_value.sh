@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Promise (merging.md): opposite resolutions conflict, and with `--ours` our conflicting writes stand.
+# Cause: a sync of private commits confirms no winner, and a commit does not record which retraction belongs to which
+# confirmation. list_overruled_retractions therefore restores other rows only if all confirmations of a commit lose.
+# CONTROL=1 creates the branch before the sync, which then confirms its winners.
+. "$(dirname "$0")/../common.sh"
+create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, slug TEXT UNIQUE)" \
+  "INSERT INTO issues (id) VALUES (1), (2), (3)" a b
+push_sql a "UPDATE issues SET slug = 's' WHERE id = 1; UPDATE issues SET title = 'a' WHERE id = 3"
+commit_sql b "UPDATE issues SET slug = 's' WHERE id = 2; UPDATE issues SET title = 'b' WHERE id = 3"
+their_id=$(get_head_id a) our_id=$(get_head_id b)
+[ -z "${CONTROL:-}" ] || run_command b branch feature
+run_command b sync --on-conflict theirs
+[ -n "${CONTROL:-}" ] || run_command b branch feature "$our_id"
+run_command b switch feature
+[ "$(get_outcome b merge "$their_id")" = conflict ] || fail_setup "the merge has no conflict"
+try_command b resolve --theirs issues 3 || true
+run_command b resolve --ours
+run_command b switch main
+run_command b merge feature --on-conflict ours
+assert_one_of "$(query_rows b "SELECT id FROM issues WHERE slug = 's'")" 1

@@ -329,8 +329,7 @@ fn child_of_a_losing_insert_does_not_follow_the_key_update_of_another_row() {
          b commit INSERT INTO issues VALUES (3, 'ours')
          b commit UPDATE issues SET id = 4 WHERE id = 3
          b choose ours
-         {CHILDREN} => 1,2,3|1,2
-         remote SELECT title FROM comments c JOIN issues i ON issue = i.id WHERE c.id = 3 => theirs"
+         {CHILDREN} => 1,2|1,2"
     );
     let schema = SCHEMA.replace("issues ON", "issues ON UPDATE CASCADE ON");
     run_scenario(&schema, ROWS, &script);

@@ -398,9 +398,6 @@ impl Choice<'_> {
         if let Some(row) = self.find_independent_row(conflict, &losing)? {
             return Ok(Decision::Reapply(row));
         }
-        if let Some(decision) = self.keep_insert_at_vacated_key(conflict)? {
-            return Ok(decision);
-        }
         if let Some(decision) = self.keep_equal_insert(conflict, &mut losing)? {
             return Ok(decision);
         }

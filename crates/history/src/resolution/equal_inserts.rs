@@ -2,14 +2,9 @@
 //!
 //! The losing insert is concurrent with the winner's updates, so it is a conflicting write. Retracting
 //! it would also discard what the loser wrote to the row's other cells.
-//!
-//! Different inserts need not lose either, if one side has moved its row to another key.
 
 use std::collections::BTreeMap;
 
-use itertools::Itertools;
-
-use super::Side;
 use super::choice::{Choice, Decision};
 use super::sides::{Cells, SideWrite};
 use crate::history::get_table;
@@ -45,58 +40,6 @@ impl Choice<'_> {
             true => Decision::Supersede,
             false => Decision::Undo(std::mem::take(losing)),
         }))
-    }
-
-    /// If the sides have inserted different rows with the key of `conflict`, and one has since given its
-    /// row another key, keeps the row that remains. `theirs` only undoes writes, so it gets `None`.
-    pub fn keep_insert_at_vacated_key(&self, conflict: &Conflict) -> Result<Option<Decision>> {
-        let (ConflictKind::Cell | ConflictKind::Existence, Side::Ours, [row]) =
-            (conflict.kind, self.winner, &conflict.rows[..])
-        else {
-            return Ok(None);
-        };
-        let table = get_table(&self.merged_rows.schema, row.table)?;
-        let mut references = table.foreign_keys.iter().flat_map(|key| &key.columns);
-        if table.content_key.is_some() || references.any(|id| table.primary_key.contains(id)) {
-            return Ok(None);
-        }
-        let version = self.sides.find_last_version(self.version, row)?;
-        let list_replacements = |side| -> Result<Vec<SideWrite>> {
-            let writes = self.sides.list_writes(
-                side,
-                version,
-                &Cells { row: row.clone(), columns: None },
-            )?;
-            let writes = writes.into_iter().filter(|it| !it.is_update() || it.kind.is_key_update());
-            Ok(writes.sorted_by_key(|write| write.stamp.position).collect())
-        };
-        let is_insert = |it: &SideWrite| {
-            it.is_own
-                && it.row == *row
-                && matches!((it.kind, &it.delta), (WriteKind::Edit, RowDelta::Insert(_)))
-        };
-        for side in [Side::Ours, Side::Theirs] {
-            if let [other, removal] = &list_replacements(side.to_opposite())?[..]
-                && (is_insert(other)
-                    && removal.is_own
-                    && removal.is_removal()
-                    && removal.kind == WriteKind::FormerKey)
-                && let [insert] = &list_replacements(side)?[..]
-                && is_insert(insert)
-                && self.are_different_inserts(insert, other)?
-            {
-                // Before the version of the key update, the two inserts are still one row.
-                if conflict.kind == ConflictKind::Cell {
-                    return Ok((!self.has_counter(conflict)?).then_some(Decision::Supersede));
-                }
-                return Ok(self
-                    .merge
-                    .find_side_row(side, self.version, row)?
-                    .flatten()
-                    .map(Decision::Reapply));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns whether the rows of two inserts, or undone deletes, differ in a column without a rule.

@@ -31,7 +31,7 @@ moves to another project whose name it looks up, which must merge.
 ## Cost
 
 One more evaluation for such a late commit. Two candidates whose copied cells are all equal are not told apart. Where every copied cell reads the
-lookup, such an update can be a false conflict, and an insert or a delete there is not examined. Including those made a plain join conflict.
+lookup, such an update can be a false conflict, and an insert or a delete there is left to [source keys](bug-ranked-copy-passes-to-other-row.md). Including those made a plain join conflict.
 They are examined in a lookup that no copied cell reads (`late_lookup_insert_passes_update_to_other_winner`, by another model tester).
 
 ## Tests

@@ -32,10 +32,8 @@ Asking whether the source's own changes explain those of the copy was rejected o
 One more evaluation of the affected groups for each 65,536 updated rows, and at most one for each changed selecting column. Changes of
 two such columns that cancel each other can be a false conflict.
 
-Two candidates are not told apart if they differ only in
-selecting columns that the late commit changes (`renamed_second_rank_passes_update_to_other_row`, an expected failure). The changed cell
-of the copy could then be computed from the updated row. Telling that needs lineage through subqueries, which would make published
-migrations irreproducible.
+This does not tell two candidates apart if they differ only in selecting columns that the late commit changes.
+[Source keys](bug-ranked-copy-passes-to-other-row.md) do.
 
 ## Tests
 

@@ -35,7 +35,9 @@ pub use operators::{
     CompoundOperator, ConflictPolicy, DmlVerb, Frame, FrameBound, FrameUnit, JoinKind, Operator,
     SortTerm, SubqueryKind,
 };
-pub use printer::{PrintedQuery, print_metered_query, print_query, print_query_with};
+pub use printer::{
+    PrintedQuery, print_metered_query, print_query, print_query_with, print_unpruned_query,
+};
 pub use reads::{Clauses, ColumnReads, find_clause_reads, find_reads, find_value_reads};
 pub use resolver::{
     Action, Catalog, Resolved, SchemaObject, ViewCache, find_occurrences, resolve_check,

@@ -89,8 +89,11 @@ impl Passage<'_> {
                 for producer in regroup.producers.iter().filter(|_| regroup.is_insert) {
                     let rows = BTreeSet::from_iter(traced.keys().chain(untraced.keys()));
                     let mut copies = executor.attribute_rows(producer, state, rows)?;
-                    if let Some((old_tables, _)) = &old {
-                        let rows = executor.list_reselected_rows(producer, state, old_tables)?;
+                    if let Some((old_tables, old_states)) = &old {
+                        let old = (old_tables, &old_states[index]);
+                        let mut rows =
+                            executor.list_rows_with_other_source(producer, state, old)?;
+                        rows.extend(executor.list_reselected_rows(producer, state, old_tables)?);
                         copies.extend(rows.into_iter().map(|row| (row, SourceSets::new())));
                     }
                     for (copy, sets) in copies {

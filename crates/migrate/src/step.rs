@@ -154,7 +154,16 @@ pub(crate) struct Query {
     pub is_recursive: bool,
     /// Whether all results for one source row are equal, and count as one.
     pub is_one_per_source: bool,
+    /// Present for an insert whose key can pass between input rows that the lineage does not trace.
+    pub source_keys: Option<SourceKeyQuery>,
     pub engines: IdleEngines,
+}
+
+/// A [`Query`] with further columns before the origin: the keys of the rows that a result is a copy of.
+pub(crate) struct SourceKeyQuery {
+    pub printed: PrintedQuery,
+    /// The table of each further column.
+    pub tables: Vec<TableId>,
 }
 
 /// The idle engines of one plan. Its queries share them, so their memory does not grow with the

@@ -325,6 +325,57 @@ fn row_that_only_selects_the_copied_row_is_not_its_source() {
 }
 
 #[test]
+fn rename_that_gives_the_second_rank_to_another_row_conflicts() {
+    let ranked = "SELECT *, row_number() OVER (PARTITION BY team ORDER BY name DESC, id) AS n";
+    let rows = "INSERT INTO users VALUES (5, '', 'Ann', 1, 4), (6, '', 'Bob', 1, 4)";
+    let view = "CREATE VIEW members AS SELECT id, login, team, name FROM users";
+    for query in [
+        format!("SELECT team, name FROM ({ranked} FROM users) WHERE n = 2"),
+        format!("WITH r AS ({ranked} FROM members) SELECT team, trim(name) FROM r WHERE n = 2"),
+        "WITH u AS (SELECT * FROM members) SELECT team, name FROM u \
+         WHERE EXISTS (SELECT 1 FROM u o WHERE o.team = u.team AND o.name > u.name)"
+            .into(),
+        "SELECT 1, name FROM users ORDER BY name DESC, id LIMIT 1 OFFSET 1".into(),
+    ] {
+        for (name, outcome, expected) in [("Zoe", " => conflict", "Ann"), ("Anne", "", "Anne")] {
+            let script = format!(
+                "a publish {view}; CREATE TABLE deputies (team INTEGER PRIMARY KEY, name TEXT, \
+                    phone TEXT); INSERT INTO deputies (team, name) {query}
+                a push UPDATE deputies SET phone = '1'
+                b commit UPDATE users SET name = '{name}' WHERE id = 5
+                b migrate
+                b sync{outcome}
+                b pull theirs
+                b sync
+                remote SELECT name, phone FROM deputies => {expected}|1"
+            );
+            run_scenario(SCHEMA, rows, &script);
+        }
+    }
+}
+
+#[test]
+fn insert_into_a_lookup_that_every_cell_reads_conflicts_only_if_it_selects_another_winner() {
+    let query = "WITH u AS (SELECT login, coalesce(name, title) AS name, \
+        row_number() OVER (PARTITION BY login ORDER BY title, users.id) AS n \
+        FROM users JOIN teams t ON t.id = team) SELECT login, name, '' FROM u WHERE n = 1";
+    for (title, outcome) in [("api", " => conflict"), ("docs", "")] {
+        let script = format!(
+            "a publish {}
+            a push UPDATE accounts SET is_admin = 1 WHERE name = 'Ann'
+            b commit INSERT INTO teams VALUES (3, '{title}')
+            b migrate
+            b sync{outcome}
+            b pull theirs
+            b sync
+            remote SELECT name FROM accounts WHERE is_admin => Ann",
+            create_migration(query).trim_end_matches("; DROP TABLE users")
+        );
+        run_scenario(SCHEMA, &format!("{ROWS}, (7, 'ann', 'Cy', 3, 4)"), &script);
+    }
+}
+
+#[test]
 fn changed_tie_breaker_of_another_group_hides_no_change_of_rank() {
     let query = "SELECT team, name, '' FROM (SELECT *, \
         row_number() OVER (PARTITION BY team ORDER BY manager, name, id) AS n FROM users) WHERE n = 2";

@@ -210,7 +210,8 @@ impl Estimator {
         let (operands, mut size) = (&expression.operands, Size::EMPTY);
         let pattern = match &expression.kind {
             ExpressionKind::Column(ColumnReference { item, index }) => {
-                let size = self.items.get(item).map_or(Size::LEAF, |query| query.columns[*index]);
+                let size = self.items.get(item).and_then(|query| query.columns.get(*index));
+                let size = size.copied().unwrap_or(Size::LEAF);
                 self.add_nodes(size.node_count - 1);
                 return size;
             }

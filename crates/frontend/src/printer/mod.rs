@@ -49,21 +49,31 @@ pub fn print_query(query: &Query) -> PrintedQuery {
 /// Prints `query`. Each SELECT in it, also in views, is passed to `replace_select` with the query of
 /// which it is an arm, and a SELECT that is returned is printed in its place.
 pub fn print_query_with(query: &Query, replace_select: SelectReplacer<'_>) -> PrintedQuery {
-    print_root(query, replace_select, false)
+    print_root(query, replace_select, false, None)
 }
 
 /// As [`print_query`], but each row that a recursion produces passes the row that it comes from to
 /// [`crate::CHARGE_FUNCTION`], and each row that it starts with goes to [`crate::EXEMPT_FUNCTION`].
 pub fn print_metered_query(query: &Query) -> PrintedQuery {
-    print_root(query, &|_, _| None, true)
+    print_root(query, &|_, _| None, true, None)
 }
 
-fn print_root(query: &Query, replace_select: SelectReplacer<'_>, is_metered: bool) -> PrintedQuery {
+/// As [`print_metered_query`], for a tree in which the uses of one view differ in their columns.
+pub fn print_unpruned_query(query: &Query) -> PrintedQuery {
+    print_root(query, &|_, _| None, true, Some(Pruning::default()))
+}
+
+fn print_root(
+    query: &Query,
+    replace_select: SelectReplacer<'_>,
+    is_metered: bool,
+    pruning: Option<Pruning>,
+) -> PrintedQuery {
     let mut printer = Printer {
         sql: String::with_capacity(256),
         depth: 0,
         root: query,
-        pruning: None,
+        pruning,
         expansion: Expansion::new(query),
         is_metered,
         names: Names::default(),

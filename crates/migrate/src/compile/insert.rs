@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anabranch_frontend::{CompoundOperator, ConflictPolicy, Mutation, Query};
 use anabranch_table::{ChildEffect, DuplicateRule, ParentEvent, TableSchema, Value};
+use itertools::Itertools;
 
 use super::Compiler;
 use super::insert_order::has_ordered_collisions;
@@ -46,9 +47,18 @@ impl Compiler {
             false => vec![selection],
         };
         let mut producers = Vec::new();
-        for operand in operands {
+        let key_columns = content_key.as_ref().map_or(&table.primary_key, |it| &it.source_columns);
+        let is_key = |&index: &usize| key_columns.contains(&table.columns[index].id);
+        for mut operand in operands {
             let (mut producer, result_cells) =
-                self.compile_operand(&table, operand, has_nested_with)?;
+                self.compile_operand(&table, &mut operand, has_nested_with)?;
+            if producer.references.iter().any(|it| producer.has_untraced_reference(it.table)) {
+                let key_indexes = assigned_columns.iter().positions(is_key).collect();
+                let source_keys = self.compile_source_keys(&producer, &operand, key_indexes);
+                if let Some(query) = &mut producer.query {
+                    query.source_keys = source_keys;
+                }
+            }
             producer.cells = defaults.clone();
             for (&index, cell) in assigned_columns.iter().zip(result_cells) {
                 producer.cells[index] = cell;
@@ -108,10 +118,10 @@ impl Compiler {
     fn compile_operand(
         &mut self,
         target: &TableSchema,
-        mut query: Query,
+        query: &mut Query,
         is_whole: bool,
     ) -> Result<(Producer, Vec<Cell>)> {
-        let analysis = self.analyze_query(&query, Usage::Result)?;
+        let analysis = self.analyze_query(query, Usage::Result)?;
         let mut cells: Vec<Cell> = (0..analysis.columns.len()).map(Cell::Result).collect();
         let (mut origin, mut is_plain_copy) = (Origin::Whole, false);
         match (analysis.shape, query.get_select_mut().filter(|_| !is_whole)) {
@@ -137,7 +147,7 @@ impl Compiler {
             }
             _ => {}
         }
-        let mut producer = self.compile_producer(target, origin, Usage::Result, &query)?;
+        let mut producer = self.compile_producer(target, origin, Usage::Result, query)?;
         producer.query.take_if(|_| is_plain_copy);
         Ok((producer, cells))
     }

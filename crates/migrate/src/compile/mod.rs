@@ -16,6 +16,7 @@ mod references;
 mod rekey;
 mod rename;
 mod selection;
+mod source_keys;
 mod update;
 mod update_cascade;
 

@@ -225,6 +225,7 @@ impl Compiler {
             is_batchable,
             is_recursive,
             is_one_per_source: usage == Usage::OnePerSource,
+            source_keys: None,
             engines: Arc::clone(&self.idle_engines),
         });
         Ok(Producer {

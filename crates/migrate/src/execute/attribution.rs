@@ -4,12 +4,13 @@
 //! every shape of query, since all other rows stay in place for its joins, groups and recursions.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, DefaultHasher, Hash, Hasher, RandomState};
 
 use anabranch_table::{
-    CanonicalTables, ColumnId, Key, RowChange, RowId, Snapshot, TableId, TableSchema,
+    CanonicalTables, ColumnId, Key, RowChange, RowId, Snapshot, TableId, TableSchema, Value,
 };
-use itertools::Itertools;
+use bytes::Bytes;
+use itertools::{Itertools, izip};
 
 use super::changes::Changes;
 use super::evaluator::{Evaluator, Sink};
@@ -126,6 +127,75 @@ impl StepExecutor<'_> {
         Ok(rows)
     }
 
+    /// Returns the rows that differ between `old_state` and `state`, and that `producer` copies from
+    /// another row than before, according to its [source keys](crate::step::SourceKeyQuery).
+    pub fn list_rows_with_other_source(
+        &self,
+        producer: &Producer,
+        state: &StepState,
+        (old_tables, old_state): (&CanonicalTables, &StepState),
+    ) -> Result<Vec<RowId>> {
+        let (identity, mut rows) = (RowIdentity::new(self.step, producer), Vec::new());
+        let query = producer.query.as_ref().and_then(|query| query.source_keys.as_ref());
+        let is_compared = |table: &TableId| identity.tables.contains(table);
+        let Some(query) = query.filter(|it| it.tables.iter().any(is_compared)) else {
+            return Ok(rows);
+        };
+        let [old_output, output] =
+            [old_state, state].map(|state| state.trees.clone().unwrap_or_default().rows);
+        let input = Snapshot::from_canonical(self.step.input_schema.clone(), old_tables);
+        let previous = Previous { tables: old_tables, input, state: old_state, states: &[] };
+        let updates = (old_output.diff(self.nodes, &output))
+            .filter_map_ok(|it| Some((it.key, [it.before?, it.after?])));
+        for batch in &updates.chunks(RESTORED_ROW_COUNT) {
+            let hasher = RandomState::new();
+            let hash_values = |values: [Bytes; 2]| values.map(|it| hasher.hash_one(&it[..]));
+            let stored: BTreeMap<_, _> =
+                batch.map_ok(|(key, values)| (key, hash_values(values))).try_collect()?;
+            let origins = match self.list_changes(&previous)? {
+                Some(changes) => self.find_affected_origins(producer, &changes)?,
+                None => None,
+            };
+            // Several equal rows can have one key, of which a collision rule stores one.
+            let mut sources = BTreeMap::<_, [BTreeSet<Key>; 2]>::new();
+            let inputs = [&previous.input, &self.input];
+            for (index, input) in inputs.into_iter().enumerate() {
+                let mut evaluator =
+                    Evaluator::new(self.context, input, producer, &self.step.table)?;
+                evaluator.source_keys = Some(query);
+                evaluate_rows(evaluator, origins.as_ref(), &mut |source_keys, (key, value)| {
+                    if let Some((key, hashes)) = stored.get_key_value(key)
+                        && hashes[index] == hasher.hash_one(value)
+                    {
+                        sources.entry(key).or_default()[index].insert(Key::from_slice(source_keys));
+                    }
+                    Ok(())
+                })?;
+            }
+            for (key, source_keys) in sources.into_iter().filter(|it| it.1[0].is_disjoint(&it.1[1]))
+            {
+                let [Some(old), Some(new)] = source_keys.each_ref().map(BTreeSet::first) else {
+                    continue;
+                };
+                let mut has_other_source = false;
+                for (table, old, new) in izip!(&query.tables, old.to_values()?, new.to_values()?) {
+                    // An earlier statement may have changed the key of one row. The trials cover that.
+                    if let (true, Value::Blob(old), Value::Blob(new)) =
+                        (old != new && is_compared(table), old, new)
+                    {
+                        for (input, key) in inputs.into_iter().zip([new, old]) {
+                            has_other_source |=
+                                input.get_rows_tree(*table).get(self.nodes, &key)?.is_some();
+                        }
+                    }
+                }
+                let row = RowId { table: self.step.table.id, key: Key::from_slice(key) };
+                rows.extend(has_other_source.then_some(row));
+            }
+        }
+        Ok(rows)
+    }
+
     /// Like [`Self::list_reselected_rows`], for the updates of `table`. A trial cannot tell a
     /// row that selects the source of a copy from that source, since the copy requires both.
     fn list_reranked_rows(
@@ -226,13 +296,11 @@ impl StepExecutor<'_> {
         origins: Option<&BTreeSet<Key>>,
         sink: Sink<'_>,
     ) -> Result<()> {
-        let mut evaluator = Evaluator::new(self.context, input, producer, &self.step.table)?;
-        match origins {
-            Some(origins) => evaluator.evaluate_origins(origins, sink)?,
-            None => evaluator.evaluate_all(sink)?,
-        }
-        evaluator.finish();
-        Ok(())
+        evaluate_rows(
+            Evaluator::new(self.context, input, producer, &self.step.table)?,
+            origins,
+            sink,
+        )
     }
 
     fn compute_fingerprint(
@@ -437,6 +505,20 @@ impl Trials<'_> {
     fn compute_fingerprint(&self, entry: Entry<'_>) -> Result<Fingerprint> {
         self.executor.compute_fingerprint(entry, &self.identity.own_cells)
     }
+}
+
+/// Passes the valid rows of `origins`, or of all origins, to `sink`.
+fn evaluate_rows(
+    mut evaluator: Evaluator,
+    origins: Option<&BTreeSet<Key>>,
+    sink: Sink<'_>,
+) -> Result<()> {
+    match origins {
+        Some(origins) => evaluator.evaluate_origins(origins, sink)?,
+        None => evaluator.evaluate_all(sink)?,
+    }
+    evaluator.finish();
+    Ok(())
 }
 
 /// Returns the change that undoes `update` in `columns`, if it changed any of them.

@@ -18,7 +18,7 @@ use super::resource_usage::{ResourceUsage, compute_input_allowance};
 use super::row_builder::{BuiltRow, Entry, RowBuilder};
 use super::temporary_space::TemporarySpace;
 use crate::Result;
-use crate::step::{Origin, Producer, Query};
+use crate::step::{Origin, Producer, Query, SourceKeyQuery};
 
 /// The bytes of source rows in one batch, if the query is batchable.
 const BATCH_BYTES: usize = 256 << 10;
@@ -53,6 +53,8 @@ pub(super) struct Evaluator<'a> {
     recursion_byte_limit: Option<u64>,
     /// Present if the context has limits and the producer has a query.
     usage: Option<Arc<Mutex<ResourceUsage>>>,
+    /// If set, this query runs, and a sink receives the encoded source keys in place of the origin.
+    pub source_keys: Option<&'a SourceKeyQuery>,
 }
 
 /// How one execution of the query ended.
@@ -89,6 +91,7 @@ impl<'a> Evaluator<'a> {
             failures: Failures::default(),
             is_stopped: false,
             recursion_byte_limit: None,
+            source_keys: None,
         })
     }
 
@@ -184,8 +187,10 @@ impl<'a> Evaluator<'a> {
         sink: Sink<'_>,
     ) -> Result<()> {
         self.context.add_work(1)?;
+        let source_keys = (self.source_keys.zip(results.as_deref()))
+            .map(|(query, row)| Key::from_values(&row[row.len() - query.tables.len()..]));
         match self.builder.build_row(source, results)? {
-            BuiltRow::Valid(entry) => sink(origin, entry)?,
+            BuiltRow::Valid(entry) => sink(source_keys.as_deref().unwrap_or(origin), entry)?,
             BuiltRow::Omitted => {}
             BuiltRow::Rejected(rejection) => {
                 let rows = self.list_origin_rows(origin, PARTITION_ROW_COUNT)?;
@@ -346,7 +351,7 @@ impl<'a> Evaluator<'a> {
         let result = engine.run_query(
             context.nodes(),
             input,
-            &query.printed,
+            self.source_keys.map_or(&query.printed, |it| &it.printed),
             source.as_ref(),
             &limits,
             &mut |row| {

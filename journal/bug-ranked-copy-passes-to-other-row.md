@@ -1,0 +1,36 @@
+# A newer write passed to another row of a ranked copy
+
+## Who found it
+
+Two model testers of the migration fixes.
+
+## How it showed
+
+A migration copied the second member of each team by name, and only that name. A late rename gave that rank to another member, who
+then had the first one's newer phone number. So did a late insert into a joined table that every copied cell reads.
+
+## Cause
+
+The source of a copy without lineage was inferred from the cells that change when rows are left out or restored. Here, the
+same change of a cell could come from an update of the source or from another source.
+
+## Fix
+
+The query of an `INSERT` is also compiled with further columns: the primary keys of the rows that supply the new key, carried through
+subqueries, common tables and views (`compile/source_keys.rs`). If a late commit changes a copy, that query runs on the old and the new input.
+A copy whose source keys differ belongs to another row. Nothing is stored from it, so plans, lineage and root hashes stay as they were.
+
+## Attempts that failed
+
+Storing such lineage was rejected on paper, because published migrations would become irreproducible.
+
+## Cost
+
+Two more evaluations of the affected part of the query for each 65,536 changed copies. No key passes through `DISTINCT`, `GROUP BY`, a compound
+subquery or a recursion. If one of those follows the ranking, only the [earlier inference](bug-selecting-row-counts-as-source.md) applies, with its gaps.
+
+## Tests
+
+`rename_that_gives_the_second_rank_to_another_row_conflicts` and `insert_into_a_lookup_that_every_cell_reads_conflicts_only_if_it_selects_another_winner`
+in `crates/client/tests/client/late_query_shapes.rs`. The scripts `migration/renamed_second_rank_passes_update_to_other_row` and
+`migration/late_insert_into_copied_lookup_selects_other_row`.

@@ -370,7 +370,7 @@ impl Oracle {
     }
 
     /// Returns the writes of `commits` to `version` that they have not retracted.
-    fn collect_writes(
+    pub fn collect_writes(
         &self,
         commits: &CommitSet,
         version: u32,

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 
+use anabranch_table::DuplicateRule;
+
 use super::consequence::VersionedRow;
 use super::migration::run_migration;
 use super::row::{ObservedWrite, find_heads};
 use super::schema::{RowName, Rows, list_references};
+use super::step::Step;
 use super::{Commit, CommitSet, Oracle, WriteKind};
 
 impl Oracle {
@@ -101,6 +104,56 @@ impl Oracle {
                 })
             })
         })
+    }
+
+    /// Returns the commits of each delete and insert that must conflict. The insert gives a deleted row the
+    /// key that migrations would have given it, and its author had another delete of that row.
+    /// `get_arrival_version` returns the remote's version when it accepted a commit.
+    pub fn list_missed_deletes(
+        &self,
+        commits: &CommitSet,
+        newest: u32,
+        get_arrival_version: impl Fn(usize) -> u32,
+    ) -> BTreeSet<[usize; 2]> {
+        let is_delete = |it: &&ObservedWrite| it.write.kind == WriteKind::Delete;
+        let mut pairs = BTreeSet::new();
+        for version in 1..newest {
+            for (name, writes) in self.collect_writes(commits, version) {
+                let heads = find_heads(writes.iter());
+                if heads.len() < 2 || !heads.iter().all(is_delete) {
+                    continue;
+                }
+                for delete in heads.iter().filter(|it| !it.write.is_resolution) {
+                    let added = [(name.clone(), delete.write.deleted_cells.clone())].into();
+                    let last = get_arrival_version(delete.commit.number).max(version);
+                    for (copy_version, copy) in
+                        self.list_potential_copies(commits, &(version, name.clone()), &added, last)
+                    {
+                        let migrations = &self.migrations[..copy_version as usize];
+                        let is_keeping_duplicates = migrations.iter().flatten().any(|it| {
+                            matches!(it.1, Step::Rekey(_, DuplicateRule::Keep))
+                                && [name.0, copy.0].contains(&it.0)
+                        });
+                        let writes = self.collect_writes(commits, copy_version).remove(&copy);
+                        let replacements =
+                            writes.iter().flatten().filter(|it| it.write.kind != WriteKind::Update);
+                        for insert in find_heads(replacements) {
+                            let seen = insert.commit.list_seen();
+                            if !is_keeping_duplicates
+                                && insert.write.kind == WriteKind::Insert
+                                && insert.observed_base.is_none()
+                                && heads.iter().any(|it| seen.contains(&it.commit.number))
+                                && !seen.contains(&delete.commit.number)
+                                && !delete.commit.ancestors.contains(&insert.commit.number)
+                            {
+                                pairs.insert([delete.commit.number, insert.commit.number]);
+                            }
+                        }
+                    }
+                }
+            }
+        }
+        pairs
     }
 
     /// Returns the rows that the migrations up to `newest` would make of a row, if its version also had

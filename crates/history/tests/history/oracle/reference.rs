@@ -49,7 +49,8 @@ impl Oracle {
         let all_writes = commits.iter().flat_map(|&it| self.commits[it].writes.values());
         let mut all_writes = all_writes.filter_map(|rows| rows.get(parent));
         let is_insert = |kind| matches!(kind, WriteKind::Insert | WriteKind::Restore);
-        if all_writes.clone().filter(|it| is_insert(it.kind)).count() < 2
+        // A migration can have made the first row with this key.
+        if all_writes.clone().filter(|it| it.kind != WriteKind::Update).count() < 2
             && !all_writes.any(|it| it.is_former_key || it.is_key_update)
         {
             return false;

@@ -128,6 +128,22 @@ pub fn check_references(
     assert!(redirected.is_empty(), "the merge of {merged:?} redirects {redirected:?}");
 }
 
+/// Asserts that the merge from `existing` to `merged` has accepted no delete that a concurrent insert of
+/// its row missed. See [`crate::oracle::Oracle::list_missed_deletes`].
+#[track_caller]
+pub fn check_deletes(
+    checker: &Checker,
+    [existing, merged]: [&CommitSet; 2],
+    version: SchemaVersion,
+    get_arrival_version: impl Fn(usize) -> u32,
+) {
+    let [old, new] = [existing, merged]
+        .map(|it| checker.oracle.list_missed_deletes(it, version.0, &get_arrival_version));
+    // The rule excludes bulk writes.
+    let missed = Vec::from_iter(new.difference(&old).filter(|_| checker.lists_all_redirects));
+    assert!(missed.is_empty(), "the merge of {merged:?} misses the deletes of {missed:?}");
+}
+
 fn convert_rows<'a>(
     checker: &Checker,
     rows: impl Iterator<Item = &'a (SchemaVersion, RowId)>,

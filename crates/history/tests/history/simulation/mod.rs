@@ -261,12 +261,36 @@ impl Simulation {
     }
 }
 
-/// `journal/bug-open-model-failures.md` describes the failures.
+/// The seeds that `journal/bug-open-resolutions.md` describes, each with parts of its panic message.
+const EXPECTED_FAILURES: &[(usize, &[&str])] = &[
+    (2247, &["theirs left", "row id = 1 of t9 was written or deleted, but its key may belong"]),
+    (3075, &["23, 28} has (2, {Conflict { kind: Existence", "expected one of [(4, {})]"]),
+    (3564, &["a pull failed: that side cannot win", "the row of t1 that it wrote has moved"]),
+    (4098, &["ours was refused without a cause", "the row of t1 that it wrote has moved"]),
+    (5784, &["ours was refused without a cause", "row id = 1 of t4 refers to a row of the losing"]),
+    (6157, &["theirs must only undo, but writes", "[Integer(3)]", "kind: Update"]),
+    (7016, &["22, 25, 27}", "left: (1, {Conflict { kind: ReusedKey", "right: (1, {})"]),
+    (7091, &["unexpected conflict: row id = 2 of t3 refers to a row of t1 by c6"]),
+    (10371, &["theirs left", "row id = 3 of t3 refers to a row of t1 by c6"]),
+    (12390, &["the consequences are {(1, (1, [Integer(4)])), (2, "]),
+    (12818, &["push {4, 11} has (2, {Conflict { kind: Existence", "one of [(2, {}), (2, {})]"]),
+];
+
 #[test]
 fn histories_that_meet_open_bugs_still_fail() {
-    for seed in [3075, 3564, 10371, 12390, 12818] {
-        assert!(catch_unwind(|| Simulation::new(seed).run()).is_err(), "seed {seed} now passes");
+    for &(seed, expected) in EXPECTED_FAILURES {
+        let panic = catch_unwind(|| Simulation::new(seed).run()).err();
+        let message = panic.and_then(|it| it.downcast::<String>().ok()).unwrap_or_default();
+        assert!(
+            expected.iter().all(|part| message.contains(part)),
+            "seed {seed} ends with {message:?}, expected {expected:?}"
+        );
     }
+}
+
+#[test]
+fn reference_to_a_migrated_and_replaced_parent_conflicts() {
+    Simulation::new(4891).run();
 }
 
 #[test]

@@ -12,7 +12,7 @@ use rand::rngs::StdRng;
 
 use super::checker::Checker;
 use super::claim::Claim;
-use super::consequence::{ExpectedConsequences, check_redirects, check_references};
+use super::consequence::{ExpectedConsequences, check_deletes, check_redirects, check_references};
 use crate::oracle::CommitSet;
 
 /// No clone uses this time, so an entry of a remote never equals an unpublished entry of a clone.
@@ -201,6 +201,10 @@ impl Remote {
             let existing = &self.get_state().commits;
             let merged = existing | &checker.list_numbers(&commits);
             check_references(checker, existing, &merged, self.get_version());
+            check_deletes(checker, [existing, &merged], self.get_version(), |number| {
+                let state = self.states.iter().find(|state| state.commits.contains(&number));
+                state.map_or(self.get_version(), |state| state.branch.get_version()).0
+            });
             self.append_entry(checker, entry, branch);
         }
         self.staged = outcome.staged;

@@ -6,8 +6,8 @@ use anabranch_history::{
     AmendmentKind, CommitContent, Conflict, ConflictKind, ConflictedMerge, HistoryError,
     Resolution, RowDelta, RowWrite, Side, TableWrites,
 };
-use anabranch_table::{ColumnId, Key, MergeRule, RowId, SchemaVersion, TableId};
-use itertools::Itertools;
+use anabranch_table::{ColumnId, DuplicateRule, Key, MergeRule, RowId, SchemaVersion, TableId};
+use itertools::{Itertools, iproduct};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -25,12 +25,15 @@ pub struct Resolver {
     /// The side that wins every conflict, until that fails. Without one, rows are written.
     winner: Option<Side>,
     written_rows: BTreeSet<(SchemaVersion, RowId)>,
+    /// The version, the row and the column of each cell that has conflicted so far.
+    conflicting_cells: BTreeSet<(u32, RowName, ColumnNumber)>,
 }
 
 impl Resolver {
     pub fn new(random: &mut StdRng) -> Self {
         let winner = *[None, Some(Side::Ours), Some(Side::Theirs)].choose(random).unwrap();
-        Self { resolution: Resolution::default(), winner, written_rows: BTreeSet::new() }
+        let (resolution, written_rows, conflicting_cells) = Default::default();
+        Self { resolution, winner, written_rows, conflicting_cells }
     }
 
     /// Adds to the resolution. Returns `false` to abandon the merge.
@@ -69,7 +72,10 @@ impl Resolver {
                     && !merge.request.upgrades.is_empty();
                 let content = self.resolution.to_commit_content(CommitContent::default());
                 assert!(is_resolved || is_own_upgrade, "theirs left {conflicts:?}");
-                assert_only_undoes(checker, merge, &content);
+                let (version, converted) = checker.convert_conflicts(conflicts);
+                let cells = converted.iter().flat_map(|it| iproduct!(&it.rows, &it.columns));
+                self.conflicting_cells.extend(cells.map(|(row, &id)| (version, row.clone(), id)));
+                assert_only_undoes(checker, merge, &content, &self.conflicting_cells);
             }
             checker.count_event(&format!("resolution: {winner:?}"));
             self.winner = is_resolved.then_some(winner);
@@ -143,47 +149,56 @@ impl Resolver {
     }
 }
 
-/// Asserts that `theirs` writes nothing, except to keep the remote's values in a row that our commits
-/// have inserted too, and to repeat a delete of theirs that it retracts at an older version.
-fn assert_only_undoes(checker: &Checker, merge: &ConflictedMerge, content: &CommitContent) {
-    let ours = merge.request.commits.iter().filter(|it| Some(it.id()) != merge.resolving_commit);
-    for changeset in &content.changesets {
-        for (row, write) in changeset.list_row_writes() {
-            let mut own = ours.clone().flat_map(|commit| &commit.changesets).flat_map(|own| {
-                let tables = own.tables.iter().filter(|(table, _)| *table == row.table);
-                let deltas = tables.flat_map(|it| checker.list_deltas(own.version, it.0, &it.1));
-                deltas.map(|(key, delta)| (own.version, key, delta))
-            });
-            let is_exempt = match &write.delta {
-                RowDelta::Update(cells) => {
-                    cells.iter().all(|cell| cell.before == cell.after)
-                        && own.any(|it| it.1 == row.key && matches!(it.2, RowDelta::Insert(_)))
-                }
-                RowDelta::Delete(_) => {
-                    let retractions = content.amendments.iter().filter(|it| {
-                        it.kind == AmendmentKind::Retract
-                            && it.writes.version < changeset.version
-                            && ours.clone().any(|commit| commit.id() == it.target)
-                    });
-                    let mut retracted = retractions.flat_map(|it| {
-                        let tables =
-                            it.writes.tables.iter().filter(|(table, _)| *table == row.table);
-                        tables.flat_map(|(table, writes)| {
-                            checker.list_deltas(it.writes.version, *table, writes)
-                        })
-                    });
-                    retracted
-                        .any(|(key, delta)| key == row.key && matches!(delta, RowDelta::Delete(_)))
-                }
-                RowDelta::Insert(_) => false,
+/// Asserts that `theirs` writes nothing, except the remote's values of `conflicting_cells` in a row that
+/// both sides have inserted with equal cells.
+fn assert_only_undoes(
+    checker: &Checker,
+    merge: &ConflictedMerge,
+    content: &CommitContent,
+    conflicting_cells: &BTreeSet<(u32, RowName, ColumnNumber)>,
+) {
+    let oracle = &checker.oracle;
+    for (version, rows) in checker.convert_resolving_writes(content) {
+        let [ours, theirs] = list_side_commits(checker, merge);
+        let their_state = oracle.compute_state(&theirs, version);
+        for (name, write) in rows {
+            let is_their_value = |(column, value)| {
+                conflicting_cells.contains(&(version, name.clone(), column))
+                    && their_state.rows.get(&name).is_some_and(|cells| cells[&column] == value)
             };
-            assert!(is_exempt, "theirs must only undo, but writes {write:?}");
+            assert!(
+                write.kind == WriteKind::Update
+                    && write.cells.clone().into_iter().all(is_their_value)
+                    && have_equal_inserts(checker, [&ours, &theirs], &name),
+                "theirs must only undo, but writes {name:?} of version {version}: {write:?}"
+            );
         }
     }
 }
 
-/// Returns whether the oracle's commits have the cause that `reason` gives for refusing `ours`.
-fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str) -> bool {
+/// Returns whether each of `sides` has its own insert of the row `name`, and the newest two are equal in
+/// all columns without a rule.
+fn have_equal_inserts(checker: &Checker, sides: [&CommitSet; 2], name: &RowName) -> bool {
+    let oracle = &checker.oracle;
+    let find_insert = |own: &CommitSet, other: &CommitSet| {
+        (1..oracle.schemas.len()).rev().find_map(|version| {
+            let writes = oracle.collect_writes(own, version as u32).remove(name)?;
+            let mut inserts = writes.into_iter().filter(|it| {
+                matches!(it.write.kind, WriteKind::Insert | WriteKind::Restore)
+                    && !other.contains(&it.commit.number)
+            });
+            let mut cells = inserts.next_back()?.write.cells;
+            cells.retain(|id, _| oracle.schemas[version][&name.0].columns[id].rule.is_none());
+            Some(cells)
+        })
+    };
+    find_insert(sides[0], sides[1]).zip(find_insert(sides[1], sides[0])).is_some_and(
+        |(left, right)| left.iter().all(|(id, cell)| right.get(id).is_none_or(|it| it == cell)),
+    )
+}
+
+/// Returns our commits and their commits in `merge`.
+fn list_side_commits(checker: &Checker, merge: &ConflictedMerge) -> [CommitSet; 2] {
     let (oracle, nodes) = (&checker.oracle, checker.history.get_nodes());
     let entries = merge.branch.read_history(nodes, merge.branch.get_tip().index).unwrap();
     let logged = entries.map_while(Result::ok).flat_map(|entry| entry.commits.clone());
@@ -201,6 +216,12 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
     if merge.incoming_side == Side::Theirs {
         std::mem::swap(&mut ours, &mut theirs);
     }
+    [ours, theirs]
+}
+
+/// Returns whether the oracle's commits have the cause that `reason` gives for refusing `ours`.
+fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str) -> bool {
+    let (oracle, [ours, theirs]) = (&checker.oracle, list_side_commits(checker, merge));
     let losing = theirs.difference(&ours).map(|&number| &oracle.commits[number]).collect_vec();
     (1..=merge.merged.get_version().0).any(|version| {
         let schema = checker.history.get_schema(merge.merged, SchemaVersion(version)).unwrap();
@@ -211,25 +232,33 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
         };
         let [our_state, their_state] = [&ours, &theirs].map(|it| oracle.compute_state(it, version));
         let mut shared_keys = their_state.rows.keys().filter(|it| our_state.rows.contains_key(it));
-        // One of their commits has changed both the key of the named row and another of its cells.
-        for (commit, rows) in
-            losing.iter().filter_map(|commit| commit.writes.get(&version).map(|it| (commit, it)))
-        {
-            for (write, original) in
-                rows.values().filter_map(|it| Some((it, it.original_row.as_ref()?)))
+        // One of their commits has changed both the key of a row that we have and each named cell of it.
+        for it in oracle.collect_writes(&theirs, version).into_values().flatten() {
+            let Some(original) = &it.write.original_row else { continue };
+            let ((name, key), table) =
+                (describe_row(original), &oracle.schemas[version as usize][&original.0]);
+            let prefix =
+                format!("changed the key of row {key} of {name} would also lose its writes to ");
+            let is_written_by_us = |column| {
+                (version..=merge.merged.get_version().0).any(|version| {
+                    let writes = oracle.collect_writes(&ours, version).remove(original);
+                    (writes.iter().flatten())
+                        .any(|it| !theirs.contains(&it.commit.number) && it.is_writing(column))
+                })
+            };
+            if let Some((_, columns)) = reason.split_once(&prefix)
+                && !ours.contains(&it.commit.number)
+                && our_state.rows.contains_key(original)
+                && let Some(before) =
+                    oracle.compute_state(&it.commit.ancestors, version).rows.get(original)
+                && columns.split(", ").map(|name| find_column(table, name)).all(|id| {
+                    !table.key.contains(&id)
+                        && it.write.cells.get(&id).is_some_and(|cell| *cell != before[&id])
+                        && (table.columns[&id].rule == Some(MergeRule::Sum)
+                            || !is_written_by_us(id))
+                })
             {
-                let ((table, key), key_columns) =
-                    (describe_row(original), &oracle.schemas[version as usize][&original.0].key);
-                if reason.contains(&format!("changed the key of row {key} of {table} would"))
-                    && let Some(before) =
-                        oracle.compute_state(&commit.ancestors, version).rows.get(original)
-                    && write
-                        .cells
-                        .iter()
-                        .any(|(id, cell)| !key_columns.contains(id) && before[id] != *cell)
-                {
-                    return true;
-                }
+                return true;
             }
         }
         [&our_state, &their_state].iter().all(|state| state.version == version)
@@ -256,9 +285,14 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
                                 && !our_state.rows.get(child).is_some_and(is_referring)
                         })
                 };
+                let table = checker.get_row_id(SchemaVersion(version), name).table;
+                let is_keeping_duplicates = (schema.tables[&table].content_key.as_ref())
+                    .is_some_and(|key| key.on_duplicate == DuplicateRule::Keep);
                 let suffix = format!("the key {} belongs to another row", describe_row(name).1);
                 (is_moved && reason.ends_with(&suffix))
                     || (losing.iter().any(|commit| is_inserting(commit))
+                        && (is_keeping_duplicates
+                            || !have_equal_inserts(checker, [&ours, &theirs], name))
                         && their_state.rows.iter().any(is_named_child))
             })
     })

@@ -157,6 +157,35 @@ fn rekeyed_children_follow_a_delete_that_wins_against_a_late_set_null() {
     }
 }
 
+/// Deletes an issue and, after a migration has counted it in that issue, its concurrent comment.
+fn delete_orphan_that_its_deleted_parent_counts(delivery: &str) {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues)";
+    let script = format!(
+        "b commit DELETE FROM issues
+        a push INSERT INTO comments VALUES (1, 1)
+        a publish ALTER TABLE issues ADD COLUMN total INTEGER NOT NULL DEFAULT 0 MERGE SUM; \
+            UPDATE issues SET total = (SELECT count(*) FROM comments WHERE issue = issues.id)
+        a push DELETE FROM comments
+        b migrate
+        {delivery}
+        remote SELECT count(*), (SELECT count(*) FROM comments) FROM issues => 0|0"
+    );
+    run_scenario(schema, "INSERT INTO issues VALUES (1)", &script);
+}
+
+/// The false conflict is open; see journal/bug-deleted-orphan-subtracted-twice.md.
+#[test]
+#[should_panic(expected = "b sync\n  left: \"the merge has 1 conflict")]
+fn deleted_orphan_does_not_conflict_if_only_its_deleted_parent_counts_it() {
+    delete_orphan_that_its_deleted_parent_counts("b sync");
+}
+
+#[test]
+fn ours_delivers_the_delete_of_a_parent_that_counts_a_deleted_orphan() {
+    delete_orphan_that_its_deleted_parent_counts("b choose ours");
+}
+
 #[test]
 fn deleted_orphan_is_not_subtracted_twice_from_a_migrated_count() {
     let schema = "CREATE TABLE users (id INTEGER PRIMARY KEY); CREATE TABLE issues (id INTEGER PRIMARY KEY);

@@ -409,7 +409,7 @@ fn child_conflicts_with_a_reinsert_in_a_bulk_write() {
 
 /// The bug is open; see journal/bug-open-ours-deletes-insert-at-vacated-key.md.
 #[test]
-#[should_panic(expected = "loser, winner")]
+#[should_panic(expected = "left: \"winner\"\n right: \"loser, winner\"")]
 fn ours_keeps_both_inserts_of_a_key_if_one_row_has_moved() {
     let (insert, child) = LOSERS[0];
     for (first, second) in [("a", "b"), ("b", "a")] {

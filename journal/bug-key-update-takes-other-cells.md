@@ -27,8 +27,7 @@ not lose a later conflict.
 ## Cost
 
 `ours` stops in this case. `theirs` still retracts the other cells of our own key update, like later writes under the new key.
-Nothing is refused if the commit does not record which keys belong together. If rows took each other's keys, a cell is compared
-only if the commit's net change has it under both keys.
+Nothing is refused if the commit does not record which keys belong together.
 
 ## Tests
 

@@ -3,7 +3,10 @@
 use std::collections::HashSet;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{CommitId, Conflict, ConflictOrigin, History, HistoryError, Resolution};
+use anabranch_history::{
+    Changeset, CommitId, Conflict, ConflictKind, ConflictOrigin, History, HistoryError, Resolution,
+    WriteKind,
+};
 use anabranch_table::RowId;
 
 use super::attempt::Attempt;
@@ -190,6 +193,47 @@ impl Merging<'_> {
         Ok(report)
     }
 
+    /// Fails if our row of one of `conflicts` would replace the other side's new row, although an
+    /// uncommitted change moves it to another key. The stage of `stop` does not have that change.
+    fn check_uncommitted_key_updates(&self, stop: &Stop, conflicts: &[Conflict]) -> Result<()> {
+        let (history, working_set) = (self.update.get_history(), self.update.get_working_set());
+        if stop.stage != 0 || conflicts.is_empty() || !working_set.is_dirty() {
+            return Ok(());
+        }
+        let changesets = working_set.get_stashed_commits().iter().flat_map(|it| &it.changesets);
+        let stashed: HashSet<_> = changesets
+            .flat_map(Changeset::list_row_writes)
+            .filter_map(|(row, write)| (write.kind == WriteKind::FormerKey).then_some(row))
+            .collect();
+        let (rows, mut vacated) = (self.update.get_snapshot()?, Vec::new());
+        for row in conflicts.iter().filter(|it| it.kind == ConflictKind::Cell).map(|it| &it.rows[0])
+        {
+            if (stashed.contains(row) || working_set.reads.get_read_columns(row).has_former_key())
+                && rows.schema.get_table(row.table).is_some()
+                && rows.get_row(history.get_nodes(), row.table, &row.key)?.is_none()
+            {
+                vacated.push(row);
+            }
+        }
+        let version = stop.get_version();
+        if !vacated.is_empty()
+            && let Some(row) = stop.to_merge(history).find_their_new_row(version, &vacated)?
+        {
+            let schema = history.get_schema(&stop.conflicted, version)?;
+            let table = schema.require_table(row.table)?;
+            let message = format!(
+                "that side would delete the other side's new row {} of {}, although an uncommitted \
+                 change moves our row to another key",
+                table.format_key(&row.key),
+                table.name
+            );
+            let hint = "to keep both rows, run `anabranch commit`, repeat the merge or the sync, and \
+                choose --theirs for that key";
+            return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
+        }
+        Ok(())
+    }
+
     /// Makes `side` win `conflicts`, which are some or all of those of `stop`.
     pub(super) fn choose_side(
         &mut self,
@@ -197,6 +241,9 @@ impl Merging<'_> {
         conflicts: &[Conflict],
         side: Side,
     ) -> Result<()> {
+        if side == Side::Ours {
+            self.check_uncommitted_key_updates(stop, conflicts)?;
+        }
         let merge = stop.to_merge(self.update.get_history());
         let message = match self.resolutions[stop.stage].choose_side(&merge, conflicts, side) {
             Ok(false) if let Some(Conflict { message, .. }) = conflicts.first() => {

@@ -29,6 +29,7 @@ mod model;
 mod opposite_resolutions;
 mod permanent_moves;
 mod recovered_rows;
+mod refused_choices;
 mod refused_upgrades;
 mod reinserts;
 mod replaced_parents;

@@ -407,18 +407,18 @@ fn child_conflicts_with_a_reinsert_in_a_bulk_write() {
     run_scenario(SCHEMA, ROWS, &script);
 }
 
-/// The bug is open; see journal/bug-open-ours-deletes-insert-at-vacated-key.md.
 #[test]
-#[should_panic(expected = "left: \"winner\"\n right: \"loser, winner\"")]
-fn ours_keeps_both_inserts_of_a_key_if_one_row_has_moved() {
+fn both_inserts_of_a_key_are_kept_if_one_row_has_moved() {
     let (insert, child) = LOSERS[0];
-    for (first, second) in [("a", "b"), ("b", "a")] {
+    for (first, choice) in
+        [("a", "b choose ours => conflict\nb choose theirs"), ("b", "a choose ours")]
+    {
         let script = format!(
             "a commit {insert}; {child}
              b commit {WINNER}
              b commit UPDATE issues SET id = 8 WHERE id = 7; INSERT INTO comments VALUES (2, 8, NULL)
              {first} sync
-             {second} choose ours
+             {choice}
              {PARENTS} ORDER BY c.id => loser, winner"
         );
         run_scenario_with_migrations(SCHEMA, ROWS, &script);

@@ -322,43 +322,24 @@ fn revert_of_a_delete_restores_a_reference_that_a_resolution_set_to_null() {
     run_scenario(&schema, ROWS, &script.replace("FROM comments", "FROM comments ORDER BY id"));
 }
 
-/// Chooses `ours` for a row that `write` brings to the key of their issue and that leaves it, and runs `check`.
-fn choose_row_that_left_their_key(write: &str, check: &str) {
-    let script = format!(
-        "a push INSERT INTO issues VALUES (3, 'theirs'); INSERT INTO comments VALUES (3, 3, 'ada')
-         b commit {write}
-         b commit UPDATE issues SET id = 4 WHERE id = 3
-         b choose ours
-         remote SELECT c.id, title FROM comments c JOIN issues i ON issue = i.id {check}"
-    );
-    run_scenario(&SCHEMA.replace("issues ON", "issues ON UPDATE CASCADE ON"), ROWS, &script);
-}
-
-const PASSING_WRITES: [&str; 2] =
-    ["INSERT INTO issues VALUES (3, 'ours')", "UPDATE issues SET id = 3 WHERE id = 2"];
-const ALL_COMMENTS: &str = "ORDER BY 1 => 1|first, 2|first, 3|theirs";
-
 #[test]
 fn child_of_a_losing_insert_does_not_follow_the_key_update_of_another_row() {
-    for write in PASSING_WRITES {
-        let check = "WHERE c.id != 3 OR title != 'theirs' ORDER BY 1 => 1|first, 2|first
-            remote SELECT id FROM votes => 1, 2";
-        choose_row_that_left_their_key(write, check);
+    for (write, expected) in [
+        ("INSERT INTO issues VALUES (3, 'ours')", "2|second, 3|theirs, 4|ours"),
+        ("UPDATE issues SET id = 3 WHERE id = 2", "2|second, 3|theirs"),
+    ] {
+        let script = format!(
+            "a push INSERT INTO issues VALUES (3, 'theirs'); INSERT INTO comments VALUES (3, 3, 'ada')
+             b commit {write}
+             b commit UPDATE issues SET id = 4 WHERE id = 3
+             b choose ours => conflict
+             b choose theirs
+             remote SELECT c.id, title FROM comments c JOIN issues i ON issue = i.id ORDER BY 1 => 1|first, 2|first, 3|theirs
+             remote SELECT id, title FROM issues WHERE id > 1 => {expected}
+             remote SELECT id FROM votes => 1, 2"
+        );
+        run_scenario(&SCHEMA.replace("issues ON", "issues ON UPDATE CASCADE ON"), ROWS, &script);
     }
-}
-
-/// The bug is open; see journal/bug-open-ours-deletes-insert-at-vacated-key.md.
-#[test]
-#[should_panic(expected = "left: \"1|first, 2|first\"\n")]
-fn ours_keeps_their_child_under_a_key_that_our_inserted_row_has_left() {
-    choose_row_that_left_their_key(PASSING_WRITES[0], ALL_COMMENTS);
-}
-
-/// The bug is open; see journal/bug-open-ours-deletes-insert-at-vacated-key.md.
-#[test]
-#[should_panic(expected = "left: \"1|first, 2|first\"\n")]
-fn ours_keeps_their_child_under_a_key_that_our_moved_row_has_left() {
-    choose_row_that_left_their_key(PASSING_WRITES[1], ALL_COMMENTS);
 }
 
 #[test]

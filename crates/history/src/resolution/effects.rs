@@ -63,6 +63,7 @@ impl Choice<'_> {
                 self.add_repeated_deletes(undone)?;
                 self.restore_references(resolution, undone, cascades.restored_references)?;
                 self.check_cells_of_key_updates(undone)?;
+                self.check_vacated_keys(undone)?;
                 return Ok(cascading_ids);
             }
             undone.extend(children);

@@ -1,14 +1,21 @@
 //! Follows a row back through the key updates that one side of a merge has made.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{Row, RowId, SchemaVersion};
+use anabranch_table::{Key, Row, RowId, SchemaVersion};
 
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite, Sides};
 use super::{ConflictedMerge, Side};
-use crate::merge::index_commits;
-use crate::{AmendmentKind, Conflict, ConflictKind, Result, RowDelta, WriteKind};
+use crate::history::get_table;
+use crate::merge::{index_commits, visit_entries};
+use crate::{
+    AmendmentKind, CommitId, Conflict, ConflictKind, Entry, HistoryError, Result, RowDelta,
+    TableWrites, WriteKind,
+};
+
+/// The key that a commit gave a row of one version, by the row's former key.
+pub(super) type NewKeys = BTreeMap<(CommitId, SchemaVersion, RowId), Key>;
 
 impl ConflictedMerge<'_> {
     /// Returns those of `former_keys` from which a side has moved one of `rows`. All are of `version`.
@@ -58,9 +65,111 @@ impl ConflictedMerge<'_> {
         }
         Ok(selected)
     }
+
+    /// Returns the first of `rows` under whose key the other side has inserted a row that we never had.
+    pub fn find_their_new_row<'k>(
+        &self,
+        version: SchemaVersion,
+        rows: &[&'k RowId],
+    ) -> Result<Option<&'k RowId>> {
+        Choice::run(self, version, Side::Ours, |choice| {
+            for &row in rows {
+                if choice.find_new_row(version, row)?.is_some() {
+                    return Ok(Some(row));
+                }
+            }
+            Ok(None)
+        })
+    }
 }
 
 impl Choice<'_> {
+    /// Indexes the key updates of `side` whose commits record which keys belong together.
+    pub fn index_new_keys(&self, side: Side) -> Result<NewKeys> {
+        let (nodes, mut new_keys, mut bulk_writes) =
+            (self.merge.history.get_nodes(), NewKeys::new(), Vec::new());
+        let mut add_entry = |entry: &Entry| {
+            for commit in entry.commits.iter().map(|accepted| &accepted.commit) {
+                for changeset in &commit.changesets {
+                    for (RowId { table, key }, write) in changeset.list_row_writes() {
+                        let former = write.original_key.clone().map(|key| RowId { table, key });
+                        new_keys
+                            .extend(former.map(|it| ((commit.id(), changeset.version, it), key)));
+                    }
+                    for (table, writes) in &changeset.tables {
+                        if let TableWrites::Bulk(write) = writes {
+                            bulk_writes.push((
+                                commit.id(),
+                                changeset.version,
+                                *table,
+                                write.clone(),
+                            ));
+                        }
+                    }
+                }
+            }
+        };
+        let position = self.sides.get_first_position(side);
+        visit_entries(nodes, self.merge.branch, position, &mut add_entry)?;
+        add_entry(self.incoming);
+        for (id, version, table, write) in bulk_writes {
+            for entry in write.list_key_updates(nodes) {
+                if let (new_key, Some(key)) = entry? {
+                    new_keys.insert((id, version, RowId { table, key }), new_key);
+                }
+            }
+        }
+        Ok(new_keys)
+    }
+
+    /// Fails if `ours` would retract the insert of a row among `undone` although its key is free,
+    /// because our row has moved from there.
+    pub fn check_vacated_keys(&self, undone: &[SideWrite]) -> Result<()> {
+        for write in undone.iter().filter(|it| self.winner == Side::Ours && is_own_insert(it)) {
+            let (row, version) =
+                (&write.row, self.sides.find_last_version(write.version, &write.row)?);
+            let cells = Cells { row: row.clone(), columns: None };
+            let winning = self.sides.list_writes(self.winner, version, &cells)?;
+            let newest = winning.iter().max_by_key(|it| (it.version, it.stamp.position));
+            if newest.is_some_and(|it| it.is_departure() && it.is_removal())
+                && self.find_new_row(write.version, row)?.is_some_and(|it| it.stamp == write.stamp)
+            {
+                let schema = self.merge.history.get_schema(self.merge.merged, write.version)?;
+                let table = get_table(&schema, row.table)?;
+                return Err(HistoryError::RefusedChoice(format!(
+                    "that would delete the other side's new row {} of {}, although our row has moved to another key",
+                    table.format_key(&row.key),
+                    table.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the insert of the loser's row under the key of `row`, if it differs from all rows that the
+    /// winner can have had there.
+    fn find_new_row(&self, version: SchemaVersion, row: &RowId) -> Result<Option<SideWrite>> {
+        let (version, cells) = (
+            self.sides.find_last_version(version, row)?,
+            Cells { row: row.clone(), columns: None },
+        );
+        let list_replacements = |side| -> Result<Vec<SideWrite>> {
+            let mut writes = self.sides.list_writes(side, version, &cells)?;
+            writes.retain(|write| !write.is_update() && write.row == *row);
+            writes.sort_by_key(|write| (write.version, write.stamp.position));
+            Ok(writes)
+        };
+        let mut losing = list_replacements(self.winner.to_opposite())?;
+        let Some(insert) = losing.pop().filter(is_own_insert) else { return Ok(None) };
+        let common_row = losing.first().filter(|write| write.is_removal());
+        for other in list_replacements(self.winner)?.iter().chain(common_row) {
+            if !self.are_different_inserts(&insert, other)? {
+                return Ok(None);
+            }
+        }
+        Ok(Some(insert))
+    }
+
     /// Returns the loser's row of `conflict`, if that was inserted after a moved row had left its key and
     /// conflicts only because the move is retracted. `losing` are the loser's writes to it.
     pub fn find_independent_row(
@@ -89,6 +198,14 @@ impl Choice<'_> {
         }
         Ok(self.merge.find_side_row(loser, self.version, &cells.row)?.flatten())
     }
+}
+
+fn is_own_insert(write: &SideWrite) -> bool {
+    write.is_own
+        && matches!(
+            (write.kind, write.undo, &write.delta),
+            (WriteKind::Edit | WriteKind::LegacyEdit, AmendmentKind::Retract, RowDelta::Insert(_))
+        )
 }
 
 /// Returns the write of the key update that brought the row of `writes` to its key before `next`.

@@ -5,16 +5,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion, Value};
+use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
 use itertools::Itertools;
 
 use super::cascades::has_action;
 use super::choice::Choice;
+use super::former_keys::NewKeys;
 use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution, Side};
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{WriteReader, list_amended_writes};
+use crate::stamp::Stamp;
 use crate::timeline::WriteFilter;
 use crate::{AmendmentKind, CellChange, HistoryError, Result, RowDelta};
 
@@ -102,82 +104,193 @@ impl Choice<'_> {
     }
 
     /// Fails if `ours` would retract a key update among `undone` whose commit changed other cells of the
-    /// row, because no conflict names those. A cell that the winner has written does not count.
+    /// row, because no conflict names those. A cell in which a write of the winner prevails does not count.
     pub fn check_cells_of_key_updates(&self, undone: &[SideWrite]) -> Result<()> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
         let key_updates = undone.iter().filter(|it| {
-            self.winner == Side::Ours
-                && it.is_own
-                && it.undo == AmendmentKind::Retract
-                && it.kind.is_key_update()
+            self.winner == Side::Ours && it.is_own && it.undo == AmendmentKind::Retract
         });
         let undone_tables: BTreeSet<_> = undone.iter().map(|write| write.row.table).collect();
-        // The cells of each row before and after a commit, by its key before that commit.
-        let mut rows = BTreeMap::<_, [BTreeMap<ColumnId, Value>; 2]>::new();
-        for SideWrite { version, row, stamp, delta, original_key, .. } in key_updates {
-            let schema = history.get_schema(merged, *version)?;
-            let table = get_table(&schema, row.table)?;
-            let states =
-                [(Some(&row.key), &delta.clone().invert()), (original_key.as_ref(), delta)];
-            for (index, (key, delta)) in states.into_iter().enumerate() {
-                let Some(key) = key.cloned() else { continue };
-                let cells = &mut rows
-                    .entry((stamp.id, *version, RowId { table: row.table, key }))
-                    .or_default()[index];
-                match delta {
-                    RowDelta::Insert(encoded) => cells.extend(
-                        table
-                            .columns
-                            .iter()
-                            .map(|it| it.id)
-                            .zip(table.decode_row(&row.key, encoded)?),
-                    ),
-                    RowDelta::Update(changes) => {
-                        cells.extend(changes.iter().map(|it| (it.column, it.after.clone())))
-                    }
-                    RowDelta::Delete(_) => {}
-                }
-            }
-        }
-        for ((_, version, row), [before, after]) in rows {
-            let schema = history.get_schema(merged, version)?;
+        let mut new_keys = None;
+        for arrival in key_updates.unique_by(|it| (it.stamp.position, it.version, &it.row)) {
+            let Some(row) = arrival.get_original_row() else { continue };
+            let schema = history.get_schema(merged, arrival.version)?;
             let table = get_table(&schema, row.table)?;
             // The foreign key actions of the undone writes are undone too.
             let keys = table
                 .foreign_keys
                 .iter()
                 .filter(|it| has_action(it) && undone_tables.contains(&it.parent_table));
-            let excluded: BTreeSet<_> =
-                keys.flat_map(|it| &it.columns).chain(&table.primary_key).collect();
-            let mut changed = Vec::from_iter(table.columns.iter().filter(|it| {
-                !excluded.contains(&it.id)
-                    && before
-                        .get(&it.id)
-                        .zip(after.get(&it.id))
-                        .is_some_and(|(old, new)| old != new)
-            }));
-            if changed.is_empty() {
+            let excluded: BTreeSet<_> = keys.flat_map(|it| &it.columns).collect();
+            let mut changes =
+                self.list_moved_changes(self.winner.to_opposite(), arrival, [&row, &arrival.row])?;
+            changes.retain(|change| !excluded.contains(&change.column));
+            if changes.is_empty() {
                 continue;
             }
-            let last_version = self.sides.find_last_version(version, &row)?;
-            let cells = Cells { row: row.clone(), columns: None };
-            let winning = self.sides.list_writes(self.winner, last_version, &cells)?;
-            changed.retain(|column| {
-                column.merge_rule == Some(MergeRule::Sum)
-                    || winning.iter().all(|it| it.to_part().3 != Some(column.id))
+            let Some(winning) = self.list_winning_changes(arrival.version, &row, &mut new_keys)?
+            else {
+                continue;
+            };
+            let lost = changes.iter().filter_map(|change| {
+                let column = table.get_column(change.column)?;
+                let is_replaced = winning.get(&column.id).is_some_and(|(stamp, value)| {
+                    is_prevailing(
+                        column.merge_rule,
+                        (stamp, value),
+                        (&arrival.stamp, &change.after),
+                    )
+                });
+                (!is_replaced).then_some(&column.name)
             });
-            if !changed.is_empty()
-                && winning.iter().all(SideWrite::is_update)
-                && self.merge.find_side_row(self.winner, version, &row)?.flatten().is_some()
-            {
+            let names = Vec::from_iter(lost);
+            if !names.is_empty() {
                 return Err(HistoryError::RefusedChoice(format!(
                     "the commit that changed the key of row {} of {} would also lose its writes to {}",
                     table.format_key(&row.key),
                     table.name,
-                    changed.iter().map(|column| &column.name).join(", ")
+                    names.iter().join(", ")
                 )));
             }
         }
         Ok(())
+    }
+
+    /// Returns the winner's newest value of each cell that it has changed in `row` of `version`, also
+    /// under the keys that it gave the row. Returns `None` if the row is removed or cannot be followed.
+    fn list_winning_changes(
+        &self,
+        mut version: SchemaVersion,
+        row: &RowId,
+        new_keys: &mut Option<NewKeys>,
+    ) -> Result<Option<BTreeMap<ColumnId, (Stamp, Value)>>> {
+        let (mut row, mut arrival, mut values) = (row.clone(), None::<Stamp>, BTreeMap::new());
+        loop {
+            let last_version = self.sides.find_last_version(version, &row)?;
+            let cells = Cells { row: row.clone(), columns: None };
+            let mut writes = self.sides.list_writes(self.winner, last_version, &cells)?;
+            writes.retain(|it| arrival.as_ref().is_none_or(|stamp| it.stamp.descends_from(stamp)));
+            writes.sort_by_key(|write| (write.version, write.stamp.position));
+            let mut add_changes = |stamp: &Stamp, changes: Vec<CellChange>| {
+                values.extend(changes.into_iter().map(|it| (it.column, (stamp.clone(), it.after))))
+            };
+            let mut departure = None;
+            for write in writes {
+                match write.delta {
+                    RowDelta::Update(changes) if !write.is_departure() => {
+                        add_changes(&write.stamp, changes)
+                    }
+                    _ => {
+                        departure = Some(write);
+                        break;
+                    }
+                }
+            }
+            let Some(departure) = departure else {
+                let found = self.merge.find_side_row(self.winner, version, &row)?;
+                return Ok(found.flatten().map(|_| values));
+            };
+            if !departure.is_departure() {
+                return Ok(None);
+            }
+            let new_keys = match new_keys {
+                Some(new_keys) => new_keys,
+                None => new_keys.insert(self.index_new_keys(self.winner)?),
+            };
+            let former = (departure.stamp.id, departure.version, departure.row.clone());
+            let Some(key) = new_keys.get(&former) else { return Ok(None) };
+            row = RowId { table: departure.row.table, key: key.clone() };
+            let changes =
+                self.list_moved_changes(self.winner, &departure, [&departure.row, &row])?;
+            add_changes(&departure.stamp, changes);
+            (version, arrival) = (departure.version, Some(departure.stamp));
+        }
+    }
+
+    /// Returns what the commit of `write` changed outside the primary key of the row that it moved from
+    /// `old_row` to `new_row`.
+    fn list_moved_changes(
+        &self,
+        side: Side,
+        write: &SideWrite,
+        [old_row, new_row]: [&RowId; 2],
+    ) -> Result<Vec<CellChange>> {
+        let schema = self.merge.history.get_schema(self.merge.merged, write.version)?;
+        let table = get_table(&schema, old_row.table)?;
+        let [before, _] = self.read_committed_cells(side, write, table, old_row)?;
+        let [_, mut after] = self.read_committed_cells(side, write, table, new_row)?;
+        let changes = before.into_iter().filter_map(|(column, before)| {
+            Some(CellChange { column, before, after: after.remove(&column)? })
+        });
+        Ok(changes
+            .filter(|it| it.before != it.after && !table.primary_key.contains(&it.column))
+            .collect())
+    }
+
+    /// Returns the known cells under the key of `row` before and after the commit of `write`. An update
+    /// omits the cells in which two rows are equal, so those come from the later state of `side`.
+    fn read_committed_cells(
+        &self,
+        side: Side,
+        SideWrite { version, stamp, .. }: &SideWrite,
+        table: &TableSchema,
+        row: &RowId,
+    ) -> Result<[BTreeMap<ColumnId, Value>; 2]> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let list_cells = |cells: Row| table.columns.iter().map(|it| it.id).zip(cells).collect_vec();
+        let list_written_cells = |delta: RowDelta| -> Result<Vec<_>> {
+            Ok(match delta {
+                RowDelta::Insert(encoded) => list_cells(table.decode_row(&row.key, &encoded)?),
+                RowDelta::Update(cells) => {
+                    cells.into_iter().map(|it| (it.column, it.after)).collect()
+                }
+                RowDelta::Delete(_) => Vec::new(),
+            })
+        };
+        let current = match self.merge.find_side_row(side, *version, row)? {
+            Some(current) => current,
+            // Only a version without conflicts can be absent, and its merged rows have the side's writes.
+            None => history.get_head_at(merged, *version)?.get_row(
+                history.get_nodes(),
+                row.table,
+                &row.key,
+            )?,
+        };
+        let mut before = BTreeMap::from_iter(current.into_iter().flat_map(list_cells));
+        let mut after = before.clone();
+        let cells = Cells { row: row.clone(), columns: None };
+        for write in self.sides.list_all_writes(side, *version, &cells)?.into_iter().rev() {
+            if write.version != *version || !write.is_own || !write.stamp.includes(stamp) {
+                continue;
+            }
+            let previous = list_written_cells(write.delta.clone().invert())?;
+            if write.stamp.id == stamp.id {
+                after.extend(list_written_cells(write.delta)?);
+            } else if write.amended.is_none() {
+                after.extend(previous.iter().cloned());
+            } else {
+                continue;
+            }
+            before.extend(previous);
+        }
+        Ok([before, after])
+    }
+}
+
+/// Returns whether the winner's write to a cell with `rule` makes the loser's concurrent one redundant.
+fn is_prevailing(
+    rule: Option<MergeRule>,
+    (winning_stamp, winning): (&Stamp, &Value),
+    (losing_stamp, losing): (&Stamp, &Value),
+) -> bool {
+    match rule {
+        None => true,
+        Some(MergeRule::Sum) => false,
+        Some(MergeRule::Max) => losing.is_null() || (!winning.is_null() && winning >= losing),
+        Some(MergeRule::Min) => losing.is_null() || (!winning.is_null() && winning <= losing),
+        Some(MergeRule::Latest) => {
+            winning == losing
+                || (winning_stamp.time, winning_stamp.id) > (losing_stamp.time, losing_stamp.id)
+        }
     }
 }

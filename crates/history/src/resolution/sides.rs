@@ -60,6 +60,16 @@ impl SideWrite {
         matches!(self.delta, RowDelta::Update(_))
     }
 
+    /// Returns whether this is the side's live write to the former key of a key update.
+    pub fn is_departure(&self) -> bool {
+        self.is_own && (self.kind, self.undo) == (WriteKind::FormerKey, AmendmentKind::Retract)
+    }
+
+    /// Returns the row under [`Self::original_key`].
+    pub fn get_original_row(&self) -> Option<RowId> {
+        Some(RowId { table: self.row.table, key: self.original_key.clone()? })
+    }
+
     /// Returns whether the side made the write and it is retracted, so that it has no effect to undo.
     pub fn is_own_and_retracted(&self) -> bool {
         self.is_own && self.undo == AmendmentKind::Restore

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Promise (docs/merging.md): `ours` is refused if it would undo a key update whose commit wrote other cells of the row.
-# Cause: check_cells_of_key_updates needs a column in the deltas of both keys. In a swap, the delta of the former key omits a column in which the rows were equal.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE steps (position INTEGER PRIMARY KEY, title TEXT, state TEXT)" \
   "INSERT INTO steps VALUES (1, 'build', 'open'), (2, 'test', 'open${CONTROL:-}')" a b

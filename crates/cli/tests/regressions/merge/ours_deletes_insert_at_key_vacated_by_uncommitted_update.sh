@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# Promise (docs/merging.md): if the sides inserted different rows with one key, and one has since changed its key, `ours` keeps both rows.
-# Cause: the commits are resolved before the uncommitted key update, so our insert replaces their row and then leaves the key.
+# Promise (docs/merging.md): if the sides inserted different rows with one key, and one has since changed its key, `ours` deletes neither row.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT)" "" a b
 push_sql a "INSERT INTO items VALUES (1, 'bolt')"

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Promise (docs/merging.md): `ours` is refused if it would undo a key update whose commit wrote other cells of the row.
-# Cause: check_cells_of_key_updates skips a row that the winner lacks under the old key, although the winner only gave it another key.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT, note TEXT, stock INTEGER MERGE SUM)" "INSERT INTO items VALUES (1, 'old', NULL, 10)" a b
 push_sql a "UPDATE items SET id = 2, title = 'new', stock = stock + 100"

@@ -232,6 +232,21 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
         };
         let [our_state, their_state] = [&ours, &theirs].map(|it| oracle.compute_state(it, version));
         let mut shared_keys = their_state.rows.keys().filter(|it| our_state.rows.contains_key(it));
+        let is_moved_by_us = |name: &RowName| {
+            let mut writes =
+                ours.difference(&theirs).flat_map(|&it| oracle.commits[it].writes.values());
+            writes.any(|rows| rows.get(name).is_some_and(|write| write.is_former_key))
+        };
+        // They have inserted the named row, and we have moved a row from its key.
+        let writes = losing.iter().filter_map(|commit| commit.writes.get(&version)).flatten();
+        for (name, _) in writes.filter(|(_, write)| write.kind == WriteKind::Insert) {
+            let (table, key) = describe_row(name);
+            if reason.contains(&format!("new row {key} of {table}, although"))
+                && is_moved_by_us(name)
+            {
+                return true;
+            }
+        }
         // One of their commits has changed both the key of a row that we have and each named cell of it.
         for it in oracle.collect_writes(&theirs, version).into_values().flatten() {
             let Some(original) = &it.write.original_row else { continue };
@@ -242,20 +257,22 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
             let is_written_by_us = |column| {
                 (version..=merge.merged.get_version().0).any(|version| {
                     let writes = oracle.collect_writes(&ours, version).remove(original);
-                    (writes.iter().flatten())
-                        .any(|it| !theirs.contains(&it.commit.number) && it.is_writing(column))
+                    (writes.iter().flatten()).any(|it| {
+                        !theirs.contains(&it.commit.number)
+                            && !it.write.is_former_key
+                            && it.is_writing(column)
+                    })
                 })
             };
             if let Some((_, columns)) = reason.split_once(&prefix)
                 && !ours.contains(&it.commit.number)
-                && our_state.rows.contains_key(original)
+                && (our_state.rows.contains_key(original) || is_moved_by_us(original))
                 && let Some(before) =
                     oracle.compute_state(&it.commit.ancestors, version).rows.get(original)
                 && columns.split(", ").map(|name| find_column(table, name)).all(|id| {
                     !table.key.contains(&id)
                         && it.write.cells.get(&id).is_some_and(|cell| *cell != before[&id])
-                        && (table.columns[&id].rule == Some(MergeRule::Sum)
-                            || !is_written_by_us(id))
+                        && (table.columns[&id].rule.is_some() || !is_written_by_us(id))
                 })
             {
                 return true;

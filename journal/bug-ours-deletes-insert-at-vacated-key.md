@@ -15,7 +15,9 @@ A key update conflicts with every concurrent write to the old key, and a choice 
 
 ## Fix
 
-None yet. The conflict names the row that is discarded. Refusing `ours` has not been tried.
+`ours` is refused if it would retract the insert of a new row under a key that our row has left. `theirs` keeps both inserts, because a row
+cannot return to a key whose insert is retracted. The commits are resolved before the uncommitted changes, so the client checks
+those separately, and its hint says to commit first.
 
 ## Attempts that failed
 
@@ -25,8 +27,9 @@ other. A revert also had no effect on its cells with a rule, and two equal resol
 
 ## Cost
 
-None.
+`--on-conflict ours` stops in this case. `theirs` still retracts our insert if their row has moved: that is the conflicting write.
 
 ## Tests
 
-`ours_keeps_both_inserts_of_a_key_if_one_row_has_moved` and the three scripts `merge/ours_deletes_insert_at_*` are expected failures.
+`ours_does_not_delete_a_new_row_under_a_key_that_our_row_has_left` and the two tests after it in crates/client/tests/client/refused_choices.rs,
+and the three scripts `merge/ours_deletes_insert_at_*`.

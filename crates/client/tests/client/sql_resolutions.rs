@@ -3,6 +3,7 @@
 use anabranch_client::{ConflictKind, ConflictPolicy, ErrorCode, SchemaVersion, Side};
 use anabranch_protocol::DEFAULT_BRANCH;
 
+use crate::scenario::run_scenario;
 use crate::support::{Remote, TestClone, assert_converged, assert_fails};
 
 const MIGRATIONS: [&str; 2] = [
@@ -225,5 +226,29 @@ fn choice_keeps_a_child_that_a_statement_has_moved() {
         clone.resolve(side, None, &[]).unwrap();
         clone.sync();
         assert_eq!(clone.query("SELECT * FROM comments"), "1|3");
+    }
+}
+
+#[test]
+fn sql_assigns_a_counter_that_a_migration_computes_from_our_older_writes() {
+    let schema =
+        "CREATE TABLE accounts (id INTEGER PRIMARY KEY, name TEXT, balance INTEGER MERGE SUM);
+        CREATE TABLE payments (id INTEGER PRIMARY KEY, account INTEGER)";
+    let count = "(SELECT count(*) FROM payments WHERE account = accounts.id)";
+    for (migrated, incremented) in [("balance * 100", 1501), ("balance + 100", 116), (count, 2)] {
+        for (assigned, expected) in [("50", 50), ("balance + 1", incremented)] {
+            let script = format!(
+                "b commit UPDATE accounts SET balance = balance + 5; INSERT INTO payments VALUES (1, 1)
+                 a publish UPDATE accounts SET balance = {migrated}
+                 b migrate
+                 b commit DELETE FROM accounts
+                 a push UPDATE accounts SET name = 'new'
+                 b sync => conflict
+                 b resolve UPDATE accounts SET balance = {assigned}
+                 b sync
+                 remote SELECT balance FROM accounts => {expected}"
+            );
+            run_scenario(schema, "INSERT INTO accounts VALUES (1, 'old', 10)", &script);
+        }
     }
 }

@@ -6,7 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{RowId, TableId};
+use anabranch_table::{MergeRule, RowId, TableId};
+use itertools::izip;
 
 use super::cascades::is_writing;
 use super::choice::Choice;
@@ -278,6 +279,26 @@ impl Choice<'_> {
         Ok(parts)
     }
 
+    /// Returns how the loser's older writes change each `MERGE SUM` cell of the base of the winner's `row`.
+    /// A migration can scale an increment, or compute the cell from other rows.
+    fn list_migrated_increments(&self, row: &RowId) -> Result<Vec<CellChange>> {
+        let ConflictedMerge { history, branch, merged, .. } = *self.merge;
+        let cells = Cells { row: row.clone(), columns: None };
+        let winning = self.sides.list_writes(self.winner, self.version, &cells)?;
+        let (Some(before), Some(after), true) = (
+            history.get_base_row(branch, self.version, row)?,
+            history.get_base_row(merged, self.version, row)?,
+            winning.iter().all(|write| write.is_update() || write.version < self.version),
+        ) else {
+            return Ok(Vec::new());
+        };
+        let cells = izip!(&get_table(&self.merged_rows.schema, row.table)?.columns, before, after);
+        let counters = cells.filter(|(column, ..)| column.merge_rule == Some(MergeRule::Sum));
+        Ok(counters
+            .map(|(it, before, after)| CellChange { column: it.id, before, after })
+            .collect())
+    }
+
     /// Returns whether `update` would not merge with `writes`, which are to the same row.
     fn has_conflicting_write(&self, update: &SideWrite, writes: &[&SideWrite]) -> Result<bool> {
         let (version, _, row, column) = update.to_part();
@@ -302,12 +323,20 @@ impl Resolution {
         Choice::run(merge, first.version, merge.incoming_side.to_opposite(), |choice| {
             for row in conflicts.iter().map(|conflict| &conflict.rows[0]) {
                 let cells = Cells { row: row.clone(), columns: None };
+                let migrated = choice.list_migrated_increments(row)?;
                 for write in
                     choice.sides.list_all_writes(merge.incoming_side, first.version, &cells)?
                 {
                     let amendment = self.amendments.get(&write.to_part());
                     let is_undone = amendment.is_some_and(|(kind, _)| *kind == write.undo);
+                    let is_migrated = write.version < first.version
+                        && migrated.iter().any(|it| write.to_part().3 == Some(it.column));
                     let delta = match (write.is_own_and_retracted(), is_undone, write.undo) {
+                        (false, false, _) if is_migrated => continue,
+                        (false, true, AmendmentKind::Retract) if is_migrated => {
+                            write.delta.invert()
+                        }
+                        (false, true, _) if is_migrated => write.delta,
                         (true, true, _) | (false, false, AmendmentKind::Retract) => write.delta,
                         (false, false, _) => write.delta.invert(),
                         _ => continue,
@@ -316,6 +345,7 @@ impl Resolution {
                         revealed.entry(row.clone()).or_default().extend(cells);
                     }
                 }
+                revealed.entry(row.clone()).or_default().extend(migrated);
             }
             Ok(revealed)
         })

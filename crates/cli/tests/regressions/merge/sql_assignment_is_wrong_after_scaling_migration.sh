@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Promise (docs/merging.md): if `--sql` keeps a deleted row, the updates from before its delete apply only to the cells that it does not assign.
-# Cause: list_revealed_updates returns the difference at the older version, not the one that the migration makes of it.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE accounts (id INTEGER PRIMARY KEY, name TEXT, balance INTEGER MERGE SUM)" "INSERT INTO accounts VALUES (1, 'old', 10)" a b
 commit_sql b "UPDATE accounts SET balance = balance + 5"
@@ -9,4 +8,4 @@ run_command b migrate
 commit_sql b "DELETE FROM accounts"
 push_sql a "UPDATE accounts SET name = 'new'"
 try_command b sync || try_command b resolve --sql "UPDATE accounts SET balance = 50"
-assert_one_of "$(get_outcome b sync): $(query_remote "SELECT balance FROM accounts")" "ok: 50" "conflict: 1000"
+assert_one_of "$(get_outcome b sync): $(query_remote "SELECT balance FROM accounts")" "ok: 50"

@@ -8,6 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_table::{ColumnId, Key, RowId, TableId};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::RecentDeletes;
+
 /// The number of row entries above which a table's reads are kept for the table as a whole.
 const MAX_LOGGED_ROW_COUNT: usize = 4096;
 
@@ -78,6 +80,9 @@ pub struct ReadLog {
     equal_rows: BTreeSet<RowId>,
     /// The total length of the keys of `equal_rows`.
     equal_key_size: usize,
+    /// The deletes of rows that can have children, except by a `REPLACE` of their primary keys.
+    #[serde(skip)]
+    pub deleted_parents: RecentDeletes,
 }
 
 /// Where a row was when a [`ReadLog`] began.
@@ -250,6 +255,7 @@ impl ReadLog {
         }));
         self.origins.retain(|row, _| !other.has_key_change(row));
         self.origins.extend(origins);
+        self.deleted_parents.append_deletes(&other.deleted_parents);
         other.equal_rows.iter().for_each(|row| self.record_equal_row(row.clone()));
         for (&table, reads) in &other.tables {
             self.record_table_read(table, &reads.all_rows);

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anabranch_history::{Commit, HistoryError, RowDelta, TableWrites};
-use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_sql::{ReadColumns, ReadLog, RecentDeletes};
 use anabranch_table::{ForeignKey, RowChange, RowId, Snapshot, TableSchema, Value};
 use anabranch_tree::{Direction, NodeStore};
 use itertools::Itertools;
@@ -53,7 +53,12 @@ impl<'a> MovedRows<'a> {
                 check_holders([nodes; 2], [original, edited], table, &batch, |row| {
                     let columns = reads.get_read_columns(row);
                     Ok(columns.has_former_key()
-                        || columns.assignment.contains(&ReadColumns::DELETED_PARENT))
+                        || columns.assignment.contains(&ReadColumns::DELETED_PARENT)
+                        || (reads
+                            .deleted_parents
+                            .may_contain_since(&RecentDeletes::default(), row)
+                            && original.get_row(nodes, row.table, &row.key)?
+                                != edited.get_row(nodes, row.table, &row.key)?))
                 })?;
             }
         }
@@ -78,6 +83,10 @@ impl<'a> MovedRows<'a> {
             )
         });
         let is_changed = old_row? != new_row?;
+        let [old, new] = self.states.map(|it| &it.state.deleted_parents);
+        if is_changed && new.may_contain_since(old, row) {
+            return Ok(true);
+        }
         if self.commits.is_none() {
             self.commits = Some(match list_differing_commits(self.states) {
                 Err(Error::History(HistoryError::EntryNotHeld(_))) => None,
@@ -177,6 +186,7 @@ fn may_reuse_value(
     let columns = reads.get_table_columns(parent.id);
     if columns.has_former_key()
         || columns.assignment.contains(&ReadColumns::DELETED_PARENT)
+        || !reads.deleted_parents.is_empty()
         || !reads.list_former_keys(parent.id).is_empty()
     {
         return Ok(true);

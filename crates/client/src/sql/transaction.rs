@@ -253,6 +253,7 @@ impl OpenTransaction {
             let factory = CommitFactory::new(self.storage.get_options());
             stash_earlier_deletes(&factory, &mut workspace, &self.rows.snapshot)?;
             workspace.set_snapshot(&self.rows.snapshot, &self.rows.reads)?;
+            workspace.state.deleted_parents.append_deletes(&self.rows.reads.deleted_parents);
             cancel_undone_writes(&factory, &mut workspace, &self.start.get_snapshot()?)?;
             self.counter_resets.stash_deletes(&factory, &mut workspace)?;
         }

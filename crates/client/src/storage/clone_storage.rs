@@ -152,6 +152,7 @@ impl CloneStorage {
             pushed_commits: None,
             disjoint_branches: None,
             push_count: 0,
+            deleted_parents: Default::default(),
         };
         initialize(&mut state);
         let file_system = Arc::clone(&options.file_system);

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anabranch_base::{DecodeError, Record, decode};
 use anabranch_history::{Branch, EntryReference, Parent};
 use anabranch_protocol::{CloneAncestry, CloneId, DatabaseId};
+use anabranch_sql::RecentDeletes;
 use anabranch_store::ChunkHash;
 use anabranch_table::{ChainHash, RootHash, SchemaVersion};
 use anabranch_tree::{LayeredTree, VisitTrees};
@@ -15,9 +16,9 @@ use super::version_1::{CloneStateVersion1, RemoteConfigVersion1};
 use super::{Location, PushProgress};
 use crate::remote::DEFAULT_REMOTE;
 
-/// Everything that identifies the clone and names its current state. `R` differs in older formats.
+/// Everything that identifies the clone and names its current state. `R` and `D` differ in older formats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct CloneState<R = RemoteConfig> {
+pub(crate) struct CloneState<R = RemoteConfig, D = RecentDeletes> {
     pub id: CloneId,
     pub name: String,
     pub ancestry: CloneAncestry,
@@ -45,6 +46,8 @@ pub(crate) struct CloneState<R = RemoteConfig> {
     /// The number of push requests, less those that certainly delivered nothing. A push learns from
     /// it whether another has started while it held no lock.
     pub push_count: u64,
+    /// The deletes of referenced rows by all transactions, for those that are still open.
+    pub deleted_parents: D,
 }
 
 impl CloneState {
@@ -93,7 +96,7 @@ impl Record for CloneState {
     const FORMAT_VERSION: u8 = 3;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
-        let old: CloneState<RemoteConfigVersion1> = match version {
+        let old: CloneState<RemoteConfigVersion1, ()> = match version {
             1 => decode::<CloneStateVersion1>(Self::NAME, body)?.into(),
             2 => decode(Self::NAME, body)?,
             _ => return Err(DecodeError::from_unsupported_version::<Self>(version)),

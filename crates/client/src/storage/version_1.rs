@@ -33,8 +33,8 @@ pub(super) struct RemoteConfigVersion1 {
     push_epoch: u64,
 }
 
-impl From<CloneState<RemoteConfigVersion1>> for CloneState {
-    fn from(old: CloneState<RemoteConfigVersion1>) -> Self {
+impl From<CloneState<RemoteConfigVersion1, ()>> for CloneState {
+    fn from(old: CloneState<RemoteConfigVersion1, ()>) -> Self {
         let upstream = old.branch.upstream.as_ref().filter(|_| old.branch_name == DEFAULT_BRANCH);
         let used_remote = upstream.map(|upstream| &upstream.remote);
         let convert_remote = |(name, old): (String, RemoteConfigVersion1)| {
@@ -69,11 +69,12 @@ impl From<CloneState<RemoteConfigVersion1>> for CloneState {
             pushed_commits: old.pushed_commits,
             disjoint_branches: old.disjoint_branches,
             push_count: old.push_count,
+            deleted_parents: Default::default(),
         }
     }
 }
 
-impl From<CloneStateVersion1> for CloneState<RemoteConfigVersion1> {
+impl From<CloneStateVersion1> for CloneState<RemoteConfigVersion1, ()> {
     fn from(old: CloneStateVersion1) -> Self {
         Self {
             id: old.id,
@@ -93,6 +94,7 @@ impl From<CloneStateVersion1> for CloneState<RemoteConfigVersion1> {
             disjoint_branches: None,
             // That release did not count its pushes.
             push_count: 1,
+            deleted_parents: (),
         }
     }
 }

@@ -360,6 +360,53 @@ fn new_child_of_an_open_transaction_fails_if_its_parent_was_replaced() {
 }
 
 #[test]
+fn concurrent_child_does_not_pass_to_an_uncommitted_reinsert() {
+    let (delete, insert) =
+        ("DELETE FROM users WHERE id = 2", "INSERT INTO users VALUES (2, 'b', 'Ben')");
+    let many_deletes =
+        "WITH RECURSIVE s(i) AS (SELECT 3 UNION ALL SELECT i + 1 FROM s WHERE i < 400)
+        INSERT INTO users (id) SELECT i FROM s; DELETE FROM users WHERE id > 2";
+    let cases = [
+        (format!("{delete}; {insert}"), None),
+        (format!("DELETE FROM users; {insert}"), None),
+        (format!("{delete}; {many_deletes}; {insert}"), None),
+        (
+            format!(
+                "REPLACE INTO users VALUES (3, 'b', 'Bo'); {}",
+                insert.replace("INSERT", "REPLACE")
+            ),
+            None,
+        ),
+        (insert.replace("INSERT", "REPLACE"), Some("Ben")),
+        (format!("{insert} ON CONFLICT (id) DO UPDATE SET name = excluded.name"), Some("Ben")),
+        ("DELETE FROM users WHERE id = 1; UPDATE users SET name = 'Ben'".to_owned(), Some("Ben")),
+    ];
+    let grant = "INSERT INTO grants VALUES ('admin', 2, NULL)";
+    for ((sql, expected), is_grant_open, are_users_committed) in
+        itertools::iproduct!(&cases, [false, true], [false, true])
+    {
+        let remote = Remote::start(&[GRANTS_SCHEMA], USERS);
+        let clone = remote.create_clone("clone");
+        if !are_users_committed {
+            clone.commit_sql("DELETE FROM users");
+            clone.run_sql(USERS);
+        }
+        let (open, other) = if is_grant_open { (grant, &**sql) } else { (&**sql, grant) };
+        let mut connection = clone.connect_sql().unwrap();
+        for statement in ["BEGIN"].into_iter().chain(open.split(';')) {
+            connection.query(statement, &[]).unwrap();
+        }
+        other.split(';').for_each(|statement| clone.run_sql(statement));
+        match connection.query("COMMIT", &[]) {
+            result if expected.is_none() => assert_fails(result, ErrorCode::Conflict),
+            result => drop(result.unwrap()),
+        }
+        let expected = expected.unwrap_or(if is_grant_open { "" } else { "Bob" });
+        assert_eq!(clone.query(GRANTEE_QUERY), expected, "{open} / {other}");
+    }
+}
+
+#[test]
 fn child_after_a_commit_function_fails_if_its_parent_was_renumbered() {
     let remote = Remote::start(&[GRANTS_SCHEMA], USERS);
     let clone = remote.create_clone("clone");

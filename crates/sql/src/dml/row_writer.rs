@@ -272,6 +272,18 @@ impl<'a> RowWriter<'a> {
         key: Key,
         row: Row,
     ) -> Result<(), SqlError> {
+        if self.is_referenced(table) {
+            let row = RowId { table: table.id, key: key.clone() };
+            self.reads.log.deleted_parents.record_delete(&row);
+        }
+        self.remove_row(table, key, row)
+    }
+
+    fn is_referenced(&self, table: &TableSchema) -> bool {
+        self.connection.schema().list_references_to(table.id).next().is_some()
+    }
+
+    fn remove_row(&mut self, table: &TableSchema, key: Key, row: Row) -> Result<(), SqlError> {
         self.references.record_delete(self.connection.schema(), table, &key, &row);
         self.write_row(table, key, Some(row), None)
     }
@@ -284,7 +296,10 @@ impl<'a> RowWriter<'a> {
     ) -> Result<(), SqlError> {
         for conflict in conflicts {
             if let Some(row) = self.buffer.get_row(table.id, &conflict.holder)? {
-                self.delete_row(table, conflict.holder.clone(), row)?;
+                match conflict.columns == table.primary_key {
+                    true => self.remove_row(table, conflict.holder.clone(), row)?,
+                    false => self.delete_row(table, conflict.holder.clone(), row)?,
+                }
             }
         }
         Ok(())

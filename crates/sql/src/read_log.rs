@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, Key, RowId, TableId};
+use anabranch_table::{ColumnId, Key, Row, RowId, TableId, TableSchema};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::RecentDeletes;
@@ -35,14 +35,24 @@ impl ReadColumns {
     pub const CASCADED_CHILD: ColumnId = ColumnId(u32::MAX - 2);
     /// Logged for a row that a `DELETE` matched, if a cascade could have deleted it too.
     pub const DIRECT_DELETE: ColumnId = ColumnId(u32::MAX - 4);
+    /// Logged for a row that can have children, if an earlier statement deleted the committed row with
+    /// its key, and [`Self::is_different_row`] holds for the two.
+    pub const REINSERTED_ROW: ColumnId = ColumnId(u32::MAX - 5);
     /// IDs that no column has. They record what the net change of a row does not show.
-    pub const PSEUDOCOLUMNS: [ColumnId; 5] = [
+    pub const PSEUDOCOLUMNS: [ColumnId; 6] = [
         Self::FORMER_KEY,
         Self::LEGACY_FORMER_KEY,
         Self::DELETED_PARENT,
         Self::CASCADED_CHILD,
         Self::DIRECT_DELETE,
+        Self::REINSERTED_ROW,
     ];
+
+    /// Returns whether two rows of `table` differ in a column without a merge rule.
+    pub fn is_different_row(table: &TableSchema, deleted: &Row, inserted: &Row) -> bool {
+        let mut cells = table.columns.iter().zip(deleted.iter().zip(inserted));
+        cells.any(|(column, (old, new))| column.merge_rule.is_none() && old != new)
+    }
 
     /// Returns whether a deleted row with the logged `columns` cannot have been deleted by a cascade.
     /// A large log can have [`Self::DIRECT_DELETE`] for every row of a table.
@@ -147,6 +157,12 @@ impl ReadLog {
         }
     }
 
+    /// Logs one of [`ReadColumns::PSEUDOCOLUMNS`] for the row `key` of `table`.
+    pub fn record_pseudocolumn(&mut self, table: TableId, key: &Key, column: ColumnId) {
+        let read = ReadColumns { assignment: [column].into(), ..Default::default() };
+        self.record_read(table, key, &read);
+    }
+
     /// Records that `columns` were read for every row of `table`.
     pub fn record_table_read(&mut self, table: TableId, columns: &ReadColumns) {
         if !columns.is_empty() {
@@ -189,9 +205,7 @@ impl ReadLog {
     }
 
     fn record_key_change(&mut self, row: &RowId) {
-        let read =
-            ReadColumns { assignment: [ReadColumns::FORMER_KEY].into(), ..Default::default() };
-        self.record_read(row.table, &row.key, &read);
+        self.record_pseudocolumn(row.table, &row.key, ReadColumns::FORMER_KEY);
     }
 
     fn find_origin(&self, row: &RowId) -> Option<RowOrigin> {

@@ -21,7 +21,9 @@ use super::moved_rows::MovedRows;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::storage::{CloneLock, CloneStorage, Update, Workspace};
-use crate::uncommitted::{CounterResets, cancel_undone_writes, stash_earlier_deletes};
+use crate::uncommitted::{
+    CounterResets, cancel_undone_writes, record_imported_reinserts, stash_earlier_deletes,
+};
 use crate::{CommitId, Error, Result, SyncReport, VersionError};
 
 /// The number of changed rows that are checked or applied together.
@@ -498,6 +500,7 @@ pub(crate) fn edit_rows<T>(
     let context = transaction.start.get_history().get_context().clone();
     let result = edit(&context, &mut transaction.rows)?;
     transaction.record_inserts_at_former_keys()?;
+    record_imported_reinserts(&transaction.start, &mut transaction.rows)?;
     transaction.commit().map(|()| result)
 }
 

@@ -31,6 +31,7 @@ mod permanent_moves;
 mod recovered_rows;
 mod refused_choices;
 mod refused_upgrades;
+mod reinserted_parents;
 mod reinserts;
 mod replaced_parents;
 mod resolution_actions;

@@ -377,6 +377,7 @@ fn concurrent_child_does_not_pass_to_an_uncommitted_reinsert() {
             ),
             None,
         ),
+        (format!("DELETE FROM users; {USERS}"), Some("Bob")),
         (insert.replace("INSERT", "REPLACE"), Some("Ben")),
         (format!("{insert} ON CONFLICT (id) DO UPDATE SET name = excluded.name"), Some("Ben")),
         ("DELETE FROM users WHERE id = 1; UPDATE users SET name = 'Ben'".to_owned(), Some("Ben")),

@@ -11,6 +11,7 @@ mod unique_values;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
+use anabranch_sql::ReadColumns;
 use anabranch_table::{
     ColumnId, ForeignKey, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value,
 };
@@ -29,7 +30,7 @@ use super::write_check::WriteCheck;
 use crate::history::get_table;
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{SkippedCopies, WriteFilter};
-use crate::{AmendmentKind, Conflict, ConflictKind, Result, TableWrites};
+use crate::{AmendmentKind, Conflict, ConflictKind, Result, RowWrite, TableWrites};
 
 /// The number of parents whose changes are kept for their further children.
 const MAX_CACHED_PARENT_COUNT: usize = 4096;
@@ -50,7 +51,7 @@ struct KeyChanges {
     replaced_inserts: Vec<ReplacedInsert>,
     /// The inserts that are retracted together with the delete of the different row that has the key again.
     undone_reinserts: Vec<AmendedWrite>,
-    /// The writes to a referenced UNIQUE value. The fields above concern only primary keys.
+    /// The writes to a referenced UNIQUE value. The fields above, but for the last, concern only primary keys.
     value_writes: Vec<ValueWrites>,
     reinserts: Vec<Reinsert>,
 }
@@ -97,7 +98,8 @@ impl WriteCheck<'_> {
         let (first_position, skipped) = self.find_unseen_commits()?;
         let incoming_tables =
             reader.list_key_change_tables(self.entry.first_position, &SkippedCopies::None)?;
-        for table in reader.list_key_change_tables(first_position, &skipped)? {
+        let key_change_tables = reader.list_key_change_tables(first_position, &skipped)?;
+        for &table in &key_change_tables {
             let Some(parent) = schema.get_table(table) else { continue };
             for (child, reference) in schema.list_references_to(table) {
                 if is_same_key(&reference.parent_columns, &parent.primary_key) {
@@ -139,13 +141,18 @@ impl WriteCheck<'_> {
                 let may_have_reinserts = match last.filter(|_| !is_serial) {
                     Some(&last) => {
                         (reader.find_first_delete(parent.id, first_position, &skipped)?)
-                            .is_some_and(|position| position < last)
+                            .is_some_and(|position| {
+                                position < last || self.has_reinserting_update(parent.id)
+                            })
                     }
                     None => false,
                 };
+                // The first loop has found those of a primary key.
+                let may_have_undone_reinserts =
+                    !is_primary && key_change_tables.contains(&parent.id);
                 let passes = [
                     (has_concurrent_commits && !is_primary).then_some(false),
-                    may_have_reinserts.then_some(true),
+                    (may_have_reinserts || may_have_undone_reinserts).then_some(true),
                 ];
                 for checks_reinserts in passes.into_iter().flatten() {
                     let check = ReferenceCheck {
@@ -165,6 +172,16 @@ impl WriteCheck<'_> {
         }
         let get_identity = |it: &Conflict| (it.rows.clone(), it.columns.clone());
         Ok(conflicts.into_iter().unique_by(get_identity).collect())
+    }
+
+    /// Returns whether an incoming update of `table` may stand for a delete and an insert.
+    fn has_reinserting_update(&self, table: TableId) -> bool {
+        let changesets = self.entry.commits.iter().flat_map(|it| &it.commit.changesets);
+        let mut tables = changesets.flat_map(|it| &it.tables).filter(|(id, _)| *id == table);
+        tables.any(|(_, writes)| match writes {
+            TableWrites::Rows(writes) => writes.iter().any(RowWrite::is_reinserting_update),
+            TableWrites::Bulk(write) => write.read_columns.contains(&ReadColumns::REINSERTED_ROW),
+        })
     }
 
     /// Returns, for each table, the position of the last incoming commit that writes or amends its rows.
@@ -301,13 +318,37 @@ impl ReferenceCheck<'_> {
 
     /// Reads the changes of the parent's `key`, back to the last migration that changed keys.
     fn read_changes(&self, key: &Key) -> Result<KeyChanges> {
-        let (rows, mut changes) = (self.check.rows, KeyChanges::default());
+        let mut changes = KeyChanges::default();
+        let is_primary = is_same_key(&self.reference.parent_columns, &self.parent.primary_key);
         if self.checks_reinserts {
+            if !is_primary && self.has_amended_write(key)? {
+                changes.undone_reinserts = self.read_primary_key_changes(key)?.undone_reinserts;
+            }
             return Ok(KeyChanges { reinserts: self.list_reinserts(key)?, ..changes });
         }
-        if !is_same_key(&self.reference.parent_columns, &self.parent.primary_key) {
+        if !is_primary {
             return Ok(KeyChanges { value_writes: self.read_value_writes(key)?, ..changes });
         }
+        self.read_primary_key_changes(key)
+    }
+
+    /// Returns whether a commit from [`Self::first_position`] on amends a write to the parent's `key`.
+    fn has_amended_write(&self, key: &Key) -> Result<bool> {
+        let (reader, table, position) =
+            (self.check.rows.reader, self.parent.id, self.first_position);
+        let skipped = &SkippedCopies::None;
+        for version in (1..=self.check.rows.version.0).map(SchemaVersion) {
+            if !reader.list_row_amendments(version, table, key, position, skipped)?.is_empty()
+                || !reader.list_bulk_amendments(version, table, position, skipped)?.is_empty()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn read_primary_key_changes(&self, key: &Key) -> Result<KeyChanges> {
+        let (rows, mut changes) = (self.check.rows, KeyChanges::default());
         let (mut has_decision, mut is_rewritten, mut retracted) = (false, false, Vec::new());
         for version in (1..=rows.version.0).rev().map(SchemaVersion) {
             let record = rows.history.get_record(rows.branch, version)?;
@@ -319,6 +360,8 @@ impl ReferenceCheck<'_> {
             is_rewritten |= live
                 .iter()
                 .any(|it| it.get_inserted_row().is_some() && it.write.kind.is_resolution());
+            let updates = live.iter().filter(|it| it.write.delta.updates_plain_cell(table));
+            let live_updates = BTreeSet::from_iter(updates.map(|it| it.stamp.position));
             for write in live {
                 if write.is_former_key() {
                     changes.key_updates.push(write.stamp);
@@ -338,6 +381,10 @@ impl ReferenceCheck<'_> {
                 };
                 if target.is_former_key() {
                     changes.amended_key_updates.push(write);
+                } else if target.write.is_reinserting_update() {
+                    if !live_updates.contains(&target.stamp.position) {
+                        changes.undone_reinserts.push(write);
+                    }
                 } else if table.content_key.is_some() && target.get_inserted_row().is_some() {
                     changes.amended_inserts.push((version, write));
                 } else if !target.is_update()
@@ -552,8 +599,9 @@ impl ReferenceCheck<'_> {
         let (rows, row) = (self.check.rows, RowId { table: self.parent.id, key: key.clone() });
         let (versions, position) = (SchemaVersion(1)..=rows.version, insert.ancestors.get_prefix());
         let writes = KeyWrites::read(rows.get_writes(), &row, versions, rows.version, position)?;
-        let mut inserts = writes.list_writes().filter(|it| it.get_inserted_row().is_some());
-        Ok(inserts.any(|it| author.includes(&it.stamp) && !insert.includes(&it.stamp)))
+        let inserts = writes.list_writes().filter(|it| it.get_inserted_row().is_some());
+        let mut stamps = inserts.map(|it| &it.stamp).chain(self.list_reinserting_updates(&writes));
+        Ok(stamps.any(|it| author.includes(it) && !insert.includes(it)))
     }
 
     /// Returns whether the commits that `author` did not see have taken the parent from `key` and

@@ -80,15 +80,6 @@ impl DmlPlan {
         {
             reads.assignment.insert(ReadColumns::DIRECT_DELETE);
         }
-        // An insert of the same key must not look like an update of a referenced value.
-        if verb == DmlVerb::Delete
-            && connection.schema().list_references_to(table.id).any(|(_, key)| {
-                key.on_update == anabranch_table::ForeignKeyAction::Cascade
-                    && !key.parent_columns.iter().all(|id| table.primary_key.contains(id))
-            })
-        {
-            reads.assignment.insert(ReadColumns::DELETED_PARENT);
-        }
         let compile_upsert = |upsert| compile_upsert(connection, &table, upsert);
         let mut plan = Self {
             selection: connection.compile(selection)?,

@@ -142,6 +142,23 @@ impl<'a> ReadTracker<'a> {
         }
     }
 
+    /// Records whether the new row `cells`, which can have children, takes `key` from a committed one.
+    pub(super) fn record_parent_insert(
+        &mut self,
+        table: &TableSchema,
+        key: &Key,
+        cells: &Row,
+    ) -> Result<(), SqlError> {
+        if let Some(changes) = &self.transaction.uncommitted_changes
+            && let Some(committed) = changes.committed_rows.get_row(self.nodes, table.id, key)?
+            && ReadColumns::is_different_row(table, &committed, cells)
+            && self.transaction.snapshot.get_row(self.nodes, table.id, key)?.is_none()
+        {
+            self.record_pseudocolumn(table.id, key, ReadColumns::REINSERTED_ROW);
+        }
+        Ok(())
+    }
+
     /// Records `key` if it has changed rows, and `cells` equal those of the committed row with it.
     fn record_equal_row(
         &mut self,
@@ -183,8 +200,7 @@ impl<'a> ReadTracker<'a> {
 
     /// Logs one of [`ReadColumns::PSEUDOCOLUMNS`] for the row `key`.
     pub(super) fn record_pseudocolumn(&mut self, table: TableId, key: &Key, column: ColumnId) {
-        let read = ReadColumns { assignment: [column].into(), ..Default::default() };
-        self.log.record_read(table, key, &read);
+        self.log.record_pseudocolumn(table, key, column);
     }
 
     /// Records that the row `key` changes from `before` to `after`.

@@ -263,6 +263,9 @@ impl<'a> RowWriter<'a> {
     ) -> Result<(), SqlError> {
         self.references.record_insert(table);
         self.reads.record_insert(table.id, &key);
+        if self.is_referenced(table) {
+            self.reads.record_parent_insert(table, &key, &row)?;
+        }
         self.write_row(table, key, None, Some(row))
     }
 

@@ -1,0 +1,31 @@
+# `ours` dropped a new child after its parent was reloaded and renamed
+
+## Who found it
+
+The tester of the fixes of resolutions and claims, a model.
+
+## How it showed
+
+`merge/ours_rename_after_reload_drops_new_child`: we reloaded a table and changed a referenced UNIQUE value. `ours` deleted their new child
+instead of cascading the value to it. So it did after a rename and the delete of several thousand other rows.
+
+## Cause
+
+Every `DELETE` logged `DELETED_PARENT`, which makes an update of its key a replacement. The mark stayed on an equal reinsert, and a large log
+has it for the whole table.
+
+## Fix
+
+A `DELETE` logs nothing by itself. The [insert of a different row](bug-reinsert-within-one-commit.md) does.
+
+## Attempts that failed
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`new_child_follows_our_rename_after_a_reload` in crates/client/tests/client/reinserted_parents.rs, and the script.

@@ -10,7 +10,7 @@ use crate::{Branch, Changeset, History, Result, RowDelta, RowWrite, TableWrites}
 
 impl History {
     /// Removes the mark from each cascaded delete of `changeset` whose parent was deleted and inserted
-    /// again unchanged. That parent has no write, so the child would seem to have followed another
+    /// again unchanged. That parent has at most an update, so the child would seem to have followed another
     /// delete. The other arguments are those of [`History::record_changeset`].
     pub fn unmark_children_of_unchanged_parents(
         &self,
@@ -53,8 +53,11 @@ fn unmark_children(
             for key in before.find_keys(nodes, parent_table, &key.parent_columns, &values, 1)? {
                 let parent = RowId { table: parent_table.id, key };
                 let get_row = |rows: &Snapshot| rows.get_row(nodes, parent.table, &parent.key);
-                if reads.get_read_columns(&parent).assignment.contains(&ReadColumns::DELETED_PARENT)
-                    && get_row(before)? == get_row(after)?
+                let columns = reads.get_read_columns(&parent);
+                let is_replaced = columns.has_unequal_insert() || columns.has_former_key();
+                if columns.assignment.contains(&ReadColumns::DELETED_PARENT)
+                    && let Some(row) = get_row(after)?
+                    && (!is_replaced || get_row(before)? == Some(row))
                 {
                     write.relative_columns.clear();
                 }

@@ -394,5 +394,9 @@ impl<'a> TableRecorder<'a> {
 /// Returns the columns of `read`. A primary key column among them was assigned.
 fn list_columns(table: &TableSchema, read: &ReadColumns) -> Vec<ColumnId> {
     let filter = read.filter.iter().filter(|column| !table.primary_key.contains(column));
-    filter.chain(&read.assignment).copied().sorted().dedup().collect()
+    let is_recorded = |column: &ColumnId| match *column {
+        ReadColumns::DELETED_PARENT => read.has_unequal_insert(),
+        column => column != ReadColumns::UNEQUAL_INSERT,
+    };
+    filter.chain(&read.assignment).copied().filter(is_recorded).sorted().dedup().collect()
 }

@@ -38,14 +38,18 @@ impl ReadColumns {
     /// Logged for a row that can have children, if an earlier statement deleted the committed row with
     /// its key, and [`Self::is_different_row`] holds for the two.
     pub const REINSERTED_ROW: ColumnId = ColumnId(u32::MAX - 5);
+    /// Logged for a row that can have children, if it was inserted under the key of a committed row with
+    /// other cells. Without it, [`Self::DELETED_PARENT`] has no effect on an update. No commit has it.
+    pub const UNEQUAL_INSERT: ColumnId = ColumnId(u32::MAX - 6);
     /// IDs that no column has. They record what the net change of a row does not show.
-    pub const PSEUDOCOLUMNS: [ColumnId; 6] = [
+    pub const PSEUDOCOLUMNS: [ColumnId; 7] = [
         Self::FORMER_KEY,
         Self::LEGACY_FORMER_KEY,
         Self::DELETED_PARENT,
         Self::CASCADED_CHILD,
         Self::DIRECT_DELETE,
         Self::REINSERTED_ROW,
+        Self::UNEQUAL_INSERT,
     ];
 
     /// Returns whether two rows of `table` differ in a column without a merge rule.
@@ -70,6 +74,11 @@ impl ReadColumns {
     /// Returns whether [`Self::FORMER_KEY`] is logged.
     pub fn has_former_key(&self) -> bool {
         self.assignment.contains(&Self::FORMER_KEY)
+    }
+
+    /// Returns whether an insert has given the key of a committed row to one with other cells.
+    pub fn has_unequal_insert(&self) -> bool {
+        [Self::UNEQUAL_INSERT, Self::REINSERTED_ROW].iter().any(|id| self.assignment.contains(id))
     }
 
     /// Adds the columns of `other`.
@@ -172,7 +181,11 @@ impl ReadLog {
 
     /// Decodes a log of working set version 1, which has only the reads.
     pub fn deserialize_version_1<'de, D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
-        Ok(Self { tables: Deserialize::deserialize(input)?, ..Self::default() })
+        let mut tables: BTreeMap<TableId, TableLog> = Deserialize::deserialize(input)?;
+        for log in tables.values_mut() {
+            log.all_rows.assignment.insert(ReadColumns::UNEQUAL_INSERT);
+        }
+        Ok(Self { tables, ..Self::default() })
     }
 
     /// Records that an update takes `row` from its key, and returns its origin.

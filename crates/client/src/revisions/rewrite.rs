@@ -157,9 +157,13 @@ pub(crate) fn set_uncommitted_changes(
 /// Logs in the working set the columns that `commit` both read and wrote, and the rows that it moved,
 /// so that the same edits are recorded as the same writes.
 pub(crate) fn record_reads(commit: &Commit, workspace: &mut Workspace) -> Result<()> {
-    let to_read = |columns: &[_]| ReadColumns {
-        assignment: columns.iter().copied().collect(),
-        ..ReadColumns::default()
+    let to_read = |columns: &[_]| {
+        let insert =
+            columns.contains(&ReadColumns::DELETED_PARENT).then_some(ReadColumns::UNEQUAL_INSERT);
+        ReadColumns {
+            assignment: columns.iter().copied().chain(insert).collect(),
+            ..ReadColumns::default()
+        }
     };
     let (nodes, earlier) = (workspace.stores.get_nodes(), &workspace.get_working_set().reads);
     let mut reads = ReadLog::default();

@@ -179,15 +179,25 @@ fn child_conflicts_with_an_import_only_if_its_row_differs() {
 
 #[test]
 fn new_child_follows_our_rename_after_a_reload() {
-    let script = format!(
-        "a push {}
-         b edit DELETE FROM users; {ROWS}, (3, 'cy', 'Cy', 0)
-         b commit UPDATE users SET login = 'alice' WHERE id = 1
-         b choose ours
-         {HOLDERS} => 1|Alice",
-        GRANTS[1]
-    );
-    run_scenario(SCHEMA, ROWS, &script);
+    let grants = "INSERT INTO grants SELECT id + 1, id, NULL FROM users";
+    let reload = format!("DELETE FROM users; {ROWS}, (3, 'cy', 'Cy', 0)");
+    let (many_users, delete) = (render_user_inserts(5000), "DELETE FROM users WHERE id > 2");
+    for (rows, edit) in [
+        ("", &*reload),
+        (grants, &format!("{reload}; {grants}")),
+        (&many_users, delete),
+        (&format!("{many_users}; {grants}"), delete),
+    ] {
+        let script = format!(
+            "a push {}
+             b edit {edit}
+             b commit UPDATE users SET login = 'alice' WHERE id = 1
+             b choose ours
+             remote SELECT login FROM grants WHERE id = 1 => alice",
+            GRANTS[1]
+        );
+        run_scenario(SCHEMA, &format!("{ROWS}; {rows}"), &script);
+    }
 }
 
 #[test]

@@ -151,10 +151,13 @@ impl<'a> ReadTracker<'a> {
     ) -> Result<(), SqlError> {
         if let Some(changes) = &self.transaction.uncommitted_changes
             && let Some(committed) = changes.committed_rows.get_row(self.nodes, table.id, key)?
-            && ReadColumns::is_different_row(table, &committed, cells)
-            && self.transaction.snapshot.get_row(self.nodes, table.id, key)?.is_none()
+            && committed != *cells
         {
-            self.record_pseudocolumn(table.id, key, ReadColumns::REINSERTED_ROW);
+            let is_reinsert = ReadColumns::is_different_row(table, &committed, cells)
+                && self.transaction.snapshot.get_row(self.nodes, table.id, key)?.is_none();
+            let column =
+                if is_reinsert { ReadColumns::REINSERTED_ROW } else { ReadColumns::UNEQUAL_INSERT };
+            self.record_pseudocolumn(table.id, key, column);
         }
         Ok(())
     }

@@ -23,7 +23,8 @@ had covered only references to a primary key.
 
 ## Attempts that failed
 
-The first version missed a marked update that was the last incoming write, because the check started only after a delete.
+The first version missed a marked update that was the last incoming write, because the check started only after a delete. It also missed
+the children of an undone row that had reset a counter, because the stashed commit with the delete has them.
 
 Stashing the delete, as for a reset counter, was rejected on paper. It needs a stashed commit for each pair of statements, and the equal rows
 of a reloaded table would conflict with concurrent updates.

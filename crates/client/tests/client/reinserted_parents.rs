@@ -223,3 +223,25 @@ fn render_user_inserts(last_id: usize) -> String {
          INSERT INTO users (id) SELECT i FROM s"
     )
 }
+
+#[test]
+fn reinsert_conflicts_if_a_migration_has_replaced_a_column() {
+    let (add, drop) =
+        ("ALTER TABLE users ADD COLUMN title TEXT", "ALTER TABLE users DROP COLUMN name");
+    for (migration, cells, outcome) in [
+        (&*format!("{add}; UPDATE users SET title = name; {drop}"), "0, 'Albert'", " => conflict"),
+        (add, "'Alice', 0, 'Dr'", ""),
+        (drop, "0", ""),
+    ] {
+        let script = format!(
+            "b commit {}
+             a push {DELETE}
+             a publish {migration}
+             a push INSERT INTO users VALUES (1, 'al', {cells})
+             b migrate
+             b sync{outcome}",
+            GRANTS[0]
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}

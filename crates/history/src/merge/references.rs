@@ -17,7 +17,7 @@ use anabranch_table::{
 };
 use itertools::Itertools;
 
-use self::reinserts::Reinsert;
+use self::reinserts::{Reinsert, may_differ};
 use self::replaced_inserts::ReplacedInsert;
 use self::unique_values::{FormerWrites, ValueWrites};
 use super::amended::{AmendedWrite, WriteStatus};
@@ -50,7 +50,8 @@ struct KeyChanges {
     resolutions: Vec<Stamp>,
     replaced_inserts: Vec<ReplacedInsert>,
     /// The inserts that are retracted together with the delete of the different row that has the key again.
-    undone_reinserts: Vec<AmendedWrite>,
+    /// Each has the position of the last such delete.
+    undone_reinserts: Vec<(AmendedWrite, u64)>,
     /// The writes to a referenced UNIQUE value. The fields above, but for the last, concern only primary keys.
     value_writes: Vec<ValueWrites>,
     reinserts: Vec<Reinsert>,
@@ -383,7 +384,7 @@ impl ReferenceCheck<'_> {
                     changes.amended_key_updates.push(write);
                 } else if target.write.is_reinserting_update() {
                     if !live_updates.contains(&target.stamp.position) {
-                        changes.undone_reinserts.push(write);
+                        changes.undone_reinserts.push((write, target.stamp.position));
                     }
                 } else if table.content_key.is_some() && target.get_inserted_row().is_some() {
                     changes.amended_inserts.push((version, write));
@@ -392,7 +393,7 @@ impl ReferenceCheck<'_> {
                     && write.get_status() == WriteStatus::Retracted
                 {
                     let cells = self.list_plain_cells(version, target)?.into_iter();
-                    let cells = BTreeMap::from_iter(cells.map(|(id, value)| (id, value.clone())));
+                    let cells = Vec::from_iter(cells.map(|(id, value)| (id, value.clone())));
                     retracted.push((target.is_delete(), cells, write));
                 }
             }
@@ -402,11 +403,11 @@ impl ReferenceCheck<'_> {
         }
         let (deletes, inserts): (Vec<_>, Vec<_>) = retracted.into_iter().partition(|it| it.0);
         for (_, cells, insert) in inserts.into_iter().filter(|_| !is_rewritten) {
-            let mut earlier = deletes.iter().filter(|it| insert.target.descends_from(&it.2.target));
-            if earlier.any(|(_, deleted, _)| {
-                deleted.iter().any(|(id, value)| cells.get(id).is_some_and(|it| it != value))
-            }) {
-                changes.undone_reinserts.push(insert);
+            let earlier = deletes.iter().filter(|(_, deleted, delete)| {
+                insert.target.descends_from(&delete.target) && may_differ(deleted, &cells)
+            });
+            if let Some(position) = earlier.map(|it| it.2.target.position).max() {
+                changes.undone_reinserts.push((insert, position));
             }
         }
         if has_decision {
@@ -500,8 +501,11 @@ impl ReferenceCheck<'_> {
                     && !(insert.decisions.iter().chain([&insert.winner]))
                         .all(|it| self.check.are_acknowledged(it, author))
             };
-            let is_undone = |insert: &AmendedWrite| {
-                insert.is_stale_in_view(|it| author.includes(it))
+            let is_undone = |(insert, delete_position): &(AmendedWrite, u64)| {
+                // The stashed delete of a counter's reset already has the references to the new row.
+                let view =
+                    if author.position == *delete_position { &insert.target } else { author };
+                insert.is_stale_in_view(|it| view.includes(it))
                     && insert.get_newest_amendment().is_some_and(|it| {
                         (is_restored || it.position.max(author.position) >= entry_position)
                             && !self.check.are_acknowledged(it, author)

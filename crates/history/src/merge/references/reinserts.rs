@@ -1,5 +1,7 @@
 //! Finds references to a row that was deleted before a different one was inserted under its key.
 
+use std::borrow::Borrow;
+
 use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, Value};
 use itertools::Itertools;
 
@@ -22,6 +24,21 @@ pub(super) struct Reinsert {
     resolutions: Vec<Stamp>,
     /// Whether an incoming commit makes the insert or amends a write to the key.
     is_incoming: bool,
+}
+
+/// Returns whether the cells of two rows differ, or cannot be compared because each row has a value
+/// in a column that the other's schema version lacks.
+pub(super) fn may_differ<V: Borrow<Value>>(
+    left: &[(ColumnId, V)],
+    right: &[(ColumnId, V)],
+) -> bool {
+    let has_own_value = |row: &[(ColumnId, V)], other: &[(ColumnId, V)]| {
+        row.iter()
+            .any(|(id, value)| !value.borrow().is_null() && other.iter().all(|it| it.0 != *id))
+    };
+    left.iter()
+        .any(|(id, value)| right.iter().any(|it| it.0 == *id && it.1.borrow() != value.borrow()))
+        || (has_own_value(left, right) && has_own_value(right, left))
 }
 
 impl ReferenceCheck<'_> {
@@ -72,15 +89,13 @@ impl ReferenceCheck<'_> {
                 continue;
             }
             let inserted = self.list_plain_cells(*insert_version, insert)?;
-            let is_changed =
-                |(id, value): &(_, _)| inserted.iter().any(|it| it.0 == *id && it.1 != *value);
             let resolutions = list_resolutions(&insert.stamp);
             for &version in &versions {
                 for delete in writes.list_writes_at(version) {
                     if delete.is_counted_delete()
                         && !delete.write.kind.is_key_update()
                         && insert.stamp.descends_from(&delete.stamp)
-                        && self.list_plain_cells(version, delete)?.iter().any(is_changed)
+                        && may_differ(&self.list_plain_cells(version, delete)?, &inserted)
                     {
                         reinserts.push(Reinsert {
                             delete: delete.stamp.clone(),

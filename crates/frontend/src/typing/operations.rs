@@ -27,7 +27,8 @@ pub(crate) fn create_operation(
     let value_type = match operator {
         Like | Glob | Regexp => expect_operands(ColumnType::Text, ValueType::TRUTH),
         Concatenate => {
-            operands.iter().for_each(|operand| inference.suggest_type(operand, ColumnType::Text));
+            let column_type = infer_concatenated_type(inference, &operands)?;
+            operands.iter().for_each(|operand| inference.suggest_type(operand, column_type));
             operands.iter().for_each(|operand| inference.record_text_use(operand));
             ValueType::TEXT
         }
@@ -59,6 +60,29 @@ pub(crate) fn create_operation(
         ExtractValue | Row => ValueType::UNKNOWN,
     };
     Ok(Expression::new(ExpressionKind::Operation(operator), operands, value_type))
+}
+
+/// Returns the type of a parameter among the `operands` of `||`. Beside a BLOB, PostgreSQL reads
+/// `\x00` as one byte, and SQLite as four.
+fn infer_concatenated_type(inference: &Inference, operands: &[Expression]) -> Result<ColumnType> {
+    if !operands.iter().any(has_blob_operand) {
+        return Ok(ColumnType::Text);
+    }
+    if let Some(text) =
+        operands.iter().filter_map(Expression::get_text).find(|it| it.contains('\\'))
+    {
+        inference.refuse_new_text(format!(
+            "cannot concatenate the text '{text:.40}' with a BLOB; write X'...' or cast it with ::bytea"
+        ))?;
+    }
+    Ok(ColumnType::Blob)
+}
+
+/// Returns whether `expression` is a BLOB, or a concatenation with one.
+fn has_blob_operand(expression: &Expression) -> bool {
+    expression.value_type == ValueType::BLOB
+        || (expression.kind == ExpressionKind::Operation(Operator::Concatenate)
+            && expression.operands.iter().any(has_blob_operand))
 }
 
 pub(super) fn is_arithmetic(operator: Operator) -> bool {

@@ -334,3 +334,13 @@ async fn untyped_bytes_and_reals_are_not_read_as_another_type() {
     let rows = query_text(&server.connect().await, "SELECT i, r, t, hex(b) FROM samples").await;
     assert_eq!(rows, r"4|1.5|\x01|00FF");
 }
+
+#[tokio::test]
+async fn untyped_parameter_that_is_concatenated_with_a_blob_is_a_blob() {
+    let server = TestServer::start();
+    let client = server.connect().await;
+    let sql = "SELECT hex(X'41' || $1 || $2), 'a' || $3";
+    let row = client.query_one(sql, &[&&[0_u8, 255][..], &&[66_u8][..], &"b"]).await.unwrap();
+    assert_eq!([row.get::<_, &str>(0), row.get(1)], ["4100FF42", "ab"]);
+    assert!(client.query(r"SELECT hex(X'41' || '\x42')", &[]).await.is_err());
+}

@@ -127,6 +127,7 @@ impl DeterministicEngine {
         let (connection, query) =
             self.compile(&snapshot.schema, query, source.map(|source| source.table))?;
         let _scope = connection.enter_scope(Scope {
+            external_reads: Default::default(),
             read_set: None,
             read_columns: Default::default(),
             data: Some((nodes.clone(), snapshot.clone())),

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use anabranch_frontend::{Column, ValueType};
 use anabranch_table::{ColumnType, Row, Snapshot, Value};
 
-use crate::SqlError;
+use crate::{ReadSet, SqlError};
 
 /// The rows of an [`ExternalTable`], each with one value per column.
 pub type ExternalRows = Box<dyn Iterator<Item = Result<Row, SqlError>>>;
 
 type TableReader =
     dyn Fn(&Snapshot, &[Value], UsedColumns) -> Result<ExternalRows, SqlError> + Send + Sync;
+type ReadLister = fn(&Snapshot, &[Value], UsedColumns) -> ReadSet;
 type FunctionBody = dyn Fn(&Snapshot, &[Value]) -> Result<Value, SqlError> + Send + Sync;
 
 /// The columns of an [`ExternalTable`] that a statement reads.
@@ -38,6 +39,8 @@ pub struct ExternalTable {
     /// Starts a scan, given the statement's snapshot, one value per parameter (NULL if omitted), and
     /// the columns whose values matter.
     pub read: Arc<TableReader>,
+    /// Returns the stored rows whose cells a scan with the same arguments can reveal.
+    pub list_reads: Option<ReadLister>,
 }
 
 impl ExternalTable {

@@ -177,6 +177,12 @@ impl ReadSet {
         Self { tables: columns.iter().map(cover_table).collect(), assigned_cells: None }
     }
 
+    /// Records a read of all columns in the rows of `table` whose primary keys start with `prefix`.
+    pub fn record_whole_rows(&mut self, table: &TableSchema, prefix: &[u8]) {
+        let scan = Scan::from_prefix(prefix, table.columns.iter().map(|column| column.id));
+        self.tables.entry(table.id).or_default().add_scan(scan);
+    }
+
     /// Adds the reads of `other`.
     pub(crate) fn merge(&mut self, other: Self) {
         if let Some((cells, added)) = self.assigned_cells.as_mut().zip(other.assigned_cells) {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use anabranch_sql::{Engine, ExternalTable, ReadLog, SqlError, UsedColumns};
+use anabranch_sql::{Engine, ExternalTable, ReadLog, ReadSet, SqlError, UsedColumns};
 use anabranch_table::ColumnType::{self, Boolean, Integer, Json, Text, Timestamp};
 use anabranch_table::{Row, SchemaVersion, Snapshot, Value};
 use itertools::Itertools;
@@ -36,6 +36,9 @@ struct SystemTable {
 const STATUS_TABLE: &str = "anabranch_status";
 /// The column of [`STATUS_TABLE`] that is computed only for statements that read it.
 const ROOT_HASH_COLUMN_INDEX: usize = 4;
+
+const COMMIT_COLUMNS: Columns =
+    &[("commit_id", Text), ("author", Text), ("time", Timestamp), ("message", Text)];
 
 const DIFFERENCE_COLUMNS: Columns = &[
     ("schema_version", Integer),
@@ -77,10 +80,7 @@ const SYSTEM_TABLES: [SystemTable; 8] = [
     },
     SystemTable {
         name: "anabranch_history",
-        columns: &[
-            &[("commit_id", Text), ("author", Text), ("time", Timestamp), ("message", Text)],
-            DIFFERENCE_COLUMNS,
-        ],
+        columns: &[COMMIT_COLUMNS, DIFFERENCE_COLUMNS],
         parameters: &["of_table", "key1", "key2", "key3", "key4", "key5", "key6", "key7", "key8"],
         read: read_row_history,
     },
@@ -159,8 +159,43 @@ pub(super) fn register_system_tables(
                 let rows = start_scan(snapshot, arguments, used_columns).map_err(wrap_error)?;
                 Ok(Box::new(rows.map(|row| row.map_err(wrap_error))))
             }),
+            list_reads: match name {
+                "anabranch_diff" => Some(list_diff_reads),
+                "anabranch_history" => Some(list_history_reads),
+                _ => None,
+            },
         });
     }
+}
+
+/// Returns whether `used` has `before` or `after`, if [`DIFFERENCE_COLUMNS`] start at `first_index`.
+fn uses_cells(used: UsedColumns, first_index: usize) -> bool {
+    let end_index = first_index + DIFFERENCE_COLUMNS.len();
+    (end_index - 2..end_index).any(|index| used.contains(index))
+}
+
+fn list_diff_reads(rows: &Snapshot, arguments: &[Value], used: UsedColumns) -> ReadSet {
+    let (mut reads, name) = (ReadSet::default(), convert_to_text(&arguments[0]));
+    let tables = match name {
+        Some(name) => Vec::from_iter(rows.schema.find_table(&name)),
+        None => rows.schema.tables.values().filter(|table| !table.is_local).collect(),
+    };
+    if uses_cells(used, 0) {
+        tables.into_iter().for_each(|table| reads.record_whole_rows(table, &[]));
+    }
+    reads
+}
+
+fn list_history_reads(rows: &Snapshot, arguments: &[Value], used: UsedColumns) -> ReadSet {
+    let mut reads = ReadSet::default();
+    if uses_cells(used, COMMIT_COLUMNS.len())
+        && let [name, key @ ..] = &arguments.iter().map_while(convert_to_text).collect_vec()[..]
+        && let Some(table) = rows.schema.find_table(name)
+        && let Ok(key) = table.parse_key(key)
+    {
+        reads.record_whole_rows(table, &key);
+    }
+    reads
 }
 
 fn wrap_error(error: Error) -> SqlError {

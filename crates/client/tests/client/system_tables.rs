@@ -169,3 +169,27 @@ fn row_history_crosses_a_rekey() {
         assert_fails(old.read_row_history(None, "leases", &["a"]).map(drop), ErrorCode::Usage);
     });
 }
+
+#[test]
+fn cells_that_a_history_or_a_diff_returns_count_as_read() {
+    let schema = "CREATE TABLE accounts (id INTEGER PRIMARY KEY, balance INTEGER)";
+    for (query, outcome) in [
+        ("after FROM anabranch_history('accounts', 1)", " => conflict"),
+        ("after FROM anabranch_diff('accounts', 'HEAD~1', 'HEAD')", " => conflict"),
+        ("after FROM anabranch_history('accounts', 2)", ""),
+        ("author FROM anabranch_history('accounts', 1)", ""),
+        ("count(*) FROM anabranch_diff()", ""),
+    ] {
+        for sql in [
+            format!("SELECT {query}; UPDATE accounts SET balance = 90 WHERE id = 1"),
+            format!("UPDATE accounts SET balance = length((SELECT {query})) WHERE id = 1"),
+        ] {
+            let script = format!("a push {sql}\nb commit {sql}\nb sync{outcome}");
+            crate::scenario::run_scenario(
+                schema,
+                "INSERT INTO accounts VALUES (1, 100), (2, 0)",
+                &script,
+            );
+        }
+    }
+}

@@ -100,6 +100,6 @@ impl<T: 'static> TableBuilder<T> {
             let rows: Vec<_> = objects.into_iter().map(create_row).collect();
             Ok(Box::new(rows.into_iter()) as anabranch_sql::ExternalRows)
         });
-        ExternalTable { name, columns, parameters: Vec::new(), read }
+        ExternalTable { name, columns, parameters: Vec::new(), read, list_reads: None }
     }
 }

@@ -198,7 +198,11 @@ impl<'a> ReadTracker<'a> {
     fn find_read_columns(&self, table: &TableSchema, key: &Key, row: &Row) -> BTreeSet<ColumnId> {
         let earlier_reads = self.earlier_reads.and_then(|reads| reads.tables.get(&table.id));
         let all_reads = earlier_reads.into_iter().chain(self.removed_rows.get(&table.id));
-        all_reads.flat_map(|reads| reads.find_read_columns(table, key, row)).collect()
+        let state = self.context.lock();
+        all_reads
+            .chain(state.scope.external_reads.tables.get(&table.id))
+            .flat_map(|reads| reads.find_read_columns(table, key, row))
+            .collect()
     }
 
     /// Logs one of [`ReadColumns::PSEUDOCOLUMNS`] for the row `key`.
@@ -217,7 +221,15 @@ impl<'a> ReadTracker<'a> {
         if let Some(cells) = after.filter(|_| before != after) {
             self.record_equal_row(table, key, cells)?;
         }
-        let Some(earlier_reads) = self.earlier_reads else { return Ok(()) };
+        let Some(earlier_reads) = self.earlier_reads else {
+            let assignment = after.map(|row| self.find_read_columns(table, key, row));
+            let read = ReadColumns {
+                assignment: assignment.unwrap_or_default(),
+                ..ReadColumns::default()
+            };
+            self.log.record_read(table.id, key, &read);
+            return Ok(());
+        };
         let earlier_reads = earlier_reads.tables.get(&table.id);
         // A scan that would have returned an inserted row has read its absence.
         let mut columns =

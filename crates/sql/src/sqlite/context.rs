@@ -31,7 +31,9 @@ pub(crate) struct Scope {
     pub(crate) start_time: i64,
     /// What the statement has read so far, if it records that.
     pub(crate) read_set: Option<ReadSet>,
-    /// If it does, the columns that can affect its result.
+    /// The rows that external tables have revealed, even without a `read_set`. No analysis finds them.
+    pub(crate) external_reads: ReadSet,
+    /// If it records its reads, the columns that can affect its result.
     pub(crate) read_columns: ColumnReads,
 }
 

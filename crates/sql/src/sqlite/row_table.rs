@@ -174,6 +174,12 @@ impl RowCursor<'_> {
         self.arguments = arguments.collect::<Result<_, _>>()?;
         let (_, snapshot) = self.definition.context.lock().scope.get_data()?.clone();
         self.rows = Some((table.read)(&snapshot, &self.arguments, used_columns)?);
+        if let Some(list_reads) = table.list_reads {
+            let reads = list_reads(&snapshot, &self.arguments, used_columns);
+            let scope = &mut self.definition.context.lock().scope;
+            scope.read_set.iter_mut().for_each(|all_reads| all_reads.merge(reads.clone()));
+            scope.external_reads.merge(reads);
+        }
         Ok(())
     }
 }

@@ -106,6 +106,7 @@ fn registered_tables_and_functions_are_callable() {
         name: "information_schema.repeat".into(),
         columns: vec![("is_last".into(), ColumnType::Boolean)],
         parameters: vec!["count".into()],
+        list_reads: None,
         read: Arc::new(|_, arguments, _| {
             let count = if let Value::Integer(count) = arguments[0] { count } else { 1 };
             Ok(Box::new((1..=count).map(move |number| Ok(vec![(number == count).into()]))))

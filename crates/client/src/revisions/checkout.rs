@@ -5,7 +5,7 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    AcceptedCommit, Branch, Commit, CommitKind, Entry, EntryReference, MergeRequest,
+    AcceptedCommit, Branch, Commit, CommitId, CommitKind, Entry, EntryReference, MergeRequest,
     SeparationOptions,
 };
 use anabranch_mirror::{MissingHistory, VersionRange, find_upgrades};
@@ -99,12 +99,12 @@ impl<'a> RevisionReader<'a> {
         let (name, skipped_count) = parse_revision(revision)?;
         let checkout = match self.check_out_branch(name)? {
             Some(checkout) => checkout,
-            None => {
-                let FoundCommit { source, entry, offset, older_entries } =
-                    self.find_commit_by_id(name)?;
-                let selection = select_ancestors(&source.branch, entry, offset, older_entries)?;
-                self.build_selection(&source, selection)?
-            }
+            None => match self.find_commit_by_id(name) {
+                Err(error) if error.get_code() == ErrorCode::NotFound => {
+                    self.check_out_unlisted_parent(name)?.ok_or(error)?
+                }
+                found => self.check_out_commit(found?)?,
+            },
         };
         if skipped_count == 0 {
             return Ok(checkout);
@@ -113,6 +113,42 @@ impl<'a> RevisionReader<'a> {
         let FoundCommit { source, entry, offset, older_entries } = found;
         let selection = select_earlier_commits(&source.branch, entry, offset, older_entries)?;
         self.build_selection(&source, selection)
+    }
+
+    fn check_out_commit(&self, found: FoundCommit) -> Result<Checkout> {
+        let FoundCommit { source, entry, offset, older_entries } = found;
+        let selection = select_ancestors(&source.branch, entry, offset, older_entries)?;
+        self.build_selection(&source, selection)
+    }
+
+    /// Returns the state of the log entry or the unlisted commit whose ID starts with `prefix`.
+    fn check_out_unlisted_parent(&self, prefix: &str) -> Result<Option<Checkout>> {
+        let prefix = prefix.to_ascii_lowercase();
+        if prefix.len() < UNIQUE_PREFIX_LENGTH || !prefix.bytes().all(|it| it.is_ascii_hexdigit()) {
+            return Ok(None);
+        }
+        let is_match = |id: CommitId| id.to_string().starts_with(&prefix);
+        let other_names = self.workspace.read_saved_branches()?.0.into_keys();
+        for name in [self.workspace.state.branch_name.clone()].into_iter().chain(other_names) {
+            let Some(source) = self.check_out_branch(&name)? else { continue };
+            let mut older_entries =
+                EntryReader::new(self.connections, self.workspace, &source.branch, &source.state)?;
+            while let Some(entry) = older_entries.next().transpose()? {
+                if is_match(entry.compute_reference().id) {
+                    let version = source.branch.get_version_at(entry.get_index());
+                    return self
+                        .build_selection(&source, Selection::new(&entry, version))
+                        .map(Some);
+                }
+                if let Some(offset) = entry.commits.iter().rposition(|it| is_match(it.commit.id()))
+                {
+                    return self
+                        .check_out_commit(FoundCommit { source, entry, offset, older_entries })
+                        .map(Some);
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the last commit of `revision`.

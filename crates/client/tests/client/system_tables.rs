@@ -193,3 +193,17 @@ fn cells_that_a_history_or_a_diff_returns_count_as_read() {
         }
     }
 }
+
+#[test]
+fn parent_in_the_log_is_a_revision() {
+    let remote =
+        Remote::start(&["CREATE TABLE t (id INTEGER PRIMARY KEY)"], "INSERT INTO t VALUES (1)");
+    let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+    other.commit_sql("INSERT INTO t VALUES (2)");
+    clone.commit_sql("INSERT INTO t VALUES (3)");
+    let parent = clone.query("SELECT parents ->> 0 FROM anabranch_log LIMIT 1");
+    assert_eq!(clone.query_at(&parent, "SELECT id FROM t"), "1");
+    other.sync();
+    clone.sync();
+    assert_eq!(remote.create_clone("new").query_at(&parent, "SELECT id FROM t"), "1");
+}

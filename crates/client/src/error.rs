@@ -334,6 +334,14 @@ impl Error {
                 error.get_hint()?
             }
             (Self::Transfer(error), _) if error.get_hint().is_some() => error.get_hint()?,
+            // The protocol has one code for all absent objects.
+            (_, ErrorCode::NotFound)
+                if self.to_string().starts_with("the remote has no branch ") =>
+            {
+                "if that branch was deleted, run `anabranch switch -c NEW_BRANCH` and `anabranch \
+                 sync` to publish your commits again, or `anabranch switch main` and `anabranch \
+                 merge BRANCH`"
+            }
             (_, ErrorCode::Corrupt | ErrorCode::Missing) => "run `anabranch verify --repair`",
             (_, ErrorCode::DiskFull) => {
                 "free disk space or run `anabranch gc`, then repeat the command"

@@ -191,3 +191,19 @@ fn revert_refuses_to_overwrite_a_later_change() {
     clone.revert("HEAD").unwrap();
     assert_eq!(clone.query("SELECT title FROM issues"), "first, first");
 }
+
+#[test]
+fn hint_delivers_the_commits_of_a_branch_that_the_remote_has_deleted() {
+    let remote =
+        Remote::start(&["CREATE TABLE t (id INTEGER PRIMARY KEY)"], "INSERT INTO t VALUES (1)");
+    let clone = remote.create_clone("clone");
+    clone.create_branch("topic", None, true).unwrap();
+    clone.commit_sql("INSERT INTO t VALUES (2)");
+    clone.sync();
+    remote.cluster.create_client("tracker").delete_branch("topic").unwrap();
+    clone.commit_sql("INSERT INTO t VALUES (3)");
+    assert!(clone.try_sync().unwrap_err().get_hint().unwrap().contains("switch -c NEW_BRANCH"));
+    clone.create_branch("second", None, true).unwrap();
+    clone.sync();
+    assert_eq!(remote.create_clone("new").query_at("origin/second", "SELECT id FROM t"), "1, 2, 3");
+}

@@ -1,0 +1,31 @@
+# A deleted upstream branch gave an error without a hint
+
+## Who found it
+
+A tester, a model, gave the lead.
+
+## How it showed
+
+After `remote delete-branch`, `sync`, `pull`, `push` and `migrate` on that branch failed with `not_found` and no way to continue.
+
+## Cause
+
+No hint existed for that error.
+
+## Fix
+
+The hint names both ways to deliver the commits: a new branch, or a merge into `main`. The branch is not created again by itself, because an
+administrator deleted it.
+
+## Attempts that failed
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`hint_delivers_the_commits_of_a_branch_that_the_remote_has_deleted` in crates/client/tests/client/branches.rs, and the script
+clone/deleted_upstream_branch_has_no_hint.sh.

@@ -16,7 +16,7 @@ A settled claim's local writes apply at once, and its other rows arrive with the
 ## Fix
 
 A push that settles a claim with local writes also pulls. If `reset`, `branch` or `migrate abort` learns that the remote has
-such a claim, it fails and asks for a `sync` (`clone/branch_settles_claim_without_its_rows`).
+such a claim, it fails and asks for a `pull` (`clone/branch_settles_claim_without_its_rows`).
 
 ## Attempts that failed
 
@@ -24,8 +24,8 @@ None.
 
 ## Cost
 
-Such a push can stop at a conflict of uncommitted changes, as a pull does. The local rows still come first for a reader during
-that pull, or if the pull fails.
+Such a push can stop at a conflict of uncommitted changes, as a pull does. The local rows still came first for a reader during
+that pull, or if the pull failed, until [a later fix](bug-stopped-sync-applies-part-of-claim.md).
 
 ## Tests
 

@@ -2,12 +2,13 @@
 //!
 //! A claim stays outside the branch until the remote has acknowledged it, so discarding one leaves
 //! no trace and no later commit can descend from it. Its writes to local tables wait too, and
-//! nothing else may change those tables meanwhile.
+//! nothing else may change those tables meanwhile. They apply in the same change of the clone as
+//! its other rows, so a claim in doubt that has them stays recorded until a pull brings its commit.
 
 use anabranch_base::{DecodeError, ErrorCode, Record, decode};
-use anabranch_history::{ClaimGuard, Commit};
+use anabranch_history::{ClaimGuard, Commit, Parent};
 use anabranch_table::{Snapshot, TableId};
-use anabranch_tree::{LayeredTree, VisitTrees};
+use anabranch_tree::{Direction, LayeredTree, VisitTrees};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -121,8 +122,46 @@ impl Workspace {
         Ok(())
     }
 
-    /// Applies the writes to local tables of `claim`, which the remote has accepted.
+    /// Settles the recorded claim, which the remote has accepted, unless its local writes must wait
+    /// for the pull of its other rows.
+    pub(crate) fn record_claim_acceptance(&mut self) -> Result<()> {
+        let Some(claim) = self.read_claim()? else { return Ok(()) };
+        if self.is_settled_by_pull(&claim)? { Ok(()) } else { self.accept_local_tables(&claim) }
+    }
+
+    /// Settles the recorded claim if it has local writes and the branch has pulled its commit.
+    pub(crate) fn settle_pulled_claim(&mut self) -> Result<()> {
+        let Some(claim) = self.read_claim()? else { return Ok(()) };
+        if !self.is_settled_by_pull(&claim)? {
+            return Ok(());
+        }
+        let parent_index = claim.commit.parents.iter().find_map(|parent| match parent {
+            Parent::Entry(entry) => Some(entry.index),
+            _ => None,
+        });
+        let indexes = parent_index.unwrap_or(0) + 1..=self.state.branch.published.index;
+        if indexes.is_empty() {
+            return Ok(());
+        }
+        let nodes = self.stores.get_nodes();
+        for entry in self.get_head().read_entries(nodes, indexes, Direction::Forward)? {
+            if entry?.commits.iter().any(|accepted| accepted.commit.id() == claim.commit.id()) {
+                return self.accept_local_tables(&claim);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `claim` has both a commit for the remote's log and applicable local writes.
+    fn is_settled_by_pull(&self, claim: &Claim) -> Result<bool> {
+        Ok(claim.guard.has_matched_rows
+            && self.find_applicable_tables(claim)?.is_some_and(|tables| !tables.is_empty()))
+    }
+
+    /// Applies the writes to local tables of `claim`, which the remote has accepted, and removes
+    /// its record.
     pub(crate) fn accept_local_tables(&mut self, claim: &Claim) -> Result<()> {
+        self.state.claim_in_doubt = None;
         let Some(written) = self.find_applicable_tables(claim)? else {
             return Err(Error::refuse_with_hint(
                 ErrorCode::Conflict,

@@ -114,7 +114,7 @@ impl Update {
                             "the remote has accepted the claim {:.12}, whose rows this clone lacks",
                             claim.commit.id()
                         ),
-                        "run `anabranch sync`, then repeat the command",
+                        "run `anabranch pull`, then repeat the command",
                     )
                     .into());
                 }
@@ -185,23 +185,19 @@ pub(super) fn push_claim(
         }
         _ => Some(create_version_error(exchange.update.get_head(), &reply.chain)),
     };
-    let needs_settlement = refusal.is_some();
     if let Some(refusal) = refusal
         && (!has_earlier_attempt || !settle_pushes(exchange)?.contains(&claim.commit.id()))
     {
         exchange.update.state.claim_in_doubt = None;
         return Err(refusal.into());
     }
-    exchange.update.state.claim_in_doubt = None;
     let is_logged = claim.guard.has_matched_rows;
     exchange.report.acknowledged_commits.retain(|id| is_logged || *id != claim.commit.id());
     let Some(edited) = edited.filter(|_| is_logged) else {
-        // The next pull brings the claim's rows, if it has any. A settlement applies the local ones.
-        if !needs_settlement {
-            exchange.update.accept_local_tables(claim)?;
-        }
-        return Ok(());
+        // The next pull brings the claim's rows, if it has any.
+        return Ok(exchange.update.record_claim_acceptance()?);
     };
+    exchange.update.state.claim_in_doubt = None;
     *exchange.update.edit_working_set() = edited.get_working_set().clone();
     exchange.update.append_commit(claim.commit.clone())?;
     let end_position = exchange.update.get_head().get_end_position();
@@ -273,10 +269,11 @@ fn record_settlement(
     let visible = delivered.iter().filter(|pending| pending.commit.is_visible());
     exchange.report.acknowledged_commits.extend(visible.map(|pending| pending.commit.id()));
     exchange.update.state.branch.progress.mark_settled();
-    exchange.update.state.claim_in_doubt = None;
     if let Some(claim) = claim.filter(|claim| accepted.contains(&claim.commit.id())) {
         exchange.report.acknowledged_commits.push(claim.commit.id());
-        exchange.update.accept_local_tables(&claim)?;
+        exchange.update.record_claim_acceptance()?;
+    } else {
+        exchange.update.state.claim_in_doubt = None;
     }
     Ok(accepted)
 }

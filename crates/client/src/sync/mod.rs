@@ -26,8 +26,6 @@ mod round_trip;
 mod sent_commits;
 mod upstream;
 
-use std::cell::Cell;
-
 use anabranch_base::ErrorCode;
 use anabranch_history::HistoryError;
 use anabranch_mirror::MissingHistory;
@@ -68,12 +66,10 @@ pub(crate) fn push_branch(
     connections: &ConnectionCache,
     options: PushOptions,
 ) -> Result<SyncReport> {
-    // The clone takes the local writes of a claim when it is settled, and its other rows in a pull.
-    let must_pull = Cell::new(false);
     run_command(storage, connections, options.remote, |exchange| {
-        must_pull.set(must_pull.get() || exchange.update.has_claim_with_local_writes()?);
         push_or_stop(exchange, options)?;
-        match must_pull.get() {
+        // Only a pull settles an accepted claim that has local writes.
+        match exchange.update.has_claim_with_local_writes()? {
             true => pull_entries(exchange, None, ConflictPolicy::Stop, None),
             false => Ok(()),
         }

@@ -4,6 +4,7 @@
 //! other than a commit, or else the operation has restarted. So the mirror has every entry that the
 //! clone has pulled, and every commit that the clone knows to be acknowledged.
 
+use anabranch_base::ErrorCode;
 use anabranch_history::{Commit, Conflict, HistoryError};
 use anabranch_mirror::{Mirror, MirrorError, MissingHistory, VersionRange};
 use anabranch_table::SchemaVersion;
@@ -14,7 +15,7 @@ use super::round_trip::{FetchedMirror, PullTarget, fetch_mirror};
 use crate::merging::{MergeSource, Merging, keep_undeliverable_commits};
 use crate::remote::{create_version_error, require_common_chain, require_same_version};
 use crate::storage::{BranchState, Workspace};
-use crate::{ConflictPolicy, Error, Result};
+use crate::{ConflictPolicy, Error, Result, VersionError};
 
 impl Workspace {
     /// Returns the versions that merging `pending` and the working set with the remote needs.
@@ -32,6 +33,31 @@ impl Workspace {
 /// Pulls, using `fetched` if a push has brought the entries. `refusal` is the remote's answer to
 /// that push, if it did not accept the commits.
 pub(super) fn pull_entries(
+    exchange: &mut Exchange,
+    fetched: Option<Box<FetchedMirror>>,
+    policy: ConflictPolicy,
+    refusal: Option<Refusal>,
+) -> StepResult<()> {
+    let result = fetch_and_merge(exchange, fetched, policy, refusal);
+    // The merge misses an accepted claim if a restore has renumbered the entries. At a retired
+    // version there may be no merge before `migrate`, which needs the claim's local writes.
+    let is_final = match &result {
+        Err(Interruption::Failure(Error::SchemaVersion(VersionError::Undeliverable {
+            ..
+        }))) => false,
+        Err(Interruption::Failure(error)) => error.get_code() == ErrorCode::SchemaVersion,
+        result => result.is_ok(),
+    };
+    if is_final
+        && let Some(claim) = exchange.update.read_claim()?
+        && exchange.report.acknowledged_commits.contains(&claim.commit.id())
+    {
+        exchange.update.accept_local_tables(&claim)?;
+    }
+    result
+}
+
+fn fetch_and_merge(
     exchange: &mut Exchange,
     mut fetched: Option<Box<FetchedMirror>>,
     policy: ConflictPolicy,
@@ -119,7 +145,9 @@ fn merge_mirror(
     let last_entry = update.state.branch.get_last_upstream_entry();
     let has_all_commits =
         pending.is_empty() && last_entry.is_none_or(|it| it.index <= mirror.get_last_index());
-    if has_all_commits && is_same_version && !update.get_working_set().is_dirty() {
+    let has_other_work =
+        update.get_working_set().is_dirty() || update.has_claim_with_local_writes()?;
+    if has_all_commits && is_same_version && !has_other_work {
         let upstream = update.state.branch.upstream.clone();
         let state = BranchState::from_published(&mirror.branch, mirror.hash, upstream);
         update.set_stored_branch(state, mirror.branch.clone());

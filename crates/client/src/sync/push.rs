@@ -84,6 +84,11 @@ pub(super) fn push_commits(
         if pending.is_empty() {
             return Ok(PushResult::Accepted(None));
         }
+        // The accepted claim blocks `migrate` until it is pulled, so a version error must wait.
+        if exchange.update.state.claim_in_doubt.is_some() {
+            let tip = exchange.update.get_head().get_tip();
+            return Ok(PushResult::Refused(Refusal { conflicts: Vec::new(), tip }));
+        }
     }
     let (head, range) = (exchange.update.get_head(), exchange.update.get_pull_range([]));
     let target = should_pull.then(|| PullTarget { range, head: Some(head.clone()) });

@@ -19,4 +19,6 @@ fi
 output=$(try_command b sync 2>&1)
 echo "$output"
 [[ $output != *"repeat the claim's statements on local tables"* ]] || run_command b sql "$local_write"
-assert_one_of "$(query_rows b "SELECT issue_id FROM work_queue")" 1
+# The claim's rows arrive with the merge that the conflict has stopped.
+try_command b resolve --ours
+assert_one_of "$(query_rows b "SELECT issue_id, owner FROM work_queue LEFT JOIN issues ON id = issue_id")" 1,ada

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use anabranch_client::{ConflictPolicy, ErrorCode, MigrationSource, Options, PushOptions};
+use anabranch_client::{
+    ConflictPolicy, ErrorCode, MigrationSource, Options, PushOptions, ResetMode, Side,
+};
 
 use crate::support::{INCREMENT, Remote, TestClone, assert_fails, copy_directory};
 
@@ -122,4 +124,73 @@ fn claim_that_is_settled_after_a_refusal_applies_its_local_writes_without_an_err
     remote.upgrade_to(2);
     assert_fails(clone.try_sync(), ErrorCode::SchemaVersion);
     assert_eq!(clone.query("SELECT * FROM leases"), "a");
+}
+
+/// Selects the number of synced rows and of local rows that `create_accepted_claim` has written.
+const CLAIM_ROW_COUNTS: &str = "SELECT count(assignee), (SELECT count(*) FROM leases) FROM issues";
+
+/// Returns a clone with a claim in doubt that has a local write and that the remote has accepted.
+fn create_accepted_claim(remote: &mut Remote) -> TestClone {
+    let clone = create_claim_in_doubt(remote, &format!("{CLAIM}; INSERT INTO leases VALUES ('a')"));
+    copy_directory(clone.get_directory(), &remote.get_path("copy"));
+    remote.open_clone("copy", remote.get_options()).sync();
+    clone
+}
+
+#[test]
+fn sync_that_stops_at_a_conflict_applies_no_part_of_a_claim() {
+    for is_committed in [false, true] {
+        let mut remote = Remote::start_tracker();
+        let clone = create_accepted_claim(&mut remote);
+        let other = remote.create_clone("other");
+        other.commit_sql("UPDATE issues SET title = 'theirs' WHERE id = 'b'");
+        other.sync();
+        clone.run_sql("UPDATE issues SET title = 'ours' WHERE id = 'b'");
+        if is_committed {
+            clone.commit("edit").unwrap();
+        }
+        for _ in 0..2 {
+            assert_fails(clone.try_sync(), ErrorCode::Conflict);
+            assert_eq!(clone.query(CLAIM_ROW_COUNTS), "0|0");
+        }
+        clone.resolve(Side::Ours, None, &[]).unwrap();
+        assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
+        clone.sync();
+        assert_eq!((clone.query(CLAIM_ROW_COUNTS).as_str(), clone.count_unpushed()), ("1|1", 0));
+    }
+}
+
+#[test]
+fn pull_settles_an_accepted_claim_so_that_a_later_commit_can_be_reset() {
+    let mut remote = Remote::start_tracker();
+    let clone = create_accepted_claim(&mut remote);
+    clone.commit_sql(INCREMENT);
+    clone.try_pull().unwrap();
+    assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
+    clone.reset("origin/main", ResetMode::Hard).unwrap();
+    clone.sync();
+    assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
+    assert_eq!(clone.query("SELECT sum(view_count) FROM issues"), "0");
+}
+
+#[test]
+fn accepted_claim_does_not_block_the_migration_that_its_sync_asks_for() {
+    for (is_retired, has_commit) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut remote = Remote::start_tracker();
+        let clone = create_accepted_claim(&mut remote);
+        if has_commit {
+            clone.commit_sql(INCREMENT);
+        }
+        remote.upgrade_to(2);
+        if is_retired {
+            let client = remote.cluster.create_client("tracker");
+            client.retire_version("main", anabranch_client::SchemaVersion(1), true).unwrap();
+        }
+        assert_fails(clone.try_sync(), ErrorCode::SchemaVersion);
+        assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1", "{is_retired}, {has_commit}");
+        clone.migrate_from_remote();
+        assert_eq!(clone.try_sync().is_err(), is_retired && has_commit);
+        clone.sync();
+        assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
+    }
 }

@@ -25,10 +25,11 @@ tested this fix showed (`remote/second_recovery_takes_same_branch_for_another`).
 
 ## Cost
 
-Up to six more requests. The logs show no difference if the clone has never pulled its branch and that is the longer one
-(`remote/unpulled_branch_is_recovered_into_deleted_one`, an expected failure), if it lacks the start of its log, or if
-both branches started from a third. Those cases need an ID for each branch, which was not built.
+Up to six more requests. If the clone has never pulled its branch and the backup has none of its commits, the logs do not show whether
+the branches are the same (`remote/unpulled_branch_is_recovered_into_deleted_one`). That recovery is refused too, and the hint says how
+to merge the two. They still merge if the clone lacks the start of its log, or if both started from a third branch. Those cases need an ID for each branch, which was not built.
 
 ## Tests
 
-`lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup` in `crates/client/tests/client/backups.rs`.
+`lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup` and
+`unpulled_branch_is_recovered_under_a_new_name_if_the_backup_has_none_of_its_commits` in `crates/client/tests/client/backups.rs`.

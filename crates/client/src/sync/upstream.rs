@@ -112,7 +112,7 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
     Ok(reply.tip.index == 0)
 }
 
-/// Fails if the backup has another branch under the name of the lost one: both have entries of their
+/// Fails if the backup may have another branch under the name of the lost one: both have entries of their
 /// own, but the last common one, at `common_index`, is an entry of the default branch.
 fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()> {
     let (log, state) = (exchange.remote.to_log(), &exchange.update.state.branch);
@@ -135,15 +135,18 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
     let nodes = exchange.update.stores.get_nodes();
     let lost_entry = match common_index < state.published.index {
         true => exchange.update.get_head().find_entry_reference(nodes, common_index + 1)?,
-        // The clone has pulled no entry of the branch, and a later one can follow the backup.
-        false => state.progress.get_acknowledging_entry().filter(|entry| entry.index <= backup_end),
+        // The clone has pulled no entry of the branch.
+        false => state.progress.get_acknowledging_entry(),
     };
     let Some(lost_entry) = lost_entry else { return Ok(()) };
     // After an earlier restore, another clone can have recovered that entry, or only the commits.
     let mut lost = vec![Parent::Entry(lost_entry)];
-    let indexes = common_index + 1..=common_index + 1;
+    let indexes = common_index + 1..=u64::MAX;
     for entry in exchange.update.get_head().read_entries(nodes, indexes, Direction::Forward)? {
-        lost.extend(entry?.commits.first().map(|accepted| accepted.commit.to_parent()));
+        if let Some(accepted) = entry?.commits.first() {
+            lost.push(accepted.commit.to_parent());
+            break;
+        }
     }
     if !exchange.remote.settle_commits(&lost)?.is_empty() {
         return Ok(());
@@ -151,12 +154,14 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
     Err(Error::refuse_with_hint(
         ErrorCode::Usage,
         format!(
-            "the remote's branch {name:?} is another branch of that name, which shares only commits \
+            "the remote's branch {name:?} may be another branch of that name: it shares only commits \
              of {DEFAULT_BRANCH} with this one"
         ),
         format!(
             "run `anabranch switch -c NEW_NAME`, or discard the remote's branch with `anabranch remote \
-             delete-branch {name}`; then repeat the command"
+             delete-branch {name}`; then repeat the command; if both branches belong together, \
+             continue with `anabranch branch -D {name}`, `anabranch switch {name}` and `anabranch \
+             merge NEW_NAME`"
         ),
     ))
 }

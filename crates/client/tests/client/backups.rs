@@ -938,3 +938,56 @@ fn branch_that_is_recovered_after_a_retirement_gets_no_later_commit_of_main() {
     clone.sync();
     assert_eq!(clone.query("SELECT sum(view_count) FROM issues"), "1");
 }
+
+#[test]
+fn unpulled_branch_is_recovered_under_a_new_name_if_the_backup_has_none_of_its_commits() {
+    let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
+    for is_same_branch in [false, true] {
+        let mut remote = Remote::start_tracker();
+        let [other, mut clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+        other.create_branch("task", None, true).unwrap();
+        other.commit_sql("DELETE FROM events");
+        other.sync();
+        back_up(&remote);
+        if !is_same_branch {
+            remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+        }
+        clone.create_branch("task", None, true).unwrap();
+        for _ in 0..2 {
+            clone.commit_sql(INCREMENT);
+            clone.push(PushOptions::default()).unwrap();
+        }
+        restore_backup(&mut remote, &mut [&mut clone]);
+        assert_fails(clone.push(RECOVER), ErrorCode::Usage);
+        clone.create_branch("renamed", None, true).unwrap();
+        clone.push(RECOVER).unwrap();
+        assert_eq!(clone.query_at("origin/renamed", query), "2|2");
+        assert_eq!(clone.query_at("origin/task", query), "0|0");
+        if is_same_branch {
+            clone.delete_branch("task", true).unwrap();
+            clone.switch_branch("task").unwrap();
+            clone.merge("renamed", ConflictPolicy::Stop).unwrap();
+            clone.sync();
+            assert_eq!(clone.query_at("origin/task", query), "2|0");
+        }
+    }
+}
+
+#[test]
+fn unpulled_branch_is_recovered_in_place_if_the_backup_has_its_first_commit() {
+    let mut remote = Remote::start_tracker();
+    let mut clone = remote.create_clone("clone");
+    clone.create_branch("task", None, true).unwrap();
+    // The first entry of the branch has no commit.
+    clone.migrate_to(2);
+    for index in 0..3 {
+        clone.commit_sql(INCREMENT);
+        clone.push(SWITCH).unwrap();
+        if index == 0 {
+            back_up(&remote);
+        }
+    }
+    restore_backup(&mut remote, &mut [&mut clone]);
+    clone.push(RECOVER).unwrap();
+    assert_eq!(clone.query_at("origin/task", "SELECT sum(view_count) FROM issues"), "3");
+}

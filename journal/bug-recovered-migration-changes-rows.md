@@ -19,16 +19,21 @@ the same.
 The push compares the root hashes of both upgrades. If equal rows gave different results, it keeps the branch as `before-recovery`
 and fails once with an error that says so.
 
+The hashes showed nothing if the remote had other rows before the upgrade, as after a new write
+(`remote/new_write_hides_changed_result_of_recovered_migration`). Before it pushes anything, the clone therefore replays the lost entries
+on the last common state, and computes each migration on its published input.
+
 ## Attempts that failed
 
 Restoring the published result was not built. The remote has no request that accepts the rows of a new version from a clone.
 
 ## Cost
 
-Two more requests for each such migration. The hashes show nothing if the remote has other rows before the upgrade, as after a new
-write or a partial recovery, or if the push is killed directly after the switch. The rows then still change silently
-(`remote/new_write_hides_changed_result_of_recovered_migration`, an expected failure).
+Two more requests for each such migration. The first clone that recovers a migration, or pushes it to a second remote, downloads
+the common state and computes the migration under its lock. A clone with a short log cannot do that, and keeps its rows on
+`before-recovery` instead. Nothing is checked if an admin has published the migration again and has retired its input version.
 
 ## Tests
 
-`published_rows_are_kept_if_a_remote_computes_their_migration_again` in `crates/cli/tests/cli/irreproducible.rs`.
+`published_rows_are_kept_if_a_remote_computes_their_migration_again` and
+`published_rows_are_kept_if_a_remote_computes_their_migration_on_other_rows` in `crates/cli/tests/cli/irreproducible.rs`.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anabranch_base::ErrorCode;
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_table::{SchemaVersion, Snapshot, TableId};
-use anabranch_tree::NodeStore;
+use anabranch_tree::{Direction, NodeStore};
 
 use crate::branch::{VersionState, collect_rows_trees};
 use crate::effect::{BaseEffect, VersionEffect};
@@ -169,6 +169,47 @@ impl History {
             None if plan.is_current(run) => select_equal(plan.run(context, &input))?,
             run => run,
         })
+    }
+
+    /// Replays the entries of `log` from the tip of `start` to `last_index`, and computes their
+    /// migrations. Fails with [`HistoryError::DivergedMigration`] at the first that has another result
+    /// than its entry. It ends at a migration that this release refuses, which no remote computes.
+    pub fn verify_upgrades(&self, start: &Branch, log: &Branch, last_index: u64) -> Result<()> {
+        let history = self.with_nodes(&self.get_nodes().with_eager_edits());
+        let (nodes, mut branch) = (history.get_nodes(), start.clone());
+        for batch in
+            log.read_entry_batches(nodes, start.tip.index + 1..=last_index, Direction::Forward)?
+        {
+            for group in batch?.chunk_by(|a, b| a.upgrades.is_empty() && b.upgrades.is_empty()) {
+                let Some(file) = group[0].upgrades.first() else {
+                    branch = history.apply_entries(&branch, group)?;
+                    continue;
+                };
+                let plan = match history.compile_plan(&branch, file) {
+                    Err(HistoryError::Migrate(_)) => return Ok(()),
+                    plan => plan?,
+                };
+                let run = match plan.run(history.get_context(), &history.get_head(&branch)?) {
+                    Err(error)
+                        if matches!(error.get_code(), ErrorCode::Constraint | ErrorCode::Sql) =>
+                    {
+                        let (version, cause) = (file.version, error.to_string());
+                        return Err(HistoryError::DivergedMigration { version, cause });
+                    }
+                    run => run?,
+                };
+                branch = match history.apply_upgrade(&branch, &group[0], &run) {
+                    Err(error @ HistoryError::HashMismatch { .. }) => {
+                        let (version, cause) = (file.version, error.to_string());
+                        return Err(HistoryError::DivergedMigration { version, cause });
+                    }
+                    upgraded => upgraded?,
+                };
+                branch.release_versions_below(file.version);
+            }
+            branch.spill_trees(nodes)?;
+        }
+        Ok(())
     }
 
     /// Appends to `branch` an entry that upgrades it without computing anything. `published` is a

@@ -295,3 +295,30 @@ fn published_rows_are_kept_if_a_remote_computes_their_migration_again() {
         assert_eq!(query_csv(&clone, "SELECT * FROM issues"), published_rows);
     });
 }
+
+#[test]
+fn published_rows_are_kept_if_a_remote_computes_their_migration_on_other_rows() {
+    for flags in [&["--upgrade"][..], &["--upgrade", "--recover"]] {
+        run_with_node(|fixture, url| {
+            let old = connect_clone(fixture, url, "join", "old");
+            fixture.sandbox.run_json(&["clone", &format!("{url}/join"), "join"]);
+            let clone = fixture.verify_clone("join");
+            let published_rows = query_csv(&clone, "SELECT * FROM issues");
+            for clone in [&old, &clone] {
+                clone.run_json(&["remote", "add", "other", &format!("{url}/other")]);
+            }
+            old.run_json(&["push", "other"]);
+            let push = [&["push", "other", "--json"], flags].concat();
+            let output = clone.run_command(&push);
+            assert!(
+                output.expect_error("schema_version").contains("before-recovery"),
+                "{output:?}"
+            );
+            clone.run_command(&push).expect_success();
+            clone.run_json(&["sync", "other"]);
+            assert_ne!(query_csv(&clone, "SELECT * FROM issues"), published_rows);
+            clone.run_json(&["switch", "before-recovery"]);
+            assert_eq!(query_csv(&clone, "SELECT * FROM issues"), published_rows);
+        });
+    }
+}

@@ -31,7 +31,7 @@ pub(crate) use diff::{Visitor, read_diff, show_commit};
 pub use log::CommitInfo;
 pub(crate) use log::read_log;
 pub(crate) use read_view::ReadView;
-pub(crate) use recovery::require_complete_merge;
+pub(crate) use recovery::{has_recovery_branch, require_complete_merge};
 pub(crate) use related_databases::require_related_database;
 pub use reset::ResetMode;
 pub(crate) use reset::reset_branch;

@@ -16,6 +16,15 @@ pub(super) fn is_recovery_branch(name: &str) -> bool {
     suffix.is_some_and(|it| it.trim_start_matches('-').chars().all(|c| c.is_ascii_digit()))
 }
 
+/// Returns whether a recovery branch has the published entries of the current branch.
+pub(crate) fn has_recovery_branch(workspace: &Workspace) -> Result<bool> {
+    let (branches, published) =
+        (workspace.read_saved_branches()?.0, workspace.state.branch.published);
+    Ok(branches
+        .iter()
+        .any(|(name, state)| is_recovery_branch(name) && state.published == published))
+}
+
 /// Fails if the branch `name` with `state`, from which a merge has taken no commit, is a recovery branch
 /// with other rows. Its log does not have the commits that wrote its oldest rows.
 pub(crate) fn require_complete_merge(

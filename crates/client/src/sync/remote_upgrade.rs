@@ -9,9 +9,10 @@ use itertools::Itertools;
 
 use super::batches::{PushPlan, push_batches};
 use super::exchange::{Exchange, Interruption, StepResult};
+use super::lost_migrations::report_changed_migration;
 use super::pull::pull_entries;
-use super::upstream::save_recovery_branch;
 use crate::remote::require_common_chain;
+use crate::revisions::has_recovery_branch;
 use crate::{ConflictPolicy, Error, Result};
 
 /// What a push does with migrations that the remote lacks.
@@ -110,19 +111,11 @@ fn check_repeated_upgrade(
     if published.zip(repeated).is_none_or(|(old, new)| old.0 != new.0 || old.1 == new.1) {
         return Ok(());
     }
-    save_recovery_branch(exchange)?;
-    let name = exchange.report.recovery_branch.as_deref().unwrap_or_default();
-    Err(Error::refuse_with_hint(
-        ErrorCode::SchemaVersion,
-        format!(
-            "the remote has computed migration {version} again, with other rows than an earlier \
-             release had published; the branch {name:?} keeps the former rows"
-        ),
-        format!(
-            "repeat the command with `--upgrade` and run `anabranch sync`; `anabranch diff {name}` then \
-             shows the rows that have changed"
-        ),
-    ))
+    // An earlier command has reported the change before the upgrade.
+    if exchange.report.recovery_branch.is_none() && has_recovery_branch(exchange.update)? {
+        return Ok(());
+    }
+    report_changed_migration(exchange, version)
 }
 
 /// Returns the root hashes before and after the upgrade to `version`. `entries` go backward from it.

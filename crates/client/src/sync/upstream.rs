@@ -19,6 +19,7 @@ use super::grafts::{
     create_grafts, find_backup_end, find_common_entry, find_held_common_entry,
     find_last_absent_index, list_outside_parents,
 };
+use super::lost_migrations::check_lost_migrations;
 use crate::merging::widen_branch;
 use crate::pending::list_pending_commits;
 use crate::remote::create_version_error;
@@ -83,6 +84,10 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
     if attachment == Attachment::Recover && !is_grafted {
         require_same_branch(exchange, index)?;
     }
+    let version = SchemaVersion(reply.chain.len() as u32);
+    if !is_grafted {
+        check_lost_migrations(exchange, attachment, index, version)?;
+    }
     let (head, old_state) =
         (exchange.update.get_head().clone(), exchange.update.state.branch.clone());
     record_pushed_commits(exchange.update, &head, &old_state)?;
@@ -97,7 +102,6 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
         commit_count -= entry.count_visible_commits();
     }
     let state = &mut exchange.update.state.branch;
-    let version = SchemaVersion(reply.chain.len() as u32);
     let mut progress = PushProgress::new(index, position, commit_count, version);
     // Commits that were sent to another upstream are not in doubt on this one.
     if matches!(attachment, Attachment::Recover | Attachment::Rewind) {
@@ -216,9 +220,11 @@ fn graft_log(exchange: &mut Exchange, status: &SyncReply) -> Result<u64> {
     parents.retain(|parent| !present_ids.contains(&parent.get_id()));
     if parents.is_empty() {
         // The remote also reports a parent for which it has only a graft. A branch that starts after
-        // that graft never receives the older commits that are recovered to its source.
+        // that graft never receives the older commits that are recovered to its source. Without
+        // the older entries, the clone cannot check the result of a lost migration either.
         let branches = exchange.remote.client.get_database_status()?.branches;
         if exchange.remote.get_name() != DEFAULT_BRANCH
+            || status.chain.len() < exchange.update.state.branch.published_version.0 as usize
             || branches.iter().any(|it| it.name == DEFAULT_BRANCH && it.has_lost_commits)
         {
             save_recovery_branch(exchange)?;

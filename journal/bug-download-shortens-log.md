@@ -24,9 +24,9 @@ Extending the mirror in each pull that finds it too short was rejected on paper.
 every pull would repeat work in proportion to the whole log.
 
 The first version held all added entries in memory, as the model that tested it showed
-(`clone/clone_into_older_store_holds_log_gap_in_memory`). Each batch is now written, but the script is still an expected
-failure. A debug build needs 273 MiB for 60 missed commits of 1 MB and 368 MiB for 200, against 18 MiB for a clone into an empty store.
-The likely causes are the node cache of 256 MiB and the fetched batches, which are bounded by their count of writes and not by bytes.
+(`clone/clone_into_older_store_holds_log_gap_in_memory`). Writing each batch was not enough: a debug build needed 273 MiB for 60 missed
+commits of 1 MB and 368 MiB for 200, against 18 MiB for a clone into an empty store. A node cache and batches of 4 MiB gave 140 MiB for both.
+The rest was the remote's page, which was bounded only after compression. With a bound of 16 MiB before it, both need 81 MiB.
 
 ## Cost
 

@@ -1,16 +1,17 @@
 //! Copies trees and old log entries from the remote into the shared store.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anabranch_base::ErrorCode;
+use anabranch_base::{ErrorCode, Record};
 use anabranch_history::{Branch, Entry, History, map_entries};
 use anabranch_store::{
     Chunk, ChunkFetcher, ChunkHash, ChunkStore, CopyOptions, CopyReport, StoreError,
     copy_missing_chunks,
 };
 use anabranch_table::SchemaVersion;
-use anabranch_tree::{Direction, Tree, VisitTrees, count_leaf_entries};
+use anabranch_tree::{Direction, NodeStore, Tree, VisitTrees, count_leaf_entries};
 use itertools::Itertools;
 
 use crate::{MirrorStore, RemoteLog, Result, VersionRange};
@@ -28,6 +29,8 @@ const MAX_GAP_COMMIT_COUNT: u64 = 50_000;
 
 /// Older entries are fetched in batches of about this many commits and row writes.
 const BATCH_WRITE_COUNT: u64 = 8192;
+/// The most bytes of encoded entries in one of those batches, unless it has only one entry.
+const BATCH_SIZE: usize = 4 << 20;
 /// The number of entries in the first of those batches, and by which each may exceed the previous one.
 /// The sizes of older entries are unknown.
 const BATCH_ENTRY_INCREMENT: u64 = 32;
@@ -150,7 +153,10 @@ impl Downloader<'_> {
     /// Returns the downloaded `branch` with the entries of its log that `earlier` holds, and with those
     /// in between. Returns `None` if there are none, or too many in between.
     pub(crate) fn continue_log(&self, branch: &Branch, earlier: &Branch) -> Result<Option<Branch>> {
-        let (history, nodes) = (&self.store.history, self.store.history.get_nodes());
+        // The nodes of the added entries would fill the store's cache.
+        let chunks = self.store.history.get_nodes().get_chunk_store();
+        let nodes = &NodeStore::with_cache_size(chunks.clone(), BATCH_SIZE);
+        let history = &self.store.history.with_nodes(nodes);
         let first_held = branch.find_first_held_index(nodes)?;
         let find_common_entry = |index: u64| -> Result<_> {
             let entry = match index + 1 >= first_held {
@@ -202,17 +208,36 @@ impl Downloader<'_> {
         let (nodes, mut entry_count) = (history.get_nodes(), BATCH_ENTRY_INCREMENT);
         while !indexes.is_empty() {
             let first_index = indexes.end.saturating_sub(entry_count).max(indexes.start);
-            let entries = self.remote.fetch_entries(first_index, indexes.end - 1)?;
+            let (entries, size) = self.fetch_last_entries(first_index..indexes.end)?;
+            entry_count = entries.len() as u64;
             branch.prepend_entries(nodes, &entries)?;
             nodes.put_object(branch, &[])?;
             *branch = branch.to_stored()?;
             let commits = entries.iter().flat_map(|entry| &entry.commits);
             let write_count: usize = commits.map(|it| 1 + it.commit.count_writes()).sum();
             let fitting_count = entry_count * BATCH_WRITE_COUNT / write_count.max(1) as u64;
-            (indexes.end, entry_count) =
-                (first_index, fitting_count.clamp(1, entry_count + BATCH_ENTRY_INCREMENT));
+            let fitting_count = fitting_count.min(entry_count * BATCH_SIZE as u64 / size as u64);
+            indexes.end -= entry_count;
+            entry_count = fitting_count.clamp(1, entry_count + BATCH_ENTRY_INCREMENT);
         }
         Ok(())
+    }
+
+    /// Returns as many of the last entries with `indexes` as fit in [`BATCH_SIZE`], and their size.
+    fn fetch_last_entries(&self, indexes: Range<u64>) -> Result<(Vec<Entry>, usize)> {
+        let (mut entries, mut size) = (VecDeque::new(), 0);
+        for entry in self.remote.stream_entries(indexes.start..=indexes.end - 1) {
+            let entry = entry?;
+            let length = entry.to_record().len();
+            size += length;
+            while size > BATCH_SIZE
+                && let Some((_, removed_length)) = entries.pop_front()
+            {
+                size -= removed_length;
+            }
+            entries.push_back((entry, length));
+        }
+        Ok((entries.into_iter().map(|(entry, _)| entry).collect(), size))
     }
 
     /// Returns `branch` with its log complete from at least the entry with `index`. The held part

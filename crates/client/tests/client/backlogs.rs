@@ -263,3 +263,20 @@ fn large_values_of_one_push_all_count_under_a_merge_rule() {
     assert_converged(&remote, &[&clone, &other]);
     assert_eq!(other.query("SELECT substr(body, 1, 2) FROM t WHERE id = 1"), "1x");
 }
+
+#[test]
+fn page_of_compressible_entries_has_a_bounded_decoded_size() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    for index in 0..30 {
+        clone.commit_sql(&format!(
+            "UPDATE issues SET title = printf('%0500000d', {index}) WHERE id = 'a'"
+        ));
+        clone.sync();
+    }
+    let client = remote.cluster.create_client("tracker");
+    let last_index = client.get_database_status().unwrap().branches[0].tip.index;
+    let entry_count = client.get_entries("main", last_index - 28..=last_index).unwrap().len();
+    // Each entry has the 1 MB of its old and its new value, and each block has two entries.
+    assert!(entry_count <= 18, "{entry_count}");
+}

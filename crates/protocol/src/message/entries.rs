@@ -38,6 +38,11 @@ impl EntryBlock {
         self.compressed.len()
     }
 
+    /// Returns the length of the encoded entries.
+    pub fn get_uncompressed_length(&self) -> usize {
+        self.uncompressed_length
+    }
+
     /// Returns the entries of `blocks`, in order.
     pub fn decode_entries(blocks: &[Self]) -> Result<Vec<Entry>, DecodeError> {
         let entry_count =

@@ -16,6 +16,8 @@ const BLOCK_ENTRY_COUNT: u64 = 64;
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// The compressed size at which a page ends.
 const MAX_PAGE_BYTES: usize = 4 << 20;
+/// A page also ends at this multiple of that size before compression, since a clone decodes it whole.
+const MAX_PAGE_EXPANSION: usize = 4;
 /// A page ends before a longer entry.
 const MAX_ENTRY_BYTES: usize = 6 << 20;
 const CACHE_BYTES: u64 = 128 << 20;
@@ -60,7 +62,9 @@ impl EntryCache {
                 break;
             }
             first += block.get_entry_count();
-            byte_count += block.get_compressed_length();
+            byte_count += block
+                .get_compressed_length()
+                .max(block.get_uncompressed_length() / MAX_PAGE_EXPANSION);
             blocks.push(block);
         }
         Ok(blocks)

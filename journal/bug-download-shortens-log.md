@@ -18,10 +18,18 @@ A pull gives the clone the log of its store's mirror, and a downloaded mirror ha
 A download continues the log of an earlier mirror of the branch, up to their last common entry, which it finds by ID. It reuses
 that log's tree and its bulk trees, and fetches the entries in between.
 
+The log still started again if `gc` or a repair had removed every mirror of the branch (`remote/gc_on_migrated_branch_truncates_log_of_main`,
+`remote/repair_of_other_clone_truncates_log`), or if the remote told the store to copy rows (`remote/copied_rows_shorten_recoverable_log`).
+A pull that finds less history in the mirror than in its clone therefore adds it from the state that the clone has pinned, and publishes the
+result. It checks those chunks first, so that repaired damage does not return.
+
+A new branch now keeps the log of its source. That showed that `push --recover` refused a branch whose log starts at the same entry as
+the recovered part of `main`: it asked only for the parents, which are grafts there. It now also asks for the first entry.
+
 ## Attempts that failed
 
-Extending the mirror in each pull that finds it too short was rejected on paper. A fetch daemon replaces the extended mirror, so
-every pull would repeat work in proportion to the whole log.
+Extending the mirror in each pull that finds it too short was first rejected on paper, because a fetch daemon could replace the extended
+mirror. The daemon reads the mirror again for each batch, so only a pull that races with a batch must repeat the work.
 
 The first version held all added entries in memory, as the model that tested it showed
 (`clone/clone_into_older_store_holds_log_gap_in_memory`). Writing each batch was not enough: a debug build needed 273 MiB for 60 missed
@@ -32,16 +40,14 @@ The rest was the remote's page, which was bounded only after compression. With a
 
 A download into a store with an older mirror fetches the entries of up to 50,000 more commits, and the store keeps its log.
 
-A store that is further behind, or that the remote tells to copy the differing chunks, still starts a new log, because a log has
-no gaps. Its clones then recover as new clones do, and keep their rows on `before-recovery`
-(`remote/copied_rows_shorten_recoverable_log`, an expected failure). Fetching every missed entry would
-make the cost of a pull unbounded again.
+Each pull reads the first index of the mirror's log. One that extends the log reads those of its chunks that no other mirror has.
 
-The log also starts again if `gc` or a repair has removed every mirror of the branch (`remote/gc_on_migrated_branch_truncates_log_of_main`
-and `remote/repair_of_other_clone_truncates_log`, expected failures). The download would have to continue the log that the clone has
-pinned. That was not attempted.
+A clone that is further behind still starts a new log, because a log has no gaps. It then recovers as a new clone does, and keeps
+its rows on `before-recovery` (`remote/long_absence_shortens_recoverable_log`, an expected failure). Fetching every missed entry would
+make the cost of a pull unbounded again. With the default `limits.tree_difference_commit_count`, that is every pull that copies rows.
 
 ## Tests
 
-`new_clone_does_not_shorten_the_log_of_another_clone_of_its_store` and `recovery_does_not_shorten_the_log_of_its_clone` in
-`crates/client/tests/client/backups.rs`.
+`new_clone_does_not_shorten_the_log_of_another_clone_of_its_store`, `recovery_does_not_shorten_the_log_of_its_clone` and
+`pull_from_a_downloaded_mirror_keeps_the_log_and_the_bulk_trees_of_its_clone` in `crates/client/tests/client/backups.rs`, and
+`page_of_compressible_entries_has_a_bounded_decoded_size` in `backlogs.rs`.

@@ -5,7 +5,7 @@ mod salvage;
 use std::ops::RangeInclusive;
 
 use anabranch_base::Record;
-use anabranch_tree::{Change, Direction, NodeStore, map_batch};
+use anabranch_tree::{Change, Direction, LayeredTree, NodeStore, map_batch};
 use bytes::Bytes;
 
 use crate::log_records::{
@@ -136,6 +136,29 @@ impl Branch {
             expected = entry.previous;
         }
         self.insert_log_records(nodes, entries)
+    }
+
+    /// Returns whether this value holds an entry up to `last_index`, or its trees, and `other` does not.
+    pub fn holds_more_history(
+        &self,
+        nodes: &NodeStore,
+        other: &Self,
+        last_index: u64,
+    ) -> Result<bool> {
+        if self
+            .bulk_trees
+            .range(..=last_index)
+            .any(|(index, _)| !other.bulk_trees.contains_key(index))
+        {
+            return Ok(true);
+        }
+        let last_absent = (other.find_first_held_index(nodes)? - 1).min(last_index);
+        Ok(last_absent > 0 && self.holds_entry(nodes, last_absent)?)
+    }
+
+    /// Returns the tree of the held entries, and the trees that those name.
+    pub fn list_log_trees(&self) -> impl Iterator<Item = LayeredTree> {
+        self.bulk_trees.values().flatten().map(|tree| tree.clone().into()).chain([self.log.clone()])
     }
 
     /// Adds the entries up to `common`, and their trees, that only `other` holds. Both logs must have

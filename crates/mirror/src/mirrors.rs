@@ -210,6 +210,26 @@ impl Mirrors {
         self.catalog.publish_branch(&branch)
     }
 
+    /// Publishes the mirror `branch` with the older history of `pinned`, a state that a clone has kept.
+    /// Returns `None` if too many commits lie between them, or if that history is damaged.
+    pub fn continue_pinned_log(&self, branch: &Branch, pinned: &Branch) -> Result<Option<Mirror>> {
+        let downloader = self.get_downloader();
+        let result = downloader.continue_log(branch, pinned).and_then(|continued| {
+            let Some(continued) = continued else { return Ok(None) };
+            // A repair removes the mirrors in order to remove their damage, which must not return.
+            let roots = pinned.list_log_trees().flat_map(|tree| tree.list_references());
+            downloader
+                .download_chunks(&Vec::from_iter(roots), &list_all_hashes(self.get_store())?)?;
+            self.catalog.publish_branch(&continued).map(Some)
+        });
+        match result {
+            Err(error) if matches!(error.get_code(), ErrorCode::Corrupt | ErrorCode::Missing) => {
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
     /// Like [`Mirrors::download_mirror`], with only the end of the log and without a reference.
     pub(crate) fn download_branch(&self, range: VersionRange) -> Result<Branch> {
         let mut complete_roots = RunCache::list_roots(self.get_store())?;

@@ -17,6 +17,7 @@ mod clone;
 mod exchange;
 mod fetch;
 mod grafts;
+mod log_retention;
 mod lost_migrations;
 mod other_remotes;
 mod pull;

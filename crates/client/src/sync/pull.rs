@@ -10,6 +10,7 @@ use anabranch_mirror::{Mirror, MirrorError, MissingHistory, VersionRange};
 use anabranch_table::SchemaVersion;
 
 use super::exchange::{Exchange, Interruption, StepResult};
+use super::log_retention::retain_own_log;
 use super::push::Refusal;
 use super::round_trip::{FetchedMirror, PullTarget, fetch_mirror};
 use crate::merging::{MergeSource, Merging, keep_undeliverable_commits};
@@ -64,7 +65,7 @@ fn fetch_and_merge(
     refusal: Option<Refusal>,
 ) -> StepResult<()> {
     let refusals = refusal.as_ref().map_or(&[][..], |refusal| &refusal.conflicts);
-    let mut missing = MissingHistory::default();
+    let (mut missing, mut is_log_retained) = (MissingHistory::default(), false);
     let chain = loop {
         let head = exchange.update.get_head();
         // A later commit may have removed the cause of the refusal.
@@ -81,8 +82,12 @@ fn fetch_and_merge(
             let entry = exchange.update.state.branch.get_last_upstream_entry();
             let fetch = |remote: &mut _, stores: &_| fetch_mirror(remote, stores, &target, entry);
             (fetched, missing) = (Some(exchange.call_remote(fetch)?), MissingHistory::default());
+            is_log_retained = false;
             continue;
         };
+        if !std::mem::replace(&mut is_log_retained, true) && retain_own_log(exchange, current)? {
+            continue;
+        }
         exchange.update.keep_guards(current.guard.take());
         match merge_mirror(exchange, &current.mirror, &pending, policy, refusals) {
             Ok(()) => break &current.chain,
@@ -95,6 +100,7 @@ fn fetch_and_merge(
             let guard = stores.shared.begin_write()?;
             Ok((mirrors.load_state(branch.get_tip(), branch.get_version(), missing)?, Some(guard)))
         })?;
+        is_log_retained = false;
     };
     let (update, remote_version) = (&mut *exchange.update, SchemaVersion(chain.len() as u32));
     update.state.branch.progress.upstream_version = remote_version;

@@ -902,21 +902,26 @@ fn lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup(
 
 #[test]
 fn branch_that_another_clone_has_recovered_before_a_second_restore_is_recovered() {
-    let mut remote = Remote::start_tracker();
-    back_up(&remote);
-    let [mut first, mut second] = ["first", "second"].map(|name| remote.create_clone(name));
-    for clone in [&first, &second] {
-        clone.create_branch("task", None, true).unwrap();
-        clone.commit_sql(INCREMENT);
-        clone.push(PushOptions::default()).unwrap();
+    for has_pulled in [false, true] {
+        let mut remote = Remote::start_tracker();
+        back_up(&remote);
+        let [mut first, mut second] = ["first", "second"].map(|name| remote.create_clone(name));
+        for clone in [&first, &second] {
+            clone.create_branch("task", None, true).unwrap();
+            clone.commit_sql(INCREMENT);
+            clone.push(PushOptions::default()).unwrap();
+            if has_pulled {
+                clone.sync();
+            }
+        }
+        second.sync();
+        restore_backup(&mut remote, &mut [&mut first]);
+        first.push(RECOVER).unwrap();
+        back_up(&remote);
+        restore_backup(&mut remote, &mut [&mut second]);
+        second.push(RECOVER).unwrap();
+        assert_eq!(second.query_at("origin/task", "SELECT sum(view_count) FROM issues"), "2");
     }
-    second.sync();
-    restore_backup(&mut remote, &mut [&mut first]);
-    first.push(RECOVER).unwrap();
-    back_up(&remote);
-    restore_backup(&mut remote, &mut [&mut second]);
-    second.push(RECOVER).unwrap();
-    assert_eq!(second.query_at("origin/task", "SELECT sum(view_count) FROM issues"), "2");
 }
 
 #[test]
@@ -990,4 +995,35 @@ fn unpulled_branch_is_recovered_in_place_if_the_backup_has_its_first_commit() {
     restore_backup(&mut remote, &mut [&mut clone]);
     clone.push(RECOVER).unwrap();
     assert_eq!(clone.query_at("origin/task", "SELECT sum(view_count) FROM issues"), "3");
+}
+
+#[test]
+fn pull_from_a_downloaded_mirror_keeps_the_log_and_the_bulk_trees_of_its_clone() {
+    for is_log_long in [false, true] {
+        let mut remote = Remote::start_tracker();
+        back_up(&remote);
+        let mut clone = remote.create_clone("clone");
+        clone.commit_sql(&format_event_insert(11_000));
+        clone.commit_sql("UPDATE events SET kind = 'updated'");
+        clone.sync();
+        if is_log_long {
+            push_long_history(&clone, 1);
+        }
+        // On a branch of a newer version, a collection removes the mirror of the default branch.
+        clone.create_branch("task", None, true).unwrap();
+        clone.migrate_to(2);
+        clone.push(SWITCH).unwrap();
+        clone.sync();
+        clone.collect_garbage(false).unwrap();
+        clone.switch_branch("main").unwrap();
+        clone.delete_branch("task", true).unwrap();
+        clone.sync();
+        clone.collect_garbage(false).unwrap();
+        clone.verify().unwrap();
+        restore_backup(&mut remote, &mut [&mut clone]);
+        assert_eq!(clone.push(RECOVER).unwrap().recovery_branch, None);
+        assert_converged(&remote, &[&clone]);
+        assert_eq!(clone.query(COMMENT_COUNT), if is_log_long { "270" } else { "0" });
+        assert_eq!(clone.query("SELECT count(*) FROM events WHERE kind = 'updated'"), "11002");
+    }
 }

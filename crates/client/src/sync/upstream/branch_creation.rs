@@ -1,7 +1,7 @@
 //! Creates the remote branch for a push, from an entry that gives it the rows which it inherited.
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Branch, EntryReference};
+use anabranch_history::{Branch, EntryReference, Parent};
 use anabranch_mirror::RemoteLog;
 use anabranch_protocol::{DEFAULT_BRANCH, SyncReply};
 
@@ -93,9 +93,15 @@ fn find_fork_point(
     let parents = list_outside_parents(&list_pending_commits(nodes, head, state, index)?);
     let mut other = remote.clone();
     other.upstream.branch.clone_from(&branch.name);
-    let present_count = other.settle_commits(&parents)?.len();
+    // The remote has a graft for each parent that the first held entry lacks there.
+    let first_entry =
+        head.find_entry_reference(nodes, index + 1)?.filter(|it| it.index <= state.published.index);
+    let present_ids =
+        other.settle_commits(&[&parents, first_entry.map(Parent::Entry).as_slice()].concat())?;
     remote.identity = other.identity;
-    let entry = if present_count == parents.len() {
+    let entry = if parents.iter().all(|it| present_ids.contains(&it.get_id()))
+        || first_entry.is_some_and(|it| present_ids.contains(&it.id))
+    {
         // Another clone has recovered the older history there, or has grafted it.
         branch.tip
     } else if Some(branch.name.as_str()) == source {

@@ -1,0 +1,58 @@
+//! Keeps a pull from shortening the clone's log, from which `push --recover` delivers lost commits.
+//!
+//! A pull gives the clone the log of its store's mirror. That starts again with each download, so the
+//! clone adds the older entries from the state that it has pinned.
+
+use anabranch_history::Branch;
+use anabranch_store::ChunkStore;
+
+use super::exchange::{Exchange, StepResult};
+use super::round_trip::FetchedMirror;
+use crate::storage::Workspace;
+
+/// Gives the mirror of `fetched` the published entries that only the clone holds. Returns whether it
+/// has released the lock, so that the branch can have new commits.
+pub(super) fn retain_own_log(
+    exchange: &mut Exchange,
+    fetched: &mut FetchedMirror,
+) -> StepResult<bool> {
+    let Some(pinned) = find_longer_log(exchange.update, &fetched.mirror.branch) else {
+        return Ok(false);
+    };
+    // Without the lock, another process can remove the pin.
+    if fetched.guard.is_none() {
+        fetched.guard = Some(exchange.update.stores.shared.begin_write()?);
+    }
+    let continued = exchange.call_remote(|remote, stores| {
+        Ok(remote.open_mirrors(stores)?.continue_pinned_log(&fetched.mirror.branch, &pinned)?)
+    })?;
+    if let Some(mirror) = continued {
+        fetched.mirror = mirror;
+    }
+    Ok(true)
+}
+
+/// Returns the pinned state of the upstream, if it is readable and holds older history than `mirror`.
+fn find_longer_log(workspace: &Workspace, mirror: &Branch) -> Option<Branch> {
+    let (stores, state) = (&workspace.stores, &workspace.state.branch);
+    let is_longer = |branch: &Branch| {
+        let last_index = state.progress.common_index;
+        branch.holds_more_history(stores.get_nodes(), mirror, last_index).unwrap_or(false)
+    };
+    if !is_longer(workspace.get_head()) {
+        return None;
+    }
+    let (nodes, mut pins) = (stores.mirror_store.history.get_nodes(), state.pins.clone());
+    while let Some(pin) = pins.pop() {
+        let Ok(chunk) = stores.shared.get_chunk(&pin) else { continue };
+        if chunk.payload().is_empty() {
+            pins.extend(chunk.references());
+        } else if let Ok(branch) = nodes.get_object::<Branch>(&pin)
+            && branch.contains_entry(nodes, &state.published).unwrap_or(false)
+            && is_longer(&branch)
+        {
+            return Some(branch);
+        }
+    }
+    None
+}

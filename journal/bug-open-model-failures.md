@@ -10,8 +10,6 @@ histories of the token model and grouped them. The list is not complete, and the
 | History in `model/tokens/open_bugs` | Failure |
 |---|---|
 | `update_passes_to_swapped_row_across_migration` | An update lands on another row if a swap is undone beneath a migration that converts the keys |
-| `child_of_rekeyed_parent_stays_deleted` | A losing delete does not restore a grandchild whose other parent has changed its key twice |
-| `revert_restores_null_of_losing_delete` | A revert restores the NULL that a losing `ON DELETE SET NULL` had written |
 | `choice_undoes_unlisted_delete_of_same_commit` | A row that wins against a delete also restores its other parents that the same commit deleted, without listing them |
 | `undone_swap_takes_unrelated_key_update` | An undone swap takes the other key updates of its commit and table along, without listing them |
 | `undone_shift_takes_later_swap_of_children` | `theirs` against a shift of keys discards a later swap of the children |

@@ -16,6 +16,8 @@ pub(crate) use self::replacement::Replacement;
 use crate::legacy::CanonicalCommit;
 use crate::{Amendment, Changeset, EntryReference, OmittedWrite, TableWrites};
 
+const REVERT_MESSAGE_INFIX: &str = "\"\n\nThis reverts commit ";
+
 define_hash_type! {
     /// The hash of a commit's content. A log entry is a merge commit and has one too.
     CommitId
@@ -179,6 +181,17 @@ impl Commit {
     /// Returns whether this is a part of a later resolving commit, whose nonce it has.
     pub fn is_resolution_part(&self) -> bool {
         self.kind == CommitKind::Stashed && self.message == Self::RESOLUTION_PART_MESSAGE
+    }
+
+    /// Returns the message of a commit that reverts this one.
+    pub fn format_revert_message(&self) -> String {
+        let subject = self.message.lines().next().unwrap_or_default();
+        format!("Revert \"{subject}{REVERT_MESSAGE_INFIX}{}.", self.id)
+    }
+
+    /// Returns whether this commit has a message of [`Self::format_revert_message`]. No merge depends on it.
+    pub(crate) fn is_revert(&self) -> bool {
+        self.message.contains(REVERT_MESSAGE_INFIX)
     }
 
     /// Returns the version that a branch must have to accept the commit.

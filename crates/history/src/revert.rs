@@ -1,6 +1,5 @@
 //! Finds the amendments that revert a commit.
 
-mod children;
 mod moved_cells;
 mod references;
 
@@ -71,7 +70,6 @@ impl History {
                 return Ok(Err(conflict));
             }
         }
-        amendments.extend(children::retract_remaining_cascades(writes, &later, &amendments)?);
         Ok(Ok(amendments))
     }
 }

@@ -136,7 +136,7 @@ impl Merging<'_> {
                     continue;
                 }
             }
-            let stop = match result? {
+            let mut stop = match result? {
                 Ok((workspace, report)) => {
                     **self.update = workspace;
                     self.update.state.stopped_merge = None;
@@ -144,6 +144,9 @@ impl Merging<'_> {
                 }
                 Err(stop) => stop,
             };
+            if let Some(resolution) = stop.extended_resolution.take() {
+                self.resolutions[stop.stage] = resolution;
+            }
             self.remove_reproduced_refusals(&stop);
             let merge = stop.to_merge(self.update.get_history());
             let is_accepted =

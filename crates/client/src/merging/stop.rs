@@ -27,6 +27,8 @@ pub(super) struct Stop {
     pub commits: Vec<Commit>,
     pub upgrades: Vec<Upgrade>,
     pub resolving_commit: Option<CommitId>,
+    /// The content of that commit, if the merge has added to the resolution of the stage.
+    pub extended_resolution: Option<Resolution>,
     pub separating_commits: Vec<CommitId>,
     /// The merged rows, with the values of `start` in conflicting cells.
     pub conflicted: Branch,

@@ -44,12 +44,10 @@ pub(crate) fn revert_commit(
         let hint = "revert the merged commits, which `anabranch log` lists, newest first";
         return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
     }
-    let subject = reverted.message.lines().next().unwrap_or_default();
-    let message = format!("Revert \"{subject}\"\n\nThis reverts commit {}.", reverted.id());
     let header = CommitFactory::new(storage.get_options()).describe_commit(
         update.get_head(),
         CommitKind::Regular,
-        &message,
+        &reverted.format_revert_message(),
     );
     let mut missing = MissingHistory::default();
     let merged = loop {
@@ -100,7 +98,16 @@ fn merge_revert(
         Ok(amendments) => amendments,
         Err(conflict) => return Ok(Err(conflict)),
     };
-    let content = CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
-    let commit = history.create_reverting_commit(head, &timeline, content)?;
-    merge_separated(update, vec![commit], CommitKind::Regular)
+    let mut content =
+        CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
+    loop {
+        let commit = history.create_reverting_commit(head, &timeline, content.clone())?;
+        let result = merge_separated(update, vec![commit], CommitKind::Regular)?;
+        let Ok((_, merged)) = &result else { return Ok(result) };
+        let actions = history.list_uncaused_actions(merged, &content.amendments)?;
+        if actions.is_empty() {
+            return Ok(result);
+        }
+        content.amendments.extend(actions);
+    }
 }

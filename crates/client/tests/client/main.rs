@@ -48,6 +48,7 @@ mod support;
 mod sync;
 mod system_tables;
 mod transactions;
+mod uncaused_actions;
 mod uncommitted;
 mod undo;
 mod undone_key_updates;

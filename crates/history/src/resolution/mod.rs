@@ -32,6 +32,7 @@ mod reused_keys;
 mod sides;
 mod successors;
 mod trials;
+mod uncaused_actions;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -105,17 +105,18 @@ impl StageMerger<'_> {
         Ok(result.map(|()| (new, report)))
     }
 
-    /// Adds to `commits` their descendant that holds the resolution of `stage`, and returns it.
+    /// Adds to `commits` their descendant that holds the `resolution` of `stage`, and returns it.
     /// With `merged`, the result of such a commit, its large writes are stored as trees.
     fn add_own_commit(
         &self,
         stage: &Stage,
+        resolution: &Resolution,
         commits: &mut Vec<Commit>,
         merged: Option<&Branch>,
     ) -> Result<Commit> {
         let head = self.update.get_head();
         let header = self.signature.describe_commit(head, stage.kind, &stage.message);
-        let mut content = self.resolutions[stage.index].to_commit_content(header);
+        let mut content = resolution.to_commit_content(header);
         self.update.get_history().compact_amendments(head, &mut content.amendments)?;
         // A resolution below the clone's unpublished migrations must be pushable before them.
         let written = content.list_affected_changesets().map(|changeset| changeset.version);
@@ -138,7 +139,7 @@ impl StageMerger<'_> {
         if stage.kind == CommitKind::Regular {
             let parts = PartOptions {
                 start_parents: &stage.start_parents,
-                decided_rows: self.resolutions[stage.index].list_decided_rows().collect(),
+                decided_rows: resolution.list_decided_rows().collect(),
                 compact_writes: &compact_writes,
             };
             insert_partial_resolutions(history, head, commits, &mut content, &parts)?;
@@ -161,7 +162,29 @@ impl StageMerger<'_> {
         Ok(false)
     }
 
+    /// Merges `stage`, and retracts the foreign key actions whose causes its resolution has undone.
     fn merge_stage(&self, stage: &Stage) -> Result<OrStop<StageResult>> {
+        let (history, mut extended) = (self.update.get_history(), None);
+        loop {
+            let resolution = extended.as_ref().unwrap_or(&self.resolutions[stage.index]);
+            match self.merge_with_resolution(stage, resolution)? {
+                Ok(result) if result.own_commit.is_none() => return Ok(Ok(result)),
+                Ok(result) => match resolution.retract_uncaused_actions(history, &result.branch)? {
+                    None => return Ok(Ok(result)),
+                    next => extended = next,
+                },
+                Err(stop) => {
+                    return Ok(Err(Box::new(Stop { extended_resolution: extended, ..*stop })));
+                }
+            }
+        }
+    }
+
+    fn merge_with_resolution(
+        &self,
+        stage: &Stage,
+        resolution: &Resolution,
+    ) -> Result<OrStop<StageResult>> {
         let history = self.update.get_history();
         let timeline = LogTimeline::for_commits(stage.commits);
         let mut commits = list_deliverable_commits(
@@ -172,7 +195,6 @@ impl StageMerger<'_> {
             stage.incoming.0 == Side::Theirs,
         )?;
         let merged_commit_count = commits.iter().filter(|it| it.is_visible()).count() as u64;
-        let resolution = &self.resolutions[stage.index];
         let has_input = !commits.is_empty() || !stage.upgrades.is_empty();
         // Entries without commits, such as upgrades, are merged without a trace in the user's log.
         let needs_merge_commit = stage.needs_commit && !commits.iter().all(Commit::is_header);
@@ -209,13 +231,14 @@ impl StageMerger<'_> {
             }
             let mut extended = commits.clone();
             let mut own_commit = needs_commit
-                .then(|| self.add_own_commit(stage, &mut extended, None))
+                .then(|| self.add_own_commit(stage, resolution, &mut extended, None))
                 .transpose()?;
             let (mut outcome, mut added) = merge_commits(&extended)?;
             let size = own_commit.as_ref().map_or(0, estimate_decoded_size);
             if let (MergeOutcome::Merged(merged), true) = (&outcome, size > MAX_BATCH_SIZE) {
                 let mut compacted = commits.clone();
-                let commit = self.add_own_commit(stage, &mut compacted, Some(&merged.branch))?;
+                let commit =
+                    self.add_own_commit(stage, resolution, &mut compacted, Some(&merged.branch))?;
                 let (other_outcome, other_added) = merge_commits(&compacted)?;
                 let size = match &other_outcome {
                     MergeOutcome::Merged(other)
@@ -264,6 +287,7 @@ impl StageMerger<'_> {
             commits,
             upgrades: stage.upgrades.to_vec(),
             resolving_commit,
+            extended_resolution: None,
             conflicted: branch,
             incoming_side: stage.incoming.0,
             incoming_branch: stage.incoming.1.clone(),

@@ -1,0 +1,92 @@
+//! An `ON DELETE` action ends when a resolution or a revert removes the last of its causes.
+
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
+
+const SCHEMA: &str = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
+    CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
+    CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE,
+      author INTEGER REFERENCES users ON DELETE CASCADE ON UPDATE CASCADE);
+    CREATE TABLE votes (id INTEGER PRIMARY KEY, comment INTEGER REFERENCES comments ON DELETE CASCADE);
+    CREATE TABLE tasks (id INTEGER PRIMARY KEY,
+      owner INTEGER REFERENCES users ON DELETE SET NULL ON UPDATE CASCADE)";
+const ROWS: &str = "INSERT INTO issues VALUES (1, 'first');
+    INSERT INTO users VALUES (1, 'Ada'), (2, 'Bob');
+    INSERT INTO comments VALUES (1, 1, 1);
+    INSERT INTO votes VALUES (1, 1);
+    INSERT INTO tasks VALUES (1, 1)";
+const VOTED_AUTHORS: &str = "remote SELECT name FROM votes \
+    JOIN comments ON comments.id = comment JOIN users ON users.id = author";
+
+#[test]
+fn child_returns_when_a_second_resolution_restores_its_other_parent() {
+    let script = format!(
+        "a commit DELETE FROM issues
+         a push DELETE FROM users WHERE id = 1
+         b commit UPDATE issues SET title = 'kept'
+         b choose ours
+         {VOTED_AUTHORS}
+         c commit UPDATE users SET name = 'Eve' WHERE id = 1
+         c choose ours
+         {VOTED_AUTHORS} => Eve"
+    );
+    run_scenario_with_migrations(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn child_returns_to_a_parent_whose_key_was_updated_twice() {
+    let script = format!(
+        "a commit UPDATE users SET id = 3 WHERE id = 1
+         a commit DELETE FROM issues
+         a push UPDATE users SET id = 4 WHERE id = 3
+         b commit UPDATE issues SET title = 'kept'
+         b choose ours
+         {VOTED_AUTHORS} => Ada"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn child_stays_deleted_if_another_row_has_the_key_of_its_deleted_parent() {
+    let script = "a commit DELETE FROM issues
+         a commit DELETE FROM users WHERE id = 1
+         a push INSERT INTO users VALUES (1, 'Eve')
+         b commit UPDATE issues SET title = 'kept'
+         b choose ours
+         remote SELECT count(*) FROM comments => 0";
+    run_scenario_with_migrations(SCHEMA, ROWS, script);
+}
+
+#[test]
+fn revert_does_not_reveal_the_null_of_a_losing_delete() {
+    let script = "a commit DELETE FROM users WHERE id = 1
+         a commit UPDATE tasks SET owner = 2
+         a branch assignment
+         a sync
+         b commit UPDATE users SET name = 'Eve' WHERE id = 1
+         b choose ours
+         a sync
+         a revert assignment
+         a SELECT owner FROM tasks => 1
+         a revert HEAD
+         a sync
+         remote SELECT owner FROM tasks => 2";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+#[test]
+fn revert_restores_children_across_a_conversion_of_the_keys_of_their_parent() {
+    let script = format!(
+        "a commit DELETE FROM issues
+         a commit DELETE FROM users WHERE id = 1
+         a branch delete
+         a sync
+         b commit UPDATE issues SET title = 'kept'
+         b choose ours
+         a sync
+         a publish UPDATE users SET id = id + 1000
+         a revert delete
+         a sync
+         {VOTED_AUTHORS} => Ada"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}

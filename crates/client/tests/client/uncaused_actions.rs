@@ -90,3 +90,15 @@ fn revert_restores_children_across_a_conversion_of_the_keys_of_their_parent() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn null_that_won_a_conflict_ends_with_its_delete() {
+    let script = "b push UPDATE tasks SET owner = 2
+         a commit DELETE FROM users WHERE id = 1
+         a choose ours
+         remote SELECT owner FROM tasks => NULL
+         c commit UPDATE users SET name = 'Eve' WHERE id = 1
+         c choose ours
+         remote SELECT owner FROM tasks => 1";
+    run_scenario(SCHEMA, ROWS, script);
+}

@@ -383,6 +383,8 @@ impl Choice<'_> {
             let prefers_write = self.is_private
                 && (can_repeat || losing.is_empty())
                 && losing.iter().all(|write| write.kind != WriteKind::Replacement)
+                // A repeated action would outlive its cause.
+                && (losing.is_empty() || !self.has_possible_action(&winning)?)
                 // A repeated write would conflict with our later writes that are not merged yet.
                 && !(self.merge.has_unmerged_writes
                     && !losing.is_empty()

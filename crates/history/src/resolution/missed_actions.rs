@@ -8,11 +8,11 @@ use anabranch_table::{
 use itertools::Itertools;
 
 use super::Side;
-use super::cascades::evaluate_default;
+use super::cascades::{evaluate_default, has_action};
 use super::choice::Choice;
 use super::key_updates::find_key_updates;
 use super::null_references::ChildWrite;
-use super::sides::Cells;
+use super::sides::{Cells, SideWrite};
 use crate::history::get_table;
 use crate::merge::visit_entries;
 use crate::stamp::Stamp;
@@ -21,6 +21,28 @@ use crate::{Commit, Result, WriteKind};
 impl Choice<'_> {
     pub fn get_merged_row(&self, row: &RowId) -> Result<Option<Row>> {
         Ok(self.merged_rows.get_row(self.merge.history.get_nodes(), row.table, &row.key)?)
+    }
+
+    /// Returns whether one of `writes`, which are incoming, updates a reference that has an action, and
+    /// its commit also writes to the referenced table.
+    pub fn has_possible_action(&self, writes: &[SideWrite]) -> Result<bool> {
+        let history = self.merge.history;
+        for write in writes {
+            let (version, _, row, Some(column)) = write.to_part() else { continue };
+            let index = write.stamp.position.checked_sub(self.incoming.first_position);
+            let Some(accepted) = index.and_then(|it| self.incoming.commits.get(it as usize)) else {
+                continue;
+            };
+            let schema = history.get_schema(self.merge.merged, version)?;
+            let changesets = accepted.commit.changesets.iter().filter(|it| it.version == version);
+            let keys = get_table(&schema, row.table)?.foreign_keys.iter();
+            let mut keys = keys.filter(|key| has_action(key) && key.columns.contains(&column));
+            let tables = changesets.flat_map(|changeset| &changeset.tables);
+            if keys.any(|key| tables.clone().any(|(table, _)| *table == key.parent_table)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the cells that `action` gives the reference `key` of `table`, if they are valid.

@@ -1,0 +1,25 @@
+# A NULL that had won a conflict outlived its delete
+
+## Who found it
+
+The token model, as property 4.
+
+## How it showed
+
+`ON DELETE SET NULL` conflicted with an assignment, and won by `sync --on-conflict ours`. A later resolution restored the parent, but the reference stayed NULL.
+
+## Cause
+
+In a sync, `ours` writes its value again. That write belongs to the resolution, so nothing relates it to the delete.
+
+## Fix
+
+If the winning write can be a foreign key action, `ours` retracts the losing write instead, as it does in a branch merge.
+
+## Cost
+
+A concurrent revert of the losing write merges with that retraction, where it conflicted before. No format and no merge rule changed.
+
+## Tests
+
+`null_that_won_a_conflict_ends_with_its_delete`.

@@ -27,15 +27,11 @@ new value reads the counter.
 The first version restored every such write. The token model showed a `SET NULL` that returned without its delete, one part of a shift of keys, and a child that attached to the loser's
 own row under the same key. Those now stay retracted.
 
-Restoring the updates that the winner had not pulled was undone. The revert of a retracted write makes no commit, so a model tester got back a reverted increment
+Restoring the updates that the winner had not pulled was undone. The revert of a retracted write [made no commit](bug-revert-of-losing-write.md), so a model tester got back a reverted increment
 that neither side had (`ours_restores_reverted_update`).
 
 Telling increments from assignments by running the statements again failed if their `WHERE` read the counter (`guarded_sql_increment_drops_revealed_increments`).
 Recording every unchanged assignment was rejected, because `SET title = title` would then conflict with the updates of other clones.
-
-## Open
-An update that the winner has still returns after such a revert (`ours_restores_pulled_update_after_its_revert`). The revert would have to record a second retraction,
-and the revert of that revert would have to skip it. That was not attempted.
 
 ## Cost
 One more lookup of writes for each undone delete and for each child that the winner has of it. Speed was not measured. A restored update can violate a constraint, which is then

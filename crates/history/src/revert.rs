@@ -48,10 +48,15 @@ impl History {
             Ok(retractions) => amendments.extend(retractions),
             Err(conflict) => return Ok(Err(conflict)),
         }
-        for amendment in &mut amendments {
-            remove_settled_writes(self, &reader, commits, &later, amendment)?;
-        }
-        amendments.retain(|amendment| !amendment.writes.tables.is_empty());
+        let select_unsettled = |repeats_retractions| -> Result<_> {
+            let mut selected = amendments.clone();
+            for amendment in &mut selected {
+                remove_settled_writes(writes, commits, &later, amendment, repeats_retractions)?;
+            }
+            selected.retain(|amendment| !amendment.writes.tables.is_empty());
+            Ok(selected)
+        };
+        let amendments = select_unsettled(false)?;
         for amendment in &amendments {
             if let Some(conflict) =
                 references::find_redirected_reference(writes, amendment, commits)?
@@ -70,7 +75,11 @@ impl History {
                 return Ok(Err(conflict));
             }
         }
-        Ok(Ok(amendments))
+        // A later resolution can restore what an earlier one has retracted, unless a revert follows that.
+        let resolved = later.iter().filter(|it| is_resolution(it)).flat_map(|it| &it.amendments);
+        let mut targets = resolved.map(|amendment| amendment.target);
+        let has_lost = targets.any(|id| commits.iter().any(|commit| commit.id() == id));
+        Ok(Ok(if has_lost { select_unsettled(true)? } else { amendments }))
     }
 }
 
@@ -226,14 +235,15 @@ fn invert_commits(commits: &[Commit]) -> Vec<Amendment> {
     undoing
 }
 
-/// Removes the writes that already have the status that `amendment` gives them. Reverting the revert
-/// must not restore what a resolution had retracted. `later` has the amendments that can have done so.
+/// Removes the writes that already have the status that `amendment` gives them. `later` has the
+/// amendments that can have done so. With `repeats_retractions`, those that only resolutions have
+/// retracted stay. Reverting the revert does not restore them.
 fn remove_settled_writes(
-    history: &History,
-    reader: &TimelineReader,
+    WriteReader { history, reader, .. }: WriteReader,
     reverted: &[Commit],
     later: &[Commit],
     amendment: &mut Amendment,
+    repeats_retractions: bool,
 ) -> Result<()> {
     let Amendment { target, kind, writes: Changeset { version, tables } } = amendment;
     let Some(target) = reader.find_commit_near(target, u64::MAX)? else { return Ok(()) };
@@ -245,11 +255,24 @@ fn remove_settled_writes(
     let stashed = later.iter().filter(|it| it.kind == CommitKind::Stashed && !it.moves_rows());
     let stashed_ids: HashSet<_> = stashed.map(Commit::id).collect();
     let is_reverted = |stamp: &Stamp| reverted.iter().any(|commit| commit.id() == stamp.id);
+    let resolutions = later.iter().filter(|it| repeats_retractions && is_resolution(it));
+    let resolution_ids: HashSet<_> = resolutions.map(Commit::id).collect();
+    let is_earlier = |stamp: &Stamp, write: &AmendedWrite| {
+        !is_reverted(stamp)
+            && write.list_commits().any(|it| is_reverted(it) && it.descends_from(stamp))
+    };
     let is_settled = |write: &AmendedWrite| {
         let mut retractions = write.list_retractions().into_iter();
         match (write.get_status(), status) {
-            (WriteStatus::Retracted, WriteStatus::Retracted) => {
-                retractions.any(|it| is_reverted(it) || !stashed_ids.contains(&it.id))
+            (WriteStatus::Retracted, WriteStatus::Retracted) => retractions.any(|it| {
+                is_reverted(it)
+                    || !(stashed_ids.contains(&it.id) || resolution_ids.contains(&it.id))
+            }),
+            (WriteStatus::Retracted, _)
+                if write.get_status_in_view(|it| is_earlier(it, write))
+                    == WriteStatus::Retracted =>
+            {
+                true
             }
             (WriteStatus::Retracted, _) => {
                 write.list_commits().any(|it| stashed_ids.contains(&it.id) && is_reverted(it))
@@ -277,11 +300,19 @@ fn remove_settled_writes(
                 }
             }
             TableWrites::Bulk(write) => {
-                let others = later.iter().flat_map(|commit| &commit.amendments).filter(|it| {
-                    (it.target, it.writes.version) == (target.id, *version)
-                        && (it.kind == AmendmentKind::Retract) == (status == WriteStatus::Retracted)
-                });
-                let others = others.flat_map(|it| &it.writes.tables).filter(|it| it.0 == table.id);
+                // The amendments that this one inverts settle nothing.
+                let mut others = Vec::new();
+                visit_entries(nodes, reader.branch, target.position, |entry| {
+                    for commit in entry.commits.iter().map(|accepted| &accepted.commit) {
+                        let is_selected = |it: &&Amendment| {
+                            (it.target, it.writes.version) == (target.id, *version)
+                                && (it.kind == *kind || !reverted.contains(commit))
+                        };
+                        others.extend(commit.amendments.iter().filter(is_selected).cloned());
+                    }
+                })?;
+                let others =
+                    others.iter().flat_map(|it| &it.writes.tables).filter(|it| it.0 == table.id);
                 let keys = others.flat_map(|(_, writes)| writes.list_deltas(nodes, table));
                 let (mut edits, mut settled_keys) = (Vec::new(), Vec::new());
                 for key in keys.map_ok(|(key, _)| key).collect::<Result<BTreeSet<_>>>()? {
@@ -331,6 +362,11 @@ fn list_later_commits(reader: &TimelineReader, commits: &[Commit]) -> Result<Vec
 fn has_resolving_writes(commit: &Commit) -> bool {
     let mut writes = commit.changesets.iter().flat_map(Changeset::list_row_writes);
     writes.any(|(_, write)| write.kind.is_resolution())
+}
+
+/// Returns whether the amendments of `commit` decide conflicts.
+fn is_resolution(commit: &Commit) -> bool {
+    !commit.is_revert() && !commit.moves_rows()
 }
 
 fn is_automatic(commit: &Commit) -> bool {

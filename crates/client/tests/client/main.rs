@@ -41,6 +41,7 @@ mod resolution_writes;
 mod resolutions;
 mod retired_writes;
 mod retirement;
+mod reverts;
 mod scenario;
 mod sql_resolutions;
 mod storage;

@@ -186,10 +186,26 @@ impl Choice<'_> {
             for row in children.rows {
                 let (loser, cells) = (self.winner.to_opposite(), Cells { row, columns: None });
                 let writes = self.sides.list_writes(loser, winning.schema.version, &cells)?;
-                dependents.extend(writes.into_iter().filter(is_dependent));
+                dependents.extend(self.remove_reverted(writes.into_iter().filter(is_dependent))?);
             }
         }
         Ok(dependents)
+    }
+
+    /// Returns `writes`, which are to one row, without the reverted ones and those that need a reverted insert.
+    fn remove_reverted(
+        &self,
+        writes: impl IntoIterator<Item = SideWrite>,
+    ) -> Result<Vec<SideWrite>> {
+        let mut remaining = Vec::new();
+        for write in writes {
+            match self.is_retracted_twice(&write)? {
+                false => remaining.push(write),
+                true if write.is_update() => {}
+                true => return Ok(Vec::new()),
+            }
+        }
+        Ok(remaining)
     }
 
     /// Returns what the loser's resolutions did to the winner's references that conflicted with `delete`.
@@ -230,7 +246,7 @@ impl Choice<'_> {
                 });
                 let mut are_dependent = writes.iter().map(|it| self.needs_retracted_write(it));
                 if !are_dependent.try_fold(false, |any, it| it.map(|it| any || it))? {
-                    defeated.extend(writes);
+                    defeated.extend(self.remove_reverted(writes)?);
                 }
             }
         }

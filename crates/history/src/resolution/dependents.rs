@@ -137,6 +137,17 @@ impl Choice<'_> {
         Ok(self.dependency_index.get_or_init(|| index))
     }
 
+    /// Returns whether `write` was reverted after a resolution had retracted it.
+    pub fn is_retracted_twice(&self, write: &SideWrite) -> Result<bool> {
+        let Some(amended) = &write.amended else { return Ok(false) };
+        let part_positions = &self.get_dependency_index()?.part_positions;
+        Ok(amended.list_retractions().into_iter().any(|retraction| {
+            let is_earlier =
+                |it: &Stamp| retraction.descends_from(it) && !part_positions.contains(&it.position);
+            amended.get_status_in_view(is_earlier) == WriteStatus::Retracted
+        }))
+    }
+
     /// Returns whether `write` cannot be restored alone: it is a part of a key update, or may be the
     /// foreign key action of a write that the loser has retracted.
     pub fn needs_retracted_write(&self, write: &SideWrite) -> Result<bool> {

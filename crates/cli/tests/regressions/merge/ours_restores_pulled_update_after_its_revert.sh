@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Promise (merging.md): when a resolution restores a row, "updates that were reverted ... stay retracted".
-# Cause: the revert of an update that has lost to a delete succeeds without a commit, and
-# list_defeated_updates later restores that update, because the winning side has it.
+# Cause: the revert of an update that has lost to a delete succeeded without a commit, and
+# list_defeated_updates later restored that update, because the winning side had it.
 # CONTROL=1 reverts before pulling the resolution.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE accounts (id INTEGER PRIMARY KEY, note TEXT, balance INTEGER NOT NULL DEFAULT 0 MERGE SUM)" \

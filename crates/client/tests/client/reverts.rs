@@ -1,0 +1,47 @@
+//! A revert that follows a resolution takes effect, or is refused.
+
+use crate::scenario::run_scenario;
+
+const SCHEMA: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT,
+      score INTEGER NOT NULL DEFAULT 0 MERGE SUM);
+    CREATE TABLE tasks (id INTEGER PRIMARY KEY,
+      owner INTEGER REFERENCES users ON DELETE CASCADE ON UPDATE CASCADE)";
+const ROWS: &str = "INSERT INTO users VALUES (1, 'Ada', 10), (2, 'Bob', 20);
+    INSERT INTO tasks VALUES (1, 1)";
+
+#[test]
+fn write_that_was_reverted_after_it_lost_does_not_return_with_its_row() {
+    for write in
+        ["UPDATE users SET score = score + 5 WHERE id = 2", "INSERT INTO tasks VALUES (2, 2)"]
+    {
+        let script = format!(
+            "a commit DELETE FROM users WHERE id = 2
+             b commit {write}
+             b branch write
+             b sync
+             c sync
+             a choose ours
+             b sync
+             b revert write
+             b sync
+             c commit UPDATE users SET name = 'Eve' WHERE id = 2
+             c choose ours
+             remote SELECT name, score, (SELECT count(*) FROM tasks) FROM users WHERE id = 2 => Eve|20|1"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn revert_of_a_revert_does_not_restore_a_write_that_had_lost() {
+    let script = "a push UPDATE users SET name = 'Eve' WHERE id = 2
+         b commit UPDATE users SET name = 'Joe', score = 25 WHERE id = 2
+         b branch write
+         b choose theirs
+         b revert write
+         b SELECT name, score FROM users WHERE id = 2 => Eve|20
+         b revert HEAD
+         b sync
+         remote SELECT name, score FROM users WHERE id = 2 => Eve|25";
+    run_scenario(SCHEMA, ROWS, script);
+}

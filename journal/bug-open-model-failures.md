@@ -22,7 +22,6 @@ histories of the token model and grouped them. The list is not complete, and the
 | `fused_insert_refers_to_swapped_parent` | Two inserts of one key across a conversion of keys hide a swap of their parents |
 | `revert_of_delete_is_hidden_by_later_delete` | The revert of a delete succeeds without effect if another row has had that key and was deleted |
 | `restored_row_ignores_concurrent_delete` | A losing cascade restores a row that a third clone had deleted, if that conflict had been resolved automatically |
-| `revert_misses_row_that_resolution_inserted` | The revert of an insert leaves the row if a resolution has inserted it again |
 | `unique_conflict_undoes_later_key_update` | A `unique` conflict undoes a later key update of the losing row |
 
 | Seed of the command model | Failure |

@@ -40,6 +40,10 @@ impl History {
         {
             return Ok(Err(conflict));
         }
+        if let Some(conflict) = moved_cells::find_value_kept_by_resolution(writes, commits, &later)?
+        {
+            return Ok(Err(conflict));
+        }
         let automatic = Vec::from_iter(later.iter().filter(|it| is_automatic(it)).cloned());
         for resolving in automatic.iter().filter(|it| !commits.contains(it)) {
             amendments.extend(retract_provisional_writes(self, branch, resolving, commits)?);

@@ -160,7 +160,7 @@ impl ParentSearch<'_> {
 }
 
 /// Returns whether two rows of `table` are equal in the columns without a rule.
-fn have_equal_cells(table: &TableSchema, (left, right): (&Row, &Row)) -> bool {
+pub(super) fn have_equal_cells(table: &TableSchema, (left, right): (&Row, &Row)) -> bool {
     let mut cells = table.columns.iter().zip(left.iter().zip(right));
     cells.all(|(column, (left, right))| column.merge_rule.is_some() || left == right)
 }

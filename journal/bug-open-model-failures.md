@@ -17,7 +17,6 @@ histories of the token model and grouped them. The list is not complete, and the
 | `undone_swap_loses_child_across_migration` | `theirs` against a swap loses our new child if a migration has rebuilt its table |
 | `restored_swap_overwrites_inserted_row` | A swap that a second resolution restores overwrites a row that was inserted under one of its keys |
 | `restored_shift_redirects_new_child` | A shift that a second resolution restores gives a concurrent child another parent |
-| `revert_of_returning_key_update_redirects_child` | Reverting the key update that brought a parent back gives a concurrent child another parent |
 | `restored_child_passes_to_reinserted_parent` | A child that returns across a conversion of its keys refers to a row that took the key of its deleted parent |
 | `fused_insert_refers_to_swapped_parent` | Two inserts of one key across a conversion of keys hide a swap of their parents |
 | `revert_of_delete_is_hidden_by_later_delete` | The revert of a delete succeeds without effect if another row has had that key and was deleted |

@@ -67,6 +67,9 @@ impl History {
             {
                 return Ok(Err(conflict));
             }
+            if let Some(conflict) = references::find_redirected_child(writes, amendment)? {
+                return Ok(Err(conflict));
+            }
         }
         let others = later.iter().filter(|it| !commits.contains(it));
         let rekeyed_tables: BTreeSet<_> = others.flat_map(list_rekeyed_tables).collect();

@@ -74,3 +74,17 @@ fn revert_of_a_losing_reference_is_refused_if_a_winning_cascade_has_kept_it() {
          a revert assignment => conflict";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+#[test]
+fn revert_of_a_key_update_is_refused_if_a_concurrent_child_would_pass_to_another_row() {
+    let script = "a commit UPDATE users SET id = 3 - id
+         a commit UPDATE users SET id = id + 1
+         a branch shift
+         b push INSERT INTO tasks VALUES (2, 2)
+         a sync
+         a revert shift => conflict
+         a commit UPDATE tasks SET owner = NULL WHERE id = 2
+         a revert shift
+         a SELECT name FROM users ORDER BY id => Bob, Ada";
+    run_scenario(SCHEMA, ROWS, script);
+}

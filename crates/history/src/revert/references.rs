@@ -9,8 +9,10 @@ use anabranch_table::{ForeignKey, Key, Row, RowId, SchemaVersion, Snapshot, Tabl
 
 use crate::history::get_table;
 use crate::merge::{DecodedWrite, KeyWrites, WriteReader};
-use crate::stamp::Stamp;
-use crate::{Amendment, AmendmentKind, Commit, Conflict, ConflictKind, Result, RowDelta};
+use crate::stamp::{Stamp, find_heads};
+use crate::{
+    Amendment, AmendmentKind, Commit, Conflict, ConflictKind, Result, RowDelta, WriteKind,
+};
 
 /// Returns a conflict if `amendment`, which undoes one of `reverted`, restores a reference to a primary
 /// key that belongs to another row than it did for the author of the amended commit.
@@ -38,29 +40,85 @@ pub(super) fn find_redirected_reference(
                     && visited.insert(parent.clone())
                     && search.has_other_row(parent_table, &parent)?
                 {
-                    let message = format!(
-                        "row {} of {} would refer to the key {} of {}, which now belongs to another row",
-                        table.format_key(&key),
-                        table.name,
-                        parent_table.format_key(&parent.key),
-                        parent_table.name
-                    );
-                    let (kind, rows) =
-                        (ConflictKind::ReusedKey, vec![RowId { table: *id, key }, parent]);
-                    let columns = table.get_column_names(&reference.columns);
-                    return Ok(Some(Conflict {
+                    let tables = [&**table, parent_table];
+                    return Ok(Some(create_conflict(
                         version,
-                        kind,
-                        rows,
-                        columns,
-                        message,
-                        consequences: Vec::new(),
-                    }));
+                        tables,
+                        reference,
+                        [key, parent.key],
+                    )));
                 }
             }
         }
     }
     Ok(None)
+}
+
+/// Returns a conflict if `amendment` undoes a key update that has brought a row back to a key to which a
+/// concurrent commit refers. That key would return to another row.
+pub(super) fn find_redirected_child(
+    writes: WriteReader,
+    Amendment { target, kind, writes: changeset }: &Amendment,
+) -> Result<Option<Conflict>> {
+    let (WriteReader { history, branch, reader }, version) = (writes, changeset.version);
+    let Some(update) = reader.find_commit_near(target, u64::MAX)? else { return Ok(None) };
+    let arrivals = changeset.list_row_writes().filter(|(_, write)| {
+        (*kind, write.kind) == (AmendmentKind::Retract, WriteKind::FormerKey)
+            && write.original_key.is_some()
+    });
+    for (parent, _) in arrivals {
+        let rows = history.get_head_at(branch, version)?;
+        let parent_table = get_table(&rows.schema, parent.table)?;
+        let Some(cells) = rows.get_row(reader.nodes, parent.table, &parent.key)? else { continue };
+        let references = rows.schema.list_references_to(parent.table);
+        for (table, reference) in references.filter(|(_, it)| {
+            it.parent_columns.iter().all(|id| parent_table.primary_key.contains(id))
+        }) {
+            let indexes = parent_table.get_column_indexes(&reference.parent_columns);
+            let values = Vec::from_iter(indexes.map(|index| cells[index].clone()));
+            for key in
+                rows.find_keys(reader.nodes, table, &reference.columns, &values, usize::MAX)?
+            {
+                let position = update.ancestors.get_prefix();
+                let (mut live, _) =
+                    writes.list_live_with_newest_values(version, table, &key, position)?;
+                live.retain(|write| reference.columns.iter().any(|&id| write.is_writing(id)));
+                if find_heads(live.iter(), |write| &write.stamp)
+                    .iter()
+                    .any(|it| !it.stamp.includes(&update) && !update.includes(&it.stamp))
+                {
+                    let tables = [&**table, parent_table];
+                    return Ok(Some(create_conflict(
+                        version,
+                        tables,
+                        reference,
+                        [key, parent.key],
+                    )));
+                }
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the conflict of a child whose `reference` would lead to another parent.
+fn create_conflict(
+    version: SchemaVersion,
+    [table, parent_table]: [&TableSchema; 2],
+    reference: &ForeignKey,
+    [key, parent_key]: [Key; 2],
+) -> Conflict {
+    let message = format!(
+        "row {} of {} would refer to the key {} of {}, which now belongs to another row",
+        table.format_key(&key),
+        table.name,
+        parent_table.format_key(&parent_key),
+        parent_table.name
+    );
+    let rows =
+        vec![RowId { table: table.id, key }, RowId { table: parent_table.id, key: parent_key }];
+    let (kind, columns) = (ConflictKind::ReusedKey, table.get_column_names(&reference.columns));
+    Conflict { version, kind, rows, columns, message, consequences: Vec::new() }
 }
 
 struct ParentSearch<'a> {

@@ -6,14 +6,13 @@ The token model, as properties 5 and 2.
 
 ## How it showed
 
-- The revert of a delete left the row absent if another row had taken its key and was deleted too.
 - The revert of an insert or of a reference left it visible if a resolution had retracted the write but kept its values.
 - The revert of the key update that had brought a parent back gave a concurrent child to another row.
 
 ## Cause
 
-A revert relies on the merge to report the writes that depend on it. The merge compares only the newest writes of a row, sees no change in a write
-that is retracted already, and does not look for a reference whose author never had the undone key update.
+A revert relies on the merge to report the writes that depend on it. The merge sees no change in a write
+that is retracted already, and it does not look for a reference whose author never had the undone key update.
 
 ## Fix
 

@@ -39,6 +39,7 @@ mod resolution_children;
 mod resolution_scope;
 mod resolution_writes;
 mod resolutions;
+mod restored_children;
 mod retired_writes;
 mod retirement;
 mod reverts;

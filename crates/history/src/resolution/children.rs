@@ -184,8 +184,8 @@ impl Choice<'_> {
         let mut dependents = Vec::new();
         for children in self.list_children(&winning, &restored.row, |_, _| Ok(true))? {
             for row in children.rows {
-                let (loser, cells) = (self.winner.to_opposite(), Cells { row, columns: None });
-                let writes = self.sides.list_writes(loser, winning.schema.version, &cells)?;
+                let cells = Cells { row, columns: None };
+                let writes = self.list_losing_and_pulled_writes(winning.schema.version, &cells)?;
                 dependents.extend(self.remove_reverted(writes.into_iter().filter(is_dependent))?);
             }
         }
@@ -226,7 +226,8 @@ impl Choice<'_> {
             };
             for row in rows {
                 let cells = Cells { row, columns: None };
-                let mut writes = self.sides.list_writes(loser, winning.schema.version, &cells)?;
+                let mut writes =
+                    self.list_losing_and_pulled_writes(winning.schema.version, &cells)?;
                 let has_defeated_insert = (writes.iter())
                     .any(|it| !it.is_update() && is_reference(it) && it.is_defeated_by(delete));
                 // A resolution keeps a child by applying the foreign key action that the delete missed.

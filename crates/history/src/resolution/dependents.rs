@@ -5,14 +5,15 @@
 //! must be restored too, or the result would depend on when the winning side last pulled.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
-use anabranch_table::{MergeRule, RowId, TableId};
+use anabranch_table::{MergeRule, RowId, SchemaVersion, TableId};
 use itertools::izip;
 
 use super::cascades::is_writing;
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
-use super::{AmendedPart, ConflictedMerge, Resolution};
+use super::{AmendedPart, ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
 use crate::merge::{AmendedWrite, WriteStatus, visit_entries};
 use crate::stamp::Stamp;
@@ -29,6 +30,8 @@ pub(super) struct DependencyIndex {
     part_positions: BTreeSet<u64>,
     /// The commit and the table of each write that has been retracted.
     retracted_tables: BTreeSet<(CommitId, TableId)>,
+    /// The result of [`Choice::find_pulled_end_position`].
+    pulled_end_position: OnceLock<u64>,
 }
 
 impl DependencyIndex {
@@ -137,6 +140,48 @@ impl Choice<'_> {
         Ok(self.dependency_index.get_or_init(|| index))
     }
 
+    /// Returns the loser's writes to `cells` of `version`, with the retracted ones that the winner has
+    /// pulled since its last commit. None of the winner's commits descends from those.
+    pub fn list_losing_and_pulled_writes(
+        &self,
+        version: SchemaVersion,
+        cells: &Cells,
+    ) -> Result<Vec<SideWrite>> {
+        let mut writes = self.sides.list_all_writes(self.winner.to_opposite(), version, cells)?;
+        if !writes.iter().any(SideWrite::is_own_and_retracted) {
+            return Ok(writes);
+        }
+        let cached = &self.get_dependency_index()?.pulled_end_position;
+        let end_position =
+            cached.get().copied().map_or_else(|| self.find_pulled_end_position(), Ok)?;
+        let is_pulled = |stamp: &Stamp| stamp.position < *cached.get_or_init(|| end_position);
+        for write in
+            writes.iter_mut().filter(|it| it.is_own_and_retracted() && is_pulled(&it.stamp))
+        {
+            let status = write.amended.as_ref().map(|it| it.get_status_in_view(is_pulled));
+            write.is_own = status != Some(WriteStatus::Live);
+        }
+        writes.retain(|write| !write.is_own_and_retracted());
+        Ok(writes)
+    }
+
+    /// Returns the end position of the entries that an incoming winner's log shares with the loser's.
+    fn find_pulled_end_position(&self) -> Result<u64> {
+        let ConflictedMerge { history, branch, incoming_branch, incoming_side, .. } = *self.merge;
+        let is_pull = (self.winner, incoming_side) == (Side::Ours, Side::Ours);
+        let Some(winning) = incoming_branch.filter(|_| is_pull) else { return Ok(0) };
+        let side_position = self.sides.get_first_position(Side::Theirs);
+        for index in (1..=winning.tip.index.min(branch.tip.index)).rev() {
+            if let Some((entry, position)) = branch.find_entry_end(history.get_nodes(), index)?
+                && (position <= side_position
+                    || winning.contains_entry(history.get_nodes(), &entry)?)
+            {
+                return Ok(position);
+            }
+        }
+        Ok(0)
+    }
+
     /// Returns whether `write` was reverted after a resolution had retracted it.
     pub fn is_retracted_twice(&self, write: &SideWrite) -> Result<bool> {
         let Some(amended) = &write.amended else { return Ok(false) };
@@ -180,11 +225,11 @@ impl Choice<'_> {
         let named = BTreeSet::from_iter(named.map(|it| &it.rows[0]));
         let mut rows = BTreeSet::from_iter(named.iter().map(|&row| (self.version, row)));
         rows.extend(deletes.chain(disputed).map(|it| (it.version, &it.row)));
-        let (loser, mut defeated) = (self.winner.to_opposite(), Vec::new());
+        let mut defeated = Vec::new();
         for (version, row) in rows {
             let version = self.sides.find_last_version(version, row)?;
             let cells = Cells { row: row.clone(), columns: None };
-            let writes = self.sides.list_writes(loser, version, &cells)?.into_iter();
+            let writes = self.list_losing_and_pulled_writes(version, &cells)?.into_iter();
             let (updates, others): (Vec<_>, Vec<_>) =
                 writes.partition(|it| it.is_update() && it.undo == AmendmentKind::Restore);
             let removals = others.iter().filter(|it| it.is_removal());

@@ -18,3 +18,22 @@ fn writes_that_the_winner_pulled_after_its_last_commit_return() {
          remote SELECT title, owner, (SELECT count(*) FROM comments) FROM issues => new|ada|2";
     run_scenario_with_migrations(SCHEMA, ROWS, script);
 }
+
+#[test]
+fn child_that_lost_to_a_late_delete_returns_with_its_migrated_parent() {
+    let split = "CREATE TABLE drafts (id TEXT PRIMARY KEY, title TEXT, owner TEXT); \
+        INSERT INTO drafts SELECT * FROM issues WHERE title = 'draft'; DELETE FROM issues WHERE title = 'draft'";
+    for migration in ["ALTER TABLE issues REKEY id FROM (title)", split] {
+        let script = format!(
+            "b commit DELETE FROM issues
+             a publish {migration}
+             a push INSERT INTO comments SELECT 2, id FROM issues
+             b migrate
+             b choose ours
+             a commit INSERT INTO comments SELECT 3, id FROM issues
+             a choose ours
+             remote SELECT id FROM comments ORDER BY id => 1, 2, 3"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}

@@ -211,13 +211,29 @@ impl Choice<'_> {
     /// Returns what the loser's resolutions did to the winner's references that conflicted with `delete`.
     fn list_defeated_children(&self, delete: &SideWrite) -> Result<Vec<SideWrite>> {
         let version = self.sides.find_last_version(delete.version, &delete.row)?;
+        let mut parents = BTreeSet::from([(version, delete.row.clone())]);
+        if version < self.merge.merged.get_version() {
+            parents.extend(self.list_migrated_parents(delete)?);
+        }
+        let mut defeated = Vec::new();
+        for (version, parent) in parents {
+            defeated.extend(self.list_defeated_references(delete, version, parent)?);
+        }
+        Ok(defeated)
+    }
+
+    /// Like [`Self::list_defeated_children`], for one `parent` of `version` that `delete` removes.
+    fn list_defeated_references(
+        &self,
+        delete: &SideWrite,
+        version: SchemaVersion,
+        parent: RowId,
+    ) -> Result<Vec<SideWrite>> {
         let Some(winning) = self.find_side_rows(self.winner, version)? else {
             return Ok(Vec::new());
         };
         let (loser, mut defeated) = (self.winner.to_opposite(), Vec::new());
-        for Children { key, rows, .. } in
-            self.list_children(&winning, &delete.row, |_, _| Ok(true))?
-        {
+        for Children { key, rows, .. } in self.list_children(&winning, &parent, |_, _| Ok(true))? {
             let Some(first) = rows.first() else { continue };
             let table = get_table(&winning.schema, first.table)?;
             let is_reference = |write: &SideWrite| match write.to_part().3 {
@@ -251,7 +267,7 @@ impl Choice<'_> {
                 }
             }
         }
-        let parent = Cells { row: delete.row.clone(), columns: None };
+        let parent = Cells { row: parent, columns: None };
         if !defeated.is_empty()
             && delete.deletes_other_row(&self.sides.list_writes(loser, version, &parent)?)
         {

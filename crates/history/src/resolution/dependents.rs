@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
-use anabranch_table::{MergeRule, RowId, SchemaVersion, TableId};
+use anabranch_table::{MergeRule, RowId, SchemaVersion, TableId, Value};
 use itertools::izip;
 
 use super::cascades::is_writing;
@@ -21,6 +21,9 @@ use crate::{
     AmendmentKind, CellChange, Commit, CommitId, Conflict, ConflictKind, Entry, Result, RowDelta,
 };
 
+/// The rows of newer versions that each delete removes.
+type MigratedParents = BTreeMap<AmendedPart, BTreeSet<(SchemaVersion, RowId)>>;
+
 /// The entry boundaries and resolution parts among the commits of the losing side.
 #[derive(Default)]
 pub(super) struct DependencyIndex {
@@ -30,6 +33,10 @@ pub(super) struct DependencyIndex {
     part_positions: BTreeSet<u64>,
     /// The commit and the table of each write that has been retracted.
     retracted_tables: BTreeSet<(CommitId, TableId)>,
+    /// The rows of the listed retractions after the first version.
+    retracted_rows: BTreeSet<(SchemaVersion, RowId)>,
+    /// The result of [`Choice::index_migrated_parents`].
+    migrated_parents: OnceLock<MigratedParents>,
     /// The result of [`Choice::find_pulled_end_position`].
     pulled_end_position: OnceLock<u64>,
 }
@@ -53,6 +60,10 @@ impl DependencyIndex {
             {
                 let tables = amendment.writes.tables.iter();
                 self.retracted_tables.extend(tables.map(|(table, _)| (amendment.target, *table)));
+                let (version, writes) =
+                    (amendment.writes.version, amendment.writes.list_row_writes());
+                self.retracted_rows
+                    .extend(writes.take_while(|_| version.0 > 1).map(|(row, _)| (version, row)));
             }
             if commit.is_resolution_part() {
                 self.part_positions.insert(stamp.position);
@@ -180,6 +191,62 @@ impl Choice<'_> {
             }
         }
         Ok(0)
+    }
+
+    /// Returns the rows that migrations have made of the row of `delete`, as far as the winner has children
+    /// of them with retracted writes.
+    pub fn list_migrated_parents(
+        &self,
+        delete: &SideWrite,
+    ) -> Result<BTreeSet<(SchemaVersion, RowId)>> {
+        let index = self.get_dependency_index()?;
+        let parents = match index.migrated_parents.get() {
+            Some(parents) => parents,
+            None => {
+                let parents = self.index_migrated_parents(index)?;
+                index.migrated_parents.get_or_init(|| parents)
+            }
+        };
+        Ok(parents.get(&delete.to_part()).cloned().unwrap_or_default())
+    }
+
+    /// The merged rows have no targets of a deleted row, so this follows the winner's lineage backward.
+    fn index_migrated_parents(&self, index: &DependencyIndex) -> Result<MigratedParents> {
+        let (nodes, mut parents) = (self.merge.history.get_nodes(), BTreeSet::new());
+        let is_held = |version| self.merge.merged.get_state(version).is_ok();
+        for (version, row) in index.retracted_rows.iter().filter(|it| is_held(it.0)) {
+            let rows = self.find_side_rows(self.winner, *version)?;
+            let Some(rows) = rows.filter(|it| it.schema.version == *version) else { continue };
+            let Some(child) = rows.get_row(nodes, row.table, &row.key)? else { continue };
+            let table = get_table(&rows.schema, row.table)?;
+            for key in &table.foreign_keys {
+                let values = Vec::from_iter(
+                    table.get_column_indexes(&key.columns).map(|it| child[it].clone()),
+                );
+                let parent_table = get_table(&rows.schema, key.parent_table)?;
+                if !values.iter().any(Value::is_null) {
+                    let keys =
+                        rows.find_keys(nodes, parent_table, &key.parent_columns, &values, 1)?;
+                    parents.extend(
+                        keys.into_iter()
+                            .map(|key| (*version, RowId { table: parent_table.id, key })),
+                    );
+                }
+            }
+        }
+        let mut migrated = MigratedParents::new();
+        for (version, row) in parents {
+            let cells = Cells { row, columns: None };
+            let writes = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
+            for delete in writes.iter().filter(|it| it.version < version && it.is_removal()) {
+                let last_version = self.sides.find_last_version(version, &cells.row)?;
+                migrated
+                    .entry(delete.to_part())
+                    .or_default()
+                    .insert((last_version, cells.row.clone()));
+            }
+        }
+        Ok(migrated)
     }
 
     /// Returns whether `write` was reverted after a resolution had retracted it.

@@ -37,3 +37,19 @@ fn child_that_lost_to_a_late_delete_returns_with_its_migrated_parent() {
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn ours_is_refused_if_the_cascade_of_a_retired_delete_would_stand() {
+    let script = "a publish CREATE TABLE unrelated (id INTEGER)
+         a sync
+         b commit DELETE FROM issues
+         b migrate
+         b sync
+         b retire 1
+         a commit UPDATE issues SET title = 'new'; INSERT INTO comments VALUES (2, 'a')
+         a choose ours => conflict
+         a resolve INSERT OR REPLACE INTO issues VALUES ('a', 'new', NULL); INSERT OR REPLACE INTO comments VALUES (1, 'a'), (2, 'a')
+         a sync
+         remote SELECT title, (SELECT count(*) FROM comments) FROM issues => new|2";
+    run_scenario(SCHEMA, ROWS, script);
+}

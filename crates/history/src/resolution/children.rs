@@ -8,7 +8,7 @@ use anabranch_table::{
     TableId, TableSchema, Value,
 };
 
-use super::cascades::evaluate_default;
+use super::cascades::{evaluate_default, is_writing};
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution, Side};
@@ -274,6 +274,42 @@ impl Choice<'_> {
             defeated.clear();
         }
         Ok(defeated)
+    }
+
+    /// Fails if the winner's row `parent` would return without a child, because no write that can be
+    /// undone has deleted that child or changed its reference.
+    pub fn check_retired_actions(&self, parent: &RowId) -> Result<()> {
+        let winning = self.find_side_rows(self.winner, self.version)?;
+        let Some(winning) = winning.filter(|it| it.schema.version == self.version) else {
+            return Ok(());
+        };
+        if self.merge.find_side_row(self.winner.to_opposite(), self.version, parent)? != Some(None)
+        {
+            return Ok(());
+        }
+        let has_action = |key: &ForeignKey, _: &_| Ok(is_writing(key.on_delete));
+        for Children { key, values, rows } in self.list_children(&winning, parent, has_action)? {
+            for row in rows {
+                let (table, merged) =
+                    (get_table(&winning.schema, row.table)?, self.get_merged_row(&row)?);
+                let cells = Cells { row, columns: merged.as_ref().map(|_| key.columns.clone()) };
+                if merged.is_none_or(|it| select_values(table, &key.columns, &it) != values)
+                    && self.sides.list_all_writes(Side::Ours, self.version, &cells)?.is_empty()
+                    && self.sides.list_all_writes(Side::Theirs, self.version, &cells)?.is_empty()
+                {
+                    let parent_table = get_table(&winning.schema, parent.table)?;
+                    return Err(HistoryError::RefusedChoice(format!(
+                        "the delete of row {} of {} can no longer be undone, so that row would return without \
+                         its children, such as row {} of {}",
+                        parent_table.format_key(&parent.key),
+                        parent_table.name,
+                        table.format_key(&cells.row.key),
+                        table.name
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the rows of `side` at `version` or at its own older version, if they are held.

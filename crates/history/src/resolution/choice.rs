@@ -184,6 +184,9 @@ impl Choice<'_> {
                     resolution,
                 );
                 for conflict in untraced {
+                    if !keeps_children && conflict.kind == ConflictKind::Existence {
+                        self.check_retired_actions(&conflict.rows[0])?;
+                    }
                     undone.extend(self.write_winning_rows(resolution, &mut moves, conflict)?);
                 }
             }

@@ -33,8 +33,8 @@ commits was checked row by row, which is now skipped.
 
 The timeline has one more record for each table in which a commit deletes rows. A push reads those of the commits that it missed,
 for each parent of a table that it writes. If there is one, each written child or parent takes a lookup. A node's index from
-before this change lacks those records, so its deletes merge as before. A delete and an insert within one commit were
-[fixed later](bug-reinsert-within-one-commit.md).
+before this change lacks those records, so its deletes merge as before. A delete and an insert within one commit still merge as an
+update.
 
 ## Tests
 

@@ -16,7 +16,7 @@ has it for the whole table.
 
 ## Fix
 
-A `DELETE` logs nothing by itself. The [insert of a different row](bug-reinsert-within-one-commit.md) does. The mark of a delete whose
+A `DELETE` logs nothing by itself. The insert of a different row does. The mark of a delete whose
 action changed a child counts only together with `UNEQUAL_INSERT`, which an insert logs if its cells differ from the committed row's.
 
 ## Attempts that failed

@@ -103,12 +103,7 @@ pub(crate) fn record_delta(
         RowDelta::Insert(_) => WriteKind::Edit,
         _ if is_logged(&ReadColumns::FORMER_KEY) => WriteKind::FormerKey,
         _ if is_logged(&ReadColumns::LEGACY_FORMER_KEY) => WriteKind::KeyUpdate,
-        RowDelta::Update(_)
-            if is_logged(&ReadColumns::DELETED_PARENT)
-                || relative_columns.contains(&ReadColumns::REINSERTED_ROW) =>
-        {
-            WriteKind::Replacement
-        }
+        RowDelta::Update(_) if is_logged(&ReadColumns::DELETED_PARENT) => WriteKind::Replacement,
         _ => WriteKind::Edit,
     };
 
@@ -142,21 +137,7 @@ pub(crate) fn list_relative_columns(
         RowDelta::Delete(_) if ReadColumns::is_direct_delete(read_columns) => {
             vec![ReadColumns::DIRECT_DELETE]
         }
-        _ => {
-            let is_reinsert =
-                is_logged(ReadColumns::REINSERTED_ROW) && delta.updates_plain_cell(table);
-            let mut columns = delta.select_written_columns(read_columns);
-            columns.extend(is_reinsert.then_some(ReadColumns::REINSERTED_ROW));
-            columns
-        }
-    }
-}
-
-impl RowDelta {
-    /// Returns whether this is an update of a column that has no merge rule in `table`.
-    pub(crate) fn updates_plain_cell(&self, table: &TableSchema) -> bool {
-        let Self::Update(cells) = self else { return false };
-        cells.iter().any(|it| table.get_column(it.column).is_none_or(|it| it.merge_rule.is_none()))
+        _ => delta.select_written_columns(read_columns),
     }
 }
 
@@ -194,12 +175,6 @@ impl RowWrite {
     /// does not tell.
     pub(crate) fn is_direct_delete(&self) -> bool {
         self.relative_columns == [ReadColumns::DIRECT_DELETE]
-    }
-
-    /// Returns whether this is an update that is the net change of a delete and of the insert of a
-    /// different row. It is recorded only in a referenced table.
-    pub(crate) fn is_reinserting_update(&self) -> bool {
-        self.relative_columns.contains(&ReadColumns::REINSERTED_ROW)
     }
 
     /// Returns whether this is an update whose `ON DELETE` actions ran, as those of a `REPLACE` do.

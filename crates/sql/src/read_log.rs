@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, Key, Row, RowId, TableId, TableSchema};
+use anabranch_table::{ColumnId, ForeignKeyAction, Key, RowId, Schema, TableId, TableSchema};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::RecentDeletes;
@@ -35,27 +35,26 @@ impl ReadColumns {
     pub const CASCADED_CHILD: ColumnId = ColumnId(u32::MAX - 2);
     /// Logged for a row that a `DELETE` matched, if a cascade could have deleted it too.
     pub const DIRECT_DELETE: ColumnId = ColumnId(u32::MAX - 4);
-    /// Logged for a row that can have children, if an earlier statement deleted the committed row with
-    /// its key, and [`Self::is_different_row`] holds for the two.
-    pub const REINSERTED_ROW: ColumnId = ColumnId(u32::MAX - 5);
     /// Logged for a row that can have children, if it was inserted under the key of a committed row with
     /// other cells. Without it, [`Self::DELETED_PARENT`] has no effect on an update. No commit has it.
     pub const UNEQUAL_INSERT: ColumnId = ColumnId(u32::MAX - 6);
     /// IDs that no column has. They record what the net change of a row does not show.
-    pub const PSEUDOCOLUMNS: [ColumnId; 7] = [
+    pub const PSEUDOCOLUMNS: [ColumnId; 6] = [
         Self::FORMER_KEY,
         Self::LEGACY_FORMER_KEY,
         Self::DELETED_PARENT,
         Self::CASCADED_CHILD,
         Self::DIRECT_DELETE,
-        Self::REINSERTED_ROW,
         Self::UNEQUAL_INSERT,
     ];
 
-    /// Returns whether two rows of `table` differ in a column without a merge rule.
-    pub fn is_different_row(table: &TableSchema, deleted: &Row, inserted: &Row) -> bool {
-        let mut cells = table.columns.iter().zip(deleted.iter().zip(inserted));
-        cells.any(|(column, (old, new))| column.merge_rule.is_none() && old != new)
+    /// Returns whether a delete and an insert of one key of `table` must be logged as a replacement,
+    /// because children would otherwise follow what looks like an update of a referenced value.
+    pub fn has_cascading_values(schema: &Schema, table: &TableSchema) -> bool {
+        schema.list_references_to(table.id).any(|(_, key)| {
+            key.on_update == ForeignKeyAction::Cascade
+                && !key.parent_columns.iter().all(|id| table.primary_key.contains(id))
+        })
     }
 
     /// Returns whether a deleted row with the logged `columns` cannot have been deleted by a cascade.
@@ -78,7 +77,7 @@ impl ReadColumns {
 
     /// Returns whether an insert has given the key of a committed row to one with other cells.
     pub fn has_unequal_insert(&self) -> bool {
-        [Self::UNEQUAL_INSERT, Self::REINSERTED_ROW].iter().any(|id| self.assignment.contains(id))
+        self.assignment.contains(&Self::UNEQUAL_INSERT)
     }
 
     /// Adds the columns of `other`.

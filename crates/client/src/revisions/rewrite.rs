@@ -20,7 +20,7 @@ use crate::Result;
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
 use crate::storage::{Update, Workspace};
-use crate::uncommitted::{count_stashed_commits, record_squashed_reinserts};
+use crate::uncommitted::count_stashed_commits;
 
 /// Tracks what has become of each commit. Commits are given to it ancestors first.
 #[derive(Default)]
@@ -148,7 +148,6 @@ pub(crate) fn set_uncommitted_changes(
     let (stashed, plain) = commits.split_at(count);
     workspace.set_stashed_commits(stashed.to_vec(), branch);
     plain.iter().try_for_each(|commit| record_reads(commit, workspace))?;
-    record_squashed_reinserts(workspace, plain)?;
     let replaced = plain.iter().flat_map(|commit| &commit.replaced_commits);
     workspace.edit_working_set().replaced_commits.extend(replaced);
     workspace.set_synced_rows(&history.get_head(&merged)?).map(Ok)

@@ -1,6 +1,5 @@
-//! Logs [`ReadColumns::REINSERTED_ROW`] for the edits that no SQL statement makes.
+//! Logs [`ReadColumns::UNEQUAL_INSERT`] for the edits that no SQL statement makes.
 
-use anabranch_history::{Commit, RowDelta};
 use anabranch_sql::{ReadColumns, Transaction};
 use anabranch_table::{RowChange, Snapshot, TableId, TableSchema};
 
@@ -20,32 +19,12 @@ pub(crate) fn record_imported_reinserts(
         for change in committed.diff_table(nodes, table, &before) {
             if let RowChange { key, before: Some(deleted), after: None } = change?
                 && let Some(inserted) = after.get_row(nodes, id, &key)?
-                && ReadColumns::is_different_row(table, &deleted, &inserted)
+                && deleted != inserted
             {
-                reads.record_pseudocolumn(id, &key, ReadColumns::REINSERTED_ROW);
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Logs the rows that `commits`, which become the edits of `workspace`, delete and insert again.
-pub(crate) fn record_squashed_reinserts(
-    workspace: &mut Workspace,
-    commits: &[Commit],
-) -> Result<()> {
-    let history = workspace.get_history().clone();
-    let (nodes, committed) = (history.get_nodes(), history.get_head(workspace.get_clean_branch())?);
-    let changesets = commits.iter().skip(1).flat_map(|commit| &commit.changesets);
-    for (id, writes) in changesets.flat_map(|changeset| &changeset.tables) {
-        let Some(table) = find_parent_table(&committed, *id) else { continue };
-        for delta in writes.list_deltas(nodes, table) {
-            if let (key, RowDelta::Insert(row)) = delta?
-                && let Some(deleted) = committed.get_row(nodes, *id, &key)?
-                && ReadColumns::is_different_row(table, &deleted, &table.decode_row(&key, &row)?)
-            {
-                let reads = &mut workspace.edit_working_set().reads;
-                reads.record_pseudocolumn(*id, &key, ReadColumns::REINSERTED_ROW);
+                reads.record_pseudocolumn(id, &key, ReadColumns::UNEQUAL_INSERT);
+                if ReadColumns::has_cascading_values(&before.schema, table) {
+                    reads.record_pseudocolumn(id, &key, ReadColumns::DELETED_PARENT);
+                }
             }
         }
     }

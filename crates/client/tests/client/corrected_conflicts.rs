@@ -15,13 +15,13 @@ fn uncommitted_delete_and_insert_of_a_parent_merge_with_a_pulled_child() {
             ("theirs", "b pull => conflict\nb conflicts => cell\nb resolve ours"),
         ] {
             let script = format!(
-                "b edit DELETE FROM issues WHERE id = 'a-1'{separator}INSERT INTO issues VALUES ('a-1', 'old', 0)
+                "b edit DELETE FROM issues WHERE id = 'a-1'{separator}INSERT INTO issues VALUES ('a-1', 'new', 0)
                  b edit UPDATE issues SET title = 'ours' WHERE id = 'a-2'
                  a push INSERT INTO comments VALUES ('c-1', 'a-1'); UPDATE issues SET title = '{theirs}' WHERE id = 'a-2'
                  {pull}
                  b commit
                  b sync
-                 remote {select} => old|0|c-1, ours|0|NULL"
+                 remote {select} => new|0|c-1, ours|0|NULL"
             );
             run_scenario(schema, rows, &script);
         }

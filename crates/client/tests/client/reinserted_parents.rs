@@ -1,10 +1,10 @@
-//! A child does not pass to a row that one commit inserts under the key of the deleted parent.
+//! The concurrent children of a row that is deleted, and whose key or value is inserted again.
 
-use anabranch_client::ErrorCode;
+use anabranch_client::{ConflictPolicy, Side};
 use itertools::iproduct;
 
-use crate::scenario::{run_scenario, run_scenario_with_migrations};
-use crate::support::{Remote, assert_fails};
+use crate::scenario::run_scenario;
+use crate::support::Remote;
 
 const SCHEMA: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE, name TEXT,
       visits INTEGER NOT NULL DEFAULT 0 MERGE SUM);
@@ -19,84 +19,9 @@ const HOLDERS: &str = "remote SELECT g.id, name FROM grants g \
     JOIN users u ON holder = u.id OR g.login = u.login ORDER BY 1";
 
 #[test]
-fn each_child_stays_with_its_row_whichever_side_wins() {
-    let cases = [
-        ("a", "b", "theirs", "2|Albert, 3|Albert"),
-        ("b", "a", "ours", "2|Albert, 3|Albert"),
-        ("b", "a", "theirs", "1|Alice"),
-    ];
-    let inserts = [INSERT.to_owned(), INSERT.replace("0)", "5)")];
-    for (grant, insert, (first, second, side, holders)) in iproduct!(GRANTS, &inserts, cases) {
-        let script = format!(
-            "a commit {DELETE}; {insert}; INSERT INTO grants VALUES (2, 1, NULL)
-             a commit INSERT INTO grants VALUES (3, NULL, 'al')
-             b commit {grant}
-             {first} sync
-             {second} sync => conflict
-             {second} choose {side}
-             {HOLDERS} => {holders}"
-        );
-        run_scenario(SCHEMA, ROWS, &script);
-    }
-}
-
-#[test]
-fn child_can_keep_its_row_or_take_the_new_one() {
-    let resolutions = [
-        ("choose ours", "Alice"),
-        ("resolve UPDATE grants SET holder = holder, login = login", "Albert"),
-    ];
-    for (grant, (resolution, name)) in iproduct!(GRANTS, resolutions) {
-        let script = format!(
-            "a push {DELETE}; {INSERT}
-             b commit {grant}
-             b sync => conflict
-             b {resolution}
-             b sync
-             {HOLDERS} => 1|{name}"
-        );
-        run_scenario(SCHEMA, ROWS, &script);
-    }
-}
-
-#[test]
-fn reinsert_is_kept_by_a_pull_a_reset_and_a_migration() {
-    for writes in [
-        format!("a edit {DELETE}\na edit {INSERT}\nc push DELETE FROM users WHERE id = 2\na pull"),
-        format!("a commit {DELETE}\na commit {INSERT}\na reset HEAD~2"),
-    ] {
-        let script =
-            format!("b commit {}\n{writes}\na commit\na sync\nb sync => conflict", GRANTS[0]);
-        run_scenario_with_migrations(SCHEMA, ROWS, &script);
-    }
-}
-
-#[test]
-fn uncommitted_reinsert_conflicts_with_a_pulled_child() {
-    let resolutions = [
-        ("ours", "Albert|NULL"),
-        ("theirs", "Alice|1"),
-        ("UPDATE grants SET holder = 1", "Albert|1"),
-    ];
-    for (visits, separator, (resolution, rows)) in iproduct!([0, 5], [";", "\nb edit"], resolutions)
-    {
-        let script = format!(
-            "b edit {DELETE}{separator} INSERT INTO users VALUES (1, 'al', 'Albert', {visits})
-             a push {}
-             b pull => conflict
-             b resolve {resolution}
-             b commit DELETE FROM users WHERE id = 2
-             b sync
-             remote SELECT name, g.id FROM users u LEFT JOIN grants g ON holder = u.id => {rows}",
-            GRANTS[0]
-        );
-        run_scenario(SCHEMA, ROWS, &script);
-    }
-}
-
-#[test]
 fn child_merges_with_a_write_that_keeps_its_row() {
     let writes = [
+        format!("{DELETE}; {INSERT}"),
         INSERT.replace("INSERT", "REPLACE"),
         format!("{INSERT} ON CONFLICT (id) DO UPDATE SET name = excluded.name"),
         format!("DELETE FROM users; {ROWS}; UPDATE users SET name = 'Albert' WHERE id = 1"),
@@ -111,32 +36,17 @@ fn child_merges_with_a_write_that_keeps_its_row() {
 }
 
 #[test]
-fn child_merges_with_an_equal_reinsert() {
-    for (grant, (first, second)) in iproduct!(GRANTS, [("a", "b"), ("b", "a")]) {
-        let script = format!(
-            "a commit {DELETE}; {INSERT}
-             b commit {DELETE}; {INSERT}; {grant}
-             {first} sync
-             {second} sync
-             {HOLDERS} => 1|Albert"
-        );
-        run_scenario(SCHEMA, ROWS, &script);
-    }
-}
-
-#[test]
-fn revert_of_a_reinsert_does_not_give_its_child_to_the_former_row() {
+fn child_of_an_undone_reinsert_does_not_pass_to_the_former_row() {
     for grant in GRANTS {
         let script = format!(
-            "a push {DELETE}; {INSERT}
-             b sync
-             b commit {grant}
-             b revert HEAD~1 => conflict
-             a revert HEAD
-             a sync
-             b sync => conflict
+            "a commit {DELETE}
+             a push {INSERT}
+             a commit {grant}
+             b commit UPDATE users SET name = 'Ali' WHERE id = 1
              b choose ours
-             {HOLDERS} => 1|Albert"
+             a sync => conflict
+             a choose theirs
+             {HOLDERS}"
         );
         run_scenario(SCHEMA, ROWS, &script);
     }
@@ -160,20 +70,18 @@ fn revert_of_a_reinsert_restores_the_former_row_with_its_child() {
 }
 
 #[test]
-fn child_conflicts_with_an_import_only_if_its_row_differs() {
-    for (holder, is_conflict) in [(1, true), (2, false)] {
+fn new_child_follows_an_imported_row_only_if_that_was_equal() {
+    for (login, expected) in [("al", "AL"), ("bert", "")] {
         let remote = Remote::start(&[SCHEMA], ROWS);
         let [clone, other] = ["clone", "other"].map(|name| remote.create_clone(name));
+        other.commit_sql(GRANTS[1]);
+        other.sync();
         clone.run_sql("DELETE FROM users");
-        let input = b"id,login,name\n1,al,Albert\n2,bo,Bob\n";
-        clone.import_rows("users", &input[..], &Default::default()).unwrap();
-        clone.commit_sql("UPDATE users SET name = upper(name)");
-        clone.sync();
-        other.commit_sql(&format!("INSERT INTO grants VALUES (1, {holder}, NULL)"));
-        match other.try_sync() {
-            result if is_conflict => assert_fails(result, ErrorCode::Conflict),
-            result => drop(result.unwrap()),
-        }
+        let input = format!("id,login,name\n1,{login},Alice\n");
+        clone.import_rows("users", input.as_bytes(), &Default::default()).unwrap();
+        clone.commit_sql("UPDATE users SET login = upper(login)");
+        clone.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+        assert_eq!(clone.query("SELECT login FROM grants"), expected);
     }
 }
 
@@ -197,22 +105,6 @@ fn new_child_follows_our_rename_after_a_reload() {
             GRANTS[1]
         );
         run_scenario(SCHEMA, &format!("{ROWS}; {rows}"), &script);
-    }
-}
-
-#[test]
-fn reinsert_that_arrives_after_the_child_conflicts_whatever_its_size() {
-    for row_count in [3, 10_100] {
-        let script = format!(
-            "b push {}
-             a commit {DELETE}; {INSERT}; {}
-             a sync => conflict
-             a choose theirs
-             {HOLDERS} => 1|Alice",
-            GRANTS[0],
-            render_user_inserts(row_count)
-        );
-        run_scenario(SCHEMA, ROWS, &script);
     }
 }
 

@@ -11,7 +11,6 @@ mod unique_values;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_sql::ReadColumns;
 use anabranch_table::{
     ColumnId, ForeignKey, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value,
 };
@@ -30,7 +29,7 @@ use super::write_check::WriteCheck;
 use crate::history::get_table;
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{SkippedCopies, WriteFilter};
-use crate::{AmendmentKind, Conflict, ConflictKind, Result, RowWrite, TableWrites};
+use crate::{AmendmentKind, Conflict, ConflictKind, Result, TableWrites};
 
 /// The number of parents whose changes are kept for their further children.
 const MAX_CACHED_PARENT_COUNT: usize = 4096;
@@ -50,8 +49,7 @@ struct KeyChanges {
     resolutions: Vec<Stamp>,
     replaced_inserts: Vec<ReplacedInsert>,
     /// The inserts that are retracted together with the delete of the different row that has the key again.
-    /// Each has the position of the last such delete.
-    undone_reinserts: Vec<(AmendedWrite, u64)>,
+    undone_reinserts: Vec<AmendedWrite>,
     /// The writes to a referenced UNIQUE value. The fields above, but for the last, concern only primary keys.
     value_writes: Vec<ValueWrites>,
     reinserts: Vec<Reinsert>,
@@ -142,9 +140,7 @@ impl WriteCheck<'_> {
                 let may_have_reinserts = match last.filter(|_| !is_serial) {
                     Some(&last) => {
                         (reader.find_first_delete(parent.id, first_position, &skipped)?)
-                            .is_some_and(|position| {
-                                position < last || self.has_reinserting_update(parent.id)
-                            })
+                            .is_some_and(|position| position < last)
                     }
                     None => false,
                 };
@@ -173,16 +169,6 @@ impl WriteCheck<'_> {
         }
         let get_identity = |it: &Conflict| (it.rows.clone(), it.columns.clone());
         Ok(conflicts.into_iter().unique_by(get_identity).collect())
-    }
-
-    /// Returns whether an incoming update of `table` may stand for a delete and an insert.
-    fn has_reinserting_update(&self, table: TableId) -> bool {
-        let changesets = self.entry.commits.iter().flat_map(|it| &it.commit.changesets);
-        let mut tables = changesets.flat_map(|it| &it.tables).filter(|(id, _)| *id == table);
-        tables.any(|(_, writes)| match writes {
-            TableWrites::Rows(writes) => writes.iter().any(RowWrite::is_reinserting_update),
-            TableWrites::Bulk(write) => write.read_columns.contains(&ReadColumns::REINSERTED_ROW),
-        })
     }
 
     /// Returns, for each table, the position of the last incoming commit that writes or amends its rows.
@@ -361,8 +347,6 @@ impl ReferenceCheck<'_> {
             is_rewritten |= live
                 .iter()
                 .any(|it| it.get_inserted_row().is_some() && it.write.kind.is_resolution());
-            let updates = live.iter().filter(|it| it.write.delta.updates_plain_cell(table));
-            let live_updates = BTreeSet::from_iter(updates.map(|it| it.stamp.position));
             for write in live {
                 if write.is_former_key() {
                     changes.key_updates.push(write.stamp);
@@ -382,10 +366,6 @@ impl ReferenceCheck<'_> {
                 };
                 if target.is_former_key() {
                     changes.amended_key_updates.push(write);
-                } else if target.write.is_reinserting_update() {
-                    if !live_updates.contains(&target.stamp.position) {
-                        changes.undone_reinserts.push((write, target.stamp.position));
-                    }
                 } else if table.content_key.is_some() && target.get_inserted_row().is_some() {
                     changes.amended_inserts.push((version, write));
                 } else if !target.is_update()
@@ -403,11 +383,9 @@ impl ReferenceCheck<'_> {
         }
         let (deletes, inserts): (Vec<_>, Vec<_>) = retracted.into_iter().partition(|it| it.0);
         for (_, cells, insert) in inserts.into_iter().filter(|_| !is_rewritten) {
-            let earlier = deletes.iter().filter(|(_, deleted, delete)| {
-                insert.target.descends_from(&delete.target) && may_differ(deleted, &cells)
-            });
-            if let Some(position) = earlier.map(|it| it.2.target.position).max() {
-                changes.undone_reinserts.push((insert, position));
+            let mut earlier = deletes.iter().filter(|it| insert.target.descends_from(&it.2.target));
+            if earlier.any(|(_, deleted, _)| may_differ(deleted, &cells)) {
+                changes.undone_reinserts.push(insert);
             }
         }
         if has_decision {
@@ -501,11 +479,8 @@ impl ReferenceCheck<'_> {
                     && !(insert.decisions.iter().chain([&insert.winner]))
                         .all(|it| self.check.are_acknowledged(it, author))
             };
-            let is_undone = |(insert, delete_position): &(AmendedWrite, u64)| {
-                // The stashed delete of a counter's reset already has the references to the new row.
-                let view =
-                    if author.position == *delete_position { &insert.target } else { author };
-                insert.is_stale_in_view(|it| view.includes(it))
+            let is_undone = |insert: &AmendedWrite| {
+                insert.is_stale_in_view(|it| author.includes(it))
                     && insert.get_newest_amendment().is_some_and(|it| {
                         (is_restored || it.position.max(author.position) >= entry_position)
                             && !self.check.are_acknowledged(it, author)
@@ -603,9 +578,8 @@ impl ReferenceCheck<'_> {
         let (rows, row) = (self.check.rows, RowId { table: self.parent.id, key: key.clone() });
         let (versions, position) = (SchemaVersion(1)..=rows.version, insert.ancestors.get_prefix());
         let writes = KeyWrites::read(rows.get_writes(), &row, versions, rows.version, position)?;
-        let inserts = writes.list_writes().filter(|it| it.get_inserted_row().is_some());
-        let mut stamps = inserts.map(|it| &it.stamp).chain(self.list_reinserting_updates(&writes));
-        Ok(stamps.any(|it| author.includes(it) && !insert.includes(it)))
+        let mut inserts = writes.list_writes().filter(|it| it.get_inserted_row().is_some());
+        Ok(inserts.any(|it| author.includes(&it.stamp) && !insert.includes(&it.stamp)))
     }
 
     /// Returns whether the commits that `author` did not see have taken the parent from `key` and

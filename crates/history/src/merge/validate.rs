@@ -233,9 +233,7 @@ impl Validator<'_> {
         write.original_key.iter().try_for_each(|key| validate_key(table, key))?;
         let is_mark = |id: ColumnId| match write.delta {
             RowDelta::Insert(_) => id == ReadColumns::FORMER_KEY,
-            RowDelta::Update(_) => {
-                [ReadColumns::DELETED_PARENT, ReadColumns::REINSERTED_ROW].contains(&id)
-            }
+            RowDelta::Update(_) => id == ReadColumns::DELETED_PARENT,
             RowDelta::Delete(_) => write.is_direct_delete(),
         };
         let read_columns = write.relative_columns.iter().filter(|&&id| !is_mark(id));

@@ -27,7 +27,6 @@ mod parents;
 mod permanent_moves;
 mod recovered_rows;
 mod repeated_increments;
-mod replacements;
 mod reused_keys;
 mod sides;
 mod successors;

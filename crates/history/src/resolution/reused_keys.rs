@@ -58,9 +58,8 @@ impl Choice<'_> {
             return Ok(Decision::Undo(self.select_newest_writes(references)?));
         }
         if key_changes.is_empty() {
-            key_changes = self.list_acquiring_writes(conflict, parent.row.clone())?;
+            key_changes = self.list_acquiring_writes(conflict, parent.row)?;
         }
-        self.add_last_replacement(&parent, &mut key_changes)?;
         self.check_separated_rows(conflict, &key_changes)?;
         Ok(if key_changes.is_empty() { Decision::Unresolved } else { Decision::Undo(key_changes) })
     }

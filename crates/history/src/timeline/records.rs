@@ -131,6 +131,10 @@ pub(super) fn encode_copy_subject(version: SchemaVersion, identity: &[u8; 16]) -
     [&b"K"[..], &version.0.to_be_bytes(), identity].concat()
 }
 
+pub(super) fn encode_stashed_delete_subject(id: &CommitId) -> Vec<u8> {
+    [&b"J"[..], &id.0].concat()
+}
+
 pub(super) fn encode_commit_subject(id: &CommitId) -> Vec<u8> {
     [&b"C"[..], &id.0].concat()
 }
@@ -192,12 +196,13 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
             || matches!(writes, TableWrites::Rows(rows) if rows.iter().any(|it| it.kind == WriteKind::Resolution))
     };
     let deleting = written.clone().filter(|(_, writes)| match writes {
-        TableWrites::Rows(rows) => rows
-            .iter()
-            .any(|it| matches!(it.delta, RowDelta::Delete(_)) || it.is_reinserting_update()),
+        TableWrites::Rows(rows) => rows.iter().any(|it| matches!(it.delta, RowDelta::Delete(_))),
         TableWrites::Bulk(write) => !write.before.is_empty(),
     });
     let deleting = BTreeSet::from_iter(deleting.map(|(table, _)| *table));
+    if commit.kind == CommitKind::Stashed && !deleting.is_empty() {
+        records.add_record(&encode_stashed_delete_subject(&stamp.id), position, &());
+    }
     for table in deleting {
         records.add_record(&encode_table_delete_subject(table), position, &position);
     }
@@ -224,7 +229,6 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
                 records.add_record(&subject, position, &(stamp, write));
                 if (matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_legacy())
                     || write.kind == WriteKind::FormerKey
-                    || write.is_reinserting_update()
                 {
                     records.add_record(
                         &encode_delete_subject(version, table, &write.key),

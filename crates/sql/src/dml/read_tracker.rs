@@ -153,11 +153,13 @@ impl<'a> ReadTracker<'a> {
             && let Some(committed) = changes.committed_rows.get_row(self.nodes, table.id, key)?
             && committed != *cells
         {
-            let is_reinsert = ReadColumns::is_different_row(table, &committed, cells)
-                && self.transaction.snapshot.get_row(self.nodes, table.id, key)?.is_none();
-            let column =
-                if is_reinsert { ReadColumns::REINSERTED_ROW } else { ReadColumns::UNEQUAL_INSERT };
-            self.record_pseudocolumn(table.id, key, column);
+            self.record_pseudocolumn(table.id, key, ReadColumns::UNEQUAL_INSERT);
+            let before = &self.transaction.snapshot;
+            if ReadColumns::has_cascading_values(&before.schema, table)
+                && before.get_row(self.nodes, table.id, key)?.is_none()
+            {
+                self.record_pseudocolumn(table.id, key, ReadColumns::DELETED_PARENT);
+            }
         }
         Ok(())
     }

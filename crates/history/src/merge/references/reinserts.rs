@@ -3,19 +3,18 @@
 use std::borrow::Borrow;
 
 use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, Value};
-use itertools::Itertools;
 
 use super::ReferenceCheck;
 use crate::history::get_table;
 use crate::merge::LostAncestors;
-use crate::merge::amended::{AmendedWrite, WriteStatus};
+use crate::merge::amended::AmendedWrite;
 use crate::merge::cell::DecodedWrite;
 use crate::merge::key_writes::KeyWrites;
-use crate::stamp::{Stamp, find_heads};
+use crate::stamp::Stamp;
 use crate::timeline::SkippedCopies;
 use crate::{Result, WriteKind};
 
-/// A delete, and the later insert of the different row that has the key now. One update can be both.
+/// A delete, and the later insert of the different row that has the key now.
 pub(super) struct Reinsert {
     delete: Stamp,
     amended_delete: Option<AmendedWrite>,
@@ -59,26 +58,6 @@ impl ReferenceCheck<'_> {
             .amended
             .iter()
             .any(|it| it.is_amended_since(entry_position) && it.column.is_none());
-        let list_resolutions = |insert: &Stamp| {
-            let resolutions = writes
-                .list_writes()
-                .filter(|it| it.write.kind.is_resolution() && it.stamp.descends_from(insert));
-            Vec::from_iter(resolutions.map(|write| write.stamp.clone()))
-        };
-        let updates = self.list_reinserting_updates(&writes).sorted_by_key(|it| it.position);
-        for update in find_heads(updates, |it| it) {
-            let mut amended = writes.amended.iter().filter(|it| it.target.id == update.id);
-            reinserts.push(Reinsert {
-                delete: update.clone(),
-                amended_delete: (amended.clone())
-                    .find(|it| it.get_status() != WriteStatus::Retracted)
-                    .map(|it| it.select_amendments(|_| true)),
-                insert: update.clone(),
-                resolutions: list_resolutions(update),
-                is_incoming: update.position >= entry_position
-                    || amended.any(|it| it.is_amended_since(entry_position)),
-            });
-        }
         for (insert_version, insert) in writes.find_heads(|write| !write.is_update()) {
             // A bulk write gives all of its inserts the kind of a key update if a statement read the key.
             let is_new_row = insert.write.kind == WriteKind::Edit
@@ -89,13 +68,17 @@ impl ReferenceCheck<'_> {
                 continue;
             }
             let inserted = self.list_plain_cells(*insert_version, insert)?;
-            let resolutions = list_resolutions(&insert.stamp);
+            let resolutions = writes.list_writes().filter(|it| {
+                it.write.kind.is_resolution() && it.stamp.descends_from(&insert.stamp)
+            });
+            let resolutions = Vec::from_iter(resolutions.map(|write| write.stamp.clone()));
             for &version in &versions {
                 for delete in writes.list_writes_at(version) {
                     if delete.is_counted_delete()
                         && !delete.write.kind.is_key_update()
                         && insert.stamp.descends_from(&delete.stamp)
                         && may_differ(&self.list_plain_cells(version, delete)?, &inserted)
+                        && !self.are_parts_of_one_commit(&delete.stamp, &insert.stamp)?
                     {
                         reinserts.push(Reinsert {
                             delete: delete.stamp.clone(),
@@ -113,16 +96,10 @@ impl ReferenceCheck<'_> {
         Ok(reinserts)
     }
 
-    /// Returns the commits among `writes` whose update stands for a delete and an insert.
-    pub(super) fn list_reinserting_updates<'w>(
-        &'w self,
-        writes: &'w KeyWrites,
-    ) -> impl Iterator<Item = &'w Stamp> {
-        let all = writes.list_writes().chain(writes.uncopied_updates.iter().map(|it| &it.1));
-        all.filter(|it| {
-            it.write.is_reinserting_update() && it.write.delta.updates_plain_cell(self.parent)
-        })
-        .map(|it| &it.stamp)
+    /// Returns whether `delete` holds stashed changes of `insert`. Such a commit updates the row.
+    fn are_parts_of_one_commit(&self, delete: &Stamp, insert: &Stamp) -> Result<bool> {
+        Ok(insert.position == delete.position + 1
+            && self.check.rows.reader.has_stashed_deletes(delete)?)
     }
 
     /// Returns the cells without a merge rule of the row that `write` inserts or deletes at `version`.

@@ -31,6 +31,8 @@ pub enum ConflictKind {
     UntracedMove,
     /// A row refers to a primary key that belonged to another row when the reference was written.
     ReusedKey,
+    /// A resolution undoes a write that no conflict has named. Only the resolving clone reports it.
+    Undone,
 }
 
 impl ConflictKind {
@@ -52,6 +54,7 @@ impl ConflictKind {
             Self::Migration => "migration",
             Self::StaleRead => "stale_read",
             Self::KeyCollision => "key_collision",
+            Self::Undone => "undone",
         }
     }
 }

@@ -58,7 +58,9 @@ pub use merge::{
 pub use omitted_write::OmittedWrite;
 pub use push::{BatchOutcome, Push, PushResult};
 pub use record::{BULK_ROW_COUNT, WRITE_OVERHEAD};
-pub use resolution::{ConflictOrigin, ConflictedMerge, Resolution, ResolvingWrites, Side};
+pub use resolution::{
+    ConflictOrigin, ConflictedMerge, Resolution, ResolvingWrites, Side, Version2Resolution,
+};
 pub use stamp::Ancestors;
 pub use timeline::{
     IndexPartition, LogTimeline, Lookup, RecordVisitor, StoredWriteIndex, Timeline, WriteIndex,

@@ -186,10 +186,13 @@ impl<'a> Merging<'a> {
         let needs_user = |conflict: &Conflict, origin| {
             // `theirs` gives the rows of a history without our writes, whatever depends on them.
             (origin, side) == (ConflictOrigin::SideEffect, Side::Ours)
+                || stop.is_side_effect
                 || (!is_first && stop.accepts_consequences(conflict, side))
         };
         let conflicts = stop.conflicts.iter().zip(origins);
         let conflicts = conflicts.filter(|&(conflict, origin)| !needs_user(conflict, origin));
+        let named = conflicts.clone().filter(|(_, origin)| *origin != ConflictOrigin::Dependency);
+        let named: Vec<_> = named.map(|(conflict, _)| conflict).collect();
         let conflicts: Vec<_> = conflicts.map(|(conflict, _)| conflict.clone()).collect();
         if conflicts.is_empty() {
             let message = format!(
@@ -201,10 +204,14 @@ impl<'a> Merging<'a> {
             let hint = "run `anabranch conflicts`, then `anabranch resolve` with --ours, --theirs or --sql";
             return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
         }
-        self.choose_side(stop, &conflicts, side).map(|()| conflicts.len())
+        self.choose_side(stop, &conflicts, side)?;
+        self.record_named_conflicts(stop, named).map(|()| conflicts.len())
     }
 
     fn list_origins(&self, stop: &Stop, side: Side) -> Result<Vec<ConflictOrigin>> {
+        if stop.is_side_effect {
+            return Ok(vec![ConflictOrigin::SideEffect; stop.conflicts.len()]);
+        }
         let merge = stop.to_merge(self.update.get_history());
         Ok(self.resolutions[stop.stage].list_origins(&merge, &stop.conflicts, side)?)
     }

@@ -128,14 +128,18 @@ impl Merging<'_> {
     /// Decides and returns the listed conflicts of `stop`, and those that depend on earlier choices.
     fn choose_listed(&mut self, stop: &Stop, selection: &Selection) -> Result<Vec<Conflict>> {
         let (history, side, mut chosen) = (self.update.get_history(), selection.side, Vec::new());
+        let mut named = Vec::new();
         for (conflict, origin) in stop.conflicts.iter().zip(self.list_origins(stop, side)?) {
+            let is_listed = selection.listed.contains(history, stop, conflict)?;
+            named.extend(is_listed.then_some(conflict));
             if (origin == ConflictOrigin::Dependency && !stop.accepts_consequences(conflict, side))
-                || selection.listed.contains(history, stop, conflict)?
+                || is_listed
             {
                 chosen.push(conflict.clone());
             }
         }
-        self.choose_side(stop, &chosen, side).map(|()| chosen)
+        self.choose_side(stop, &chosen, side)?;
+        self.record_named_conflicts(stop, named).map(|()| chosen)
     }
 
     /// Decides and returns the listed conflicts of `stop` that have one of the requested rows.
@@ -153,7 +157,8 @@ impl Merging<'_> {
                 chosen.push(conflict.clone());
             }
         }
-        self.choose_side(stop, &chosen, selection.side).map(|()| chosen)
+        self.choose_side(stop, &chosen, selection.side)?;
+        self.record_named_conflicts(stop, &chosen).map(|()| chosen)
     }
 
     /// Decides and returns those of the `earlier` conflicts that `stop` still has, if `side` can win them.
@@ -191,6 +196,19 @@ impl Merging<'_> {
             }
         }
         Ok(report)
+    }
+
+    /// Records that a side has been chosen for `conflicts` themselves, and not as a consequence of others.
+    pub(super) fn record_named_conflicts<'c>(
+        &mut self,
+        stop: &Stop,
+        conflicts: impl IntoIterator<Item = &'c Conflict>,
+    ) -> Result<()> {
+        let (merge, resolution) =
+            (stop.to_merge(self.update.get_history()), &mut self.resolutions[stop.stage]);
+        // The choice has recorded those of this kind that its side can accept.
+        let mut conflicts = conflicts.into_iter().filter(|it| it.kind != ConflictKind::Undone);
+        Ok(conflicts.try_for_each(|conflict| resolution.record_named_conflict(&merge, conflict))?)
     }
 
     /// Fails if our row of one of `conflicts` would replace the other side's new row, although an
@@ -241,6 +259,14 @@ impl Merging<'_> {
         conflicts: &[Conflict],
         side: Side,
     ) -> Result<()> {
+        if let Some(conflict) = conflicts.first()
+            && (stop.is_side_effect && conflict.kind == ConflictKind::ReusedKey)
+        {
+            let message = format!("neither side can win the conflict: {}", conflict.message);
+            let hint = "assign that reference or delete its row with `anabranch resolve --sql`, or run \
+                `anabranch merge --abort` and repeat the merge or the sync with other choices";
+            return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
+        }
         if side == Side::Ours {
             self.check_uncommitted_key_updates(stop, conflicts)?;
         }

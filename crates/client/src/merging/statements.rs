@@ -285,6 +285,7 @@ impl Merging<'_> {
         }
         let resolution = &mut self.resolutions[stop.stage];
         let named_rows = BTreeSet::from_iter(stop.conflicts.iter().flat_map(|it| &it.rows));
+        columns.keys().for_each(|row| resolution.record_assigned_row(version, row));
         let mut has_increment = false;
         for (row, columns) in columns.iter().filter(|(_, it)| it.as_deref() != Some(&[])) {
             let (table, increments) =

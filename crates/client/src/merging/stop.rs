@@ -3,7 +3,7 @@
 use anabranch_base::{DecodeError, Record, decode};
 use anabranch_history::{
     Branch, Commit, CommitId, Conflict, ConflictKind, ConflictedMerge, History, LogTimeline,
-    MergeRequest, Resolution, ResolvingWrites, Upgrade,
+    MergeRequest, Resolution, ResolvingWrites, Upgrade, Version2Resolution,
 };
 use anabranch_store::ChunkHash;
 use anabranch_table::{RowId, SchemaVersion};
@@ -22,6 +22,8 @@ pub(super) struct Stop {
     pub conflicts: Vec<Conflict>,
     /// Whether only the remote has found `conflicts`.
     pub is_refusal: bool,
+    /// Whether the merge has succeeded, and [`Resolution::check_result`] has found `conflicts`.
+    pub is_side_effect: bool,
     pub start: Branch,
     pub timeline: LogTimeline,
     pub commits: Vec<Commit>,
@@ -96,9 +98,16 @@ enum Version1Source {
 
 impl Record for StoppedMerge {
     const NAME: &'static str = "stopped merge";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
-    fn decode_older_version(_version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+    fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        if version == 2 {
+            let (source, resolutions, signature, resolved_objects, reports) =
+                decode(Self::NAME, body)?;
+            let resolutions =
+                <[Version2Resolution; STAGE_COUNT]>::map(resolutions, Resolution::from);
+            return Ok(Self { source, resolutions, signature, resolved_objects, reports });
+        }
         let (source, writes, resolved_objects, reports): (_, [ResolvingWrites; STAGE_COUNT], _, _) =
             decode(Self::NAME, body)?;
         let convert_conflict = |(version, kind, rows, columns, message)| Conflict {

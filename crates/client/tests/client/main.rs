@@ -44,6 +44,7 @@ mod retired_writes;
 mod retirement;
 mod reverts;
 mod scenario;
+mod side_effects;
 mod sql_resolutions;
 mod storage;
 mod support;

@@ -248,7 +248,9 @@ fn theirs_keeps_the_siblings_of_a_row_whose_key_update_loses() {
         "INSERT INTO issues VALUES ('1', 'epic', NULL), ('2', 'two', '1'), ('3', 'three', '1')";
     let script = "b commit UPDATE issues SET id = 'web-' || id
          a push UPDATE issues SET title = 'edited' WHERE id = '2'
-         b pull theirs
+         b pull theirs => conflict
+         b conflicts => undone
+         b resolve theirs
          b SELECT title FROM issues ORDER BY 1 => edited, epic, three";
     run_scenario(schema, rows, script);
 }

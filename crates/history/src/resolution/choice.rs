@@ -169,6 +169,7 @@ impl Choice<'_> {
         }
         undone.extend(self.select_causes(resolution, ambiguous, &mut counter_conflicts)?);
         undone.extend(self.select_violating_increments(counter_conflicts)?);
+        let traced_count = undone.len();
         undone.extend(self.select_moving_updates(loser, moves)?);
         if undone.is_empty() && !untraced.is_empty() {
             undone = self.search_causes(loser, &untraced, SearchScope::Cells)?;
@@ -190,6 +191,10 @@ impl Choice<'_> {
                     undone.extend(self.write_winning_rows(resolution, &mut moves, conflict)?);
                 }
             }
+        }
+        // These causes can reach their conflicts through lookups, which the lineage does not record.
+        for write in &undone[traced_count..] {
+            resolution.scope.named_rows.entry(write.row.clone()).or_insert(write.version);
         }
         let side_position = self.sides.get_first_position(loser);
         let (referenced_tables, mut replaced) = (self.list_referenced_tables()?, Vec::new());

@@ -16,6 +16,7 @@ mod equal_inserts;
 mod equal_moves;
 mod flatten;
 mod former_keys;
+mod identities;
 mod increments;
 mod key_updates;
 mod missed_actions;
@@ -25,9 +26,11 @@ mod obsolete;
 mod origins;
 mod parents;
 mod permanent_moves;
+mod postcondition;
 mod recovered_rows;
 mod repeated_increments;
 mod reused_keys;
+mod side_effects;
 mod sides;
 mod successors;
 mod trials;
@@ -41,11 +44,13 @@ use serde::{Deserialize, Serialize};
 
 use self::choice::Choice;
 pub use self::origins::ConflictOrigin;
+use self::postcondition::Scope;
 use self::sides::SideWrite;
 pub use self::writes::ResolvingWrites;
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, Conflict,
-    Conflicted, History, MergeOutcome, MergeRequest, Result, RowDelta, RowWrite, Timeline,
+    ConflictKind, Conflicted, History, MergeOutcome, MergeRequest, Result, RowDelta, RowWrite,
+    Timeline,
 };
 
 /// One side of a conflict.
@@ -200,6 +205,35 @@ pub struct Resolution {
     /// The rows of the conflicts for which a side was chosen.
     decided_rows: BTreeSet<(SchemaVersion, RowId)>,
     won_moves: Vec<WonMove>,
+    scope: Scope,
+}
+
+/// A [`Resolution`] in a stopped merge of format version 2.
+#[derive(Deserialize)]
+pub struct Version2Resolution {
+    writes: ResolvingWrites,
+    amendments: BTreeMap<AmendedPart, (AmendmentKind, RowDelta)>,
+    accepted_consequences: BTreeSet<(SchemaVersion, RowId)>,
+    decided_rows: BTreeSet<(SchemaVersion, RowId)>,
+    won_moves: Vec<WonMove>,
+}
+
+impl From<Version2Resolution> for Resolution {
+    fn from(old: Version2Resolution) -> Self {
+        let Version2Resolution {
+            writes,
+            amendments,
+            accepted_consequences,
+            decided_rows,
+            won_moves,
+        } = old;
+        let scope = Scope {
+            named_rows: decided_rows.iter().map(|(version, row)| (row.clone(), *version)).collect(),
+            assigned_rows: writes.list_rows().map(|(_, row)| row.clone()).collect(),
+            ..Scope::default()
+        };
+        Self { writes, amendments, accepted_consequences, decided_rows, won_moves, scope }
+    }
 }
 
 impl From<ResolvingWrites> for Resolution {
@@ -240,6 +274,9 @@ impl Resolution {
         conflicts: &[Conflict],
         winner: Side,
     ) -> Result<bool> {
+        if conflicts.first().is_some_and(|conflict| conflict.kind == ConflictKind::Undone) {
+            return self.accept_side_effects(merge, conflicts, winner);
+        }
         self.add_choice(merge, conflicts, winner, false)
     }
 

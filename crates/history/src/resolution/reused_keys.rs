@@ -335,7 +335,7 @@ fn has_followed_parent(
 }
 
 /// Returns the primary key of `parent` that `row` of `child` refers to, if `reference` covers that key.
-fn find_parent_key(
+pub(super) fn find_parent_key(
     child: &TableSchema,
     reference: &ForeignKey,
     parent: &TableSchema,

@@ -8,7 +8,7 @@ use anabranch_table::{ColumnId, Key, RowId, SchemaVersion};
 use super::{AmendedPart, ConflictedMerge, Side};
 use crate::base_view::LineageView;
 use crate::history::get_table;
-use crate::merge::{AmendedWrite, WriteReader, WriteStatus, list_amended_writes};
+use crate::merge::{AmendedWrite, WriteReader, WriteStatus, index_commits, list_amended_writes};
 use crate::stamp::{Stamp, find_heads};
 use crate::timeline::{TimelineReader, WriteFilter};
 use crate::{AmendmentKind, Commit, CommitId, Entry, Origin, Result, RowDelta, WriteKind};
@@ -132,6 +132,17 @@ impl<'a> Sides<'a> {
         Self { merge, writes, incoming_tips, resolving_ids }
     }
 
+    /// Calls `operation` with the sides of `merge`.
+    pub fn run<T>(
+        merge: &ConflictedMerge,
+        operation: impl FnOnce(&Sides) -> Result<T>,
+    ) -> Result<T> {
+        let (mut reader, entry) =
+            index_commits(merge.history, merge.branch, merge.timeline, merge.request)?;
+        reader.load_recovery_grafts(&entry)?;
+        operation(&Sides::new(merge, &reader, &entry))
+    }
+
     pub fn get_reader(&self) -> &TimelineReader<'_> {
         self.writes.reader
     }
@@ -143,7 +154,17 @@ impl<'a> Sides<'a> {
         prefix.filter(|_| side != self.merge.incoming_side).unwrap_or(u64::MAX).min(end_position)
     }
 
-    fn find_side(&self, stamp: &Stamp) -> Option<Side> {
+    /// Returns whether `stamp` is the resolving commit or a part of it.
+    pub fn is_resolving(&self, stamp: &Stamp) -> bool {
+        self.resolving_ids.contains(&stamp.id)
+    }
+
+    pub fn has_commit(&self, side: Side, stamp: &Stamp) -> bool {
+        !self.is_resolving(stamp) && self.find_side(stamp) != Some(side.to_opposite())
+    }
+
+    /// Returns the side that alone has the commit `stamp`.
+    pub fn find_side(&self, stamp: &Stamp) -> Option<Side> {
         let incoming_side = self.merge.incoming_side;
         if stamp.position >= self.merge.branch.end_position {
             return (!self.resolving_ids.contains(&stamp.id)).then_some(incoming_side);
@@ -369,10 +390,7 @@ impl<'a> Sides<'a> {
         // The lineage leads to no opposing write if a migration computes the cell.
         let prefix = opposing.iter().map(|write| write.stamp.ancestors.get_prefix()).min();
         let position = prefix.unwrap_or(0).max(self.merge.merged.get_first_position(version));
-        let has_seen = |stamp: &Stamp| {
-            !self.resolving_ids.contains(&stamp.id)
-                && self.find_side(stamp) != Some(side.to_opposite())
-        };
+        let has_seen = |stamp: &Stamp| self.has_commit(side, stamp);
         let (seen, _) = self.writes.list_live(version, table, &row.key, position, has_seen)?;
         let (live, _) = self.writes.list_live(version, table, &row.key, position, |_| true)?;
         let is_writing = |delta: &RowDelta| {

@@ -32,6 +32,10 @@ impl ResolvingWrites {
         self.find_delta(version, row).is_some()
     }
 
+    pub(super) fn list_rows(&self) -> impl Iterator<Item = (SchemaVersion, &RowId)> {
+        self.writes.iter().flat_map(|(version, rows)| rows.keys().map(|row| (*version, row)))
+    }
+
     pub(super) fn is_updated(&self, version: SchemaVersion, row: &RowId) -> bool {
         matches!(self.find_delta(version, row), Some(RowDelta::Update(_)))
     }

@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
 # Promise (docs/merging.md): a new reference conflicts if a key update, or its undoing, has given the key to another row.
-# Cause: probably that `ours` restores the swap and then applies ON UPDATE CASCADE of the later key update to the child of the row that had the key before the swap.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
   CREATE TABLE posts (id INTEGER PRIMARY KEY, author INTEGER REFERENCES users ON UPDATE CASCADE ON DELETE CASCADE)" "INSERT INTO users VALUES (1, 'ada'), (2, 'bob')" a b

@@ -10,8 +10,8 @@ mod uncommitted;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitKind, Conflict, History, LogTimeline, MergeOutcome,
-    MergeRequest, Parent, Resolution, SeparationOptions, Upgrade,
+    Branch, Commit, CommitContent, CommitKind, Conflict, ConflictedMerge, History, LogTimeline,
+    MergeOutcome, MergeRequest, Parent, Resolution, SeparationOptions, Upgrade,
 };
 use anabranch_table::SchemaVersion;
 
@@ -273,14 +273,41 @@ impl StageMerger<'_> {
                 |it: &&Conflict| !it.rows.iter().any(|row| resolution.contains(it.version, row));
             conflicts.extend(stage.refusals.iter().filter(is_open).cloned());
         }
+        let resolving_commit = own_commit.as_ref().map(Commit::id);
+        let is_side_effect = conflicts.is_empty() && resolving_commit.is_some();
+        if is_side_effect {
+            let (commits, upgrades) = (&commits, stage.upgrades);
+            // The branch of the last stage lacks the commit of the uncommitted changes.
+            let incoming_branch = match stage.commits {
+                [edits] if stage.index == STAGE_COUNT - 1 => &history.append_commit(
+                    stage.incoming.1,
+                    edits.clone(),
+                    &self.update.get_snapshot()?,
+                )?,
+                _ => stage.incoming.1,
+            };
+            conflicts = resolution.check_result(&ConflictedMerge {
+                history,
+                branch: stage.start,
+                timeline: &timeline,
+                request: MergeRequest { commits, upgrades, ..MergeRequest::default() },
+                resolving_commit,
+                separating_commits: &separating_ids,
+                merged: &branch,
+                incoming_side: stage.incoming.0,
+                incoming_branch: Some(incoming_branch),
+                has_unmerged_writes: false,
+                has_shared_commits: false,
+            })?;
+        }
         if conflicts.is_empty() {
             return Ok(Ok(StageResult { branch, commits, merged_commit_count, own_commit }));
         }
-        let resolving_commit = own_commit.as_ref().map(Commit::id);
         Ok(Err(Box::new(Stop {
             stage: stage.index,
             conflicts,
-            is_refusal,
+            is_refusal: is_refusal && !is_side_effect,
+            is_side_effect,
             start: stage.start.clone(),
             timeline,
             separating_commits: separating_ids,

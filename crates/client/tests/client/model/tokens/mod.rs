@@ -81,3 +81,13 @@ fn edits_that_meet_open_bugs_still_fail() {
     }
     assert!(changed.is_empty(), "update or remove these histories: {changed:#?}");
 }
+
+#[test]
+fn edits_that_met_fixed_bugs_pass() {
+    for entry in std::fs::read_dir(OPEN_BUGS_DIRECTORY.replace("open_bugs", "fixed_bugs")).unwrap()
+    {
+        let path = entry.unwrap().path();
+        let steps = parse_steps(&std::fs::read_to_string(&path).unwrap());
+        run_steps(&steps).unwrap_or_else(|failure| panic!("{}: {failure}", path.display()));
+    }
+}

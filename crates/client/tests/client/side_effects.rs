@@ -1,0 +1,77 @@
+//! The result of a resolution is checked. What no conflict has named is reported as a further conflict.
+
+use crate::scenario::run_scenario;
+
+const SCHEMA: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT, login TEXT UNIQUE);
+    CREATE TABLE posts (id INTEGER PRIMARY KEY, title TEXT,
+      author INTEGER REFERENCES users ON UPDATE CASCADE ON DELETE CASCADE)";
+const ROWS: &str = "INSERT INTO users (id, name) VALUES (1, 'ada'), (2, 'bob'), (3, 'cy');
+    INSERT INTO posts VALUES (1, 'first', 1)";
+const AUTHORS: &str =
+    "remote SELECT p.id, name FROM posts p JOIN users u ON author = u.id ORDER BY 1";
+
+/// Runs `script`, and again with a migration before its line `stop`.
+fn run_with_migration(script: &str, stop: &str) {
+    run_scenario(SCHEMA, ROWS, script);
+    run_scenario(SCHEMA, ROWS, &script.replacen(stop, &format!("all migrate\n{stop}"), 1));
+}
+
+#[test]
+fn key_update_that_no_conflict_names_is_undone_only_with_consent() {
+    let keys = "SELECT (SELECT group_concat(id) FROM users), (SELECT group_concat(id) FROM posts)";
+    for (losing, winning, moved_keys) in [
+        (
+            "UPDATE users SET id = 3 - id WHERE id < 3; UPDATE users SET id = 9 WHERE id = 3",
+            "UPDATE users SET login = 'x' WHERE id = 1",
+            "1,2,9|1",
+        ),
+        (
+            "UPDATE users SET id = 9 WHERE id = 1; UPDATE posts SET id = 5",
+            "UPDATE users SET login = 'x' WHERE id = 1",
+            "2,3,9|5",
+        ),
+    ] {
+        for (theirs, ours, side, opposite) in
+            [(losing, winning, "ours", "theirs"), (winning, losing, "theirs", "ours")]
+        {
+            for (ending, expected) in [
+                (format!("b resolve {opposite} => conflict\nb resolve {side}"), "1,2,3|1"),
+                (format!("b pull {opposite}"), moved_keys),
+            ] {
+                let script = format!(
+                    "b commit {ours}
+                     a push {theirs}
+                     b pull {side} => conflict
+                     b conflicts => undone
+                     {ending}
+                     b sync
+                     remote {keys} => {expected}"
+                );
+                run_with_migration(&script, "a push");
+                let script =
+                    script.replace("b commit", "b edit").replace("remote SELECT", "b SELECT");
+                run_scenario(SCHEMA, ROWS, &script);
+            }
+        }
+    }
+}
+
+#[test]
+fn restored_swap_does_not_give_a_child_to_another_row() {
+    let script = format!(
+        "b commit INSERT INTO posts VALUES (2, 'second', 1)
+         a push UPDATE users SET id = 3 - id WHERE id < 3
+         b pull ours
+         b sync
+         a commit UPDATE users SET id = 6 WHERE id = 1
+         a pull ours => conflict
+         a conflicts => foreign_key
+         a resolve ours => conflict
+         a resolve theirs => conflict
+         a resolve UPDATE posts SET author = 2 WHERE id = 2
+         a sync
+         {AUTHORS} => 1|ada, 2|ada
+         remote SELECT id, name FROM users => 2|ada, 3|cy, 6|bob"
+    );
+    run_with_migration(&script, "a pull");
+}

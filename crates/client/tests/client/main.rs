@@ -23,6 +23,7 @@ mod late_losses;
 mod late_query_shapes;
 mod late_redirects;
 mod migrated_deletes;
+mod migrated_reinserts;
 mod migration_shapes;
 mod migrations;
 mod model;

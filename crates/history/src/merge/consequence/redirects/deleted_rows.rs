@@ -3,7 +3,7 @@
 //! The author of one delete may insert the row again at a newer version, which conflicts with the other
 //! delete. The row is in no base, so no lineage connects the two keys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{DuplicateRule, Row, RowChange, RowId, SchemaVersion};
 
@@ -12,7 +12,11 @@ use crate::Result;
 use crate::effect::{Redirect, RedirectScope};
 use crate::history::get_table;
 use crate::merge::consequence::{ConsequenceCheck, VersionedRow};
+use crate::merge::key_writes::KeyWrites;
 use crate::stamp::find_heads;
+
+/// How often a trial is repeated without the rows that the migration has rejected.
+const MAX_RETRY_COUNT: usize = 2;
 
 /// A row that a version would have without the deletes of `cause`.
 #[derive(Clone)]
@@ -48,7 +52,19 @@ impl RedirectFinder<'_> {
             }
         }
         // Rows that the migration rejects would have no key.
-        let Ok(run) = history.propagate(&plan, run, &input)? else { return Ok(Vec::new()) };
+        let mut result = history.propagate(&plan, run, &input)?;
+        for _ in 0..MAX_RETRY_COUNT {
+            let Err(failures) = &result else { break };
+            let rejected = BTreeSet::from_iter(failures.iter().flat_map(|failure| &failure.rows));
+            for DeletedRow { row, cells, .. } in
+                sources.extract_if(.., |it| rejected.contains(&it.row))
+            {
+                let change = RowChange { key: row.key, before: Some(cells), after: None };
+                input.apply_changes(nodes, &[(row.table, [change])])?;
+            }
+            result = history.propagate(&plan, run, &input)?;
+        }
+        let Ok(run) = result else { return Ok(Vec::new()) };
         let (output, mut redirects) = (run.get_output(&plan), Vec::new());
         for source in sources {
             for row in plan.get_passage(history.get_context(), &run)?.find_targets(&source.row)? {
@@ -80,22 +96,24 @@ impl RedirectFinder<'_> {
     /// Returns the rows of the previous version that the entry and a concurrent commit delete, in tables
     /// whose rows a migration moves.
     fn list_rows_with_concurrent_deletes(&self) -> Result<Vec<DeletedRow>> {
-        let (ConsequenceCheck { history, after, .. }, version) =
+        let (ConsequenceCheck { history, before, after, .. }, version) =
             (self.check, self.get_previous_version());
         let (schema, mut rows) = (history.get_schema(after, version)?, BTreeMap::new());
-        let mut moved_tables = Vec::new();
-        for later in (version.0 + 1..=after.get_version().0).map(SchemaVersion) {
+        // The version before the first migration that moves the rows of each table.
+        let mut last_versions = BTreeMap::new();
+        for later in (version.0 + 1..=after.get_version().0).rev().map(SchemaVersion) {
             let record = history.get_record(after, later)?;
-            moved_tables
-                .extend(schema.tables.keys().filter(|&&it| !record.lineage_map.is_identity(it)));
+            let moved = schema.tables.keys().filter(|&&it| !record.lineage_map.is_identity(it));
+            let last_version = SchemaVersion(later.0 - 1).min(self.reader.branch.get_version());
+            last_versions.extend(moved.map(|&table| (table, last_version)));
         }
         for accepted in &self.entry.commits {
             let changesets = accepted.commit.changesets.iter().filter(|it| it.version == version);
             for (row, write) in changesets.flat_map(|it| it.list_row_writes()) {
                 let crate::RowDelta::Delete(encoded) = &write.delta else { continue };
-                if !moved_tables.contains(&&row.table) || write.kind.is_resolution() {
-                    continue;
-                }
+                let last_version =
+                    last_versions.get(&row.table).filter(|_| !write.kind.is_resolution());
+                let Some(&last_version) = last_version else { continue };
                 let (table, position) =
                     (get_table(&schema, row.table)?, accepted.ancestors.get_prefix());
                 let (live, amended) =
@@ -103,7 +121,22 @@ impl RedirectFinder<'_> {
                 let heads = find_heads(live.iter(), |write| &write.stamp);
                 // The other delete may have lost a conflict since, unknown to its author.
                 let has_other = heads.len() > 1 || amended.iter().any(|it| it.column.is_none());
-                if has_other && !heads.is_empty() && heads.iter().all(|head| head.is_delete()) {
+                // The other delete can also be one of another version that has the same keys.
+                let is_repeated = || -> Result<bool> {
+                    let old_rows = before.get_state(last_version)?.get_head_tree(row.table);
+                    if old_rows.contains_key(history.get_nodes(), &row.key)? {
+                        return Ok(false);
+                    }
+                    let versions = SchemaVersion(1)..=version;
+                    let all =
+                        KeyWrites::read(self.get_writes(), &row, versions, version, position)?;
+                    Ok(all.amended.iter().all(|it| it.column.is_some())
+                        && all.list_writes().all(|it| it.get_inserted_row().is_none()))
+                };
+                if (has_other || is_repeated()?)
+                    && !heads.is_empty()
+                    && heads.iter().all(|head| head.is_delete())
+                {
                     rows.insert(row.clone(), table.decode_row(&row.key, encoded)?);
                 }
             }

@@ -39,3 +39,32 @@ fn late_delete_conflicts_with_a_reinsert_after_a_delete_at_another_version() {
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn update_of_an_undone_reinsert_does_not_pass_to_the_restored_row() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, views INTEGER NOT NULL MERGE SUM)";
+    for migration in list_migrations() {
+        for (first, second, side, expected) in [
+            ("a", "b", "theirs", "new|25"),
+            ("a", "b", "ours", "old|10"),
+            ("b", "a", "theirs", "old|10"),
+            ("b", "a", "ours", "new|25"),
+        ] {
+            let script = format!(
+                "b push DELETE FROM issues
+                b push INSERT INTO issues VALUES (1, 'new', 20)
+                a sync
+                b revert HEAD
+                b revert HEAD~2
+                {migration}
+                a commit UPDATE issues SET views = views + 5
+                b migrate
+                {first} sync
+                {second} sync => conflict
+                {second} choose {side}
+                remote SELECT title, views FROM issues => {expected}"
+            );
+            run_scenario(schema, "INSERT INTO issues VALUES (1, 'old', 10)", &script);
+        }
+    }
+}

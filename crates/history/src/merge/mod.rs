@@ -470,6 +470,7 @@ impl Merger<'_> {
             history: self.history,
             branch: &self.output,
             reader: self.reader,
+            entry: self.entry,
             version,
             older_write_end_position: match base.is_some() {
                 true => u64::MAX,

@@ -6,13 +6,13 @@
 
 use anabranch_table::{RowId, SchemaVersion, TableSchema, Value};
 
-use super::amended::AmendedWrite;
+use super::amended::{AmendedWrite, list_amended_writes};
 use super::cell::{Candidate, ColumnReference, DecodedWrite, Inherited};
 use super::existence::RowHeads;
 use super::key_writes::KeyWrites;
 use super::row::RowMerger;
 use crate::history::get_table;
-use crate::stamp::find_heads;
+use crate::stamp::{Stamp, find_heads};
 use crate::timeline::SkippedCopies;
 use crate::{Result, WriteKind};
 
@@ -179,6 +179,43 @@ fn has_unseen_removal(
     Ok(writes.iter().any(|write| is_removal(write) && is_unseen(&write.stamp)))
 }
 
+/// How commits that the author of a write did not see have removed its sources.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Removal {
+    /// By amendments that a merged remote branch has accepted with the write, as earlier releases did.
+    Acknowledged,
+    /// The same for the log itself. They count once an amendment of the row exposes the write again.
+    Logged,
+    Conflicting,
+}
+
+/// Finds an insert or a delete of `source` that the author of the update `write` had with another status.
+/// A key update does not count, because a migration can derive one key from both of its keys.
+fn find_undone_replacement(
+    rows: &RowMerger,
+    write: &DecodedWrite,
+    version: SchemaVersion,
+    table: &TableSchema,
+    source: &RowId,
+) -> Result<Option<Removal>> {
+    if !write.is_update() {
+        return Ok(None);
+    }
+    let (stamp, prefix) = (&write.stamp, write.stamp.ancestors.get_prefix());
+    let mut amended = list_amended_writes(rows.reader, version, table, &source.key, prefix)?;
+    amended.retain(|it| it.column.is_none() && !it.has_moved_row() && it.is_stale_for(write));
+    let classify_amendment = |amendment: &Stamp| {
+        if rows.are_acknowledged(amendment, stamp) {
+            Removal::Acknowledged
+        } else if amendment.position.max(stamp.position) < rows.entry.first_position {
+            Removal::Logged
+        } else {
+            Removal::Conflicting
+        }
+    };
+    Ok(amended.iter().flat_map(AmendedWrite::list_commits).map(classify_amendment).max())
+}
+
 /// Returns whether commits that `update` did not see have removed all rows that its author saw
 /// migrated into `row` of `version`.
 pub(super) fn has_unseen_removal_of_sources(
@@ -188,22 +225,48 @@ pub(super) fn has_unseen_removal_of_sources(
     row: &RowId,
     is_removal: fn(&DecodedWrite) -> bool,
 ) -> Result<bool> {
-    if update.stamp.ancestors.get_prefix() >= rows.older_write_end_position {
-        return Ok(false);
+    let removal = find_removal_of_sources(rows, update, version, row, is_removal)?;
+    if removal != Some(Removal::Logged) {
+        return Ok(removal == Some(Removal::Conflicting));
     }
-    let sources = list_observed_sources(rows, update, version, row)?;
-    for source in &sources {
+    let schema = rows.history.get_schema(rows.branch, version)?;
+    let (table, position) = (get_table(&schema, row.table)?, rows.entry.first_position);
+    Ok(!list_amended_writes(rows.reader, version, table, &row.key, position)?.is_empty())
+}
+
+fn find_removal_of_sources(
+    rows: &RowMerger,
+    update: &DecodedWrite,
+    version: SchemaVersion,
+    row: &RowId,
+    is_removal: fn(&DecodedWrite) -> bool,
+) -> Result<Option<Removal>> {
+    if update.stamp.ancestors.get_prefix() >= rows.older_write_end_position {
+        return Ok(None);
+    }
+    let mut removal = None;
+    for source in &list_observed_sources(rows, update, version, row)? {
         let previous = SchemaVersion(version.0 - 1);
         let schema = rows.history.get_schema(rows.branch, previous)?;
         let table = get_table(&schema, source.table)?;
-        if !has_unseen_removal(rows, &[update], previous, table, source, is_removal)?
-            && !has_unseen_removal_of_sources(rows, update, previous, source, is_removal)?
+        let found = match has_unseen_removal(rows, &[update], previous, table, source, is_removal)?
         {
-            return Ok(false);
+            true => Some(Removal::Conflicting),
+            false => find_undone_replacement(rows, update, previous, table, source)?
+                .max(find_removal_of_sources(rows, update, previous, source, is_removal)?),
+        };
+        if found.is_none() {
+            return Ok(None);
         }
+        removal = removal.max(found);
     }
-    Ok(!sources.is_empty()
-        && (version == rows.version || !rows.is_independent_row(update, version, row)?))
+    if removal.is_some()
+        && version < rows.version
+        && rows.is_independent_row(update, version, row)?
+    {
+        return Ok(None);
+    }
+    Ok(removal)
 }
 
 /// Returns the rows of the previous version that the author of `write` saw underneath `row`.

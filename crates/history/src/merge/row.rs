@@ -31,7 +31,7 @@ use crate::base_view::{BaseView, LineageView};
 use crate::effect::Observer;
 use crate::stamp::find_heads;
 use crate::timeline::{SkippedCopies, TimelineReader, WriteFilter};
-use crate::{Branch, Conflict, ConflictKind, History, Result};
+use crate::{Branch, Conflict, ConflictKind, Entry, History, Result};
 
 /// The merged row. With a conflict, conflicting cells keep the branch's values.
 pub(crate) struct RowOutcome {
@@ -45,6 +45,8 @@ pub(crate) struct RowMerger<'a> {
     /// The merge's result so far: older versions, and this version's base and run, are final.
     pub branch: &'a Branch,
     pub reader: &'a TimelineReader<'a>,
+    /// The incoming commits.
+    pub entry: &'a Entry,
     pub version: SchemaVersion,
     /// No commit at this position or a later one writes to an older version.
     pub older_write_end_position: u64,

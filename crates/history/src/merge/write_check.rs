@@ -64,8 +64,15 @@ impl WriteCheck<'_> {
 
     /// Returns whether a remote branch that is being merged has accepted both commits.
     pub fn are_acknowledged(&self, left: &Stamp, right: &Stamp) -> bool {
+        self.rows.are_acknowledged(left, right)
+    }
+}
+
+impl RowMerger<'_> {
+    /// See [`WriteCheck::are_acknowledged`].
+    pub(super) fn are_acknowledged(&self, left: &Stamp, right: &Stamp) -> bool {
         self.entry.list_stamped_commits().any(|(stamp, commit)| {
-            commit.is_acknowledged_through(self.rows.version)
+            commit.is_acknowledged_through(self.version)
                 && stamp.includes(left)
                 && stamp.includes(right)
         })

@@ -1,9 +1,10 @@
 //! An update conflicts with a concurrent delete even if the key has been inserted again.
 
+use super::amendment::AmendedWrite;
 use super::existence::list_unseen_writes;
 use super::row::{ObservedWrite, find_heads};
 use super::schema::RowName;
-use super::{Commit, CommitSet, Oracle, RowWrite, State, WriteKind};
+use super::{CommitSet, Oracle, RowWrite, State, WriteKind};
 
 impl Oracle {
     /// Returns whether a newest update of the row `name` is concurrent with a delete of it. `writes`
@@ -49,9 +50,8 @@ impl Oracle {
             }
         }
         let is_removal = |it: &RowWrite| it.kind == WriteKind::Delete || it.is_former_key;
-        updates.any(|it| {
-            self.has_unseen_delete(commits, it.commit, state.version, name, true, is_removal)
-        }) || !reinserts.is_empty() && unseen.iter().any(|it| it.is_update)
+        updates.any(|it| self.has_unseen_delete(commits, it, state.version, name, true, is_removal))
+            || !reinserts.is_empty() && unseen.iter().any(|it| it.is_update)
     }
 
     /// Returns whether one of `heads` deletes a row whose key a commit has updated that it did not have.
@@ -64,20 +64,20 @@ impl Oracle {
     ) -> bool {
         let mut deletes = heads.iter().filter(|head| head.write.kind == WriteKind::Delete);
         let is_removal = |it: &RowWrite| it.is_former_key;
-        deletes
-            .any(|it| self.has_unseen_delete(commits, it.commit, version, name, true, is_removal))
+        deletes.any(|it| self.has_unseen_delete(commits, it, version, name, true, is_removal))
     }
 
-    /// Returns whether commits that `author` did not have deleted the row, or all of its sources.
+    /// Returns whether commits that `write` did not see deleted the row, or deleted or undid all of its sources.
     fn has_unseen_delete(
         &self,
         commits: &CommitSet,
-        author: &Commit,
+        write: &ObservedWrite,
         version: u32,
         name: &RowName,
         is_migrated: bool,
         is_removal: fn(&RowWrite) -> bool,
     ) -> bool {
+        let author = write.commit;
         let (writes, seen) =
             (self.collect_writes(commits, version).remove(name), author.list_seen());
         let mut deletes = writes.iter().flatten().filter(|it| is_removal(&it.write));
@@ -90,14 +90,21 @@ impl Oracle {
             let older = self.compute_state(&seen, version - 1);
             sources.iter().all(|source| {
                 let is_migrated = !older.independent_rows.contains(&source.row);
-                self.has_unseen_delete(
-                    commits,
-                    author,
-                    version - 1,
-                    &source.row,
-                    is_migrated,
-                    is_removal,
-                )
+                let amended = self.collect_amended_writes(commits, version - 1).remove(&source.row);
+                let is_undone = |it: &AmendedWrite| {
+                    let is_key_update = it.is_former_key
+                        || (it.is_moved_row && it.is_retracted(&self.commits, None));
+                    it.column.is_none() && !is_key_update && it.is_stale(&self.commits, &seen)
+                };
+                (write.write.kind == WriteKind::Update && amended.iter().flatten().any(is_undone))
+                    || self.has_unseen_delete(
+                        commits,
+                        write,
+                        version - 1,
+                        &source.row,
+                        is_migrated,
+                        is_removal,
+                    )
             })
         })
     }

@@ -7,6 +7,7 @@ mod attempt;
 mod repeated;
 mod report;
 mod resolve;
+mod separated_rows;
 mod stages;
 mod statements;
 mod stop;

@@ -63,7 +63,18 @@ pub(crate) fn resolve_with_sql(
     let (mut attempt, resolved_count) = merging.fetch_and_retry(|merging| {
         let attempt = merging.attempt_merge()?;
         let Attempt::Stopped(stop) = &attempt else { return Ok((attempt, 0)) };
-        merging.apply_sql(stop, sql).map(|resolved_count| (attempt, resolved_count))
+        let previous = stop.has_later_separation().then(|| merging.resolutions[stop.stage].clone());
+        let resolved_count = merging.apply_sql(stop, sql)?;
+        let (history, next) = (merging.update.get_history(), &merging.resolutions[stop.stage]);
+        match previous.map(|it| stop.check_separated_rows(history, &it, next)).transpose() {
+            Err(HistoryError::RefusedChoice(reason)) => Err(Error::refuse_with_hint(
+                ErrorCode::Conflict,
+                format!("the statements cannot write that row: {reason}"),
+                "choose a side, or run `anabranch merge --abort`, correct the rows with a commit \
+                 and repeat the merge or the sync",
+            )),
+            result => Ok(result.map(|_| (attempt, resolved_count))?),
+        }
     })?;
     if let Attempt::Stopped(_) = attempt {
         attempt = merging.fetch_and_retry(Merging::attempt_merge)?;
@@ -271,7 +282,9 @@ impl Merging<'_> {
             self.check_uncommitted_key_updates(stop, conflicts)?;
         }
         let merge = stop.to_merge(self.update.get_history());
-        let message = match self.resolutions[stop.stage].choose_side(&merge, conflicts, side) {
+        let resolution = &mut self.resolutions[stop.stage];
+        let choose_side = |it: &mut Resolution| it.choose_side(&merge, conflicts, side);
+        let message = match stop.extend_resolution(merge.history, resolution, choose_side) {
             Ok(false) if let Some(Conflict { message, .. }) = conflicts.first() => {
                 format!("the rows of that side do not resolve the conflict: {message}")
             }

@@ -68,3 +68,36 @@ fn update_of_an_undone_reinsert_does_not_pass_to_the_restored_row() {
         }
     }
 }
+
+#[test]
+fn choice_cannot_address_a_row_that_an_earlier_choice_has_separated() {
+    let schema = "CREATE TABLE issues (id UUID, name TEXT, title TEXT, views INTEGER, \
+        CONTENT KEY id FROM (name, title))";
+    let insert = "INSERT INTO issues (name, title, views) VALUES ('a', 'old', 0)";
+    for (ending, expected) in [
+        ("b resolve ours", "a|old|4"),
+        (
+            "b commit UPDATE issues SET name = 'b'\nb sync => conflict\nb resolve ours",
+            "a|new|0, b|old|4",
+        ),
+    ] {
+        let script = format!(
+            "b commit UPDATE issues SET views = 4
+            a push DELETE FROM issues
+            a publish CREATE UNIQUE INDEX by_name ON issues (name); \
+                CREATE TABLE notes (id UUID PRIMARY KEY); INSERT INTO notes SELECT id FROM issues
+            a push {insert}
+            a push UPDATE issues SET title = 'new'
+            b migrate
+            b sync => conflict
+            b resolve ours
+            b resolve theirs => conflict
+            b resolve DELETE FROM issues WHERE title = 'new' => conflict
+            b conflicts => unique
+            {ending}
+            b sync
+            remote SELECT name, title, views FROM issues ORDER BY name => {expected}"
+        );
+        run_scenario(schema, insert, &script);
+    }
+}

@@ -11,7 +11,7 @@ use itertools::Itertools;
 
 use super::action::Edit;
 use super::ledger::{Effect, MAX_INCREMENT_COUNT};
-use super::schema::{Contents, WriteId, format_key, has_notes_table};
+use super::schema::{Contents, Migration, WriteId, format_key, has_notes_table};
 use super::user::User;
 
 pub const MAIN: &str = "main";
@@ -113,12 +113,20 @@ pub fn write_row(
                     &(&contents.receipts - &head.receipts),
                 );
             }
+            let applied = user.clone.get_migration_status().unwrap().applied;
+            let rekey = Migration::RekeyIssues { uses_title: true };
+            if applied.iter().any(|(file, _)| file.text == rekey.get_text()) {
+                user.record.ledger.untitled_inserts.insert(id);
+            }
             (
                 Effect::Insert,
                 format!("INSERT INTO issues (id, name, views) VALUES ({key}, '{row}', {views});"),
             )
         }
-        Edit::DeleteIssue => (Effect::Delete, format!("DELETE FROM issues WHERE name = '{row}';")),
+        Edit::DeleteIssue => {
+            user.record.ledger.titled_deletes.extend(contents.rows[&row].get("title").map(|_| id));
+            (Effect::Delete, format!("DELETE FROM issues WHERE name = '{row}';"))
+        }
         Edit::InsertComment { is_spam } => {
             let issue = row.clone();
             row = format!("{issue}/{id}");
@@ -145,6 +153,7 @@ pub fn write_row(
             )
         }
         Edit::Set("note") if has_notes => {
+            user.record.ledger.note_updates.insert(id);
             sql += &format!(" INSERT INTO notes VALUES ('{row}', {id}) ON CONFLICT DO NOTHING;")
         }
         Edit::DeleteIssue if has_notes => {

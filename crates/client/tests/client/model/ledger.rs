@@ -50,6 +50,15 @@ pub struct Ledger {
     /// The deletes of issues that also deleted a row of `notes`. No foreign key relates the two
     /// rows, so a resolution that restores the issue does not restore its note.
     pub note_deletions: BTreeSet<WriteId>,
+    /// Those of them whose commit inserts that row of `notes` again, and so does not delete it.
+    pub replaced_notes: BTreeSet<WriteId>,
+    /// The updates of a row of `notes`. A conflict of another table does not concern them.
+    pub note_updates: BTreeSet<WriteId>,
+    /// The deletes of issues that had a title.
+    pub titled_deletes: BTreeSet<WriteId>,
+    /// The inserts of issues whose key is derived from their name and their absent title. No issue
+    /// with a title has that key.
+    pub untitled_inserts: BTreeSet<WriteId>,
     /// The claims that failed.
     pub refused: BTreeSet<WriteId>,
 }
@@ -141,11 +150,36 @@ impl Ledger {
             (other.effect, &other.row) == (Effect::Delete, &write.row)
                 && !write.seen.iter().map(|id| &self.writes[id]).any(is_other_insert)
                 && !(self.is_excused(*other_id, contents)
+                    || self.has_other_key(*other_id, contents)
+                    || write.effect == Effect::Set("note")
+                        && self.replaced_notes.contains(other_id)
                     || other.seen.contains(&id)
                     || write.seen.contains(other_id))
         };
         count_increments(write, contents).map_or(cell == Some(&id), |count| count > 0)
             && contents.receipts.iter().any(is_concurrent_delete)
+    }
+
+    /// Returns whether the delete `id` concerned another issue of the same name than `contents` has. One
+    /// of the two was inserted again without a title, and the other has a title in its key.
+    fn has_other_key(&self, id: WriteId, contents: &Contents) -> bool {
+        let delete = &self.writes[&id];
+        let has_same_name = |id: &&WriteId| self.writes[id].row == delete.row;
+        let visible = self.writes.keys().filter(has_same_name);
+        let visible = visible.filter(|&&id| self.is_visible(id, contents));
+        let mut inserts =
+            self.untitled_inserts.intersection(&contents.receipts).filter(has_same_name);
+        inserts.any(|insert| {
+            let follows_insert = |id| self.writes[id].seen.contains(insert);
+            match delete.seen.contains(insert) {
+                true => {
+                    self.overruled.contains(insert)
+                        && contents.rows[&delete.row].contains_key("title")
+                        && !visible.clone().any(follows_insert)
+                }
+                false => self.titled_deletes.contains(&id) && visible.clone().all(follows_insert),
+            }
+        })
     }
 
     fn is_visible_or_replaced(&self, id: WriteId, contents: &Contents) -> bool {
@@ -184,8 +218,8 @@ impl Ledger {
         };
         match write.effect {
             Effect::Insert => true,
-            // It cancelled an uncommitted insert, and another clone has inserted the row.
-            Effect::Delete => is_reinserted(write),
+            // It cancelled an uncommitted insert or had another key, and another clone has inserted the row.
+            Effect::Delete => is_reinserted(write) || self.has_other_key(id, contents),
             Effect::Increment(_) => count_increments(write, contents) == Some(1),
             Effect::Set(column) => cells.get(column).is_some_and(|&value| {
                 let wins_by_rule = column == "priority" && value > id;

@@ -24,11 +24,7 @@ use self::seeds::{
 
 type Counts = BTreeMap<String, usize>;
 
-const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    (166, "losing_update_outlives_older_conflict", "visible loser of a conflict"),
-    (187, "restored_row_loses_update_of_content_key", "lost write"),
-    (194, "late_delete_misses_reinserted_row", "lost delete"),
-];
+const EXPECTED_FAILURES: &[ExpectedFailure] = &[];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {
     let plan = plan.clone();

@@ -75,6 +75,12 @@ impl User<'_> {
         }
         // The commit of a delete has none of the row's earlier uncommitted updates.
         let writes = ledger.writes.iter().filter(|(id, _)| uncommitted.contains(id));
+        for id in ledger.note_deletions.intersection(&uncommitted) {
+            let is_reinserted = writes.clone().any(|(later_id, it)| {
+                later_id > id && (it.effect, &it.row) == (Effect::Insert, &ledger.writes[id].row)
+            });
+            ledger.replaced_notes.extend(is_reinserted.then_some(id));
+        }
         for (id, update) in writes.clone().filter(|(_, write)| write.get_column().is_some()) {
             if writes.clone().any(|(later_id, later)| {
                 later_id > id
@@ -213,9 +219,23 @@ impl User<'_> {
                 && error.get_hint().is_some_and(|hint| hint.contains("--sql"))
             {
                 self.record.add_event("impossible side", error);
+                let restored = self.record.ledger.restored.clone();
                 self.record_choice(&conflicts, side.to_opposite(), their_writes)?;
                 self.record.defeated.clear();
-                result = self.clone.resolve(side.to_opposite(), table, &[]).or_else(|_| {
+                result = self.clone.resolve(side.to_opposite(), table, &[]);
+                // The other side cannot undo the earlier choices of this merge.
+                let remaining = self.clone.list_conflicts().unwrap();
+                if remaining.iter().any(|it| it.message == conflicts[0].message) {
+                    self.record.ledger.restored = restored;
+                }
+                if conflicts[0].kind == ConflictKind::Unique
+                    && result.as_ref().is_err_and(|it| it.to_string().contains("an earlier choice"))
+                {
+                    self.record.add_event("merge --abort", "");
+                    self.resolution = Resolution::Command(side.to_opposite());
+                    return Ok(self.clone.abort_merge().map(drop));
+                }
+                result = result.or_else(|_| {
                     self.clone.resolve_with_sql(
                         "DELETE FROM comments WHERE issue_id NOT IN (SELECT id FROM issues)",
                     )
@@ -251,6 +271,7 @@ impl User<'_> {
         };
         let record = &mut *self.record;
         let previously_decided = record.decided.clone();
+        let previously_overruled = record.ledger.overruled.clone();
         for conflict in conflicts {
             let rows = list_named_rows(conflict, &record.names_by_key);
             let details = format!(
@@ -284,6 +305,13 @@ impl User<'_> {
                         *row == write.row && conflict.columns.iter().any(|it| it == column)
                     }
                     (ConflictKind::Cell, None) => false,
+                    // The title changes the key of the issue that the note is a copy of.
+                    (ConflictKind::Moved, Some("title")) if conflict.table == "notes" => {
+                        *row == write.row && write.version < conflict.schema_version.0
+                    }
+                    _ if conflict.table != "notes" && record.ledger.note_updates.contains(id) => {
+                        false
+                    }
                     (_, Some(column)) if conflict.table == "notes" && column != "note" => false,
                     _ => {
                         // A title can change the key that the issue's comments reference.
@@ -313,6 +341,11 @@ impl User<'_> {
                     || conflict.kind == ConflictKind::Existence
                         && write.get_column().is_some()
                         && is_deleted;
+                // A side whose revert has lost has the write without its receipt.
+                let is_winning_value = winning_row.iter().flatten().any(|(column, value)| {
+                    matches!(write.effect, Effect::Set(written) if written == column)
+                        && *value == Value::Integer(*id)
+                });
                 if rows.iter().any(is_named) {
                     // The loser lacks a write that it has reverted, so that revert is what loses.
                     if winning_writes.contains(id)
@@ -320,7 +353,7 @@ impl User<'_> {
                         && record.reverted.contains(id)
                     {
                         record.ledger.restored.insert(*id);
-                    } else if has_lost && losing_writes.contains(id) {
+                    } else if has_lost && losing_writes.contains(id) && !is_winning_value {
                         record.ledger.restored.remove(id);
                     }
                     record.decided.insert(*id);
@@ -334,7 +367,21 @@ impl User<'_> {
                                 .flatten()
                                 .any(|(_, it)| *it == Value::Integer(*id)),
                             ConflictKind::Existence => {
-                                !restored_rows.iter().any(|row| is_within(&write.row, row))
+                                // An update that lost with the winner's insert returns with it.
+                                let is_returning = write.seen.iter().any(|insert| {
+                                    let Write { effect, row, .. } = &record.ledger.writes[insert];
+                                    (*effect, row) == (Effect::Insert, &write.row)
+                                        && winning_writes.contains(insert)
+                                        && [insert, id]
+                                            .iter()
+                                            .all(|it| previously_overruled.contains(it))
+                                        && !losing_row
+                                            .iter()
+                                            .flatten()
+                                            .any(|it| it.1 == Value::Integer(*id))
+                                });
+                                !is_returning
+                                    && !restored_rows.iter().any(|row| is_within(&write.row, row))
                             }
                             _ => false,
                         };

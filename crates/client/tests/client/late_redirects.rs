@@ -314,3 +314,37 @@ fn element_that_is_appended_to_an_array_merges() {
     );
     run_scenario(STEPS, STEP_ROWS, &script);
 }
+
+#[test]
+fn reference_conflicts_only_with_a_reuse_of_its_key_after_two_retirements() {
+    let schema = "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, size INTEGER);
+        CREATE TABLE comments (id TEXT PRIMARY KEY, issue TEXT REFERENCES issues)";
+    let split = "CREATE TABLE sizes (id TEXT PRIMARY KEY, size INTEGER); \
+        INSERT INTO sizes SELECT id, size FROM issues";
+    let rekey = "ALTER TABLE issues REKEY id FROM (title, size)";
+    let edited = &format!("{rekey}\na push UPDATE issues SET size = 9 WHERE title = 'one'");
+    let insert = "INSERT INTO issues VALUES ('3', 'three', 1)";
+    let reuse = "UPDATE issues SET title = 'first' WHERE id = '1'; \
+        INSERT INTO issues VALUES ('3', 'one', 1)";
+    for (migration, late, outcome) in [
+        (split, insert, ""),
+        (rekey, insert, ""),
+        ("ALTER TABLE issues REKEY id FROM (title, size) ORDERED BY size", insert, ""),
+        (edited, insert, ""),
+        (rekey, "UPDATE issues SET title = 'second' WHERE id = '2'", ""),
+        (rekey, reuse, " => conflict"),
+    ] {
+        let script = format!(
+            "a publish {migration}
+            a publish CREATE TABLE unrelated (id INTEGER)
+            a sync
+            a commit INSERT INTO comments SELECT 'c', id FROM issues WHERE title = 'one'
+            b commit {late}
+            b migrate
+            b sync
+            b retire 2
+            a sync{outcome}"
+        );
+        run_scenario(schema, "INSERT INTO issues VALUES ('1', 'one', 1), ('2', 'two', 1)", &script);
+    }
+}

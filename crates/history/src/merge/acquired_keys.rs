@@ -7,7 +7,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use anabranch_table::{ColumnId, Key, RowId, SchemaVersion};
+use anabranch_table::{
+    ColumnId, Key, KeyDeriver, Row, RowId, SchemaVersion, TableSchema, Value, has_ordinal_of,
+};
 
 use super::cell::{ColumnReference, DecodedWrite};
 use super::window::scan_window;
@@ -119,55 +121,85 @@ impl KeyAcquisition<'_> {
         let (record, previous) =
             (history.get_record(branch, version)?, SchemaVersion(version.0 - 1));
         let table = get_table(&record.schema, row.table)?;
-        let columns =
-            table.content_key.as_ref().map_or(&table.primary_key, |it| &it.source_columns);
         let rows = self.retired_rows.list_rows(reader, previous)?;
         if rows.is_empty() {
             return Ok(None);
         }
         branch.require_held_unless_retired(version)?;
-        let cells = match branch.versions.contains_key(&version) {
+        let is_held = branch.versions.contains_key(&version);
+        let cells = match is_held {
             true => history.get_base_row(branch, version, row)?,
-            false => None,
+            false => self.find_retired_content(table, row)?,
         };
-        if cells.is_none() && branch.versions.contains_key(&version) {
+        if cells.is_none() && is_held {
             return Ok(None);
         }
-        let schema = history.get_schema(branch, previous)?;
+        let (schema, own_key) =
+            (history.get_schema(branch, previous)?, table.decode_key(&row.key)?);
         for source in rows.iter() {
-            let inputs = record.lineage_map.find_source_columns(row.table, columns, source.table);
-            let Some(inputs) = inputs.filter(|inputs| !inputs.is_empty()) else { continue };
+            let find_inputs = |columns: &[ColumnId]| {
+                record.lineage_map.find_source_columns(row.table, columns, source.table)
+            };
+            let is_key_copied = find_inputs(&table.primary_key).is_some_and(|it| !it.is_empty());
+            let content_key = table.content_key.as_ref().filter(|_| !is_key_copied);
+            let columns = content_key.map_or(&table.primary_key, |it| &it.source_columns);
+            let Some(inputs) = find_inputs(columns).filter(|it| !it.is_empty()) else { continue };
             let source_table = get_table(&schema, source.table)?;
             let prefix = self.author.stamp.ancestors.get_prefix();
             let (writes, _) =
                 self.writes.list_live(previous, source_table, &source.key, prefix, |_| true)?;
             let key = source_table.decode_key(&source.key)?;
-            let has_value = |(&column, index): (&ColumnId, usize)| {
-                let copied =
-                    record.lineage_map.find_source_columns(row.table, &[column], source.table);
-                let Some((&column, cells)) = copied.iter().flatten().next().zip(cells.as_ref())
-                else {
-                    return true;
-                };
-                let Some(source_index) = source_table.get_column_index(column) else { return true };
-                let at = ColumnReference {
-                    column: &source_table.columns[source_index],
-                    index: source_index,
-                };
-                let written = match source_table.primary_key.iter().position(|&it| it == column) {
+            let find_written_value = |column: ColumnId| {
+                let column = *find_inputs(&[column])?.first()?;
+                let index = source_table.get_column_index(column)?;
+                let at = ColumnReference { column: &source_table.columns[index], index };
+                match source_table.primary_key.iter().position(|&it| it == column) {
                     Some(position) => Some(&key[position]),
                     None => writes.iter().rev().find_map(|write| write.get_written_value(at)),
-                };
-                written.is_none_or(|value| *value == cells[index])
+                }
+            };
+            let has_value = |(&column, expected): (&ColumnId, &Value)| {
+                find_written_value(column).is_none_or(|value| value == expected)
+            };
+            let may_be_source = match (content_key, &cells) {
+                (None, _) => columns.iter().zip(&own_key).all(has_value),
+                (Some(_), Some(cells)) => {
+                    let values = table.get_column_indexes(columns).map(|index| &cells[index]);
+                    columns.iter().zip(values).all(has_value)
+                }
+                (Some(content_key), None) => {
+                    let written = table.columns.iter().map(|it| find_written_value(it.id).cloned());
+                    let written = Vec::from_iter(written.map(Option::unwrap_or_default));
+                    let uuid = KeyDeriver::new(table, content_key).derive_uuid(&written, 0);
+                    columns.iter().any(|&it| find_written_value(it).is_none())
+                        || has_ordinal_of(&row.key, uuid)
+                }
             };
             if writes.last().is_some_and(|last| !last.is_delete())
-                && columns.iter().zip(table.get_column_indexes(columns)).all(has_value)
+                && may_be_source
                 && let Some(cause) = self.find_unseen_change(previous, source, &inputs)?
             {
                 return Ok(Some(cause));
             }
         }
         Ok(None)
+    }
+
+    /// Returns the cells that the content key of `row` of the retired `table` was derived from, if the
+    /// oldest held base still has them.
+    fn find_retired_content(self, table: &TableSchema, row: &RowId) -> Result<Option<Row>> {
+        let WriteReader { history, branch, .. } = self.writes;
+        let version = branch.get_oldest_held_version();
+        let schema = history.get_schema(branch, version)?;
+        let Some((key, held)) = table.content_key.as_ref().zip(schema.get_table(row.table)) else {
+            return Ok(None);
+        };
+        let Some(cells) = history.get_base_row(branch, version, row)? else { return Ok(None) };
+        let indexes = table.columns.iter().map(|column| held.get_column_index(column.id));
+        let cells: Row =
+            indexes.map(|index| index.map_or(Value::Null, |it| cells[it].clone())).collect();
+        let uuid = KeyDeriver::new(table, key).derive_uuid(&cells, 0);
+        Ok(has_ordinal_of(&row.key, uuid).then_some(cells))
     }
 
     fn has_seen(self, write: &DecodedWrite) -> bool {

@@ -4,9 +4,11 @@
 //! any other way, as a group, a `DISTINCT` result or a row that looks it up is.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice::from_ref;
 
 use anabranch_table::{CanonicalTables, RowId, TableId};
 use anabranch_tree::BulkContext;
+use itertools::Itertools;
 
 use crate::analysis::Reference;
 use crate::execute::StepExecutor;
@@ -45,24 +47,24 @@ impl Passage<'_> {
     /// Returns the rows of the output that have `source` among their sources, in order. There are
     /// none if `source` is not in the input or is filtered out.
     pub fn find_targets(&self, source: &RowId) -> Result<Vec<RowId>> {
-        Ok(self.trace_row(source, Scope::Lineage)?.rows)
+        Ok(self.trace_row(from_ref(source), Scope::Lineage)?.rows)
     }
 
-    /// Returns the rows of the output that represent `source`: its copies, or else its derived
+    /// Returns the rows of the output that represent `sources`, one row or identical ones: its copies, or else its derived
     /// rows. There are none if the migration drops it. A row that was merely counted or looked up
     /// before a `DELETE` selected it is dropped.
-    pub fn find_successors(&self, source: &RowId) -> Result<Vec<RowId>> {
-        let copies = self.trace_row(source, Scope::Copies)?;
+    pub fn find_successors(&self, sources: &[RowId]) -> Result<Vec<RowId>> {
+        let copies = self.trace_row(sources, Scope::Copies)?;
         if !copies.rows.is_empty() {
             return Ok(copies.rows);
         }
         let scope = if copies.is_filtered { Scope::WholeRows } else { Scope::DerivedRows };
-        Ok(self.trace_row(source, scope)?.rows)
+        Ok(self.trace_row(sources, scope)?.rows)
     }
 
     /// Returns the copies of `source` and all rows that are derived from it.
     pub fn find_derived_rows(&self, source: &RowId) -> Result<Vec<RowId>> {
-        Ok(self.trace_row(source, Scope::DerivedRows)?.rows)
+        Ok(self.trace_row(from_ref(source), Scope::DerivedRows)?.rows)
     }
 
     /// Returns the rows of the output that an `INSERT` makes of some of `sources` and of no other
@@ -125,17 +127,17 @@ impl Passage<'_> {
         Ok(untraced)
     }
 
-    /// Returns the rows that are made of `source`, each with what it retains of the `cells` of
-    /// `source`. Derived rows are omitted if `source` stays in its table, unless `includes_derived`.
+    /// Returns the rows that are made of `sources`, one row or identical ones, each with what it retains
+    /// of their `cells`. Derived rows are omitted if a source stays in its table, unless `includes_derived`.
     pub fn trace_cells(
         &self,
-        source: &RowId,
+        sources: &[RowId],
         cells: &RetainedCells,
         includes_derived: bool,
     ) -> Result<BTreeMap<RowId, RetainedCells>> {
-        let own_table = self.data_flow.find_successor_table(source.table);
+        let own_table = self.data_flow.find_successor_table(sources[0].table);
         let mut tables = self.run.input.clone();
-        let mut rows = BTreeMap::from([(source.clone(), cells.clone())]);
+        let mut rows = BTreeMap::from_iter(sources.iter().map(|row| (row.clone(), cells.clone())));
         self.remove_absent(&tables, &mut rows)?;
         for (step, state) in self.data_flow.steps.iter().zip(&self.run.steps) {
             if step.is_local || rows.is_empty() {
@@ -143,9 +145,12 @@ impl Passage<'_> {
             }
             let executor = StepExecutor::new(self.context, step, &tables, &[]);
             let mut next = BTreeMap::<_, RetainedCells>::new();
-            for (row, cells) in &rows {
+            // Each of several identical rows leads to the copies of all, so they pass together.
+            for ((table, cells), group) in &rows.iter().chunk_by(|(row, cells)| (row.table, *cells))
+            {
+                let group = group.map(|(row, _)| row.clone()).collect();
                 for (target, cells) in
-                    pass_step(&executor, step, state, row, cells, includes_derived)?
+                    pass_step(&executor, step, state, (table, &group), cells, includes_derived)?
                 {
                     next.entry(target).or_default().add_cells(cells);
                 }
@@ -155,7 +160,7 @@ impl Passage<'_> {
             self.remove_absent(&tables, &mut rows)?;
         }
         if !includes_derived && !rows.keys().any(|row| Some(row.table) == own_table) {
-            return self.trace_cells(source, cells, true);
+            return self.trace_cells(sources, cells, true);
         }
         rows.retain(|row, cells| {
             cells.is_original &= Some(row.table) == own_table;
@@ -175,9 +180,9 @@ impl Passage<'_> {
         Ok(())
     }
 
-    fn trace_row(&self, source: &RowId, scope: Scope) -> Result<Trace> {
+    fn trace_row(&self, sources: &[RowId], scope: Scope) -> Result<Trace> {
         let (mut tables, mut is_filtered) = (self.run.input.clone(), false);
-        let mut rows = self.select_existing(&tables, [source.clone()].into())?;
+        let mut rows = self.select_existing(&tables, sources.iter().cloned().collect())?;
         for (step, state) in self.data_flow.steps.iter().zip(&self.run.steps) {
             if step.is_local || rows.is_empty() {
                 continue;
@@ -231,44 +236,44 @@ impl Passage<'_> {
     }
 }
 
-/// Returns the rows that `row` is or becomes after `step`, with what each retains of its `cells`.
+/// Returns the rows that `rows` of `table` are or become after `step`, with what each retains of their `cells`.
 fn pass_step(
     executor: &StepExecutor,
     step: &Step,
     state: &StepState,
-    row: &RowId,
+    (table, rows): (TableId, &BTreeSet<RowId>),
     cells: &RetainedCells,
     includes_derived: bool,
 ) -> Result<Vec<(RowId, RetainedCells)>> {
     let (copies, is_insert) = match &step.operation {
         Operation::Regroup(regroup @ Regroup { is_traced: true, is_insert, .. }) => {
-            (executor.follow_surviving_rows(regroup, state, [row.clone()].into())?, *is_insert)
+            (executor.follow_surviving_rows(regroup, state, rows.clone())?, *is_insert)
         }
         Operation::Regroup(_) | Operation::Rewrite(Rewrite { deletes: false, .. }) => {
-            ([row.clone()].into(), matches!(step.operation, Operation::Regroup(_)))
+            (rows.clone(), matches!(step.operation, Operation::Regroup(_)))
         }
-        _ => return Ok(vec![(row.clone(), cells.clone())]),
+        _ => return Ok(rows.iter().map(|row| (row.clone(), cells.clone())).collect()),
     };
     let mut results = Vec::new();
     for copy in copies {
-        if copy == *row && (is_insert || row.table != step.table.id) {
+        if rows.contains(&copy) && (is_insert || table != step.table.id) {
             results.push((copy, cells.clone()));
             continue;
         }
-        for producer in
-            step.list_producers().iter().filter(|it| it.origin == Origin::Row(row.table))
-        {
-            results.push((copy.clone(), cells.pass_producer(step, producer, row.table, true)));
+        for producer in step.list_producers().iter().filter(|it| it.origin == Origin::Row(table)) {
+            results.push((copy.clone(), cells.pass_producer(step, producer, table, true)));
         }
     }
     for producer in step.list_producers().iter().filter(|_| includes_derived) {
-        if producer.has_untraced_reference(row.table) {
-            let derived = cells.pass_producer(step, producer, row.table, false);
-            let rows = match is_insert {
-                true => executor.probe_surviving_rows(producer, state, row)?,
-                false => executor.probe_producer(producer, row)?,
-            };
-            results.extend(rows.into_iter().map(|row| (row, derived.clone())));
+        if producer.has_untraced_reference(table) {
+            let derived = cells.pass_producer(step, producer, table, false);
+            for row in rows {
+                let rows = match is_insert {
+                    true => executor.probe_surviving_rows(producer, state, row)?,
+                    false => executor.probe_producer(producer, row)?,
+                };
+                results.extend(rows.into_iter().map(|row| (row, derived.clone())));
+            }
         }
     }
     Ok(results)

@@ -107,3 +107,20 @@ fn late_write_to_one_of_many_identical_rows_has_linear_work() {
         }
     }
 }
+
+#[test]
+fn late_insert_of_an_identical_row_passes_a_rekey_and_a_move_with_linear_work() {
+    let old = create_database();
+    let commits = [old.commit("INSERT INTO issues VALUES (0, 0, 'old')")];
+    let new = old.migrate("ALTER TABLE issues REKEY id ON DUPLICATE KEEP").migrate(
+        "CREATE TABLE tasks (id UUID, project INTEGER, title TEXT, CONTENT KEY id ON DUPLICATE KEEP);
+         INSERT INTO tasks (project, title) SELECT project, title FROM issues WHERE project = 0;
+         DELETE FROM issues WHERE project = 0",
+    );
+    let context = new.history.get_context().clone().with_work_limit(100 * ROW_COUNT);
+    let request =
+        MergeRequest { commits: &commits, checks_late_commits: true, ..MergeRequest::default() };
+    let result =
+        new.history.with_context(context).merge(&new.branch, &LogTimeline::default(), request);
+    assert!(matches!(result, Ok(MergeOutcome::Merged(_))), "{:?}", result.err());
+}

@@ -100,19 +100,20 @@ impl LostCells<'_> {
             Representatives::from([(row.1.clone(), RetainedCells::from_table(table))]);
         for version in (row.0.0 + 1..=self.0.version.0).map(SchemaVersion) {
             inputs = std::mem::take(&mut outputs);
-            for (input, cells) in &inputs {
-                if tracer.read_head_value(&(SchemaVersion(version.0 - 1), input.clone()))?.is_none()
-                {
-                    return Ok(None);
-                }
+            let previous = SchemaVersion(version.0 - 1);
+            let Some(groups) = tracer.group_identical_rows(previous, inputs.keys())? else {
+                return Ok(None);
+            };
+            for group in groups.iter().flat_map(|it| it.chunk_by(|a, b| inputs[a] == inputs[b])) {
+                let cells = &inputs[&group[0]];
                 let Some(run) = branch.get_run(version) else {
-                    outputs.insert(input.clone(), cells.clone());
+                    outputs.extend(group.iter().map(|input| (input.clone(), cells.clone())));
                     continue;
                 };
                 let plan = history.get_plan(branch, version)?;
                 let passage = plan.get_passage(history.get_context(), run)?;
                 let includes_derived = includes_derived && version == self.0.version;
-                for (output, cells) in passage.trace_cells(input, cells, includes_derived)? {
+                for (output, cells) in passage.trace_cells(group, cells, includes_derived)? {
                     outputs.entry(output).or_default().add_cells(cells);
                 }
             }

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use anabranch_migrate::Source;
-use anabranch_table::{RowId, SchemaVersion};
+use anabranch_table::{DuplicateRule, RowId, SchemaVersion};
 use bytes::Bytes;
 
 use super::VersionedRow;
 use crate::base_view::LineageView;
+use crate::history::get_table;
 use crate::{Branch, History, Result};
 
 /// The rows that represent one older row directly before and after the checked migration.
@@ -41,27 +42,58 @@ impl SuccessorTracer<'_> {
         }
         for version in (row.0.0..self.version.0).map(SchemaVersion) {
             inputs = std::mem::take(&mut outputs);
-            for input in &inputs {
-                if self.read_head_value(&(version, input.clone()))?.is_none() {
-                    return Ok(None);
-                }
-                outputs.extend(self.pass_migration(SchemaVersion(version.0 + 1), input)?);
+            let Some(groups) = self.group_identical_rows(version, &inputs)? else {
+                return Ok(None);
+            };
+            for group in groups {
+                outputs.extend(self.pass_migration(SchemaVersion(version.0 + 1), group)?);
             }
         }
         Ok(Some(Successors { inputs, outputs }))
     }
 
-    /// Returns the base rows of `version` that represent `row` of the version before it.
-    fn pass_migration(self, version: SchemaVersion, row: &RowId) -> Result<Vec<RowId>> {
-        let record = self.history.get_record(self.branch, version)?;
-        let keeps_key = record.lineage_map.is_identity(row.table)
-            && self.is_in_base(&(version, row.clone()))?;
+    /// Groups the ascending `rows` of `version` that are identical under `ON DUPLICATE KEEP`. Returns `None`
+    /// if a commit has deleted one.
+    pub fn group_identical_rows<'r>(
+        self,
+        version: SchemaVersion,
+        rows: impl IntoIterator<Item = &'r RowId>,
+    ) -> Result<Option<Vec<Vec<RowId>>>> {
+        let schema = self.history.get_schema(self.branch, version)?;
+        let (mut groups, mut previous) = (Vec::<Vec<RowId>>::new(), None);
+        for row in rows {
+            let Some(value) = self.read_head_value(&(version, row.clone()))? else {
+                return Ok(None);
+            };
+            let key = get_table(&schema, row.table)?.content_key.as_ref();
+            let content =
+                key.filter(|it| it.on_duplicate == DuplicateRule::Keep).map(|_| (row.table, value));
+            match groups.last_mut().filter(|_| content.is_some() && content == previous) {
+                Some(group) => group.push(row.clone()),
+                None => groups.push(vec![row.clone()]),
+            }
+            previous = content;
+        }
+        Ok(Some(groups))
+    }
+
+    /// Returns the base rows of `version` that represent the identical `rows` of the version before it.
+    fn pass_migration(self, version: SchemaVersion, rows: Vec<RowId>) -> Result<Vec<RowId>> {
         // Late commits reach only those tables of an irreproducible migration that it leaves alone.
-        let Some(run) = self.branch.get_run(version).filter(|_| !keeps_key) else {
-            return Ok(vec![row.clone()]);
-        };
-        let plan = self.history.get_plan(self.branch, version)?;
-        Ok(plan.get_passage(self.history.get_context(), run)?.find_successors(row)?)
+        let Some(run) = self.branch.get_run(version) else { return Ok(rows) };
+        let record = self.history.get_record(self.branch, version)?;
+        let (mut successors, mut moved) = (Vec::new(), Vec::new());
+        for row in rows {
+            let keeps_key = record.lineage_map.is_identity(row.table)
+                && self.is_in_base(&(version, row.clone()))?;
+            if keeps_key { &mut successors } else { &mut moved }.push(row);
+        }
+        if !moved.is_empty() {
+            let plan = self.history.get_plan(self.branch, version)?;
+            let passage = plan.get_passage(self.history.get_context(), run)?;
+            successors.extend(passage.find_successors(&moved)?);
+        }
+        Ok(successors)
     }
 
     /// Returns the rows of the previous version that the base row `row` is a copy of.

@@ -25,20 +25,35 @@ The model that tested this fix showed that the last part lost to the resolutions
 their value conflicts. `theirs` skips a resolution whose row is the result of the writes before it, so that it does not hide a part
 that arrives later (`remote/middle_part_recovered_last_loses_increment`).
 
+The mixed orders still failed where a choice had fallen back to retracting an older part's write:
+
+- The retraction later won against the middle part (`remote/middle_part_recovered_last_keeps_former_key`). If the log has only such
+  retractions, `theirs` now takes the rows of that part. A revert still wins: its author had pulled the write.
+- A retracted delete restored its children, although a lost commit had only reinserted the parent. `theirs` now writes the parent, and
+  skips that write once the reinsert arrives. An unpushed delete is still retracted.
+- `ours` undid a key update, or uncovered a replaced maximum (`remote/ours_after_recovery_across_migration_keeps_maximum`). It now writes
+  the conflicting cells, or the parent of a conflicting reference.
+
 ## Attempts that failed
 
 Writing the whole row for a conflict between two updates hid the increments of a still older part. Only the conflicting cells are
 written now.
 
+Writing the parent also for a delete of an older version kept the children deleted. But that write hid the reinsert, so the parent kept
+the backup's values in 2 combinations. That was undone.
+
 ## Cost
 
-`theirs` cannot discard a recovered write that meets only lost commits; `revert` can. Only recoveries from the newest part to the
-oldest are tested in all combinations. The two mixed orders still fail
-that matrix. If the middle part is last, 3 of 729 combinations give a wrong parent row, and some restore a deleted child
-(`remote/middle_part_recovered_last_keeps_former_key`, an expected failure). If the newest part is last, `ours` is refused for some key
-updates, and without key updates and child inserts 5 of 343 combinations keep a replaced maximum.
+`theirs` cannot discard a recovered write that meets only lost commits; `revert` can.
+
+Without a migration, all six orders give the lost rows in all 729 combinations. With one after the oldest part, two orders still fail:
+
+| Order | Result | Expected failure |
+|---|---|---|
+| Newest, oldest, middle | A child returns if the middle part reinserted its deleted parent, and `theirs` is refused for some key updates | `remote/recovery_across_migration_restores_deleted_child` |
+| Middle, newest, oldest | In 2 combinations, the initial value of a counter counts twice | `remote/recovery_across_migration_counts_insert_twice` |
 
 ## Tests
 
-`three_parts_of_a_lost_history_give_its_rows` in `crates/client/tests/client/recovered_rows.rs`, and
+The `three_parts_of_a_lost_history_give_its_rows` tests in `crates/client/tests/client/recovered_rows.rs`, and
 `third_part_of_a_lost_history_does_not_restore_a_maximum_of_the_first` in `crates/client/tests/client/backups.rs`.

@@ -193,27 +193,49 @@ fn recent_clone_supplies_the_rows_that_its_commits_of_older_versions_depend_on()
     assert_eq!(recent.query(STEPS), "0|0, 20|2");
 }
 
+/// Recovers three parts in `order`, where 0 is the oldest. `version` is published after that one.
+fn check_three_parts(order: [usize; 3], version: u32) {
+    let mut remote = start_remote(OPERATIONS.len().pow(3));
+    let mut first = remote.create_clone("first");
+    commit_part(&first, 1, 3);
+    upgrade(&first, version);
+    push_long_history(&first, 1);
+    let mut second = remote.create_clone("second");
+    commit_part(&second, 2, 3);
+    push_long_history(&second, 1000);
+    let mut third = remote.create_clone("third");
+    commit_part(&third, 3, 3);
+    let expected = [JOBS, STEPS].map(|query| third.query(query));
+    restore_backup(&mut remote, &mut [&mut first, &mut second, &mut third]);
+    for (step, &part) in order.iter().enumerate() {
+        let is_newest = order[..step].iter().all(|recovered| *recovered < part);
+        recover([&first, &second, &third][part], if is_newest { Side::Ours } else { Side::Theirs });
+    }
+    assert_converged(&remote, &[&first, &second, &third]);
+    assert_rows(&first, &expected);
+}
+
 #[test]
 fn three_parts_of_a_lost_history_give_its_rows() {
-    for version in [1, 2] {
-        let mut remote = start_remote(OPERATIONS.len().pow(3));
-        let mut first = remote.create_clone("first");
-        commit_part(&first, 1, 3);
-        upgrade(&first, version);
-        push_long_history(&first, 1);
-        let mut second = remote.create_clone("second");
-        commit_part(&second, 2, 3);
-        push_long_history(&second, 1000);
-        let mut third = remote.create_clone("third");
-        commit_part(&third, 3, 3);
-        let expected = [JOBS, STEPS].map(|query| third.query(query));
-        restore_backup(&mut remote, &mut [&mut first, &mut second, &mut third]);
-        recover(&third, Side::Ours);
-        recover(&second, Side::Theirs);
-        recover(&first, Side::Theirs);
-        assert_converged(&remote, &[&first, &second, &third]);
-        assert_rows(&first, &expected);
+    [1, 2].into_iter().for_each(|version| check_three_parts([2, 1, 0], version));
+}
+
+#[test]
+fn three_parts_of_a_lost_history_give_its_rows_if_the_newest_is_last() {
+    for order in [[1, 0, 2], [0, 1, 2]] {
+        [1, 2].into_iter().for_each(|version| check_three_parts(order, version));
     }
+}
+
+#[test]
+fn three_parts_of_a_lost_history_give_its_rows_if_the_middle_one_is_last() {
+    check_three_parts([2, 0, 1], 1);
+    [1, 2].into_iter().for_each(|version| check_three_parts([0, 2, 1], version));
+}
+
+#[test]
+fn three_parts_of_a_lost_history_give_its_rows_if_only_the_oldest_is_out_of_order() {
+    check_three_parts([1, 2, 0], 1);
 }
 
 #[test]
@@ -245,4 +267,42 @@ fn last_part_of_a_lost_history_does_not_lose_to_the_resolutions_of_the_others() 
         assert_converged(&remote, &[&first, &second, &third]);
         assert_eq!(first.query(JOBS), "0|again|9|21, 1|new|7|1");
     }
+}
+
+#[test]
+fn unpushed_delete_that_loses_to_a_newer_part_restores_its_children() {
+    let mut remote = start_remote(1);
+    let mut old = remote.create_clone("old");
+    old.commit_sql("INSERT INTO comments VALUES (0, 'pushed')");
+    old.sync();
+    old.commit_sql("DELETE FROM jobs");
+    push_long_history(&remote.create_clone("lost"), 1);
+    let mut recent = remote.create_clone("recent");
+    recent.commit_sql("UPDATE jobs SET name = 'recent'");
+    recent.sync();
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    recover(&recent, Side::Ours);
+    recover(&old, Side::Theirs);
+    assert_rows(&old, &["0|recent|9|10", "0|0"].map(str::to_owned));
+}
+
+#[test]
+fn revert_after_a_recovery_wins_against_a_part_that_is_recovered_later() {
+    let mut remote = start_remote(1);
+    let mut first = remote.create_clone("first");
+    let id = first.commit_sql("UPDATE jobs SET name = 'first'");
+    push_long_history(&first, 1);
+    let mut second = remote.create_clone("second");
+    second.commit_sql("UPDATE jobs SET name = 'second'");
+    push_long_history(&second, 1000);
+    let mut third = remote.create_clone("third");
+    restore_backup(&mut remote, &mut [&mut first, &mut second, &mut third]);
+    recover(&third, Side::Ours);
+    recover(&first, Side::Theirs);
+    first.sync();
+    first.revert(&id.to_string()).unwrap();
+    first.sync();
+    recover(&second, Side::Theirs);
+    second.sync();
+    assert_eq!(second.query("SELECT name FROM jobs"), "name0");
 }

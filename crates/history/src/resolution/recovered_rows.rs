@@ -17,7 +17,7 @@ use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{DecodedWrite, LostAncestors, WriteReader, add_difference};
 use crate::stamp::Stamp;
-use crate::{Conflict, ConflictKind, HistoryError, Result, RowDelta, WriteKind};
+use crate::{AmendmentKind, Conflict, ConflictKind, HistoryError, Result, RowDelta, WriteKind};
 
 /// The result of a row's writes in the order of the lost history.
 struct ReplayedRow {
@@ -37,7 +37,19 @@ impl Choice<'_> {
         if self.sides.get_reader().recovery_grafts.is_empty() || !conflict.consequences.is_empty() {
             return Ok(false);
         }
-        let (mut rows, mut indexes) = (self.list_incoming_rows(conflict)?, None);
+        let side = self.merge.incoming_side;
+        let is_reset = |write: &SideWrite| write.is_own && !write.is_update();
+        let mut is_whole_row = conflict.kind != ConflictKind::Cell
+            || self.winner != side
+            || self.list_side_writes(side, &conflict.rows)?.iter().any(is_reset);
+        let mut rows = match self.list_incoming_rows(conflict) {
+            // The general rule can decide between cells without the older row.
+            Err(HistoryError::RefusedChoice(_)) if !is_whole_row => Vec::new(),
+            rows => rows?,
+        };
+        if rows.is_empty() && self.opposes_only_earlier_recovery(conflict)? {
+            rows = self.list_side_rows(side, conflict)?;
+        }
         if let ([row], ConflictKind::Cell | ConflictKind::Existence) =
             (&conflict.rows[..], conflict.kind)
             && rows.is_empty()
@@ -45,17 +57,26 @@ impl Choice<'_> {
             && let Some(ReplayedRow { cells, has_reset }) = self.replay_row(row)?
         {
             rows.push(cells);
-            // The other cells of the base row may still lack the writes of an older part.
-            if conflict.kind == ConflictKind::Cell && !has_reset {
-                let table = get_table(&self.merged_rows.schema, row.table)?;
-                let names = conflict.columns.iter();
-                indexes = Some(names.filter_map(|it| table.find_column_index(it)).collect_vec());
-            }
+            is_whole_row = has_reset;
+        }
+        if rows.is_empty() && self.lacks_lost_reinsert(conflict)? {
+            rows = self.list_side_rows(self.winner, conflict)?;
+        }
+        // The other cells may still lack the writes of another part.
+        let mut indexes = None;
+        if conflict.kind == ConflictKind::Cell && !is_whole_row {
+            let table = get_table(&self.merged_rows.schema, conflict.rows[0].table)?;
+            let names = conflict.columns.iter();
+            indexes = Some(names.filter_map(|it| table.find_column_index(it)).collect_vec());
         }
         let (ConflictedMerge { history, merged, .. }, mut is_changed) = (*self.merge, false);
         for (row, chosen) in conflict.rows.iter().zip(rows) {
             let current = self.merged_rows.get_row(history.get_nodes(), row.table, &row.key)?;
-            if conflict.kind.is_write_conflict() || chosen != current {
+            // A write of the parent accepts the references that its author had.
+            if conflict.kind.is_write_conflict()
+                || conflict.kind == ConflictKind::ReusedKey
+                || chosen != current
+            {
                 let writes = &mut resolution.writes;
                 writes.set_row(
                     history,
@@ -69,6 +90,24 @@ impl Choice<'_> {
             }
         }
         Ok(is_changed)
+    }
+
+    /// Returns the rows of `conflict` as `side` has them, or none if it does not hold their version.
+    fn list_side_rows(&self, side: Side, conflict: &Conflict) -> Result<Vec<Option<Row>>> {
+        let rows =
+            conflict.rows.iter().map(|row| self.merge.find_side_row(side, self.version, row));
+        Ok(rows.collect::<Result<Option<_>>>()?.unwrap_or_default())
+    }
+
+    /// Returns whether the incoming side made `write`, and an entry of the lost log had it.
+    fn is_published(&self, write: &SideWrite) -> bool {
+        let mut commits = self.incoming.commits.iter().enumerate();
+        write.is_own
+            && commits.rfind(|(_, it)| it.commit.is_header()).is_some_and(|(offset, header)| {
+                header
+                    .get_stamp(self.incoming.first_position + offset as u64)
+                    .descends_from(&write.stamp)
+            })
     }
 
     fn list_side_writes(&self, side: Side, rows: &[RowId]) -> Result<Vec<SideWrite>> {
@@ -86,12 +125,12 @@ impl Choice<'_> {
     fn list_incoming_rows(&self, conflict: &Conflict) -> Result<Vec<Option<Row>>> {
         let (grafts, version) = (&self.sides.get_reader().recovery_grafts, self.version);
         let (side, is_winner) = (self.merge.incoming_side, self.winner == self.merge.incoming_side);
-        let is_reset = |write: &SideWrite| write.is_own && !write.is_update();
         let concerns_whole_rows = match conflict.kind {
-            ConflictKind::Existence | ConflictKind::Unique | ConflictKind::ForeignKey => true,
-            ConflictKind::Cell => {
-                !is_winner || self.list_side_writes(side, &conflict.rows)?.iter().any(is_reset)
-            }
+            ConflictKind::Cell
+            | ConflictKind::Existence
+            | ConflictKind::Unique
+            | ConflictKind::ForeignKey => true,
+            ConflictKind::ReusedKey => is_winner,
             _ => false,
         };
         let mut stamps = self.incoming.list_stamped_commits().map(|(stamp, _)| stamp);
@@ -121,6 +160,60 @@ impl Choice<'_> {
             ))),
             rows => Ok(rows.unwrap_or_default()),
         }
+    }
+
+    /// Returns whether the incoming writes of `conflict` were lost, and the log has only retracted their
+    /// ancestors in the recovery of those. That choice was made for lack of the incoming writes.
+    fn opposes_only_earlier_recovery(&self, conflict: &Conflict) -> Result<bool> {
+        let (reader, side) = (self.sides.get_reader(), self.merge.incoming_side);
+        if self.winner == side || !conflict.kind.is_write_conflict() {
+            return Ok(false);
+        }
+        let incoming = self.list_side_writes(side, &conflict.rows)?;
+        let mut has_retraction = false;
+        for write in self.list_side_writes(self.winner, &conflict.rows)? {
+            if write.is_own || write.undo != AmendmentKind::Restore {
+                return Ok(false);
+            }
+            for retraction in write.amended.iter().flat_map(|it| it.list_retractions()) {
+                let lost =
+                    LostAncestors::find(&reader.recovery_grafts, retraction, WriteKind::Resolution);
+                if !lost.is_some_and(|lost| {
+                    incoming.iter().all(|it| self.is_published(it) && lost.may_contain(&it.stamp))
+                }) || reader.has_pulled(retraction, &write.stamp)?
+                {
+                    return Ok(false);
+                }
+                has_retraction = true;
+            }
+        }
+        Ok(has_retraction && !incoming.is_empty())
+    }
+
+    /// Returns whether the incoming part has deleted a row of `conflict` that the log's newer part still
+    /// had. A commit between them, which is still lost, has then inserted it again. Retracting the
+    /// delete would also undo its foreign key actions.
+    fn lacks_lost_reinsert(&self, conflict: &Conflict) -> Result<bool> {
+        let (grafts, side) = (&self.sides.get_reader().recovery_grafts, self.merge.incoming_side);
+        if self.winner == side
+            || !matches!(conflict.kind, ConflictKind::Existence | ConflictKind::ForeignKey)
+        {
+            return Ok(false);
+        }
+        let incoming = self.list_side_writes(side, &conflict.rows)?;
+        let Some(delete) = incoming.last().filter(|it| it.is_removal() && self.is_published(it))
+        else {
+            return Ok(false);
+        };
+        let opposing = self.list_side_writes(self.winner, &conflict.rows)?;
+        let follows_delete = |write: &SideWrite| {
+            let lost = LostAncestors::find(grafts, &write.stamp, WriteKind::Edit);
+            write.is_own
+                && lost.is_some_and(|it| !it.are_recovered() && it.may_contain(&delete.stamp))
+        };
+        Ok(incoming.iter().all(|it| (it.version, &it.row) == (self.version, &delete.row))
+            && !opposing.is_empty()
+            && opposing.iter().all(follows_delete))
     }
 
     /// Returns the result of the incoming writes to `row` followed by those of the log, if the former
@@ -170,6 +263,14 @@ impl Choice<'_> {
             if write.write.kind == WriteKind::Resolution && !write.is_update() {
                 let ancestors = writes.iter().filter(|it| write.stamp.descends_from(&it.stamp));
                 let ancestors = ancestors.copied().collect_vec();
+                // So would the row that has substituted for a lost insert after a delete.
+                let find_reset = |writes: &[&DecodedWrite]| {
+                    let reset = writes.iter().rfind(|it| !it.is_update());
+                    reset.filter(|it| may_be_lost(&it.stamp)).map(|it| it.is_delete())
+                };
+                if (find_reset(&ancestors), find_reset(&writes)) == (Some(true), Some(false)) {
+                    continue;
+                }
                 if ancestors.iter().any(|it| may_be_lost(&it.stamp))
                     && let Some(replayed) = self.apply_writes(row, position, &ancestors)?
                     && replayed.cells.as_ref() == write.get_inserted_row()

@@ -25,8 +25,8 @@ would leave a branch that can never be pushed again.
 
 ## Cost
 
-Merged branches must be deleted before an unforced retirement. A branch that has upgraded still accepts a revert of a commit of the retired
-version, and one that `--force` left behind accepts any commit. Merging those into `main` fails with an error that names them.
+Merged branches must be deleted before an unforced retirement. A branch that has upgraded also accepted
+[a revert at the retired version](bug-branch-reverts-retired-commit.md). One that `--force` left behind accepts any commit. Merging those into `main` fails with an error that names them.
 
 ## Tests
 

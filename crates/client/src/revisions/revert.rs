@@ -5,11 +5,12 @@ use anabranch_history::{
     Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, HistoryError, LogTimeline,
 };
 use anabranch_mirror::MissingHistory;
+use anabranch_protocol::DEFAULT_BRANCH;
 
 use super::RevisionReader;
 use super::diff::{is_merge_commit, list_commit_parts};
 use super::rewrite::merge_separated;
-use crate::announcement::finish_merge;
+use crate::announcement::{create_short_timeout_connections, finish_merge};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
@@ -71,6 +72,7 @@ pub(crate) fn revert_commit(
     if commit.amendments.is_empty() {
         return Ok(None);
     }
+    require_live_version(&update, commit)?;
     update.set_head(head);
     update.state.branch.tips = find_tips(&commits);
     finish_merge(update, &work_versions).map(|()| Some(commit.id()))
@@ -110,4 +112,30 @@ fn merge_revert(
         }
         content.amendments.extend(actions);
     }
+}
+
+/// Fails if `revert` writes to an older version that the remote's default branch has retired, so that it
+/// could never merge this branch. A remote that does not answer prevents nothing.
+fn require_live_version(update: &Update, revert: &Commit) -> Result<()> {
+    let version = revert.get_oldest_written_version().filter(|it| *it < update.get_version());
+    let Some((version, upstream)) = version.zip(update.state.branch.upstream.as_ref()) else {
+        return Ok(());
+    };
+    let connections = create_short_timeout_connections(&update.storage);
+    let remote = connections.get_remote_branch(update, Some(&upstream.remote));
+    let Some(status) = remote.ok().and_then(|it| it.client.get_database_status().ok()) else {
+        return Ok(());
+    };
+    let mut branches = status.branches.iter();
+    if !branches.any(|it| it.name == DEFAULT_BRANCH && version < it.first_live_version) {
+        return Ok(());
+    }
+    Err(Error::refuse_with_hint(
+        ErrorCode::SchemaVersion,
+        format!(
+            "the commit was written at schema version {version}, which the remote's branch \
+             {DEFAULT_BRANCH:?} has retired"
+        ),
+        "print its rows with `anabranch show`, and make the opposite change with `anabranch sql`",
+    ))
 }

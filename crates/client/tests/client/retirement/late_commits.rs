@@ -48,3 +48,23 @@ fn the_merge_of_another_branch_waits_for_that_of_main() {
     worker.merge("origin/feature", ConflictPolicy::Stop).unwrap();
     assert_eq!(worker.query(SELECT_NOTES), "feature, late, task");
 }
+
+#[test]
+fn branch_refuses_a_revert_at_a_version_that_main_has_retired() {
+    let (remote, admin) = start_remote();
+    commit_note(&admin, "old");
+    let id = admin.read_log(None).unwrap().next().unwrap().unwrap().id.to_string();
+    publish_version(&admin, 2);
+    admin.create_branch("task", None, true).unwrap();
+    commit_note(&admin, "task");
+    admin.sync();
+    assert!(try_retire(&remote, false));
+    let notes = admin.query(SELECT_NOTES);
+    assert_fails(admin.revert(&id), ErrorCode::SchemaVersion);
+    assert_eq!((admin.query(SELECT_NOTES), admin.count_unpushed()), (notes, 0));
+    admin.commit_sql("DELETE FROM notes");
+    admin.switch_branch("main").unwrap();
+    admin.merge("task", ConflictPolicy::Stop).unwrap();
+    admin.sync();
+    assert_eq!(admin.query_at("origin/main", SELECT_NOTES), "");
+}

@@ -29,4 +29,5 @@ One more request in such a pull. Any local branch that follows a second remote b
 
 ## Tests
 
-`retirement_waits_for_a_late_commit_that_only_a_second_remote_has` in `crates/client/tests/client/sync/remotes.rs`.
+`retirement_waits_for_a_late_commit_that_only_a_second_remote_has` and
+`retirement_waits_for_a_late_commit_that_a_saved_branch_has_synced_to_a_second_remote` in `crates/client/tests/client/sync/remotes.rs`.

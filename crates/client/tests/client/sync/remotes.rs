@@ -180,3 +180,27 @@ fn retirement_waits_for_a_late_commit_that_only_a_second_remote_has() {
     client.retire_version("main", SchemaVersion(1), false).unwrap();
     assert_eq!(remote.create_clone("other").query("SELECT view_count FROM issues"), "1, 1");
 }
+
+#[test]
+fn retirement_waits_for_a_late_commit_that_a_saved_branch_has_synced_to_a_second_remote() {
+    let remote = Remote::start_tracker();
+    let (clone, client) = (remote.create_clone("clone"), remote.cluster.create_client("tracker"));
+    clone.commit_sql(INCREMENT);
+    let publisher = remote.open_clone("founder", remote.get_options());
+    publisher.migrate_to(2);
+    publisher.push(SWITCH).unwrap();
+    publisher.sync();
+    publisher.create_branch("task", None, true).unwrap();
+    publisher.sync();
+    clone.migrate_from_remote();
+    clone.add_remote("mirror", &remote.cluster.get_url("mirror").to_string()).unwrap();
+    clone.repository.sync(Some("mirror"), ConflictPolicy::Stop).unwrap();
+    clone.switch_branch("task").unwrap();
+    clone.try_pull().unwrap();
+    let error = client.retire_version("main", SchemaVersion(1), false).unwrap_err();
+    assert!(error.to_string().contains("[\"clone\"]"), "{error}");
+    clone.switch_branch("main").unwrap();
+    clone.sync();
+    client.retire_version("main", SchemaVersion(1), false).unwrap();
+    assert_eq!(remote.create_clone("other").query("SELECT view_count FROM issues"), "1, 1");
+}

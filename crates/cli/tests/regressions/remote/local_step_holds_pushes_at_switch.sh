@@ -1,0 +1,17 @@
+#!/usr/bin/env bash
+# The switch to a migration that fills a local table from synced ones does not hold the pushes of its branch.
+. "$(dirname "$0")/../common.sh"
+create_database "CREATE TABLE samples (value INTEGER); CREATE TABLE t (id INTEGER PRIMARY KEY)" \
+  "$(render_series 4000) INSERT INTO t SELECT i FROM series" a probe
+# The control pushes to another branch.
+[ -z "${CONTROL:-}" ] || { run_command probe switch -c work; run_command probe sync; }
+apply_migration a "CREATE LOCAL TABLE lengths (id INTEGER PRIMARY KEY, length INTEGER);
+  INSERT INTO lengths SELECT id, length(replace(printf('%0100000d', id), '0', 'ab')) FROM t"
+measure_wall_ms run_command a push --upgrade >upgrade_ms &
+upgrade_process_id=$!
+stall_ms=$(while commit_sql probe "INSERT INTO samples VALUES (1)"; do
+  measure_wall_ms try_command probe push 2>/dev/null
+  kill -0 $upgrade_process_id 2>/dev/null || break
+done | compute_maximum)
+wait $upgrade_process_id
+assert_ratio "longest push relative to the upgrade" "$stall_ms" "$(<upgrade_ms)" 0.5

@@ -6,7 +6,10 @@
 
 use anabranch_history::{Branch, Commit, CommitId, EntryReference};
 use anabranch_table::SchemaVersion;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// The most marks of commits in doubt that are read. They take a quarter of a clone's state file.
+const MAX_MARK_COUNT: usize = 256;
 
 /// What a branch knows about its upstream. Positions are those of the branch's own log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +24,7 @@ pub(crate) struct PushProgress {
     /// An entry of the upstream that has the commits that are acknowledged and not yet pulled.
     acknowledging_entry: Option<EntryReference>,
     /// The last commit of each unanswered push that no later push included. Usually that is one.
+    #[serde(deserialize_with = "deserialize_newest_marks")]
     last_commits_in_doubt: Vec<CommitId>,
     /// The newest version that the upstream was seen at.
     pub upstream_version: SchemaVersion,
@@ -115,5 +119,34 @@ impl PushProgress {
     /// Records that no earlier push can deliver an unacknowledged commit any more.
     pub fn mark_settled(&mut self) {
         self.last_commits_in_doubt.clear();
+    }
+}
+
+/// Release 0.1.0 added a mark for each unanswered push until its state file was full, although each
+/// mark covers all earlier commits.
+fn deserialize_newest_marks<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<CommitId>, D::Error> {
+    let mut marks = Vec::deserialize(deserializer)?;
+    marks.drain(..marks.len().saturating_sub(MAX_MARK_COUNT));
+    Ok(marks)
+}
+
+#[cfg(test)]
+mod tests {
+    use anabranch_base::{decode, encode};
+    use anabranch_history::CommitContent;
+    use anabranch_store::MAX_STATE_LENGTH;
+
+    use super::*;
+
+    #[test]
+    fn marks_that_fill_a_state_file_are_reduced_to_the_newest() {
+        let create_id = |time| Commit::new(CommitContent { time, ..CommitContent::default() }).id();
+        let last_commits_in_doubt = (1..=1020).map(create_id).collect();
+        let encoded = encode(&PushProgress { last_commits_in_doubt, ..PushProgress::default() });
+        let progress: PushProgress = decode("push progress", &encoded).unwrap();
+        assert!(progress.ends_push_in_doubt(create_id(1020)));
+        assert!(encode(&progress).len() < MAX_STATE_LENGTH / 2);
     }
 }

@@ -219,7 +219,7 @@ pub(super) fn settle_outdated_claim(exchange: &mut Exchange) -> StepResult<()> {
 }
 
 /// Returns the unacknowledged commits that the remote has, and the claim if it has that.
-fn settle_pushes(exchange: &mut Exchange) -> StepResult<HashSet<CommitId>> {
+pub(super) fn settle_pushes(exchange: &mut Exchange) -> StepResult<HashSet<CommitId>> {
     let settlement = request_settlement(exchange)?;
     record_settlement(exchange, settlement)
 }

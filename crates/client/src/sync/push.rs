@@ -3,14 +3,15 @@
 //! A commit is marked as in doubt before it is sent, and stays so until a push status excludes
 //! every earlier attempt. Pushing it again is always safe, because the remote skips known commits.
 
+use anabranch_base::ErrorCode;
 use anabranch_history::{Conflict, ConflictKind, EntryReference};
 use anabranch_mirror::VersionRange;
 use anabranch_protocol::{DEFAULT_BRANCH, PushStatus};
 use anabranch_table::SchemaVersion;
 
 use super::batches::{PushPlan, push_batches};
-use super::claim::{push_claim, settle_outdated_claim};
-use super::exchange::{Exchange, StepResult};
+use super::claim::{push_claim, settle_outdated_claim, settle_pushes};
+use super::exchange::{Exchange, Interruption, StepResult};
 use super::other_remotes::select_upstream;
 use super::remote_upgrade::{UpgradeMode, upgrade_remote};
 use super::round_trip::{FetchedMirror, PullTarget, ReceivedReply};
@@ -69,7 +70,17 @@ pub(super) fn push_commits(
         {
             upgrade_remote(exchange, UpgradeMode::Switch)?
         }
-        UpgradeMode::Refuse => verify_local_upgrade(exchange)?,
+        UpgradeMode::Refuse => match verify_local_upgrade(exchange) {
+            // The claim cannot be sent again, so only a settlement ends its doubt.
+            Err(Interruption::Failure(error))
+                if error.get_code() == ErrorCode::SchemaVersion
+                    && exchange.update.state.claim_in_doubt.is_some() =>
+            {
+                settle_pushes(exchange)?;
+                return request_pull_of_claim(exchange).ok_or(error.into());
+            }
+            result => result?,
+        },
         mode => upgrade_remote(exchange, mode)?,
     }
     if exchange.report.staged_version.is_some() {
@@ -84,10 +95,8 @@ pub(super) fn push_commits(
         if pending.is_empty() {
             return Ok(PushResult::Accepted(None));
         }
-        // The accepted claim blocks `migrate` until it is pulled, so a version error must wait.
-        if exchange.update.state.claim_in_doubt.is_some() {
-            let tip = exchange.update.get_head().get_tip();
-            return Ok(PushResult::Refused(Refusal { conflicts: Vec::new(), tip }));
+        if let Some(result) = request_pull_of_claim(exchange) {
+            return Ok(result);
         }
     }
     let (head, range) = (exchange.update.get_head(), exchange.update.get_pull_range([]));
@@ -116,6 +125,13 @@ pub(super) fn push_commits(
         }
         Some(_) => Err(create_version_error(head, &reply.chain).into()),
     }
+}
+
+/// Returns the result that causes a pull, if an accepted claim waits for one. That claim blocks
+/// `migrate`, so the pull must precede a version error.
+fn request_pull_of_claim(exchange: &Exchange) -> Option<PushResult> {
+    let refusal = Refusal { conflicts: Vec::new(), tip: exchange.update.get_head().get_tip() };
+    exchange.update.state.claim_in_doubt.map(|_| PushResult::Refused(refusal))
 }
 
 /// Returns whether the remote branch lacks migrations that it had published and that the default branch

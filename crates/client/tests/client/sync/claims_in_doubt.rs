@@ -194,3 +194,18 @@ fn accepted_claim_does_not_block_the_migration_that_its_sync_asks_for() {
         assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
     }
 }
+
+#[test]
+fn sync_settles_the_claim_of_a_clone_that_is_newer_than_its_remote() {
+    let mut remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    clone.migrate_to(2);
+    remote.cluster.stop_node(0);
+    let options = Options { retry_timeout: Some(Duration::ZERO), ..remote.get_options() };
+    assert_fails(remote.open_clone("clone", options).claim(CLAIM), ErrorCode::Unavailable);
+    remote.cluster.start_node(0);
+    assert!(clone.get_status().unwrap().claim_in_doubt.is_some());
+    assert_fails(clone.try_sync(), ErrorCode::SchemaVersion);
+    assert_eq!(clone.get_status().unwrap().claim_in_doubt, None);
+    assert_eq!(clone.query(CLAIM_ROW_COUNTS), "0|0");
+}

@@ -9,7 +9,9 @@ use std::path::Path;
 
 use anabranch_base::{ErrorCode, Hasher};
 use anabranch_protocol::{CloneAncestry, CloneId, FormerId, MAX_FORMER_ID_COUNT};
-use anabranch_store::{FileIdentity, FileSystem, IoResultExt, OpenMode, StateFile};
+use anabranch_store::{
+    FileIdentity, FileSystem, IoResultExt, OpenMode, StateFile, open_with_owner,
+};
 use serde::{Deserialize, Serialize};
 
 use super::CloneState;
@@ -57,7 +59,8 @@ impl Fingerprint {
     pub fn create(file_system: &dyn FileSystem, state_file: &StateFile) -> Result<Self> {
         let path = state_file.path().with_file_name(SENTINEL_FILE);
         if !file_system.exists(&path).with_path("stat", &path)? {
-            file_system.open(&path, OpenMode::OpenOrCreate).with_path("create", &path)?;
+            open_with_owner(file_system, &path, OpenMode::OpenOrCreate, state_file.path())
+                .with_path("create", &path)?;
         }
         let directory = path.parent().unwrap_or(Path::new("."));
         file_system.sync_directory(directory).with_path("sync", directory)?;

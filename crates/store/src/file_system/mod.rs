@@ -21,6 +21,7 @@ pub use os::OsFileSystem;
 pub use pacing::BulkPriority;
 use serde::{Deserialize, Serialize};
 pub(crate) use sharing::SharingFileSystem;
+pub use sharing::open_with_owner;
 pub use simulated::SimulatedFileSystem;
 
 use crate::error::{IoResultExt, StoreError, ignore_kind, ignore_not_found};

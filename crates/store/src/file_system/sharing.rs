@@ -15,6 +15,37 @@ const SET_GROUP_ID: u32 = 0o2000;
 const GROUP_WRITE: u32 = 0o020;
 const OTHER_WRITE: u32 = 0o002;
 
+/// Opens or creates `path`. If root creates it, it gets the permissions of the file `template_path`.
+pub fn open_with_owner(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    mode: OpenMode,
+    template_path: &Path,
+) -> io::Result<Arc<dyn File>> {
+    if file_system.get_user_id() == Some(0)
+        && let Some(template) = file_system.find_metadata(template_path)?
+        && template.permissions.user_id != 0
+    {
+        match create_file(file_system, path, template.permissions) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
+            result => return result,
+        }
+    }
+    file_system.open(path, mode)
+}
+
+fn create_file(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    permissions: Permissions,
+) -> io::Result<Arc<dyn File>> {
+    let temporary = generate_temporary_path(file_system, path);
+    let file = file_system.open(&temporary, OpenMode::CreateNew)?;
+    let permissions = Permissions { mode: permissions.mode & 0o666, ..permissions };
+    let result = file_system.publish_with_permissions(&temporary, path, permissions);
+    result.map(|()| file).inspect_err(|_| drop(file_system.remove_file(&temporary)))
+}
+
 /// Differs from `inner` only in what it creates below `directory`.
 pub(crate) struct SharingFileSystem {
     pub inner: Arc<dyn FileSystem>,
@@ -45,14 +76,6 @@ impl SharingFileSystem {
         let is_default = mode == 0o700 && template.user_id == user_id;
         Ok((!is_default).then_some(Permissions { mode, ..template }))
     }
-
-    fn create_file(&self, path: &Path, permissions: Permissions) -> io::Result<Arc<dyn File>> {
-        let temporary = generate_temporary_path(&*self.inner, path);
-        let file = self.inner.open(&temporary, OpenMode::CreateNew)?;
-        let permissions = Permissions { mode: permissions.mode & 0o666, ..permissions };
-        let result = self.inner.publish_with_permissions(&temporary, path, permissions);
-        result.map(|()| file).inspect_err(|_| drop(self.inner.remove_file(&temporary)))
-    }
 }
 
 impl FileSystem for SharingFileSystem {
@@ -65,9 +88,11 @@ impl FileSystem for SharingFileSystem {
             OpenMode::OpenOrCreate | OpenMode::CreateNew
                 if let Some(permissions) = self.find_permissions(path)? =>
             {
-                self.create_file(path, permissions).or_else(|error| match (error.kind(), mode) {
-                    (io::ErrorKind::AlreadyExists, OpenMode::OpenOrCreate) => open_existing(),
-                    _ => Err(error),
+                create_file(&*self.inner, path, permissions).or_else(|error| {
+                    match (error.kind(), mode) {
+                        (io::ErrorKind::AlreadyExists, OpenMode::OpenOrCreate) => open_existing(),
+                        _ => Err(error),
+                    }
                 })
             }
             _ => self.inner.open(path, mode),

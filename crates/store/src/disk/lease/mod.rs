@@ -191,7 +191,13 @@ impl<'a> Lease<'a> {
         let file_system = &self.store.shared.file_system;
         let path = self.state_file.path().with_file_name(LIVENESS_FILE);
         ignore_not_found(file_system.remove_file(&path))?;
-        let identity = file_system.open(&path, OpenMode::CreateNew)?.get_metadata()?.identity;
+        let file = crate::open_with_owner(
+            &**file_system,
+            &path,
+            OpenMode::CreateNew,
+            self.state_file.path(),
+        )?;
+        let identity = file.get_metadata()?.identity;
         // If only the store's link survived a power loss, the holder would count as deleted.
         file_system.sync_directory(crate::file_system::get_parent(&path))?;
         file_system.create_hard_link(&path, &get_link_path(&self.get_path(), identity))

@@ -1,0 +1,37 @@
+#!/usr/bin/env bash
+# Promise (BRF-14, BRF-15): data of 0.1.0 opens whole. The manual names only `diff` as refused across an irreproducible migration.
+# Under 0.1.0 a clone commits, migrates, commits again and syncs, and `sql --as-of` reads that second commit. After the release upgrade the
+# same read fails, for any table, with "migration 2 accepts no late write to issues" and no hint.
+# Cause: a revision that is not the end of a log entry is merged again from its commits (client/src/revisions/checkout.rs), and
+# History::require_deliverable refuses the late commit that 0.1.0 had accepted.
+# CONTROL=1 publishes a migration that 0.1.0 computes correctly. ANABRANCH_RELEASED_BINARY is d29060c.
+released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}")
+. "$(dirname "$0")/../common.sh"
+[ -x "$released_binary" ] || { echo "requires ANABRANCH_RELEASED_BINARY"; exit 77; }
+current_binary=$binary binary=$released_binary
+initialize_cluster 1
+# This replaces the wait of two minutes for a checkpoint.
+set_node_limit checkpoint_entry_count 1
+start_cluster
+create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT, email TEXT); CREATE TABLE notes (id INTEGER PRIMARY KEY);
+  CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT UNIQUE); CREATE TABLE profiles (id INTEGER PRIMARY KEY, address TEXT)" \
+  "INSERT INTO issues VALUES (1, 'bob', NULL), (2, 'ada', NULL); INSERT INTO users VALUES (1, 'ada'), (2, 'bob');
+  INSERT INTO profiles VALUES (1, 'ada@x'), (2, 'bob@x')" a b
+commit_sql b "INSERT INTO issues VALUES (3, 'ada', NULL)"
+condition="USING (id)"
+[ -z "${CONTROL:-}" ] || condition="ON profiles.id = users.id"
+publish_migration a "UPDATE issues SET email = profiles.address FROM users JOIN profiles $condition WHERE users.name = issues.owner"
+run_command b migrate
+commit_sql b "INSERT INTO notes VALUES (1)"
+revision=$(get_head_id b)
+push_sql a "INSERT INTO notes VALUES (2)"
+sync_clones b
+run_command b sql "SELECT id FROM notes" --as-of "$revision"
+sleep 2
+stop_nodes TERM 1
+
+binary=$current_binary
+start_cluster
+is_marked() { "$binary" remote status --url "$cluster_url" | grep -q irreproducible; }
+[ -n "${CONTROL:-}" ] || wait_until 20 is_marked || fail_setup "migration 2 is not listed as irreproducible after 20 s"
+assert_one_of "$(get_outcome b sql "SELECT id FROM notes" --as-of "$revision")" ok

@@ -117,7 +117,7 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
 }
 
 /// Fails if the backup may have another branch under the name of the lost one: both have entries of their
-/// own, but the last common one, at `common_index`, is an entry of the default branch.
+/// own, but the last common one, at `common_index`, may be inherited from another branch.
 fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()> {
     let (log, state) = (exchange.remote.to_log(), &exchange.update.state.branch);
     let name = &log.branch_name;
@@ -131,9 +131,13 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
         Ok(find_branch(DEFAULT_BRANCH).is_some_and(|branch| index <= branch.tip.index)
             && log.fetch_entry_reference(index)? == default_log.fetch_entry_reference(index)?)
     };
-    let backup_end = find_branch(name).and_then(|it| it.resumption_indexes.last().copied());
+    let mut indexes = find_branch(name).into_iter().flat_map(|it| &it.resumption_indexes).copied();
+    // The index before the end of the backup is the start of its branch, or an earlier restore.
+    let (backup_end, start_index) = (indexes.next_back(), indexes.next_back());
     let Some(backup_end) = backup_end.filter(|index| *index > common_index) else { return Ok(()) };
-    if is_inherited(backup_end)? || !is_inherited(common_index)? {
+    if is_inherited(backup_end)?
+        || (Some(common_index) > start_index && !is_inherited(common_index)?)
+    {
         return Ok(());
     }
     let nodes = exchange.update.stores.get_nodes();
@@ -158,8 +162,8 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
     Err(Error::refuse_with_hint(
         ErrorCode::Usage,
         format!(
-            "the remote's branch {name:?} may be another branch of that name: it shares only commits \
-             of {DEFAULT_BRANCH} with this one"
+            "the remote's branch {name:?} may be another branch of that name: it shares only older \
+             commits with this one"
         ),
         format!(
             "run `anabranch switch -c NEW_NAME`, or discard the remote's branch with `anabranch remote \

@@ -1027,3 +1027,27 @@ fn pull_from_a_downloaded_mirror_keeps_the_log_and_the_bulk_trees_of_its_clone()
         assert_eq!(clone.query("SELECT count(*) FROM events WHERE kind = 'updated'"), "11002");
     }
 }
+
+#[test]
+fn lost_branch_is_not_merged_with_a_deleted_one_that_started_from_the_same_branch() {
+    let mut remote = Remote::start_tracker();
+    let [discarded, mut clone] = ["discarded", "clone"].map(|name| remote.create_clone(name));
+    for clone in [&discarded, &clone] {
+        clone.create_branch("release", None, true).unwrap();
+        clone.commit_sql(INCREMENT);
+        clone.sync();
+        clone.create_branch("task", None, true).unwrap();
+    }
+    discarded.commit_sql("DELETE FROM events");
+    discarded.sync();
+    back_up(&remote);
+    remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+    clone.commit_sql(INCREMENT);
+    clone.sync();
+    restore_backup(&mut remote, &mut [&mut clone]);
+    assert_fails(clone.push(RECOVER), ErrorCode::Usage);
+    remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+    clone.push(RECOVER).unwrap();
+    let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
+    assert_eq!(clone.query_at("origin/task", query), "3|2");
+}

@@ -27,7 +27,11 @@ tested this fix showed (`remote/second_recovery_takes_same_branch_for_another`).
 
 Up to six more requests. If the clone has never pulled its branch and the backup has none of its commits, the logs do not show whether
 the branches are the same (`remote/unpulled_branch_is_recovered_into_deleted_one`). That recovery is refused too, and the hint says how
-to merge the two. They still merge if the clone lacks the start of its log, or if both started from a third branch. Those cases need an ID for each branch, which was not built.
+to merge the two. Branches that started from a third one are told apart by the index at which the backup's branch starts.
+
+They still merge if the clone's log lacks the start of its branch (`remote/short_log_branch_is_recovered_into_deleted_one`, an expected
+failure); the clone keeps its rows on `before-recovery`. No check of the stored data can fix that. Only the lost entries link such a log
+to its branch, and neither a clone nor a backup stores an ID of a branch. So the case looks like every recovery from a short log.
 
 ## Tests
 

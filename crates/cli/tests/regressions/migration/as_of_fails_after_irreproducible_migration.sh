@@ -12,6 +12,7 @@ current_binary=$binary binary=$released_binary
 initialize_cluster 1
 # This replaces the wait of two minutes for a checkpoint.
 set_node_limit checkpoint_entry_count 1
+sed -i '1i log_level = "debug"' remote/node1/config.toml
 start_cluster
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT, email TEXT); CREATE TABLE notes (id INTEGER PRIMARY KEY);
   CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT UNIQUE); CREATE TABLE profiles (id INTEGER PRIMARY KEY, address TEXT)" \
@@ -27,11 +28,14 @@ revision=$(get_head_id b)
 push_sql a "INSERT INTO notes VALUES (2)"
 sync_clones b
 run_command b sql "SELECT id FROM notes" --as-of "$revision"
-sleep 2
+# The second checkpoint from now on has the migration's result, and the third shows that it is durable.
+count_checkpoints() { grep -c "wrote a checkpoint" node1.log; }
+push_until_checkpoint() { push_sql a "INSERT INTO notes SELECT max(id) + 10 FROM notes"; [ "$(count_checkpoints)" -ge "$1" ]; }
+wait_until 120 push_until_checkpoint $(($(count_checkpoints) + 3)) || fail_setup "the node has not written 3 checkpoints after 120 s"
 stop_nodes TERM 1
 
 binary=$current_binary
 start_cluster
 is_marked() { "$binary" remote status --url "$cluster_url" | grep -q irreproducible; }
-[ -n "${CONTROL:-}" ] || wait_until 20 is_marked || fail_setup "migration 2 is not listed as irreproducible after 20 s"
+[ -n "${CONTROL:-}" ] || wait_until 120 is_marked || fail_setup "migration 2 is not listed as irreproducible after 120 s"
 assert_one_of "$(get_outcome b sql "SELECT id FROM notes" --as-of "$revision")" ok

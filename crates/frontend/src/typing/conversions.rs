@@ -122,6 +122,7 @@ fn check_compared_pair(
     right: &Expression,
 ) -> Result<()> {
     record_comparison(inference, left, right);
+    inference.check_compared_literal(left, right)?;
     if left.value_type == ValueType::BLOB
         && let Some(text) = find_literal(right, &|text| text.contains('\\'))
     {

@@ -6,11 +6,12 @@
 
 mod conversions;
 mod functions;
+mod literals;
 mod operations;
 mod parameters;
 mod value_type;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anabranch_table::ColumnType;
 pub(crate) use conversions::{check_set_operands, convert_condition, unify_alternatives};
@@ -50,6 +51,8 @@ pub(crate) struct Inference {
     pub is_new_text: bool,
     /// The columns of each item that has a query, if the statement has parameters.
     query_parameters: HashMap<NodeId, Vec<QueryColumn>>,
+    /// The item and the index of each result column that is known to have no affinity.
+    computed_columns: HashSet<(NodeId, usize)>,
 }
 
 impl Parameter {
@@ -68,7 +71,13 @@ impl Inference {
     pub fn new(parameter_count: usize, catalog: &Catalog<'_>) -> Self {
         let Catalog { is_lenient, is_new_text, .. } = *catalog;
         let parameters = vec![Parameter::default(); parameter_count];
-        Self { parameters, is_lenient, is_new_text, query_parameters: HashMap::new() }
+        Self {
+            parameters,
+            is_lenient,
+            is_new_text,
+            query_parameters: HashMap::new(),
+            computed_columns: HashSet::new(),
+        }
     }
 
     /// As [`Self::expect_type`], for a use that converts a value of any other type.

@@ -79,6 +79,7 @@ impl Inference {
 
     /// Records that the item or the common table `id` has the rows of `query`.
     pub fn record_query(&mut self, id: NodeId, query: &Query) {
+        self.record_computed_columns(id, query);
         if !self.parameters.is_empty() {
             let indexes = 0..query.get_column_count();
             let columns = indexes.map(|index| QueryColumn {

@@ -180,6 +180,37 @@ fn operations_without_a_meaning_for_their_types_are_refused() {
 }
 
 #[test]
+fn literal_that_would_compare_by_its_spelling_is_refused() {
+    let mut database = create_database();
+    for (condition, hint) in [
+        ("id + 1 < '3'", "without quotes"),
+        ("'2' > abs(id)", "without quotes"),
+        ("round(score) IN ('3', '4')", "without quotes"),
+        ("id IN (SELECT id FROM issues GROUP BY id HAVING count(*) < '1')", "without quotes"),
+        ("(SELECT count(*) FROM imports) < '1'", "without quotes"),
+        ("EXISTS (SELECT count(*) AS total FROM imports HAVING total < '1')", "without quotes"),
+        (
+            "EXISTS (WITH c (n) AS (SELECT count(*) FROM imports) SELECT 1 FROM c WHERE n < '1')",
+            "without quotes",
+        ),
+        ("datetime(at) < '2027-01-08T09:00Z'", "::TIMESTAMP"),
+    ] {
+        let error = database.get_error(&format!("DELETE FROM issues WHERE {condition}"));
+        assert!(error.to_string().contains(hint), "{condition}: {error}");
+    }
+    assert_results(
+        &mut database,
+        &[
+            ("SELECT id FROM issues WHERE id < '2' AND CAST(score AS REAL) < '3'", "1"),
+            ("SELECT id FROM issues WHERE abs(id) <> ''", "1; 2"),
+            ("SELECT id FROM renamed WHERE id < '2'", "1"),
+            ("SELECT id FROM issues WHERE datetime(at) < '2027-01-08 11:00'", "1"),
+            ("SELECT id FROM issues WHERE datetime(at) > '2027-01-08T09:00Z'::TIMESTAMP", "1"),
+        ],
+    );
+}
+
+#[test]
 fn stored_check_that_would_be_refused_keeps_its_table_writable() {
     let mut database = create_database();
     let table = database.get_table("issues").id;

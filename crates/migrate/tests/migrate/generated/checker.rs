@@ -128,6 +128,22 @@ impl Checker {
             OrderDependence::Survivor => false,
         };
         let in_sql = run_statement(database, text);
+        if let Outcome::Error(message) = &in_sql
+            && let Some((prefix, _)) = message.split_once(" with a computed number")
+            && let Some((_, literal)) = prefix.split_once("cannot compare the text ")
+            && !text.contains(&format!("(+{literal})"))
+        {
+            // With a unary plus the literal is accepted, and SQLite compares it in the same way.
+            let mut case = case.clone();
+            for Statement { text, query, .. } in
+                [&mut case.distinct, &mut case.colliding, &mut case.sqlite]
+            {
+                for sql in [text].into_iter().chain(query) {
+                    *sql = sql.replace(literal, &format!("(+{literal})"));
+                }
+            }
+            return self.check_case(&case);
+        }
         if let (Outcome::Error(message), Err(_)) = (&in_sql, &plan)
             && message.ends_with("is not supported")
         {

@@ -39,6 +39,15 @@ fn connect_clone<'a>(
     clone
 }
 
+fn wait_until_irreproducible(clone: &CloneDirectory, database: &str) {
+    wait_until("the node has checked the migration", || {
+        let status = clone.run_json(&["remote", "status"]);
+        let mut databases = status["databases"].as_array().unwrap().iter();
+        let status = databases.find(|status| status["name"] == database).unwrap();
+        status["branches"][0]["irreproducible_versions"] == json!([2])
+    });
+}
+
 #[test]
 fn published_results_stay_and_old_clones_deliver_what_bypasses_the_migration() {
     run_with_node(|fixture, url| {
@@ -47,12 +56,7 @@ fn published_results_stay_and_old_clones_deliver_what_bypasses_the_migration() {
                 ["author", "old"].map(|role| connect_clone(fixture, url, database, role));
             fixture.sandbox.run_json(&["clone", &format!("{url}/{database}"), database]);
             let fresh = fixture.verify_clone(database);
-            wait_until("the node has checked the migration", || {
-                let status = fresh.run_json(&["remote", "status"]);
-                let mut databases = status["databases"].as_array().unwrap().iter();
-                let status = databases.find(|status| status["name"] == database).unwrap();
-                status["branches"][0]["irreproducible_versions"] == json!([2])
-            });
+            wait_until_irreproducible(&fresh, database);
             author.run_json(&["sync"]);
 
             let warning = old.run_command(&["migrate"]).expect_success().stderr;
@@ -259,12 +263,7 @@ fn switch_that_cannot_be_replayed_suspends_only_its_database() {
 fn a_branch_does_not_compute_an_irreproducible_migration_of_main() {
     run_with_node(|fixture, url| {
         let clone = connect_clone(fixture, url, "join", "old");
-        wait_until("the node has checked the migration", || {
-            let status = clone.run_json(&["remote", "status"]);
-            let mut databases = status["databases"].as_array().unwrap().iter();
-            let status = databases.find(|status| status["name"] == "join").unwrap();
-            status["branches"][0]["irreproducible_versions"] == json!([2])
-        });
+        wait_until_irreproducible(&clone, "join");
         clone.run_json(&["commit", "-m", "Continue"]);
         clone.run_json(&["switch", "-c", "task"]);
         clone.expect_error(&["migrate", "--from-branch", "origin/main"], "schema_version");
@@ -321,4 +320,16 @@ fn published_rows_are_kept_if_a_remote_computes_their_migration_on_other_rows() 
             assert_eq!(query_csv(&clone, "SELECT * FROM issues"), published_rows);
         });
     }
+}
+
+#[test]
+fn a_branch_does_not_compute_the_file_of_an_irreproducible_migration() {
+    run_with_node(|fixture, url| {
+        let clone = connect_clone(fixture, url, "join", "old");
+        wait_until_irreproducible(&clone, "join");
+        clone.run_json(&["commit", "-m", "Continue"]);
+        clone.run_json(&["switch", "-c", "task"]);
+        clone.expect_error(&["migrate", "--from", "join.migrations"], "schema_version");
+        assert_eq!(clone.run_json(&["status"])["schema_version"], 1);
+    });
 }

@@ -22,7 +22,7 @@ use anabranch_base::ErrorCode;
 use anabranch_history::Branch;
 use anabranch_migrate::{MigrationFile, compute_chain_hash};
 use anabranch_mirror::{RunCache, VersionRange};
-use anabranch_protocol::Migrations;
+use anabranch_protocol::{DEFAULT_BRANCH, Migrations};
 use anabranch_table::SchemaVersion;
 
 pub use self::abort::AbortReport;
@@ -33,7 +33,7 @@ pub(crate) use self::check::check_migrations;
 pub use self::check::{CheckedMigration, RowCountChange};
 pub(crate) use self::local_tables::{BranchVersions, report_omissions};
 pub(crate) use self::switch::{apply_ddl, migrate_workspace};
-use crate::announcement::{announce_clone, announce_if_online};
+use crate::announcement::{announce_clone, announce_if_online, create_short_timeout_connections};
 use crate::connections::ConnectionCache;
 use crate::remote::{RemoteBranch, require_common_chain};
 use crate::revisions::RevisionReader;
@@ -115,6 +115,9 @@ pub(crate) fn migrate_clone(
         return Err(Error::refuse(ErrorCode::NotFound, message));
     }
     files.retain(|file| file.version <= target);
+    if remote.is_none() && !files.is_empty() {
+        require_reproducible_on_main(storage, &workspace, &files)?;
+    }
     let mut report = MigrateReport::default();
     let own_store = workspace.stores.get_own_store();
     let is_pending = || -> Result<bool> { Ok(storage.load_workspace()?.get_version() < target) };
@@ -239,23 +242,70 @@ fn require_reproducible(
     source: &Branch,
     remote: Option<Upstream>,
 ) -> Result<()> {
+    if source.get_version() <= workspace.get_version() {
+        return Ok(());
+    }
     let mut versions = Vec::from_iter(source.list_irreproducible_versions());
-    if let Some(upstream) = remote.filter(|_| source.get_version() > workspace.get_version()) {
+    if let Some(upstream) = remote {
         let remote =
             connections.get_anonymous_branch(&workspace.stores, &workspace.state, upstream)?;
         let migrations =
             remote.client.get_migrations(remote.get_name(), workspace.get_version())?;
         versions.extend(migrations.irreproducible_versions);
+    } else if workspace.get_history().has_outdated_runs(source)? {
+        let _guards = workspace.stores.begin_write()?;
+        let checked = workspace.get_history().refresh_runs(source)?;
+        versions.extend(checked.list_irreproducible_versions());
     }
-    let Some(version) = versions.into_iter().find(|&it| it > workspace.get_version()) else {
-        return Ok(());
+    match versions.into_iter().find(|&it| it > workspace.get_version()) {
+        Some(version) => Err(create_irreproducible_error(workspace, version, name)),
+        None => Ok(()),
+    }
+}
+
+/// Fails if a branch other than `main` is to compute one of `files`, although the remote's `main` has
+/// published it as irreproducible. A remote that does not answer is ignored, as migrating works offline.
+fn require_reproducible_on_main(
+    storage: &CloneStorage,
+    workspace: &Workspace,
+    files: &[MigrationFile],
+) -> Result<()> {
+    let Workspace { stores, state, .. } = workspace;
+    let upstream = state.branch.upstream.as_ref().filter(|_| state.branch_name != DEFAULT_BRANCH);
+    let Some(Upstream { remote, .. }) = upstream else { return Ok(()) };
+    let main = Upstream { remote: remote.clone(), branch: DEFAULT_BRANCH.into() };
+    let fetch_migrations = || -> Result<_> {
+        let connections = create_short_timeout_connections(storage);
+        let main = connections.get_anonymous_branch(stores, state, main)?;
+        Ok(main.client.get_migrations(main.get_name(), workspace.get_version())?)
     };
+    let migrations = fetch_migrations().ok().filter(|it| !it.irreproducible_versions.is_empty());
+    let Some(migrations) = migrations else { return Ok(()) };
+    let mut chain_hash = workspace.get_head().get_chain_hash();
+    for file in files {
+        chain_hash = compute_chain_hash(&chain_hash, file)?;
+        if migrations.irreproducible_versions.contains(&file.version)
+            && migrations.chain.iter().any(|info| info.chain_hash == chain_hash)
+        {
+            let source = format!("{remote}/{DEFAULT_BRANCH}");
+            return Err(create_irreproducible_error(workspace, file.version, &source));
+        }
+    }
+    Ok(())
+}
+
+/// The branch `source` has the stored result of the migration `version`.
+fn create_irreproducible_error(
+    workspace: &Workspace,
+    version: SchemaVersion,
+    source: &str,
+) -> Error {
     let current = &workspace.state.branch_name;
-    Err(Error::refuse_with_hint(
+    Error::refuse_with_hint(
         ErrorCode::SchemaVersion,
         format!("this release cannot reproduce migration {version} for the branch {current:?}"),
-        format!("run `anabranch switch -c NAME {name}` and `anabranch merge {current}`"),
-    ))
+        format!("run `anabranch switch -c NAME {source}` and `anabranch merge {current}`"),
+    )
 }
 
 /// A branch that was never pushed takes its migrations from the branch that it started from.

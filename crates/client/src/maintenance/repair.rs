@@ -40,9 +40,31 @@ pub(crate) fn repair_clone(
         }
         result => Ok(result?),
     };
+    replace_damaged_copies(&lock.stores, &lock.load_state()?)?;
     // This rewrites chunks that a running collection is about to remove.
     has_shared_chunks(&lock.stores, &lock.load_state()?)?;
     register_complete_clone(storage, &lock).and(result)
+}
+
+/// Replaces the shared store's damaged copies of chunks that the private store has. Reads do not need
+/// those copies, but the collector of the shared store does.
+fn replace_damaged_copies(stores: &Stores, state: &CloneState) -> Result<()> {
+    let stores = stores.get_current_view();
+    let Some(private) = &stores.private else { return Ok(()) };
+    let (mut pending, mut visited) = (state.list_roots(), HashSet::new());
+    while let Some(hash) = pending.pop() {
+        let shared_code = stores.shared.get_chunk(&hash).err().map(|error| error.get_code());
+        if visited.insert(hash)
+            && (shared_code.is_some() || private.get_chunk(&hash).is_ok())
+            && let Ok(chunk) = stores.chunks.get_chunk(&hash)
+        {
+            pending.extend(chunk.references());
+            if shared_code == Some(ErrorCode::Corrupt) {
+                stores.shared.put_chunks(&[chunk])?;
+            }
+        }
+    }
+    Ok(stores.shared.sync()?)
 }
 
 /// Removes the shared store's mirrors and migration results.

@@ -214,6 +214,25 @@ fn migration_result_of_a_merged_bulk_commit_serves_the_other_clones_of_the_store
 }
 
 #[test]
+fn repair_replaces_the_shared_copy_of_unpushed_rows_so_that_the_store_can_be_collected() {
+    let remote = start_remote(true);
+    let clone = remote.create_clone("clone");
+    clone.commit_sql("INSERT INTO comments SELECT hex(randomblob(40)), 'a' FROM events");
+    clone.migrate_to(2);
+    let root = clone.get_root();
+    for entry in remote.get_store_directory().unwrap().join("segments").read_dir().unwrap() {
+        let segment = fs::File::options().write(true).open(entry.unwrap().path()).unwrap();
+        segment.set_len(50_000).unwrap();
+    }
+    let clone = Repository::open_for_repair(&remote.get_path("clone"), remote.get_options());
+    let clone = remote.wrap(clone.unwrap());
+    assert_eq!(clone.repair().unwrap().root_hash, root);
+    clone.commit_sql(INCREMENT);
+    clone.collect_garbage(false).unwrap();
+    assert_eq!(clone.query("SELECT count(*) FROM comments"), "6002");
+}
+
+#[test]
 fn clone_pins_itself_again_in_a_store_that_another_clone_recreated() {
     let remote = start_remote(true);
     let root = create_busy_clone(&remote, "busy").get_root();

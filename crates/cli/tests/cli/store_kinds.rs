@@ -29,6 +29,7 @@ fn stores_of_each_release_refuse_another_kind_of_owner() {
         let shared_files = list_files(&root.join("host/store"));
         expect_refusal(&["backup", &url, "host"], "clones");
         expect_refusal(&["backup", &url, "private/.anabranch"], "clones");
+        expect_refusal(&["backup", &url, "shared/.anabranch"], "clones");
         expect_refusal(&["backup", &url, "remote/node1/data"], "a node");
         assert_eq!(list_files(&root.join("host/store")), shared_files);
         assert!(!root.join("host/manifest").exists() && !root.join("new").exists());

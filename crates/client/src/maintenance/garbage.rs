@@ -8,7 +8,7 @@ use anabranch_store::{ChunkStore, GcOptions, Pin, StoreError};
 
 use crate::storage::{
     CloneStorage, MissingChunkPolicy, PIN_ID, Stores, find_oldest_version, require_own_files,
-    try_register_clone,
+    require_shareable_store, require_sole_owner, try_register_clone,
 };
 use crate::{Error, Result};
 
@@ -60,14 +60,15 @@ fn collect_stores(
     is_automatic: bool,
     on_clone_stable: &(dyn Fn() + Sync),
 ) -> Result<GarbageReport> {
-    // An earlier release may have created this clone on the store of a node or of a backup.
+    // An earlier release may have created this clone on a store that cannot be shared.
     let directory = storage.get_stores().shared.directory().to_owned();
-    anabranch_store::StoreKind::Clones.require(&storage.get_options().file_system, &directory)?;
+    require_shareable_store(&storage.get_options().file_system, &directory)?;
     require_own_files(&*storage.get_options().file_system, storage.get_state_file())?;
     try_register_clone(storage, MissingChunkPolicy::Postpone)?;
     // The handles are temporary, because a view would keep the removed segments open.
     let (stores, lease_timeout) = (storage.get_stores(), storage.get_options().lease_timeout);
     require_visible_owner(&stores)?;
+    require_sole_owner(&stores)?;
     if !options.dry_run {
         release_unused_caches(&stores.reopen(storage.get_options())?, lease_timeout)?;
     }

@@ -22,7 +22,7 @@ use crate::{Error, Options, Result};
 
 /// The subdirectory of a clone that holds all of its data.
 pub(crate) const METADATA_DIRECTORY: &str = ".anabranch";
-const STATE_FILE: &str = "state";
+pub(super) const STATE_FILE: &str = "state";
 
 /// Work that the storage layer starts and the layers above it implement.
 pub(crate) trait Maintenance: Send + Sync {
@@ -117,7 +117,7 @@ impl CloneStorage {
         let metadata_directory = resolve(directory)?.join(METADATA_DIRECTORY);
         let store_directory = store_directory.map(resolve_store_directory).transpose()?;
         if let Some(store_directory) = &store_directory {
-            anabranch_store::StoreKind::Clones.require(file_system, store_directory)?;
+            super::require_shareable_store(file_system, store_directory)?;
         }
         file_system
             .create_directory_all(&metadata_directory)

@@ -82,6 +82,11 @@ impl Location {
         }
     }
 
+    /// Returns whether the clone at `current` has other files than the one that recorded this location.
+    pub fn was_copied_to(&self, current: &Fingerprint) -> bool {
+        self.may_be_copied_to(current) && self.excludes(current, None)
+    }
+
     /// Returns whether the clone at `current` cannot be the one that recorded this location.
     fn excludes(&self, current: &Fingerprint, current_machine_id: Option<u64>) -> bool {
         match *self {

@@ -13,6 +13,7 @@ mod push_mark;
 mod push_progress;
 mod registration;
 mod state;
+mod store_owners;
 mod stores;
 mod update;
 mod version_1;
@@ -31,6 +32,7 @@ pub(crate) use registration::{
 pub(crate) use state::{
     BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches, Upstream,
 };
+pub(crate) use store_owners::{require_shareable_store, require_sole_owner};
 pub(crate) use stores::{OpenStore, Stores};
 pub(crate) use update::{Update, edit_configuration};
 pub(crate) use workspace::{LocalTables, WorkingSet, Workspace};

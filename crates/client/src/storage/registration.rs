@@ -17,6 +17,7 @@ use anabranch_table::SchemaVersion;
 use super::cache::Fingerprints;
 use super::identity::{relocate_clone, require_own_files};
 use super::push_mark::restore_lost_mark;
+use super::store_owners::mark_copied_link;
 use super::{CloneLock, CloneState, CloneStorage, Fingerprint, SavedBranches, Stores};
 use crate::Result;
 
@@ -87,6 +88,9 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
             stores.shared.create_fingerprint()?;
             stores.shared.register_pin(PIN_ID, state_file)?;
         }
+    }
+    if old_state.location.was_copied_to(&fingerprint) {
+        mark_copied_link(stores)?;
     }
     stores.shared.remove_version_1_pins(state_file)?;
     storage.get_cache().forget_fingerprints();

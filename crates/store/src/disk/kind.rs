@@ -85,8 +85,8 @@ fn find_kind(file_system: &Arc<dyn FileSystem>, directory: &Path) -> Option<Stor
         let mut numbers = names.iter().filter_map(|name| name.strip_suffix(".log"));
         numbers.any(|number| number.len() == 12 && number.parse::<u64>().is_ok())
     };
-    let has_manifest = |parent: &Path| {
-        let file = StateFile::open(Arc::clone(file_system), &parent.join("manifest"));
+    let has_state_file = |parent: &Path, name: &str| {
+        let file = StateFile::open(Arc::clone(file_system), &parent.join(name));
         file.and_then(|file| file.read()).is_ok()
     };
     if is_marked(StoreKind::Node)
@@ -94,10 +94,14 @@ fn find_kind(file_system: &Arc<dyn FileSystem>, directory: &Path) -> Option<Stor
         || parents.clone().any(has_raft_log)
     {
         Some(StoreKind::Node)
-    } else if is_marked(StoreKind::Backup) || parents.any(has_manifest) {
+    } else if is_marked(StoreKind::Backup)
+        || parents.clone().any(|it| has_state_file(it, "manifest"))
+    {
         Some(StoreKind::Backup)
     } else {
-        has_clones(&**file_system, directory).then_some(StoreKind::Clones)
+        // The private store of a clone has neither a pin nor a lease.
+        let is_private = parents.any(|it| has_state_file(it, "state"));
+        (is_private || has_clones(&**file_system, directory)).then_some(StoreKind::Clones)
     }
 }
 

@@ -81,3 +81,41 @@ fn copy_with_hard_links_is_readable_and_cannot_change_the_original() {
     original.commit_sql("DELETE FROM issues WHERE id = 'b'");
     assert_eq!(original.query("SELECT id FROM issues"), "a");
 }
+
+#[test]
+fn store_that_a_clone_and_its_copy_reach_through_a_link_is_not_collected() {
+    let remote = Remote::start_tracker();
+    remote.create_clone("original");
+    let [link, copied_link, target] =
+        ["original/.anabranch/store", "copy/.anabranch/store", "moved"]
+            .map(|it| remote.get_path(it));
+    fs::rename(&link, &target).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    let paths = ["original", "copy"].map(|name| remote.get_path(name));
+    assert!(std::process::Command::new("cp").arg("-a").args(&paths).status().unwrap().success());
+    let open_clone = |name| remote.open_clone(name, remote.get_options());
+    open_clone("original").commit_sql(&format_event_insert(5000));
+    for name in ["copy", "original"] {
+        assert_fails(open_clone(name).collect_garbage(false), ErrorCode::Usage);
+    }
+
+    fs::remove_file(&copied_link).unwrap();
+    copy_directory(&target, &copied_link);
+    fs::remove_file(target.join("linked-by-copy")).unwrap();
+    for (name, row_count) in [("copy", 4), ("original", 5004)] {
+        open_clone(name).collect_garbage(false).unwrap();
+        assert_eq!(open_clone(name).verify().unwrap().row_count, row_count);
+    }
+}
+
+#[test]
+fn private_store_of_a_clone_cannot_be_shared() {
+    let remote = Remote { shares_store: true, ..Remote::start_tracker() };
+    remote.create_clone("owner");
+    let [store, link] = ["owner/.anabranch/store", "link"].map(|name| remote.get_path(name));
+    std::os::unix::fs::symlink(&store, &link).unwrap();
+    for path in [store, link] {
+        let result = Repository::init(&remote.get_path("other"), Some(&path), remote.get_options());
+        assert_fails(result, ErrorCode::Usage);
+    }
+}

@@ -59,6 +59,12 @@ pub(crate) fn create_branch(
 ) -> Result<()> {
     validate_name("branch", name)?;
     let mut update = Update::begin(storage)?;
+    let names_remote = |(remote, _)| update.state.remotes.contains_key::<str>(remote);
+    if name.eq_ignore_ascii_case("HEAD") || name.split_once('/').is_some_and(names_remote) {
+        let message =
+            format!("{name:?} is not a branch name: it means HEAD or a branch of a remote");
+        return Err(Error::refuse(ErrorCode::Usage, message));
+    }
     // Only the branch that sent a commit can settle it, so none may be in doubt on two.
     update.settle_commits(connections)?;
     let mut branches = update.read_saved_branches()?;

@@ -191,9 +191,13 @@ impl Connection {
                 })?)
             }
             (Action::Run(body) | Action::ChangeVersion(body), Some(transaction)) if !was_used => {
+                let name = call.procedure.name;
+                let expected_branch = match name {
+                    "switch" => arguments.require_text(0)?.to_owned(),
+                    _ => transaction.get_workspace().state.branch_name.clone(),
+                };
                 let is_exclusive = transaction.release_lock();
                 let value = body(&self.storage, &self.connections, &arguments)?;
-                let name = call.procedure.name;
                 transaction
                     .applied_calls
                     .extend(UNREPEATABLE_NAMES.contains(&name).then_some(name));
@@ -202,6 +206,12 @@ impl Connection {
                     self.version = (workspace.get_version(), workspace.get_head().get_chain_hash());
                 }
                 let fresh = self.begin(is_exclusive)?;
+                // Another process may have switched while the clone was not locked.
+                let branch_name = &fresh.get_workspace().state.branch_name;
+                if *branch_name != expected_branch {
+                    let message = format!("the clone switched to the branch {branch_name:?}");
+                    return Err(Error::Serialization(message));
+                }
                 if let Some(transaction) = &mut self.transaction {
                     transaction.restart(fresh);
                 }

@@ -44,6 +44,7 @@ mod restored_children;
 mod retired_writes;
 mod retirement;
 mod reverts;
+mod revision_names;
 mod scenario;
 mod side_effects;
 mod sql_resolutions;

@@ -1,0 +1,69 @@
+//! A name of a branch denotes the state that its user means.
+
+use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions, ScriptOptions};
+
+use crate::support::{Remote, assert_fails};
+
+#[test]
+fn branch_cannot_take_the_name_of_another_revision() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    for name in ["head", "origin/main"] {
+        assert_fails(clone.create_branch(name, None, false), ErrorCode::Usage);
+    }
+    clone.create_branch("feature/head", None, false).unwrap();
+}
+
+#[test]
+fn offline_remote_revision_is_refused_if_it_lacks_an_acknowledged_push() {
+    let mut remote = Remote::start_tracker();
+    for is_fetched in [false, true] {
+        let clone = remote.create_clone(&format!("clone-{is_fetched}"));
+        clone.create_branch("topic", None, false).unwrap();
+        clone.commit_sql(&format!("INSERT INTO issues (id) VALUES ('{is_fetched}')"));
+        clone.push(PushOptions::default()).unwrap();
+        if is_fetched {
+            clone.try_pull().unwrap();
+        }
+        clone.switch_branch("topic").unwrap();
+    }
+    remote.cluster.stop_node(0);
+    let options = || {
+        let retry_timeout = Some(std::time::Duration::from_millis(100));
+        anabranch_client::Options { retry_timeout, ..remote.get_options() }
+    };
+    let [stale, current] = ["clone-false", "clone-true"].map(|it| remote.open_clone(it, options()));
+    assert_fails(stale.merge("origin/main", ConflictPolicy::Stop), ErrorCode::Unavailable);
+    current.merge("origin/main", ConflictPolicy::Stop).unwrap();
+    assert_eq!(current.query("SELECT id FROM issues"), "a, b, false, true");
+}
+
+#[test]
+fn script_writes_only_to_the_branch_that_it_switched_to() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    let names = ["x", "y"];
+    names.iter().for_each(|name| clone.create_branch(name, None, false).unwrap());
+    let handles = names.map(|name| (name, remote.open_clone("clone", remote.get_options())));
+    std::thread::scope(|scope| {
+        for (name, handle) in &handles {
+            scope.spawn(move || {
+                for index in 0..200 {
+                    let sql = format!(
+                        "SELECT anabranch_switch('{name}');
+                        INSERT INTO events VALUES ('{name}{index}', '{name}', 'switched');
+                        SELECT anabranch_commit('Insert')"
+                    );
+                    while let Err(error) = handle.run_script(&sql, ScriptOptions::default()) {
+                        assert!(error.to_string().contains("switched to the branch"), "{error}");
+                    }
+                }
+            });
+        }
+    });
+    for name in names {
+        clone.switch_branch(name).unwrap();
+        let sql = "SELECT issue_id, count(*) FROM events WHERE kind = 'switched' GROUP BY 1";
+        assert_eq!(clone.query(sql), format!("{name}|200"));
+    }
+}

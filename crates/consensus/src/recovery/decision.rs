@@ -158,7 +158,7 @@ mod tests {
             intact_ids.iter().map(|&id| (id.to_string(), Some(create_report(id, id, voter_sets))));
         let answers = intact.chain(emptied_ids.iter().map(|id| (id.to_string(), None))).collect();
         let own = create_report(1, 0, &[&[1]]);
-        ProbeRound { own_address: "1".into(), own, answers, diverged: Vec::new() }
+        ProbeRound { own_address: "1".into(), own, answers, ..ProbeRound::default() }
     }
 
     fn describe_decision(round: &ProbeRound) -> String {

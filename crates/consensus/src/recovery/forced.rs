@@ -56,6 +56,12 @@ pub(crate) async fn force_recovery(
 ) -> Result<RecoveryReport, ConsensusError> {
     let log = wait_for_log(context).await?;
     let round = run_probe_round(context, &log, ProbeScope::Members, 0).await;
+    if let Some(error) = &round.version_error {
+        let message = format!(
+            "a node of another release may have a leader, so stop or upgrade it first: {error}"
+        );
+        return Err(ConsensusError::InvalidArgument(message));
+    }
     let own = &round.own;
     let reports = || round.answers.iter().filter_map(|(address, it)| Some((address, it.as_ref()?)));
     let is_leader = context.get_session().is_ok_and(|it| it.get_own_leader_id().is_some());

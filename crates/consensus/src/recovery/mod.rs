@@ -100,6 +100,9 @@ pub(crate) async fn verify_log(
 pub(crate) async fn consult_peers(context: &Context, log: &Log, may_fence: bool) -> Decision {
     let round = run_probe_round(context, log, ProbeScope::Voters, 0).await;
     let mut decision = decide_round(context, log, &round);
+    if let (Decision::Wait(_), Some(error)) = (&decision, &round.version_error) {
+        return Decision::Wait(format!("all nodes must run the same release: {error}"));
+    }
     let Decision::Fence { bound: first_bound, .. } = decision else { return decision };
     // A running node fences only to lower a floor that may keep the others from electing a leader.
     if !may_fence || (log.is_verified() && round.list_reports().any(|report| report.is_leader)) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use anabranch_base::ErrorCode;
 use futures_util::future::join_all;
 use openraft::raft::VoteRequest;
 use serde::{Deserialize, Serialize};
@@ -92,6 +93,8 @@ pub(super) struct ProbeRound {
     pub answers: BTreeMap<String, Option<NodeReport>>,
     /// The reports, by address, whose history has diverged from this node's.
     pub diverged: Vec<(String, NodeReport)>,
+    /// The error of a node that is running, but has another protocol version.
+    pub version_error: Option<String>,
 }
 
 impl ProbeRound {
@@ -139,7 +142,7 @@ pub(super) async fn run_probe_round(
     }
     let own_address = context.config.address.clone();
     let mut probed_addresses = BTreeSet::from([own_address.clone()]);
-    let mut answers = BTreeMap::new();
+    let (mut answers, mut version_error) = (BTreeMap::new(), None);
     loop {
         addresses.extend(context.peer_addresses.lock().iter().cloned());
         addresses.retain(|address| probed_addresses.insert(address.clone()));
@@ -154,6 +157,9 @@ pub(super) async fn run_probe_round(
                 Ok(answer) => _ = answers.insert(address, answer),
                 Err(error) => {
                     tracing::debug!(%error, "a probe failed");
+                    if error.get_code() == ErrorCode::UnsupportedFormat {
+                        version_error = Some(error.to_string());
+                    }
                     context.peer_addresses.lock().remove(&address);
                 }
             }
@@ -164,7 +170,7 @@ pub(super) async fn run_probe_round(
     context.counters.lock().recovery_attempt_count += 1;
     // A running node reads its own log last, so that it covers what a leader has reported.
     let own = NodeReport::from_log(log);
-    let mut round = ProbeRound { own_address, own, answers, diverged: Vec::new() };
+    let mut round = ProbeRound { own_address, own, answers, diverged: Vec::new(), version_error };
     round.separate_diverged_reports();
     round
 }

@@ -98,7 +98,8 @@ impl SyncHandler {
         let (path, sender) = (scope.path.clone(), clone.clone());
         let request =
             PushRequest { path, database_id, clone: sender, authorization, push, reservation };
-        let status = self.scheduler.process_push(&state, request).await?;
+        let status = self.scheduler.process_push(&state, request).await;
+        let status = status.inspect_err(|_| self.record_request(&state, &scope, &clone, None))?;
         scope.earlier_log = earlier_log.filter(|_| matches!(status, PushStatus::Accepted(_)));
         let refusal = self.record_push_status(&status, start_time);
         self.record_request(&state, &scope, &clone, refusal);

@@ -115,6 +115,34 @@ fn diverged_node_cannot_take_over_a_cluster_that_has_a_leader() {
 }
 
 #[test]
+fn recovery_is_refused_while_a_peer_has_another_protocol_version() {
+    use std::io::{Read, Write};
+    let mut cluster = TestCluster::start(3);
+    (0..2).for_each(|index| cluster.stop_node(index));
+    let nodes = &cluster.get_report().nodes;
+    let (listener, survivor) =
+        (std::net::TcpListener::bind(&nodes[0].address).unwrap(), nodes[2].address.clone());
+    // The peer returns what the survivor itself answers to a connection of protocol version 9.
+    let refuse_connection = move |mut client: std::net::TcpStream| {
+        let mut bytes = [0; 4096];
+        let length = client.read(&mut bytes)?;
+        bytes[4] = 9;
+        let mut server = std::net::TcpStream::connect(&survivor)?;
+        server.write_all(&bytes[..length])?;
+        std::io::copy(&mut server, &mut client)?;
+        std::io::copy(&mut client, &mut std::io::sink())
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let refuse_connection = refuse_connection.clone();
+            std::thread::spawn(move || refuse_connection(client));
+        }
+    });
+    let error = recover_cluster(&nodes[2].config_file, None).unwrap_err();
+    assert!(error.to_string().contains("protocol version 9"), "{error}");
+}
+
+#[test]
 fn retirement_waits_for_a_clone_that_is_ahead_of_the_restored_backup() {
     let (cluster, directory) = (TestCluster::start(1), tempfile::tempdir().unwrap());
     let client = create_tracker(&cluster).client;
@@ -132,4 +160,17 @@ fn retirement_waits_for_a_clone_that_is_ahead_of_the_restored_backup() {
     TestClone::download(ahead.client.clone(), None).upgrade("CREATE TABLE notes (body TEXT);");
     let error = ahead.client.retire_version(DEFAULT_BRANCH, SchemaVersion(1), false).unwrap_err();
     assert!(error.to_string().contains(&record.name), "{error}");
+}
+
+#[test]
+fn push_that_a_freeze_refuses_records_its_clone() {
+    let cluster = TestCluster::start(1);
+    let mut clone = create_tracker(&cluster);
+    clone.client.set_frozen(true).unwrap();
+    clone.id = Default::default();
+    let commit = clone.commit("INSERT INTO issues (id) VALUES (1)");
+    clone.sync(&[commit]).unwrap_err();
+    wait_until("the clone is recorded", || {
+        clone.client.list_clones().unwrap().iter().any(|record| record.id == clone.id)
+    });
 }

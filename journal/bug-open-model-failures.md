@@ -12,7 +12,6 @@ histories of the token model and grouped them. The list is not complete, and the
 | `update_passes_to_swapped_row_across_migration` | An update lands on another row if a swap is undone beneath a migration that converts the keys |
 | `choice_undoes_unlisted_delete_of_same_commit` | A row that wins against a delete also restores its other parents that the same commit deleted, without listing them |
 | `undone_swap_loses_child_across_migration` | `theirs` against a swap loses our new child if a migration has rebuilt its table |
-| `restored_shift_redirects_new_child` | A shift that a second resolution restores gives a concurrent child another parent |
 | `restored_child_passes_to_reinserted_parent` | A child that returns across a conversion of its keys refers to a row that took the key of its deleted parent |
 | `fused_insert_refers_to_swapped_parent` | Two inserts of one key across a conversion of keys hide a swap of their parents |
 | `revert_of_delete_is_hidden_by_later_delete` | The revert of a delete succeeds without effect if another row has had that key and was deleted |

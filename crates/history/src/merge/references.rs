@@ -41,7 +41,7 @@ struct KeyChanges {
     key_updates: Vec<Stamp>,
     /// The commits with a live insert that moved a row to the key.
     moved_inserts: Vec<Stamp>,
-    /// The writes that moved a row from the key and are amended.
+    /// The writes that moved a row from the key and are amended, or moved one to it and are restored.
     amended_key_updates: Vec<AmendedWrite>,
     /// The amended inserts of a content key, with their versions.
     amended_inserts: Vec<(SchemaVersion, AmendedWrite)>,
@@ -364,7 +364,9 @@ impl ReferenceCheck<'_> {
                 let Some(target) = targets.iter().find(|it| it.stamp.id == write.target.id) else {
                     continue;
                 };
-                if target.is_former_key() {
+                let is_restored_move =
+                    target.write.is_moved_insert() && write.get_status() == WriteStatus::Live;
+                if target.is_former_key() || is_restored_move {
                     changes.amended_key_updates.push(write);
                 } else if table.content_key.is_some() && target.get_inserted_row().is_some() {
                     changes.amended_inserts.push((version, write));

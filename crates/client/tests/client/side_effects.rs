@@ -1,6 +1,7 @@
 //! The result of a resolution is checked. What no conflict has named is reported as a further conflict.
 
-use crate::scenario::run_scenario;
+use crate::resolution_scope::format_choice;
+use crate::scenario::{run_scenario, run_scenario_with_migrations};
 
 const SCHEMA: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT, login TEXT UNIQUE);
     CREATE TABLE posts (id INTEGER PRIMARY KEY, title TEXT,
@@ -74,4 +75,31 @@ fn restored_swap_does_not_give_a_child_to_another_row() {
          remote SELECT id, name FROM users => 2|ada, 3|cy, 6|bob"
     );
     run_with_migration(&script, "a pull");
+}
+
+#[test]
+fn losing_insert_keeps_the_key_update_that_freed_its_key() {
+    let losing =
+        ["UPDATE users SET id = 9 WHERE id = 1", "INSERT INTO users VALUES (1, 'new', 'x')"];
+    for side in ["ours", "theirs"] {
+        let choice = format_choice(&losing, "UPDATE users SET login = 'x' WHERE id = 2", side);
+        let script =
+            format!("{choice}\nremote SELECT * FROM users => 2|bob|x, 3|cy|NULL, 9|ada|NULL");
+        run_scenario_with_migrations(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
+fn undone_swap_keeps_the_later_delete_of_a_child() {
+    let (swap, delete) = ("UPDATE users SET id = 3 - id WHERE id < 3", "DELETE FROM posts");
+    for (losing, expected) in [
+        (&[swap, delete][..], ""),
+        (&[swap, delete, "INSERT INTO posts VALUES (1, 'new', 3)"], " => 1|cy"),
+        (&[swap, "DELETE FROM users WHERE name = 'ada'"], " => 1|ada"),
+    ] {
+        for side in ["ours", "theirs"] {
+            let choice = format_choice(losing, "UPDATE users SET login = 'x' WHERE id = 1", side);
+            run_scenario_with_migrations(SCHEMA, ROWS, &format!("{choice}\n{AUTHORS}{expected}"));
+        }
+    }
 }

@@ -14,6 +14,7 @@ use itertools::izip;
 
 use super::causes::CauseSearch;
 use super::dependents::DependencyIndex;
+use super::former_keys::remove_earlier_rows;
 use super::null_references::NullReferences;
 use super::permanent_moves::PermanentMoves;
 use super::sides::{Cells, SideWrite, Sides};
@@ -463,6 +464,9 @@ impl Choice<'_> {
         }
         if !conflict.kind.is_write_conflict() && !conflict.columns.is_empty() {
             losing = self.select_newest_writes(losing)?;
+            if conflict.kind != ConflictKind::Migration {
+                remove_earlier_rows(&mut losing, absent_parent.as_ref().map(|it| &it.row));
+            }
         }
         Ok(Decision::Undo(losing))
     }

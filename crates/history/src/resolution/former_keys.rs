@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{Key, Row, RowId, SchemaVersion};
+use itertools::Itertools;
 
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite, Sides};
@@ -198,6 +199,27 @@ impl Choice<'_> {
         }
         Ok(self.merge.find_side_row(loser, self.version, &cells.row)?.flatten())
     }
+}
+
+/// Removes from `losing` the writes to rows that had moved away before a new row took their key. Only the
+/// new row violates a constraint. The writes to an `absent_parent` are kept.
+pub(super) fn remove_earlier_rows(losing: &mut Vec<SideWrite>, absent_parent: Option<&RowId>) {
+    let inserts = losing.iter().filter(|it| is_own_insert(it) && Some(&it.row) != absent_parent);
+    let inserts = inserts.into_group_map_by(|write| &write.row);
+    let mut departures = BTreeMap::<_, Vec<_>>::new();
+    for write in losing.iter().filter(|it| it.is_departure() && it.is_removal()) {
+        if inserts
+            .get(&write.row)
+            .into_iter()
+            .flatten()
+            .any(|it| it.stamp.descends_from(&write.stamp))
+        {
+            departures.entry(write.row.clone()).or_default().push(write.stamp.clone());
+        }
+    }
+    losing.retain(|write| {
+        !departures.get(&write.row).into_iter().flatten().any(|it| it.includes(&write.stamp))
+    });
 }
 
 fn is_own_insert(write: &SideWrite) -> bool {

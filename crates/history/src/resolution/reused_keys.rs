@@ -177,6 +177,16 @@ impl Choice<'_> {
                     {
                         continue;
                     }
+                    // Nor does the later delete of a child, or a row that has taken its key since.
+                    let deletes =
+                        writes.iter().filter(|it| it.is_removal() && it.stamp.id != stamp.id);
+                    if let Some(delete) = deletes.min_by_key(|it| it.stamp.position)
+                        && cells.columns.is_some()
+                        && !delete.kind.is_key_update()
+                    {
+                        let delete = delete.stamp.clone();
+                        writes.retain(|it| !it.stamp.includes(&delete));
+                    }
                     writes.retain(|it| parts.insert(it.to_part()));
                     // A child's later key update has copied its reference, but no conflict names it.
                     let is_unnamed =

@@ -103,3 +103,16 @@ fn undone_swap_keeps_the_later_delete_of_a_child() {
         }
     }
 }
+
+#[test]
+fn policy_completes_a_delete_against_updates_under_two_keys() {
+    let schema = "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, state TEXT, owner TEXT)";
+    let script = "b commit DELETE FROM issues
+         a push UPDATE issues SET state = 'active'
+         a publish ALTER TABLE issues REKEY id FROM (title)
+         a push UPDATE issues SET owner = 'ada'
+         b migrate
+         b choose ours
+         remote SELECT count(*) FROM issues => 0";
+    run_scenario(schema, "INSERT INTO issues VALUES ('1', 'one', 'open', NULL)", script);
+}

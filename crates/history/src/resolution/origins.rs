@@ -122,6 +122,11 @@ impl OriginSearch<'_> {
                 // The winner's child has left the parent that would return.
                 return Ok(ConflictOrigin::SideEffect);
             }
+            if (conflict.kind, undo) == (ConflictKind::Existence, Undo::Update)
+                && self.is_deleted_by_winner(&cells)?
+            {
+                continue;
+            }
             is_caused = true;
             is_side_effect |= match (conflict.kind, undo) {
                 (ConflictKind::Moved | ConflictKind::UntracedMove, _) => false,
@@ -146,6 +151,17 @@ impl OriginSearch<'_> {
             true if self.is_revealed(conflict)? => ConflictOrigin::Sides,
             true => ConflictOrigin::Dependency,
         })
+    }
+
+    /// Returns whether the winner has deleted the row of `cells` under a key that a decided conflict has named.
+    fn is_deleted_by_winner(&self, cells: &Cells) -> Result<bool> {
+        let Choice { sides, version, winner, .. } = self.choice;
+        let writes = sides.list_writes(*winner, *version, cells)?;
+        Ok(writes.iter().max_by_key(|it| (it.version, it.stamp.position)).is_some_and(|newest| {
+            newest.is_removal()
+                && !newest.kind.is_key_update()
+                && self.decided_rows.contains(&newest.row)
+        }))
     }
 
     /// Returns whether the resolution has restored an insert of `row`, which no decided conflict has

@@ -116,3 +116,21 @@ fn policy_completes_a_delete_against_updates_under_two_keys() {
          remote SELECT count(*) FROM issues => 0";
     run_scenario(schema, "INSERT INTO issues VALUES ('1', 'one', 'open', NULL)", script);
 }
+
+#[test]
+fn choice_does_not_silently_subtract_a_deleted_child_again() {
+    let script = "b commit DELETE FROM users WHERE id = 3
+         a push INSERT INTO posts VALUES (2, 'second', 3)
+         a publish CREATE TABLE totals (id INTEGER PRIMARY KEY, total INTEGER MERGE SUM); INSERT INTO totals SELECT 1, count(*) FROM posts
+         a push DELETE FROM posts WHERE id = 2; UPDATE totals SET total = total - 1
+         b migrate
+         b pull ours => conflict
+         b conflicts => undone";
+    for ending in [
+        "b pull theirs\nb push DELETE FROM users WHERE id = 3",
+        "b resolve ours\nb push UPDATE totals SET total = total + 1",
+    ] {
+        let query = "remote SELECT total, (SELECT count(*) FROM users) FROM totals => 1|2";
+        run_scenario(SCHEMA, ROWS, &format!("{script}\n{ending}\n{query}"));
+    }
+}

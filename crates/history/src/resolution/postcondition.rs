@@ -24,6 +24,8 @@ pub(super) struct Scope {
     pub violating_rows: BTreeMap<RowId, SchemaVersion>,
     /// The rows that a user's statements have written.
     pub assigned_rows: BTreeSet<RowId>,
+    /// The rows of the accepted [`ConflictKind::Undone`] conflicts.
+    pub accepted_rows: BTreeSet<RowId>,
 }
 
 impl Resolution {
@@ -99,6 +101,7 @@ impl Resolution {
         self.scope
             .named_rows
             .extend(effects.iter().map(|(it, _)| (it.rows[0].clone(), it.version)));
+        self.scope.accepted_rows.extend(effects.iter().map(|(it, _)| it.rows[0].clone()));
         Ok(!effects.is_empty())
     }
 }

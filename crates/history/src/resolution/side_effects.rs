@@ -6,17 +6,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ForeignKey, Row, RowId, SchemaVersion, Snapshot, TableSchema, Value};
+use anabranch_table::{
+    ForeignKey, MergeRule, Row, RowId, SchemaVersion, Snapshot, TableId, TableSchema, Value,
+};
 use itertools::Itertools;
 
 use super::reused_keys::find_parent_key;
 use super::sides::{Cells, Sides};
 use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
-use crate::merge::{DecodedWrite, WriteReader};
+use crate::merge::{DecodedWrite, WriteReader, visit_entries};
 use crate::stamp::Stamp;
 use crate::timeline::WriteFilter;
-use crate::{AmendmentKind, Branch, Conflict, ConflictKind, Result, RowDelta, WriteKind};
+use crate::{
+    AmendmentKind, Branch, Commit, Conflict, ConflictKind, Result, RowDelta, TableWrites, WriteKind,
+};
 
 /// A write of which the resolution retracts or restores some part.
 struct UndoneWrite {
@@ -60,7 +64,111 @@ impl SideEffectSearch<'_> {
                     || (rows.len() == 1 && is_displaced(&undone[&rows[0]]))
             });
         }
+        let mut adjusted_tables = None;
+        for ((version, _, row, _), amendment) in &self.resolution.amendments {
+            if matches!(amendment, (AmendmentKind::Retract, RowDelta::Insert(_)))
+                && !self.resolution.scope.accepted_rows.contains(row)
+                && *version < self.merge.merged.get_version()
+            {
+                let tables = match &mut adjusted_tables {
+                    Some(tables) => tables,
+                    empty => empty.insert(self.list_adjusted_tables()?),
+                };
+                effects.extend(self.describe_repeated_subtraction(*version, row, tables)?);
+            }
+        }
         Ok(effects)
+    }
+
+    /// Returns the tables in which each side may have updated a `MERGE SUM` cell.
+    fn list_adjusted_tables(&self) -> Result<Vec<(Side, TableId)>> {
+        let ConflictedMerge { history, branch, merged, request, incoming_side, .. } = *self.merge;
+        // The updated columns of the branch's side and of the incoming one. `None` stands for a bulk write.
+        let mut updates = [BTreeSet::new(), BTreeSet::new()];
+        let mut add_commit = |index: usize, commit: &Commit| {
+            for changeset in &commit.changesets {
+                let bulk =
+                    changeset.tables.iter().filter(|it| matches!(it.1, TableWrites::Bulk(_)));
+                updates[index].extend(bulk.map(|(table, _)| (changeset.version, *table, None)));
+                for (row, write) in changeset.list_row_writes() {
+                    let columns = write.delta.list_amendable_parts().into_iter().flatten();
+                    updates[index]
+                        .extend(columns.map(|it| (changeset.version, row.table, Some(it))));
+                }
+            }
+        };
+        let sides = [incoming_side.to_opposite(), incoming_side];
+        visit_entries(
+            history.get_nodes(),
+            branch,
+            self.sides.get_first_position(sides[0]),
+            |entry| {
+                let commits = entry.list_stamped_commits();
+                commits
+                    .filter(|it| self.sides.find_side(&it.0).is_some())
+                    .for_each(|it| add_commit(0, it.1));
+            },
+        )?;
+        request.commits.iter().for_each(|commit| add_commit(1, commit));
+        let mut tables = Vec::new();
+        for (side, updates) in sides.into_iter().zip(updates) {
+            for (version, table, column) in updates {
+                let schema = history.get_schema(merged, version)?;
+                let mut counters = get_table(&schema, table)?
+                    .columns
+                    .iter()
+                    .filter(|it| it.merge_rule == Some(MergeRule::Sum));
+                tables.extend(
+                    counters.any(|it| column.is_none_or(|id| id == it.id)).then_some((side, table)),
+                );
+            }
+        }
+        Ok(tables)
+    }
+
+    /// Returns a conflict if a migration counts `row`, whose insert at `version` is retracted, and a side has
+    /// deleted it since. That side may have decremented the count, and the retraction lowers it again.
+    fn describe_repeated_subtraction(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        adjusted_tables: &[(Side, TableId)],
+    ) -> Result<Option<(Conflict, Side)>> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let last_version = self.sides.find_last_version(version, row)?;
+        for next in (version.0 + 1..=last_version.0).map(SchemaVersion) {
+            let (plan, mut tables) = (history.get_plan(merged, next)?, BTreeSet::from([row.table]));
+            let data_flow = plan.get_data_flow();
+            data_flow.add_dependent_tables(&mut tables);
+            tables.retain(|&table| table != row.table || data_flow.is_looked_up(table));
+            for side in [Side::Ours, Side::Theirs] {
+                let mut tables = tables.iter().filter_map(|&table| plan.schema().get_table(table));
+                let Some(counting) =
+                    tables.find(|table| adjusted_tables.contains(&(side, table.id)))
+                else {
+                    continue;
+                };
+                let cells = Cells { row: row.clone(), columns: None };
+                let writes = self.sides.list_all_writes(side, last_version, &cells)?;
+                if writes.iter().any(|it| it.version == version && it.is_own_and_retracted())
+                    && writes
+                        .iter()
+                        .any(|it| it.version >= next && it.is_removal() && !it.kind.is_key_update())
+                {
+                    let table = get_table(plan.schema(), row.table)?;
+                    let message = format!(
+                        "row {} of {} was deleted after migration {} had read it, so the choices so far may subtract it from a MERGE SUM column of {} again, which {} accepts",
+                        table.format_key(&row.key),
+                        table.name,
+                        next.0,
+                        counting.name,
+                        if side == Side::Ours { "--theirs" } else { "--ours" }
+                    );
+                    return Ok(Some((create_conflict(version, vec![row.clone()], message), side)));
+                }
+            }
+        }
+        Ok(None)
     }
 
     fn read_undone_writes(
@@ -141,8 +249,7 @@ impl SideEffectSearch<'_> {
             table.format_key(&row.key),
             table.name
         );
-        let (kind, columns, consequences) = (ConflictKind::Undone, Vec::new(), Vec::new());
-        Ok(Some((Conflict { version, kind, rows, columns, message, consequences }, side)))
+        Ok(Some((create_conflict(version, rows, message), side)))
     }
 
     /// Returns the named rows and those that depend on them.
@@ -297,6 +404,11 @@ impl SideEffectSearch<'_> {
         }
         Ok(parent_keys.into_iter().map(|key| RowId { table: parent.id, key }).collect())
     }
+}
+
+fn create_conflict(version: SchemaVersion, rows: Vec<RowId>, message: String) -> Conflict {
+    let (kind, columns, consequences) = (ConflictKind::Undone, Vec::new(), Vec::new());
+    Conflict { version, kind, rows, columns, message, consequences }
 }
 
 fn connect_rows(dependents: &mut Dependents, left: &RowId, right: &RowId) {

@@ -17,7 +17,8 @@ A key update conflicts with every concurrent write to the old key, and a choice 
 
 `ours` is refused if it would retract the insert of a new row under a key that our row has left. `theirs` keeps both inserts, because a row
 cannot return to a key whose insert is retracted. The commits are resolved before the uncommitted changes, so the client checks
-those separately, and its hint says to commit first.
+those separately, and its hint says to commit first. If a key update brought our row there, `theirs` would undo it with our later writes,
+so that hint names `--sql`. A model tester found this (`hint_to_keep_both_rows_discards_uncommitted_cells`).
 
 ## Attempts that failed
 

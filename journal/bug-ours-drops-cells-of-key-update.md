@@ -21,7 +21,8 @@ updates, and applies the column's rule to the two values.
 
 ## Attempts that failed
 
-None were made.
+The first version skipped a row that we never had, and compared `MERGE MAX` values across a migration that scaled them. A model tester found both
+(`ours_drops_cells_of_key_update_of_their_new_row`, `ours_against_key_update_lowers_scaled_maximum`).
 
 ## Cost
 

@@ -246,7 +246,8 @@ impl Merging<'_> {
         }
         let version = stop.get_version();
         if !vacated.is_empty()
-            && let Some(row) = stop.to_merge(history).find_their_new_row(version, &vacated)?
+            && let Some((row, is_moved)) =
+                stop.to_merge(history).find_their_new_row(version, &vacated)?
         {
             let schema = history.get_schema(&stop.conflicted, version)?;
             let table = schema.require_table(row.table)?;
@@ -256,8 +257,14 @@ impl Merging<'_> {
                 table.format_key(&row.key),
                 table.name
             );
-            let hint = "to keep both rows, run `anabranch commit`, repeat the merge or the sync, and \
-                choose --theirs for that key";
+            // `theirs` would undo a key update that brought our row there, with all later writes.
+            let hint = if is_moved {
+                "run `anabranch commit`, repeat the merge or the sync, and give their row another \
+                 key with `anabranch resolve --sql`"
+            } else {
+                "to keep both rows, run `anabranch commit`, repeat the merge or the sync, and \
+                choose --theirs for that key"
+            };
             return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
         }
         Ok(())

@@ -113,3 +113,28 @@ fn ours_against_a_key_update_follows_the_merge_rules_of_the_other_cells() {
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn ours_does_not_discard_the_other_cells_of_a_moved_row_that_we_never_had() {
+    let script = "a commit INSERT INTO items (id, title) VALUES (7, 'theirs')
+         a commit UPDATE items SET id = 8, stock = 100 WHERE id = 7
+         b commit INSERT INTO items (id, title) VALUES (8, 'ours')
+         a sync
+         b choose ours => conflict
+         b choose theirs
+         remote SELECT id, stock FROM items WHERE title = 'theirs' => 8|100";
+    run_scenario_with_migrations(SCHEMA, ROWS, script);
+}
+
+#[test]
+fn ours_does_not_compare_maximums_across_a_migration_that_computes_them() {
+    let script = "a push UPDATE items SET id = 3, high = 99 WHERE id = 1
+         b commit UPDATE items SET title = 'ours' WHERE id = 1
+         a publish UPDATE items SET high = high * 100
+         b migrate
+         b commit UPDATE items SET high = 2000 WHERE id = 1
+         b choose ours => conflict
+         b choose theirs
+         remote SELECT high FROM items WHERE id = 3 => 9900";
+    run_scenario(SCHEMA, ROWS, script);
+}

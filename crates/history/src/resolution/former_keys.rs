@@ -67,16 +67,19 @@ impl ConflictedMerge<'_> {
         Ok(selected)
     }
 
-    /// Returns the first of `rows` under whose key the other side has inserted a row that we never had.
+    /// Returns the first of `rows` under whose key the other side has inserted a row that we never had,
+    /// and whether a key update has brought our row there.
     pub fn find_their_new_row<'k>(
         &self,
         version: SchemaVersion,
         rows: &[&'k RowId],
-    ) -> Result<Option<&'k RowId>> {
+    ) -> Result<Option<(&'k RowId, bool)>> {
         Choice::run(self, version, Side::Ours, |choice| {
             for &row in rows {
                 if choice.find_new_row(version, row)?.is_some() {
-                    return Ok(Some(row));
+                    let cells = Cells { row: row.clone(), columns: None };
+                    let writes = choice.sides.list_writes(Side::Ours, version, &cells)?;
+                    return Ok(Some((row, find_arrival(writes, None).is_some())));
                 }
             }
             Ok(None)

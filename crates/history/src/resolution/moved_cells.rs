@@ -3,6 +3,7 @@
 //! Both are stored as one insert of the new key, which can only be retracted whole. Where just one of
 //! them loses, the resolution writes the restored references or is refused.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
@@ -12,16 +13,19 @@ use super::cascades::has_action;
 use super::choice::Choice;
 use super::former_keys::NewKeys;
 use super::sides::{Cells, SideWrite};
-use super::{ConflictedMerge, Resolution, Side};
+use super::{AmendedPart, ConflictedMerge, Resolution, Side};
 use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::merge::{WriteReader, list_amended_writes};
+use crate::merge::{KeyWrites, WriteReader, list_amended_writes};
 use crate::stamp::Stamp;
 use crate::timeline::WriteFilter;
 use crate::{AmendmentKind, CellChange, HistoryError, Result, RowDelta};
 
 /// Changes of some cells of one row.
 pub(super) type CellUpdate = (SchemaVersion, RowId, Vec<CellChange>);
+
+/// The version, the commit and the value of the newest write to some cells of one row.
+type NewestValues = BTreeMap<ColumnId, (SchemaVersion, Stamp, Value)>;
 
 impl Choice<'_> {
     /// Writes those of `updates` whose rows are not `undone` and still have the previous values.
@@ -111,6 +115,8 @@ impl Choice<'_> {
             self.winner == Side::Ours && it.is_own && it.undo == AmendmentKind::Retract
         });
         let undone_tables: BTreeSet<_> = undone.iter().map(|write| write.row.table).collect();
+        let undone_parts =
+            LazyCell::new(|| BTreeSet::from_iter(undone.iter().map(SideWrite::to_part)));
         let mut new_keys = None;
         for arrival in key_updates.unique_by(|it| (it.stamp.position, it.version, &it.row)) {
             let Some(row) = arrival.get_original_row() else { continue };
@@ -125,25 +131,25 @@ impl Choice<'_> {
             let mut changes =
                 self.list_moved_changes(self.winner.to_opposite(), arrival, [&row, &arrival.row])?;
             changes.retain(|change| !excluded.contains(&change.column));
-            if changes.is_empty() {
+            if changes.is_empty() || self.is_rejected_row(arrival, &row, &undone_parts)? {
                 continue;
             }
             let Some(winning) = self.list_winning_changes(arrival.version, &row, &mut new_keys)?
             else {
                 continue;
             };
-            let lost = changes.iter().filter_map(|change| {
-                let column = table.get_column(change.column)?;
-                let is_replaced = winning.get(&column.id).is_some_and(|(stamp, value)| {
-                    is_prevailing(
-                        column.merge_rule,
-                        (stamp, value),
-                        (&arrival.stamp, &change.after),
-                    )
-                });
-                (!is_replaced).then_some(&column.name)
-            });
-            let names = Vec::from_iter(lost);
+            let mut names = Vec::new();
+            for CellChange { column: id, after, .. } in &changes {
+                let column = &table.columns[get_column_index(table, *id)?];
+                let is_ordered = matches!(column.merge_rule, Some(MergeRule::Max | MergeRule::Min));
+                if let Some((version, stamp, value)) = winning.get(id)
+                    && is_prevailing(column.merge_rule, (stamp, value), (&arrival.stamp, after))
+                    && (!is_ordered || self.is_copied(&row, *id, [*version, arrival.version])?)
+                {
+                    continue;
+                }
+                names.push(&column.name);
+            }
             if !names.is_empty() {
                 return Err(HistoryError::RefusedChoice(format!(
                     "the commit that changed the key of row {} of {} would also lose its writes to {}",
@@ -156,6 +162,38 @@ impl Choice<'_> {
         Ok(())
     }
 
+    /// Returns whether the loser had inserted the `row` that `arrival` moves, and that insert loses too.
+    fn is_rejected_row(
+        &self,
+        arrival: &SideWrite,
+        row: &RowId,
+        undone: &BTreeSet<AmendedPart>,
+    ) -> Result<bool> {
+        let cells = Cells { row: row.clone(), columns: None };
+        let mut writes =
+            self.sides.list_all_writes(self.winner.to_opposite(), arrival.version, &cells)?;
+        writes.retain(|it| !it.is_update() && arrival.stamp.descends_from(&it.stamp));
+        Ok(writes.iter().max_by_key(|it| it.stamp.position).is_some_and(|newest| {
+            matches!(newest.delta, RowDelta::Insert(_))
+                && (newest.is_own_and_retracted() || undone.contains(&newest.to_part()))
+        }))
+    }
+
+    /// Returns whether the migrations between two `versions` leave `column` of `row` as it is.
+    fn is_copied(
+        &self,
+        row: &RowId,
+        column: ColumnId,
+        mut versions: [SchemaVersion; 2],
+    ) -> Result<bool> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let reader = WriteReader { history, branch: merged, reader: self.sides.get_reader() };
+        versions.sort();
+        let [oldest, newest] = versions;
+        let writes = KeyWrites::read(reader, row, oldest..=newest, newest, merged.end_position)?;
+        Ok(writes.copied_columns.contains(&column))
+    }
+
     /// Returns the winner's newest value of each cell that it has changed in `row` of `version`, also
     /// under the keys that it gave the row. Returns `None` if the row is removed or cannot be followed.
     fn list_winning_changes(
@@ -163,7 +201,7 @@ impl Choice<'_> {
         mut version: SchemaVersion,
         row: &RowId,
         new_keys: &mut Option<NewKeys>,
-    ) -> Result<Option<BTreeMap<ColumnId, (Stamp, Value)>>> {
+    ) -> Result<Option<NewestValues>> {
         let (mut row, mut arrival, mut values) = (row.clone(), None::<Stamp>, BTreeMap::new());
         loop {
             let last_version = self.sides.find_last_version(version, &row)?;
@@ -171,14 +209,16 @@ impl Choice<'_> {
             let mut writes = self.sides.list_writes(self.winner, last_version, &cells)?;
             writes.retain(|it| arrival.as_ref().is_none_or(|stamp| it.stamp.descends_from(stamp)));
             writes.sort_by_key(|write| (write.version, write.stamp.position));
-            let mut add_changes = |stamp: &Stamp, changes: Vec<CellChange>| {
-                values.extend(changes.into_iter().map(|it| (it.column, (stamp.clone(), it.after))))
+            let mut add_changes = |version, stamp: &Stamp, changes: Vec<CellChange>| {
+                values.extend(
+                    changes.into_iter().map(|it| (it.column, (version, stamp.clone(), it.after))),
+                )
             };
             let mut departure = None;
             for write in writes {
                 match write.delta {
                     RowDelta::Update(changes) if !write.is_departure() => {
-                        add_changes(&write.stamp, changes)
+                        add_changes(write.version, &write.stamp, changes)
                     }
                     _ => {
                         departure = Some(write);
@@ -187,8 +227,7 @@ impl Choice<'_> {
                 }
             }
             let Some(departure) = departure else {
-                let found = self.merge.find_side_row(self.winner, version, &row)?;
-                return Ok(found.flatten().map(|_| values));
+                return Ok(self.merge.find_side_row(self.winner, version, &row)?.map(|_| values));
             };
             if !departure.is_departure() {
                 return Ok(None);
@@ -202,7 +241,7 @@ impl Choice<'_> {
             row = RowId { table: departure.row.table, key: key.clone() };
             let changes =
                 self.list_moved_changes(self.winner, &departure, [&departure.row, &row])?;
-            add_changes(&departure.stamp, changes);
+            add_changes(departure.version, &departure.stamp, changes);
             (version, arrival) = (departure.version, Some(departure.stamp));
         }
     }

@@ -266,7 +266,9 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
             };
             if let Some((_, columns)) = reason.split_once(&prefix)
                 && !ours.contains(&it.commit.number)
-                && (our_state.rows.contains_key(original) || is_moved_by_us(original))
+                && (our_state.rows.contains_key(original)
+                    || is_moved_by_us(original)
+                    || !is_written_by_us(table.key[0]))
                 && let Some(before) =
                     oracle.compute_state(&it.commit.ancestors, version).rows.get(original)
                 && columns.split(", ").map(|name| find_column(table, name)).all(|id| {

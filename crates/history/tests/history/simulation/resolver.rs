@@ -239,10 +239,16 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
         };
         // They have inserted the named row, and we have moved a row from its key.
         let writes = losing.iter().filter_map(|commit| commit.writes.get(&version)).flatten();
-        for (name, _) in writes.filter(|(_, write)| write.kind == WriteKind::Insert) {
+        for (name, insert) in writes.filter(|(_, write)| write.kind == WriteKind::Insert) {
+            let mut own_writes = ours
+                .difference(&theirs)
+                .flat_map(|&it| oracle.commits[it].writes.get(&version)?.get(name));
             let (table, key) = describe_row(name);
             if reason.contains(&format!("new row {key} of {table}, although"))
                 && is_moved_by_us(name)
+                && own_writes.all(|it| it.kind != WriteKind::Insert || it.cells != insert.cells)
+                && (version..=merge.merged.get_version().0)
+                    .any(|it| !oracle.compute_state(&ours, it).rows.contains_key(name))
             {
                 return true;
             }
@@ -264,6 +270,27 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
                     })
                 })
             };
+            // Whether the rule of the column may prefer their value to the one that we have written.
+            let may_prevail = |id| {
+                let own_writes =
+                    ours.difference(&theirs).flat_map(|&it| &oracle.commits[it].writes);
+                let own_cells = own_writes
+                    .filter_map(|(at, rows)| Some((*at, rows.get(original)?.cells.get(&id)?)));
+                let cell = own_cells
+                    .max_by_key(|it| it.0)
+                    .filter(|it| it.0 == version && !is_moved_by_us(original));
+                let cells = cell.map(|(_, cell)| (cell, &it.write.cells[&id]));
+                match (table.columns[&id].rule, cells) {
+                    (None, _) => false,
+                    (Some(MergeRule::Sum), _) | (_, None) => true,
+                    (Some(MergeRule::Latest), Some((own, other))) => own != other,
+                    (Some(rule), Some((own, other))) => {
+                        !other.is_null()
+                            && own != other
+                            && (own.is_null() || (own < other) == (rule == MergeRule::Max))
+                    }
+                }
+            };
             if let Some((_, columns)) = reason.split_once(&prefix)
                 && !ours.contains(&it.commit.number)
                 && (our_state.rows.contains_key(original)
@@ -274,7 +301,7 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
                 && columns.split(", ").map(|name| find_column(table, name)).all(|id| {
                     !table.key.contains(&id)
                         && it.write.cells.get(&id).is_some_and(|cell| *cell != before[&id])
-                        && (table.columns[&id].rule.is_some() || !is_written_by_us(id))
+                        && (!is_written_by_us(id) || may_prevail(id))
                 })
             {
                 return true;

@@ -23,6 +23,10 @@ received the clone's first lost entry in an earlier recovery.
 Asking only for the first lost entry refused a branch that an earlier recovery had delivered without its entries, as the model that
 tested this fix showed (`remote/second_recovery_takes_same_branch_for_another`). The first commit of that entry now counts too.
 
+That commit could be an unpulled one of `main`, which the deleted branch had inherited, as another model tester showed
+(`remote/unpulled_commit_of_main_hides_deleted_branch`). The check now reads the entries that only the backup's branch has inherited from
+`main`, and skips their commits.
+
 ## Cost
 
 Up to six more requests. If the clone has never pulled its branch and the backup has none of its commits, the logs do not show whether

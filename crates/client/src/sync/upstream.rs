@@ -6,6 +6,8 @@
 
 mod branch_creation;
 
+use std::collections::HashSet;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError, Parent};
 use anabranch_mirror::{Downloader, MissingHistory, RemoteLog};
@@ -149,9 +151,24 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
     let Some(lost_entry) = lost_entry else { return Ok(()) };
     // After an earlier restore, another clone can have recovered that entry, or only the commits.
     let mut lost = vec![Parent::Entry(lost_entry)];
+    // Both branches can have inherited commits that the clone has pushed but not pulled.
+    let mut inherited_ids = HashSet::new();
+    if let Some(last_index) = start_index.filter(|index| *index > common_index)
+        && is_inherited(last_index)?
+    {
+        let mut index = common_index + 1;
+        while index <= last_index {
+            for entry in log.client.get_entries(name, index..=last_index)? {
+                inherited_ids.extend(entry.commits.iter().map(|accepted| accepted.commit.id()));
+                index += 1;
+            }
+        }
+    }
     let indexes = common_index + 1..=u64::MAX;
     for entry in exchange.update.get_head().read_entries(nodes, indexes, Direction::Forward)? {
-        if let Some(accepted) = entry?.commits.first() {
+        if let Some(accepted) =
+            entry?.commits.iter().find(|it| !inherited_ids.contains(&it.commit.id()))
+        {
             lost.push(accepted.commit.to_parent());
             break;
         }

@@ -947,9 +947,14 @@ fn branch_that_is_recovered_after_a_retirement_gets_no_later_commit_of_main() {
 #[test]
 fn unpulled_branch_is_recovered_under_a_new_name_if_the_backup_has_none_of_its_commits() {
     let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
-    for is_same_branch in [false, true] {
+    for (is_same_branch, has_commit_of_main) in [(false, false), (true, false), (false, true)] {
         let mut remote = Remote::start_tracker();
         let [other, mut clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+        if has_commit_of_main {
+            clone.commit_sql("UPDATE issues SET title = 'inherited'");
+            clone.push(PushOptions::default()).unwrap();
+            other.sync();
+        }
         other.create_branch("task", None, true).unwrap();
         other.commit_sql("DELETE FROM events");
         other.sync();

@@ -67,6 +67,8 @@ pub struct Description {
     /// The indexes of the parameters that take another type than text from one use, and are text in
     /// another. That use sees the canonical spelling of the value, not the one that was given.
     pub respelled_parameters: Vec<usize>,
+    /// The indexes of the parameters without a declared type whose spelling some use sees.
+    pub text_parameters: Vec<usize>,
     /// The indexes of the parameters that are only ever cast to `DATE`.
     pub date_parameters: Vec<usize>,
     /// The indexes of the other parameters without a declared type that some use reads as a time.

@@ -119,6 +119,9 @@ impl Session {
             time_parameters: undeclared().filter(is_time).collect(),
             ambiguous_parameters: undeclared().filter(is_ambiguous).collect(),
             respelled_parameters: undeclared().filter(is_respelled).collect(),
+            text_parameters: undeclared()
+                .filter(|&index| first_plan.parameters[index].has_text_use)
+                .collect(),
             date_parameters: undeclared()
                 .filter(|&index| first_plan.parameters[index].is_date())
                 .collect(),

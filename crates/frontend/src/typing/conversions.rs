@@ -98,7 +98,7 @@ fn convert_compared_values(
     for other in others {
         for (left, right) in [(subject, &**other), (&**other, subject)] {
             check_compared_pair(inference, left, right)?;
-            target = target.or(find_text_target(left, right));
+            target = target.or(find_text_target(inference, left, right));
         }
     }
     // A parameter that is no time fails, as a literal does.
@@ -234,11 +234,17 @@ pub(crate) fn check_set_operands(
 }
 
 /// Returns the type, if SQLite holds it as text, in which `left` requires to be compared with `right`.
-fn find_text_target(left: &Expression, right: &Expression) -> Option<ColumnType> {
+fn find_text_target(
+    inference: &Inference,
+    left: &Expression,
+    right: &Expression,
+) -> Option<ColumnType> {
     // Drivers bind a time in many spellings, of which `datetime()` has only one.
     let is_bound_time = left.value_type == ValueType::DATE_TEXT
-        && is_parameter(right)
-        && right.value_type.contains(ValueType::TEXT);
+        && inference
+            .find_parameters(right)
+            .values()
+            .any(|it| it.value_type.contains(ValueType::TEXT));
     // Normalizing the column would rule out its index, and the parameter can be taken as text.
     let is_text_lookup = is_parameter(left)
         && right.value_type == ValueType::TEXT
@@ -304,6 +310,7 @@ pub(crate) fn unify_alternatives(
     if let Some(column_type) = literals.predict_column_type() {
         values.iter().for_each(|value| inference.expect_type(value, column_type));
     }
+    inference.infer_indirect_alternatives(&values);
     let target = (typed - ValueType::DATE_TEXT).get_column_type();
     let are_literals_valid = |column_type: ColumnType| {
         let mut texts = values.iter().filter_map(|value| value.get_text());

@@ -124,6 +124,24 @@ impl Inference {
         }
     }
 
+    /// Gives the parameters that reach alternative `values` through subqueries the type of the others.
+    fn infer_indirect_alternatives(&mut self, values: &[&mut Expression]) {
+        let (unknown, known): (Vec<_>, Vec<_>) =
+            values.iter().map(|value| &**value).partition(|value| {
+                value.value_type.contains(ValueType::DYNAMIC)
+                    && !self.find_parameters(value).is_empty()
+            });
+        let column_type = unite_types(known).predict_column_type();
+        let Some(column_type) = column_type.filter(|it| *it != ColumnType::Text) else { return };
+        for value in unknown {
+            for (index, source) in self.find_parameters(value) {
+                if source.is_indirect {
+                    self.parameters[index].expect_type(column_type);
+                }
+            }
+        }
+    }
+
     fn visit_parameters(
         &mut self,
         expression: &Expression,

@@ -48,6 +48,8 @@ pub(super) struct PreparedStatement {
     respelled_parameters: Vec<usize>,
     /// The `numeric` parameters that become numbers. The others are used as text.
     numeric_parameters: Vec<usize>,
+    /// Has those of `numeric_parameters` that are also used as text.
+    text_parameters: Vec<usize>,
     has_division: bool,
     /// The parameters that are times by inference, and could be meant as dates.
     time_parameters: Vec<usize>,
@@ -92,8 +94,20 @@ impl PreparedStatement {
         let mut parameters = inputs.map(decode).collect::<Result<Vec<_>>>()?;
         for &index in &self.numeric_parameters {
             if let Value::Text(text) = &parameters[index] {
-                parameters[index] =
-                    parse_numeric(text, self.has_division).map_err(SqlError::from)?;
+                let number = parse_numeric(text, self.has_division).map_err(SqlError::from)?;
+                if self.text_parameters.binary_search(&index).is_ok()
+                    && !ColumnType::Text
+                        .coerce(number.clone())
+                        .is_ok_and(|it| it == parameters[index])
+                {
+                    let hint = format!("write ${}::text where it is text", index + 1);
+                    return Err(create_ambiguity_error(
+                        index,
+                        "would lose its spelling as a number",
+                        hint,
+                    ));
+                }
+                parameters[index] = number;
             }
         }
         // SQLite orders every number before every text, so a wrong guess would give a wrong answer.
@@ -208,16 +222,19 @@ impl Session<'_> {
             date_parameters,
             time_parameters,
             columns,
+            ..
         } = match statement {
             Some(statement) => executor.connection.describe(statement, &declared_types)?,
             None => Description::default(),
         };
         let is_numeric = |known: &Option<WireType>| known.is_some_and(|it| it.oid == NUMERIC_OID);
         let mut numeric_parameters = types.iter().positions(is_numeric).collect_vec();
+        let mut text_parameters = Vec::new();
         if let Some(statement) = statement.filter(|_| !numeric_parameters.is_empty()) {
             numeric_parameters.iter().for_each(|&index| declared_types[index] = None);
-            let implied_types =
-                executor.connection.describe(statement, &declared_types)?.parameter_types;
+            let description = executor.connection.describe(statement, &declared_types)?;
+            let implied_types = description.parameter_types;
+            text_parameters = description.text_parameters;
             numeric_parameters
                 .retain(|&index| implied_types.get(index) != Some(&Some(ColumnType::Text)));
         }
@@ -244,6 +261,7 @@ impl Session<'_> {
             ambiguous_parameters,
             respelled_parameters,
             numeric_parameters,
+            text_parameters,
             has_division,
             time_parameters,
             described_columns: Arc::new(Mutex::new(columns.clone())),

@@ -344,3 +344,37 @@ async fn untyped_parameter_that_is_concatenated_with_a_blob_is_a_blob() {
     assert_eq!([row.get::<_, &str>(0), row.get(1)], ["4100FF42", "ab"]);
     assert!(client.query(r"SELECT hex(X'41' || '\x42')", &[]).await.is_err());
 }
+
+#[tokio::test]
+async fn indirect_parameter_has_the_type_of_a_direct_one() {
+    let server = TestServer::start();
+    let client = server.connect().await;
+    for bound in ["coalesce($1, datetime('now'))", "(SELECT $1)", "CASE WHEN 1 THEN $1 END"] {
+        let sql = format!("SELECT count(*) WHERE datetime('2026-03-01 20:00') < {bound}");
+        let row = client.query_one(&sql, &[&"2026-03-01T09:00:00.000+00:00"]).await.unwrap();
+        assert_eq!(row.get::<_, i64>(0), 0, "{bound}");
+    }
+    let sql = "WITH settings (fallback) AS (SELECT $1), t (n) AS (VALUES (NULL), (20))
+        SELECT max(coalesce(n, fallback)) FROM t, settings";
+    assert_eq!(client.query_one(sql, &[&7_i64]).await.unwrap().get::<_, i64>(0), 20);
+}
+
+#[tokio::test]
+async fn indirect_numeric_parameter_keeps_its_spelling_or_is_refused() {
+    let server = TestServer::start();
+    let mut socket = open_session(&server).await;
+    for (parameter, value, expected) in
+        [("$1", "1.10", Some("42P18")), ("$1", "1.2", None), ("$1::text", "1.30", None)]
+    {
+        let sql = format!("INSERT INTO issues (id) SELECT column1 FROM (VALUES ({parameter}))");
+        let header = format!("\0{sql}\0\0\x01");
+        let parse = frame_message(b"P", &[header.as_bytes(), &1700_u32.to_be_bytes()].concat());
+        let execution = &frame_statement(&sql, &[value])[parse.len() - 4..];
+        assert_eq!(
+            exchange_messages(&mut socket, &[&parse, execution, SYNC], b'Z').as_deref(),
+            expected
+        );
+    }
+    let query = "SELECT id FROM issues WHERE id LIKE '1%'";
+    assert_eq!(query_text(&server.connect().await, query).await, "1.2, 1.30");
+}

@@ -17,15 +17,17 @@ the check of references.
 ## Fix
 
 `ours` is refused if the other side deleted the parent at a retired version, and the migrated row under that key differs from ours.
+If a migration has since rekeyed the parent's table, any delete in that table counts. If it has copied the table, the difference suffices.
 
 ## Attempts that failed
 
-None.
+The first version stopped at a migration that changed the parent's key, and so missed the delete.
 
 ## Cost
 
-The user chooses `theirs` and repeats the write. The delete is not found if a migration has since rekeyed or copied the parent's table.
+The user chooses `theirs` and repeats the write. After a rekey or a copy, `ours` can also be refused if the parent was only updated.
 
 ## Tests
 
-`child_is_not_written_again_for_a_row_that_replaced_its_parent` in `crates/client/tests/client/retired_writes.rs`, and the script.
+`child_is_not_written_again_for_a_row_that_replaced_its_parent` in `crates/client/tests/client/retired_writes.rs`, and the script. For a rekey,
+`child_is_not_written_again_for_a_rekeyed_row_that_replaced_its_parent` and `migration/ours_at_retired_version_gives_child_to_rekeyed_parent`.

@@ -137,3 +137,31 @@ fn reinsert_conflicts_if_a_migration_has_replaced_a_column() {
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn child_is_not_written_again_for_a_rekeyed_row_that_replaced_its_parent() {
+    let schema =
+        "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT, name TEXT); CREATE TABLE grants
+        (id INTEGER PRIMARY KEY, holder INTEGER REFERENCES users ON DELETE CASCADE, role TEXT)";
+    let rows =
+        "INSERT INTO users VALUES (1, 'al', 'Alice'); INSERT INTO grants VALUES (1, 1, 'reader')";
+    for (late, outcome, expected) in [
+        ("DELETE FROM users; INSERT INTO users VALUES (2, 'al', 'Albert')", " => conflict", "NULL"),
+        ("DELETE FROM users; INSERT INTO users VALUES (1, 'al', 'Albert')", " => conflict", "NULL"),
+        ("DELETE FROM grants; UPDATE users SET name = 'Ali'", "", "Ali"),
+    ] {
+        let script = format!(
+            "b commit {late}
+            a publish ALTER TABLE users REKEY id FROM (login)
+            b migrate
+            b sync
+            a retire 1
+            a commit UPDATE grants SET role = 'admin'
+            a pull ours{outcome}
+            a pull theirs
+            a sync
+            remote SELECT max(name) FROM grants JOIN users ON holder = users.id => {expected}"
+        );
+        run_scenario(schema, rows, &script);
+    }
+}

@@ -17,6 +17,7 @@ use crate::base_view::LineageView;
 use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::{AmendedWrite, WriteReader, WriteStatus, list_amended_writes, merge_cells};
+use crate::timeline::SkippedCopies;
 use crate::{
     AmendmentKind, CellChange, CommitId, Conflict, ConflictKind, HistoryError, Result, RowDelta,
     WriteKind, add_difference,
@@ -260,6 +261,17 @@ impl<'a> PermanentMoves<'a> {
                         history.get_record(merged, next)?.lineage_map.is_identity(parent.table);
                     let Some(old_table) = schema.get_table(parent.table).filter(|_| keeps_keys)
                     else {
+                        // The parent's former key is unknown, so any delete in its table counts.
+                        let (reader, skipped) = (writes.reader, &SkippedCopies::None);
+                        if (schema.get_table(parent.table).is_none()
+                            && history
+                                .get_record(merged, next)?
+                                .traced_tables
+                                .contains(&parent.table))
+                            || reader.find_first_delete(parent.table, position, skipped)?.is_some()
+                        {
+                            return Ok(true);
+                        }
                         break;
                     };
                     let (live, _) =

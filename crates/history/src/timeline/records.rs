@@ -196,7 +196,9 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
             || matches!(writes, TableWrites::Rows(rows) if rows.iter().any(|it| it.kind == WriteKind::Resolution))
     };
     let deleting = written.clone().filter(|(_, writes)| match writes {
-        TableWrites::Rows(rows) => rows.iter().any(|it| matches!(it.delta, RowDelta::Delete(_))),
+        TableWrites::Rows(rows) => {
+            rows.iter().any(|it| matches!(it.delta, RowDelta::Delete(_)) || it.is_replacement())
+        }
         TableWrites::Bulk(write) => !write.before.is_empty(),
     });
     let deleting = BTreeSet::from_iter(deleting.map(|(table, _)| *table));

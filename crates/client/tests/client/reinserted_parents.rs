@@ -165,3 +165,25 @@ fn child_is_not_written_again_for_a_rekeyed_row_that_replaced_its_parent() {
         run_scenario(schema, rows, &script);
     }
 }
+
+#[test]
+fn late_child_conflicts_with_the_reuse_of_a_value_that_a_migration_rewrote() {
+    let writes = [
+        ("UPDATE users SET login = iif(id = 1, 'BO', 'AL')", " => conflict", ""),
+        ("DELETE FROM users; INSERT INTO users VALUES (3, 'AL', 'Albert', 0)", " => conflict", ""),
+        ("UPDATE users SET login = 'BOB' WHERE id = 2", "", " => 1|Alice"),
+    ];
+    for (write, outcome, holders) in writes {
+        let script = format!(
+            "b commit {}
+             a publish UPDATE users SET login = upper(login)
+             a push {write}
+             b migrate
+             b sync{outcome}
+             b choose theirs
+             {HOLDERS}{holders}",
+            GRANTS[1]
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}

@@ -79,13 +79,37 @@ impl ReferenceCheck<'_> {
                 // An author can have had the value through an older write, which cannot be followed.
                 let end_position =
                     rows.branch.get_first_position(version).max(rows.older_write_end_position);
-                if !sources.is_empty() && first_position < end_position {
+                if first_position < end_position
+                    && !found.is_empty()
+                    && self.has_source_writes(version, &row, first_position)?
+                {
                     found.clear();
                 }
                 break;
             }
         }
         Ok(found)
+    }
+
+    /// Returns whether a row that became `row` of `version` may have a write or an amendment at
+    /// `first_position` or later.
+    fn has_source_writes(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        first_position: u64,
+    ) -> Result<bool> {
+        let rows = self.check.rows;
+        let sources = rows.get_lineage().list_sources(version, row)?;
+        let [source] = &sources[..] else { return Ok(!sources.is_empty()) };
+        let (previous, key) = (SchemaVersion(version.0 - 1), &source.row.key);
+        let schema = rows.history.get_schema(rows.branch, previous)?;
+        let Some(table) = schema.get_table(source.row.table) else { return Ok(false) };
+        let (writes, amended) =
+            rows.get_writes().list_live_with_newest_values(previous, table, key, first_position)?;
+        Ok(!writes.is_empty()
+            || !amended.is_empty()
+            || self.has_source_writes(previous, &source.row, first_position)?)
     }
 
     /// Returns whether the merged parent with `key` lacked its referenced value for `author`.

@@ -171,7 +171,10 @@ impl Engine {
                 sink,
             ),
         };
-        let statement_reads = session.connection.get_context().lock().scope.read_set.take();
+        let mut statement_reads = session.connection.get_context().lock().scope.read_set.take();
+        if let (PlanAction::Query(_), Some(reads)) = (&plan.action, &mut statement_reads) {
+            reads.record_key_scans(&transaction.snapshot.schema);
+        }
         if let Some(last_reads) = &mut transaction.last_reads {
             *last_reads = statement_reads.clone().unwrap_or_default();
         }

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_frontend::ColumnReads;
-use anabranch_table::{ColumnId, IndexId, Key, KeyRange, Row, RowId, TableId, TableSchema, Value};
+use anabranch_table::{
+    ColumnId, ColumnType, IndexId, Key, KeyRange, Row, RowId, Schema, TableId, TableSchema, Value,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::range_set::{MAX_RANGE_COUNT, RangeSet};
@@ -165,6 +167,8 @@ pub struct ReadSet {
     /// Assigned cells that may have kept their values. Unlike the scans, it has no other cells and
     /// no size limit, so it is recorded only if the caller sets `Some`.
     pub assigned_cells: Option<BTreeMap<RowId, BTreeSet<ColumnId>>>,
+    /// The scans by which queries have read the last primary key column of a table, if it is an integer.
+    key_scans: BTreeMap<TableId, TableReads>,
 }
 
 impl ReadSet {
@@ -174,7 +178,7 @@ impl ReadSet {
             let scans = vec![Scan::from_prefix(&[], columns.iter().copied())];
             (table, TableReads { scans, ..TableReads::default() })
         };
-        Self { tables: columns.iter().map(cover_table).collect(), assigned_cells: None }
+        Self { tables: columns.iter().map(cover_table).collect(), ..Self::default() }
     }
 
     /// Records a read of all columns in the rows of `table` whose primary keys start with `prefix`.
@@ -183,8 +187,45 @@ impl ReadSet {
         self.tables.entry(table.id).or_default().add_scan(scan);
     }
 
+    /// Records that a query made these reads, so that its client can compute keys from them.
+    pub(crate) fn record_key_scans(&mut self, schema: &Schema) {
+        for (&id, reads) in &self.tables {
+            let Some(table) = schema.get_table(id) else { continue };
+            let column = table.primary_key.last().and_then(|&id| table.get_column(id));
+            let Some(column) = column.filter(|it| it.column_type == ColumnType::Integer) else {
+                continue;
+            };
+            for scan in reads.scans.iter().filter(|scan| scan.columns.contains(&column.id)) {
+                self.key_scans.entry(id).or_default().add_scan(scan.clone());
+            }
+        }
+    }
+
+    /// Returns whether a query has searched for the key of the new `row` and for all greater numbers
+    /// in its last column, as `max(id)` does.
+    pub(crate) fn has_searched_greater_keys(
+        &self,
+        table: &TableSchema,
+        key: &Key,
+        row: &Row,
+    ) -> bool {
+        let Some(reads) = self.key_scans.get(&table.id) else { return false };
+        let Some(index) = table.get_column_indexes(&table.primary_key).last() else { return false };
+        let mut greatest = row.clone();
+        greatest[index] = Value::Integer(i64::MAX);
+        matches!(row[index], Value::Integer(_))
+            && reads.scans.iter().any(|scan| {
+                scan.covers_row(table, key, row)
+                    && scan.covers_row(table, &table.encode_key(&greatest), &greatest)
+            })
+    }
+
     /// Adds the reads of `other`.
     pub(crate) fn merge(&mut self, other: Self) {
+        for (table, added) in other.key_scans {
+            let reads = self.key_scans.entry(table).or_default();
+            added.scans.into_iter().for_each(|scan| reads.add_scan(scan));
+        }
         if let Some((cells, added)) = self.assigned_cells.as_mut().zip(other.assigned_cells) {
             for (row, columns) in added {
                 cells.entry(row).or_default().extend(columns);

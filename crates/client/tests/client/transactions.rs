@@ -521,3 +521,23 @@ fn transaction_commits_after_the_permissions_of_its_clone_were_set() {
     connection.query("COMMIT", &[]).unwrap();
     assert_eq!(clone.query_at("HEAD", "SELECT view_count FROM issues"), "0, 2");
 }
+
+#[test]
+fn equal_inserts_conflict_if_a_query_has_searched_for_the_greatest_key() {
+    let schema = "CREATE TABLE ledger (account INTEGER, id INTEGER, amount INTEGER, PRIMARY KEY (account, id));
+        CREATE INDEX by_amount ON ledger (amount)";
+    for (first, outcome) in [
+        ("SELECT max(id) FROM ledger WHERE account = 1", " => conflict"),
+        ("SELECT max(id) FROM ledger", " => conflict"),
+        ("SELECT id FROM ledger WHERE account = 1 ORDER BY id DESC LIMIT 1", " => conflict"),
+        ("SELECT max(id) FROM ledger WHERE account = 2", ""),
+        ("SELECT id FROM ledger WHERE account = 1 AND id IN (1, 2, 3)", ""),
+        ("SELECT id FROM ledger WHERE id = 2", ""),
+        ("SELECT count(*) FROM ledger", ""),
+        ("DELETE FROM ledger WHERE id > 1", ""),
+    ] {
+        let sql = format!("{first}; INSERT INTO ledger VALUES (1, 2, -10)");
+        let script = format!("a push {sql}\nb commit {sql}\nb sync{outcome}");
+        crate::scenario::run_scenario(schema, "INSERT INTO ledger VALUES (1, 1, 100)", &script);
+    }
+}

@@ -260,6 +260,13 @@ impl<'a> ReadTracker<'a> {
             let columns = table.columns.iter().map(|column| column.id);
             self.record_assignment(table.id, key, columns.collect());
         }
+        if let (None, Some(row), Some(reads)) = (before, after, self.earlier_reads)
+            && !is_written
+            && reads.has_searched_greater_keys(table, key, row)
+        {
+            let ids = table.columns.iter().map(|column| column.id);
+            columns.extend(ids.filter(|id| !table.primary_key.contains(id)));
+        }
         // Equal content from two clones is one row, even if both looked for it first.
         if before.is_none() && table.content_key.is_some() {
             let sources = table.content_key.iter().flat_map(|key| &key.source_columns);

@@ -13,6 +13,7 @@ use rusqlite::{Connection, Params, Row};
 
 use super::columns::{SourceColumn, match_foreign_key_types, read_columns};
 use super::format_name_list;
+use super::types::read_value;
 use crate::Result;
 
 pub(super) struct Translation {
@@ -247,7 +248,14 @@ impl Translator<'_> {
             extended[index] += &format!(" DEFAULT ({})", translate_default(default));
             let subject = format!("the default of column {name}.{}", columns[index].name);
             if self.try_definition(&subject, &format_table(name, &extended)).is_some() {
-                definitions = extended;
+                // The compiler evaluates no default that reads the clock.
+                let query = format!("SELECT ({})", translate_default(default));
+                let value =
+                    self.connection.query_row(&query, [], |row| row.get_ref(0).map(read_value));
+                match value.map(|value| columns[index].column_type.coerce(value)) {
+                    Ok(Err(error)) => self.record_omission(&subject, &error.to_string()),
+                    _ => definitions = extended,
+                }
             }
         }
         self.record_unsupported_clauses(name, source)?;

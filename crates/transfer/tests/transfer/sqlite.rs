@@ -274,3 +274,16 @@ fn column_with_a_carriage_return_in_its_name_keeps_its_cells() {
     assert_eq!(database.query_literals("SELECT * FROM t"), "'bolt','12'");
     assert_eq!(notices, [r#"the name of column t."Unit\r\nPrice" has LF in place of CR"#]);
 }
+
+#[test]
+fn default_whose_value_does_not_fit_its_column_is_left_out() {
+    let (_, notices) = import_script(
+        "CREATE TABLE t (id TEXT PRIMARY KEY, seconds DATETIME DEFAULT (strftime('%s', 'now')),
+         time DATETIME DEFAULT CURRENT_TIMESTAMP, day DATE DEFAULT CURRENT_DATE,
+         count INTEGER DEFAULT (strftime('%s', 'now')), flag BOOLEAN DEFAULT TRUE)",
+    );
+    assert!(
+        matches!(&notices[..], [it] if it.starts_with("the default of column t.seconds is left out")),
+        "{notices:?}"
+    );
+}

@@ -4,6 +4,7 @@
 //! to that record and repeats the merge, and the clone moves once the merge succeeds.
 
 mod attempt;
+mod duplicate_parents;
 mod repeated;
 mod report;
 mod resolve;

@@ -15,6 +15,7 @@ use anabranch_table::{
 use itertools::Itertools;
 
 use super::Merging;
+use super::duplicate_parents::check_children_of_duplicates;
 use super::stop::Stop;
 use crate::{Error, Result};
 
@@ -104,6 +105,14 @@ impl Merging<'_> {
         let merged = history.get_head_at(&stop.conflicted, version)?;
         let Transaction { snapshot: edited, reads, read_set, .. } =
             self.run_statements(&merged, sql)?;
+        for conflict in &stop.conflicts {
+            check_children_of_duplicates(
+                &stop.to_merge(history),
+                conflict,
+                [&merged, &edited],
+                &reads,
+            )?;
+        }
         let read_set = read_set.unwrap_or_default();
         let mut changes: BTreeMap<RowId, RowChange> = BTreeMap::new();
         for table in merged.schema.tables.values().filter(|table| !table.is_local) {

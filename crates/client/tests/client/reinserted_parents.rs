@@ -187,3 +187,36 @@ fn late_child_conflicts_with_the_reuse_of_a_value_that_a_migration_rewrote() {
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn sql_resolution_of_a_duplicate_value_does_not_cascade_to_the_child_of_the_other_row() {
+    let insert = |id, name| {
+        format!(
+            "INSERT INTO users VALUES ({id}, 'sam', '{name}', 0); INSERT INTO grants VALUES ({id}, NULL, 'sam')"
+        )
+    };
+    for ((id, other_id, other_name), migration) in
+        iproduct!([(3, 4, "Samira"), (4, 3, "Samuel")], ["b conflicts", "all migrate"])
+    {
+        let rename = format!("UPDATE users SET login = 'sam2' WHERE id = {id}");
+        let delete = format!("DELETE FROM users WHERE id = {id}");
+        for (last, holders) in
+            [("", "3|Samuel, 4|Samira"), (&delete, &format!("{other_id}|{other_name}"))]
+        {
+            let script = format!(
+                "a push {}
+                 b commit {}
+                 {migration}
+                 b sync => conflict
+                 b resolve {rename}; {last} => refused
+                 b resolve {delete} => refused
+                 b resolve {rename}; UPDATE grants SET login = 'sam' WHERE id = {other_id}; {last}
+                 b sync
+                 {HOLDERS} => {holders}",
+                insert(3, "Samuel"),
+                insert(4, "Samira")
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}

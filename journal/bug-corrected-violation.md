@@ -29,6 +29,9 @@ the last three of these faults:
 - A deleted row left children at the old version (`deleted_violating_parent_blocks_theirs`).
 - `migrate abort` kept the provisional delete of a commit that it skipped (`abort_keeps_delete_of_skipped_commit`).
 
+That version also corrected a referenced value without the children to which the correction had cascaded. They conflicted instead, and `theirs`
+deleted them (`corrected_referenced_value_is_false_conflict`).
+
 A further version kept corrections only if the merge then had no conflict. It removed the second and third fault, but not the last.
 
 ## Cost
@@ -37,5 +40,6 @@ None.
 
 ## Tests
 
-`merge/corrected_violation_is_false_conflict` is an expected failure. The other scripts pass, as do the tests in
+`merge/corrected_violation_is_false_conflict` and `merge/corrected_referenced_value_is_false_conflict` are expected failures.
+The other scripts pass, as do the tests in
 `crates/client/tests/client/corrected_conflicts.rs`.

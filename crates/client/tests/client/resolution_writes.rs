@@ -158,3 +158,60 @@ fn opposite_choices_about_one_key_update_do_not_duplicate_its_row() {
         run_scenario(schema, "INSERT INTO issues VALUES (1, 'first')", &script);
     }
 }
+
+const EVENT_INSERT: &str = "INSERT INTO events (kind) VALUES ('resolved')";
+
+#[test]
+fn inserts_of_sql_resolutions_count_once_under_keep_only_if_the_resolutions_are_equal() {
+    let later_insert = format!("a commit {EVENT_INSERT}");
+    for (owner, later, kinds) in [
+        ("both", "a conflicts", "resolved"),
+        ("both", &later_insert, "resolved, resolved"),
+        ("both", "a commit UPDATE events SET kind = 'edited'", "edited"),
+        ("other", "a conflicts", "resolved, resolved"),
+    ] {
+        for (target, source) in [("main", "topic"), ("topic", "main")] {
+            let script = format!(
+                "a branch topic
+                 a commit UPDATE issues SET owner = 'main'
+                 a branch unmerged
+                 a switch topic
+                 a commit UPDATE issues SET owner = 'topic'
+                 a switch main
+                 a merge topic => conflict
+                 a resolve UPDATE issues SET owner = 'both'; {EVENT_INSERT}
+                 a switch topic
+                 a merge unmerged => conflict
+                 a resolve UPDATE issues SET owner = '{owner}'; {EVENT_INSERT}
+                 {later}
+                 a switch {target}
+                 a merge {source} {}
+                 a sync
+                 a SELECT kind FROM events => {kinds}",
+                if owner == "both" { "stop" } else { "ours" }
+            );
+            run_scenario(SCHEMA, ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn equal_sql_resolutions_of_different_conflicts_insert_a_row_each() {
+    let script = format!(
+        "a push UPDATE issues SET owner = 'a'
+         b commit UPDATE issues SET owner = 'b'
+         b sync => conflict
+         b resolve UPDATE issues SET owner = 'both'; {EVENT_INSERT}
+         c edit UPDATE issues SET owner = 'b'
+         c pull => conflict
+         c resolve UPDATE issues SET owner = 'both'; {EVENT_INSERT}
+         c commit
+         c revert HEAD
+         c SELECT count(*) FROM events => 0
+         c revert HEAD
+         b sync
+         c sync
+         remote SELECT count(*) FROM events => 2"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}

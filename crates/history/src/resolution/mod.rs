@@ -11,6 +11,7 @@ mod children;
 mod choice;
 mod compaction;
 mod dependents;
+mod digest;
 mod effects;
 mod equal_inserts;
 mod equal_moves;

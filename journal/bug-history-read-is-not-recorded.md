@@ -19,7 +19,8 @@ counts for the writes of the same statement.
 
 ## Attempts that failed
 
-None.
+The first version counted the sources of a content key as read in a lone statement. The tester of the fixes, a model, found that
+(`content_key_inserts_from_diff_conflict`).
 
 ## Cost
 

@@ -207,3 +207,13 @@ fn parent_in_the_log_is_a_revision() {
     clone.sync();
     assert_eq!(remote.create_clone("new").query_at(&parent, "SELECT id FROM t"), "1");
 }
+
+#[test]
+fn equal_content_from_a_diff_is_one_row() {
+    let schema = "CREATE TABLE issues (state TEXT PRIMARY KEY);
+        CREATE TABLE events (id UUID, state TEXT, CONTENT KEY id)";
+    let sql =
+        "INSERT INTO events (state) SELECT after ->> 'state' FROM anabranch_diff(NULL, 'HEAD~1')";
+    let script = format!("a push {sql}\nb push {sql}\nremote SELECT state FROM events => open");
+    crate::scenario::run_scenario(schema, "INSERT INTO issues VALUES ('open')", &script);
+}

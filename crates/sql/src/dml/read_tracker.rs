@@ -224,12 +224,8 @@ impl<'a> ReadTracker<'a> {
             self.record_equal_row(table, key, cells)?;
         }
         let Some(earlier_reads) = self.earlier_reads else {
-            let assignment = after.map(|row| self.find_read_columns(table, key, row));
-            let read = ReadColumns {
-                assignment: assignment.unwrap_or_default(),
-                ..ReadColumns::default()
-            };
-            self.log.record_read(table.id, key, &read);
+            let columns = after.map(|row| self.find_read_columns(table, key, row));
+            self.log_changed_reads(table, key, (before, after), columns.unwrap_or_default());
             return Ok(());
         };
         let earlier_reads = earlier_reads.tables.get(&table.id);
@@ -267,6 +263,18 @@ impl<'a> ReadTracker<'a> {
             let ids = table.columns.iter().map(|column| column.id);
             columns.extend(ids.filter(|id| !table.primary_key.contains(id)));
         }
+        self.log_changed_reads(table, key, (before, after), columns);
+        Ok(())
+    }
+
+    /// Logs those of the read `columns` that the write of the row `key` changes.
+    fn log_changed_reads(
+        &mut self,
+        table: &TableSchema,
+        key: &Key,
+        (before, after): (Option<&Row>, Option<&Row>),
+        mut columns: BTreeSet<ColumnId>,
+    ) {
         // Equal content from two clones is one row, even if both looked for it first.
         if before.is_none() && table.content_key.is_some() {
             let sources = table.content_key.iter().flat_map(|key| &key.source_columns);
@@ -275,6 +283,5 @@ impl<'a> ReadTracker<'a> {
         columns.retain(|&id| after.is_some() && table.has_changed_cells(&[id], before, after));
         let read = ReadColumns { assignment: columns, ..ReadColumns::default() };
         self.log.record_read(table.id, key, &read);
-        Ok(())
     }
 }

@@ -25,10 +25,13 @@ The first version kept the digests in the working set. A clean clone then had a 
 remote, so they moved to the state. A mark in the read log was rejected on paper: that log is cleared whenever the rows equal the committed
 ones, and it does not tell whether the delete preceded the transaction.
 
+The tester of the fixes, a model, found two faults of the second version. Many deletes in one table counted for all tables
+(`unrelated_deletes_fail_transaction_with_new_child`), and `reset --hard` counted for none (`child_passes_to_insert_after_hard_reset`).
+
 ## Cost
 
-Up to 139 bytes in the clone's state, whose format 3 has one more field, and a hash for each deleted parent. After more than 32 concurrent
-deletes, any change of the parent fails the transaction, which can be repeated.
+About 170 bytes and a few for each table in the clone's state, whose format 3 has one more field, and a hash for each deleted parent. If 32
+deletes follow a concurrent one in the parent's table, any change of the parent fails the transaction, which can be repeated.
 
 ## Tests
 

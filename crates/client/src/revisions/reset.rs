@@ -1,6 +1,6 @@
 //! Moving the current branch back.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
@@ -47,6 +47,25 @@ pub(crate) fn reset_branch(
         update.settle_before_discard(connections, "`reset`")?;
     }
     update.state.stopped_merge = None;
+    if mode == ResetMode::Hard {
+        // The reset to `HEAD` reads no chunk, so that it can discard damaged changes.
+        let changesets =
+            update.get_working_set().get_stashed_commits().iter().flat_map(|it| &it.changesets);
+        let mut tables = BTreeSet::from_iter(changesets.flat_map(|it| &it.tables).map(|it| it.0));
+        tables.extend(update.get_working_set().tables.keys());
+        if !is_head {
+            tables.extend(
+                update
+                    .get_history()
+                    .get_schema(update.get_head(), update.get_version())?
+                    .tables
+                    .keys(),
+            );
+        }
+        tables
+            .into_iter()
+            .for_each(|table| update.state.deleted_parents.record_unknown_deletes(table));
+    }
     if is_head {
         if mode == ResetMode::Hard {
             update.edit_working_set().clear();

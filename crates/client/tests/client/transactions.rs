@@ -541,3 +541,27 @@ fn equal_inserts_conflict_if_a_query_has_searched_for_the_greatest_key() {
         crate::scenario::run_scenario(schema, "INSERT INTO ledger VALUES (1, 1, 100)", &script);
     }
 }
+
+#[test]
+fn open_transaction_fails_only_if_the_table_of_its_changed_parent_lost_rows() {
+    let schema = format!(
+        "{GRANTS_SCHEMA}; CREATE TABLE nodes (id INTEGER PRIMARY KEY, parent INTEGER REFERENCES nodes)"
+    );
+    let nodes = "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 400)
+        INSERT INTO nodes (id) SELECT i FROM s";
+    for is_reset in [false, true] {
+        let remote = Remote::start(&[&schema], nodes);
+        let clone = remote.create_clone("clone");
+        clone.run_sql(&format!("{USERS}; DELETE FROM users; {USERS}"));
+        let mut connection = clone.connect_sql().unwrap();
+        connection.query("BEGIN", &[]).unwrap();
+        connection.query("INSERT INTO grants VALUES ('admin', 2, NULL)", &[]).unwrap();
+        clone.run_sql("DELETE FROM nodes");
+        if is_reset {
+            clone.reset("HEAD", anabranch_client::ResetMode::Hard).unwrap();
+        }
+        clone.run_sql("REPLACE INTO users VALUES (2, 'b', 'Ben')");
+        assert_eq!(connection.query("COMMIT", &[]).is_err(), is_reset);
+        assert_eq!(clone.query(GRANTEE_QUERY), if is_reset { "" } else { "Ben" });
+    }
+}

@@ -75,12 +75,22 @@ fn infer_concatenated_type(inference: &Inference, operands: &[Expression]) -> Re
             "cannot concatenate the text '{text:.40}' with a BLOB; write X'...' or cast it with ::bytea"
         ))?;
     }
+    for index in operands
+        .iter()
+        .flat_map(|it| inference.find_parameters(it))
+        .filter(|it| it.1.value_type.contains(ValueType::DYNAMIC))
+        .map(|it| it.0)
+    {
+        if inference.parameters[index].inferred_type == Some(ColumnType::Text) {
+            inference.refuse_new_text(format!("parameter {} is used as text and concatenated with a BLOB; write X'...' for its alternatives, or cast it", index + 1))?;
+        }
+    }
     Ok(ColumnType::Blob)
 }
 
-/// Returns whether `expression` is a BLOB, or a concatenation with one.
+/// Returns whether `expression` can be a BLOB, or is a concatenation with one.
 fn has_blob_operand(expression: &Expression) -> bool {
-    expression.value_type == ValueType::BLOB
+    expression.value_type & (ValueType::BLOB | ValueType::DYNAMIC) == ValueType::BLOB
         || (expression.kind == ExpressionKind::Operation(Operator::Concatenate)
             && expression.operands.iter().any(has_blob_operand))
 }

@@ -342,6 +342,10 @@ async fn untyped_parameter_that_is_concatenated_with_a_blob_is_a_blob() {
     let sql = "SELECT hex(X'41' || $1 || $2), 'a' || $3";
     let row = client.query_one(sql, &[&&[0_u8, 255][..], &&[66_u8][..], &"b"]).await.unwrap();
     assert_eq!([row.get::<_, &str>(0), row.get(1)], ["4100FF42", "ab"]);
+    let row = client.query_one("SELECT hex(coalesce(X'41', '') || $1)", &[&&[0_u8][..]]).await;
+    assert_eq!(row.unwrap().get::<_, &str>(0), "4100");
+    assert!(client.prepare("SELECT X'41' || coalesce($1, '')").await.is_err());
+    assert!(client.prepare("SELECT X'41' || coalesce($1, X'') || $2::text").await.is_ok());
     assert!(client.query(r"SELECT hex(X'41' || '\x42')", &[]).await.is_err());
 }
 

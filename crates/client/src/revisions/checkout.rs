@@ -48,6 +48,7 @@ impl Checkout {
 }
 
 /// A set of commits that is closed under ancestry: all up to `entry`, and `commits`.
+#[derive(Default)]
 struct Selection {
     entry: EntryReference,
     /// With their positions, in order.
@@ -128,6 +129,10 @@ impl<'a> RevisionReader<'a> {
             return Ok(None);
         }
         let is_match = |id: CommitId| id.to_string().starts_with(&prefix);
+        if is_match(EntryReference::default().id) {
+            let source = self.check_out("HEAD")?;
+            return self.build_selection(&source, Selection::default()).map(Some);
+        }
         let other_names = self.workspace.read_saved_branches()?.0.into_keys();
         for name in [self.workspace.state.branch_name.clone()].into_iter().chain(other_names) {
             let Some(source) = self.check_out_branch(&name)? else { continue };

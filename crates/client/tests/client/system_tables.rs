@@ -203,6 +203,9 @@ fn parent_in_the_log_is_a_revision() {
     clone.commit_sql("INSERT INTO t VALUES (3)");
     let parent = clone.query("SELECT parents ->> 0 FROM anabranch_log LIMIT 1");
     assert_eq!(clone.query_at(&parent, "SELECT id FROM t"), "1");
+    let query =
+        "SELECT key FROM anabranch_log c, anabranch_diff('t', c.parents ->> 0, c.id) ORDER BY 1";
+    assert_eq!(clone.query(query), r#"{"id":1}, {"id":3}"#);
     other.sync();
     clone.sync();
     assert_eq!(remote.create_clone("new").query_at(&parent, "SELECT id FROM t"), "1");

@@ -15,10 +15,11 @@ The deleted and the inserted row were compared in the columns that both versions
 
 ## Fix
 
-The rows also count as different if each has a value in a column that the other's version lacks.
+The rows also count as different if each has a column that the other's version lacks, unless all those cells are NULL.
 
 ## Attempts that failed
 
+The first version required a value in both rows, as the tester of the fixes found (`null_in_replaced_column_hides_reinserted_parent`).
 Migrating the deleted row was rejected on paper: its new cells can depend on other rows, and the old version can be retired.
 
 ## Cost

@@ -122,6 +122,7 @@ fn reinsert_conflicts_if_a_migration_has_replaced_a_column() {
         ("ALTER TABLE users ADD COLUMN title TEXT", "ALTER TABLE users DROP COLUMN name");
     for (migration, cells, outcome) in [
         (&*format!("{add}; UPDATE users SET title = name; {drop}"), "0, 'Albert'", " => conflict"),
+        (&*format!("{add}; UPDATE users SET title = name; {drop}"), "0, NULL", " => conflict"),
         (add, "'Alice', 0, 'Dr'", ""),
         (drop, "0", ""),
     ] {

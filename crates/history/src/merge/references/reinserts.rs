@@ -25,19 +25,20 @@ pub(super) struct Reinsert {
     is_incoming: bool,
 }
 
-/// Returns whether the cells of two rows differ, or cannot be compared because each row has a value
-/// in a column that the other's schema version lacks.
+/// Returns whether the cells of two rows differ, or cannot be compared because each row has a column
+/// that the other's schema version lacks, and not all of those cells are NULL.
 pub(super) fn may_differ<V: Borrow<Value>>(
     left: &[(ColumnId, V)],
     right: &[(ColumnId, V)],
 ) -> bool {
-    let has_own_value = |row: &[(ColumnId, V)], other: &[(ColumnId, V)]| {
-        row.iter()
-            .any(|(id, value)| !value.borrow().is_null() && other.iter().all(|it| it.0 != *id))
-    };
+    let [left_nulls, right_nulls] = [(left, right), (right, left)].map(|(row, other)| {
+        let own = row.iter().filter(|(id, _)| other.iter().all(|it| it.0 != *id));
+        Vec::from_iter(own.map(|(_, value)| value.borrow().is_null()))
+    });
+    let has_replaced_column = !left_nulls.is_empty() && !right_nulls.is_empty();
     left.iter()
         .any(|(id, value)| right.iter().any(|it| it.0 == *id && it.1.borrow() != value.borrow()))
-        || (has_own_value(left, right) && has_own_value(right, left))
+        || (has_replaced_column && [left_nulls, right_nulls].concat().contains(&false))
 }
 
 impl ReferenceCheck<'_> {

@@ -20,7 +20,8 @@ A sync asks `list_shared_commits`, as `reset` does. If any of its commits is sha
 
 A commit can also become shared after its resolution, through a copy of the clone or a branch that starts at it, and earlier releases confirmed nothing.
 A choice against a confirmation therefore restores what the same commit retracted in those cells. If it overrules all confirmations of that commit, it restores
-the winner's writes in other rows too (`list_overruled_retractions`).
+the winner's writes in other rows too (`list_overruled_retractions`). A confirmation of a cell in which the commit also retracts an update may stand
+(`partly_overruled_resolution_keeps_neither_unique_value`, `partly_overruled_resolution_restores_a_unique_value`).
 
 ## Attempts that failed
 Confirming in every sync was rejected: two clones that meet one remote write and choose different sides would conflict again.

@@ -1,7 +1,10 @@
 //! The result of a resolution is checked. What no conflict has named is reported as a further conflict.
 
+use anabranch_client::{ConflictPolicy, Side};
+
 use crate::resolution_scope::format_choice;
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
+use crate::support::Remote;
 
 const SCHEMA: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT, login TEXT UNIQUE);
     CREATE TABLE posts (id INTEGER PRIMARY KEY, title TEXT,
@@ -133,4 +136,26 @@ fn choice_does_not_silently_subtract_a_deleted_child_again() {
         let query = "remote SELECT total, (SELECT count(*) FROM users) FROM totals => 1|2";
         run_scenario(SCHEMA, ROWS, &format!("{script}\n{ending}\n{query}"));
     }
+}
+
+#[test]
+fn partly_overruled_resolution_restores_a_unique_value() {
+    let remote = Remote::start(&[SCHEMA], ROWS);
+    let [a, b] = ["a", "b"].map(|name| remote.create_clone(name));
+    let [their_id, our_id] = [(&a, 1), (&b, 2)].map(|(clone, id)| {
+        clone.commit_sql(&format!(
+            "UPDATE users SET login = 'x' WHERE id = {id}; UPDATE users SET name = '{id}' WHERE id = 3"
+        ));
+        clone.query("SELECT id FROM anabranch_log LIMIT 1")
+    });
+    a.sync();
+    b.repository.sync(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+    b.create_branch("feature", Some(&our_id), false).unwrap();
+    b.switch_branch("feature").unwrap();
+    b.merge(&their_id, ConflictPolicy::Stop).unwrap_err();
+    b.resolve(Side::Theirs, Some("users"), &["3".to_owned()]).unwrap();
+    b.resolve(Side::Ours, None, &[]).unwrap();
+    b.switch_branch("main").unwrap();
+    b.merge("feature", ConflictPolicy::Choose(Side::Ours)).unwrap();
+    assert_eq!(b.query("SELECT * FROM users"), "1|ada|x, 2|bob|NULL, 3|1|NULL");
 }

@@ -331,7 +331,8 @@ impl Choice<'_> {
     }
 
     /// Returns the winner's writes that a resolution of the loser has retracted, if `undone` retracts the
-    /// last of the writes that it confirmed. The opposite resolution confirms nothing if its commits
+    /// last of the writes that it confirmed, apart from the winners of other cell conflicts.
+    /// The opposite resolution confirms nothing if its commits
     /// were private at that time, and then those retractions cause no conflict of their own.
     pub fn list_overruled_retractions(
         &self,
@@ -364,10 +365,18 @@ impl Choice<'_> {
             let confirmed = self.list_amended_parts(&commit, AmendmentKind::Confirm)?;
             let was_retracted =
                 |part| matches!(resolution.amendments.get(part), Some((AmendmentKind::Retract, _)));
-            if confirmed.iter().any(|part| parts.contains(part))
-                && confirmed.iter().all(|part| parts.contains(part) || was_retracted(part))
-            {
-                retracted.extend(self.list_amended_parts(&commit, AmendmentKind::Retract)?);
+            if !confirmed.iter().any(|part| parts.contains(part)) {
+                continue;
+            }
+            // A confirmation that stands has decided a cell conflict if the commit retracts another update of its cell.
+            let standing = confirmed.iter().filter(|&it| !parts.contains(it) && !was_retracted(it));
+            let standing = BTreeSet::from_iter(standing.map(|(_, _, row, column)| (row, *column)));
+            let (defeated, others): (Vec<_>, Vec<_>) =
+                (self.list_amended_parts(&commit, AmendmentKind::Retract)?.into_iter()).partition(
+                    |(_, _, row, column)| column.is_some() && standing.contains(&(row, *column)),
+                );
+            if standing == defeated.iter().map(|(_, _, row, column)| (row, *column)).collect() {
+                retracted.extend(others);
             }
         }
         retracted.retain(|part| !parts.contains(part));

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Promise (merging.md): opposite resolutions conflict, and with `--ours` our conflicting writes stand.
-# Cause: a sync of private commits confirms no winner, and a commit does not record which retraction belongs to which
-# confirmation. list_overruled_retractions therefore restores other rows only if all confirmations of a commit lose.
 # CONTROL=1 creates the branch before the sync, which then confirms its winners.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, slug TEXT UNIQUE)" \

@@ -39,4 +39,4 @@ a fix made the promise true. "Text" means that one page was wrong about behavior
 | S1, S7 | Deltas in mirrors | Text | The storage format and the journal say that they were never built |
 | S2 | A root check that a compaction would make | Text | Nodes and mirrors check every entry. A clone's own branch has deltas, and only `verify` computes its root |
 | S3 | The release of each figure | Text | Each page names it |
-| S5 | The version is still 0.1.0 | Open until the release | |
+| S5 | The version is still 0.1.0 | Product | It is 0.2.0 |

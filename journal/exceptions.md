@@ -25,7 +25,7 @@ manual. The exceptions without a fix were not tested again.
 | EXC-40 | A wrong result that 0.1.0 published stays | Impossible without changing released root hashes. `remote status` lists it |
 | EXC-41 | A column that an earlier migration numbered becomes a key | [Fixed](bug-late-commit-redirects-key.md): the late commit conflicts |
 | EXC-42 | Rows that collide in one key exceed the memory limit | [Fixed](bug-colliding-rows-exceed-memory.md) |
-| EXC-50 | A write or a pull discards the resolutions of a stopped merge | Open, without a script. No commit is lost, and the conflicts are listed again |
+| EXC-50 | A write or a pull discards the resolutions of a stopped merge | [Open](bug-open-write-discards-partial-resolution.md). No commit is lost, and the conflicts are listed again |
 | EXC-52 | `reset` of a commit that a copy has pushed | [Fixed](bug-commit-applies-twice-after-reset.md) |
 | EXC-54 | Two inserts fuse under `KEEP` | [Fixed](bug-referenced-rows-fuse.md). An edit from before a move is still refused by `revert` |
 | EXC-55 | A counter drifts from its count | Declared with `MERGE SUM` |
@@ -42,3 +42,15 @@ manual. The exceptions without a fix were not tested again.
 | EXC-83 | A view of 0.1.0 with a refused comparison fails | Intended: it gave wrong rows. The changelog has the upgrade step |
 | EXC-84 | A branch that `migrate abort` of 0.1.0 kept repeats its commits | [Fixed](bug-released-abort-branch-repeats-commit.md) |
 | EXC-85 | Restoring a store in place rolls back unconverted clones of 0.1.0 | Impossible: their state is in the store. The changelog has the upgrade step |
+
+## Admitted bugs that had no script
+
+| Entry | Bug | Verdict |
+|---|---|---|
+| K16 | Wrong results of 0.1.0 stay | As EXC-40 |
+| K19 | Documented rules drop a value | Declared, as EXC-11 and 55. The comparisons as text are [fixed](bug-literal-compared-by-spelling.md), and EXC-50 is open |
+| K20 to K23 | Losses after rollbacks or with two bad disks | [The limits of detection](undetectable-losses.md) |
+| K30 | A paused writer lets a store grow | As EXC-82, and a stated limit |
+| K32 | Some failures stop the cluster until an operator acts | As EXC-22 and 30. Continuing could lose an acknowledged write |
+| K34 | A SIGBUS of `gc`, and a burst of damage reports | Neither was reproduced as reported. [The first](file-permissions.md#mappings-on-a-full-disk) and [the second](fault-testing.md) have what was tried |
+| K38 | A recomputed step stalls other syncs | A stated limit |

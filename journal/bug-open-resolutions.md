@@ -1,31 +1,36 @@
-# Undiagnosed seeds of the history simulation
+# Open failures of the history simulation
 
 ## Who found it
 
-The history simulation.
+The history simulation, mostly in its first 8,000 seeds.
 
 ## How it showed
 
-Besides [the seeds that have a test](bug-open-model-failures.md), a run of the first 8,000 seeds failed for these:
-
 | Seeds | Failure |
 |---|---|
-| 2247 | `theirs` leaves a redirect conflict of a group |
-| 4098, 4888, 4924, 5784, 6380, 7122 | A side is refused without a cause in the model |
-| 4891, 7016, 7091 | The merge and the oracle disagree on a conflict of a reference |
-| 6157 | `theirs` writes a row, although it must only undo writes |
+| 2247, 10371 | `theirs` leaves a `moved` conflict of a redirected key |
+| 3564, 4888, 7122 | `theirs` is refused for a row that was moved to another content key |
+| 4098, 4924, 6380 | So is `ours`, without that cause in the model |
+| 4957, 5475, 5784 | `ours` is refused for three other reasons that the model does not confirm |
+| 3075, 12818 | A push has an `existence` conflict on a content key that the oracle does not have |
+| 7016, 7091 | A reference has a conflict that the oracle does not have |
+| 5873 | A row has a `cell` conflict where the oracle has an `existence` conflict |
+| 12390 | A `migration` conflict names a row that the oracle does not |
+| 6157, 6662 | `theirs` updates or deletes a row, although it must only undo writes |
+| 6638 | A late delete and a concurrent insert of its key are both accepted |
 
 ## Cause
 
-They were not diagnosed. Of 2247, 4098, 4888, 4891, 5784, 6157, 7016 and 7091, only 4891 passes on 3c6f236. The others were not compared.
+They were not diagnosed. 6638 and 6662 fail since the checks became exact. 5873 fails since the oracle has the
+[rule on undone reinserts](bug-update-of-undone-reinsert-across-rekey.md).
 
 ## Fix
 
-None yet.
+None yet. Seed 4891 was an error of the oracle, which overlooked a replaced parent that a migration had made.
 
 ## Attempts that failed
 
-None.
+For 5873, the exemption of accepted commits was limited to writes all of whose amendments are accepted. The seed still fails.
 
 ## Cost
 
@@ -33,4 +38,4 @@ None.
 
 ## Tests
 
-Only those seeds.
+`histories_that_meet_open_bugs_still_fail` requires the message of at least one seed of each line.

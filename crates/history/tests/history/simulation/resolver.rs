@@ -254,7 +254,8 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
             }
         }
         // One of their commits has changed both the key of a row that we have and each named cell of it.
-        for it in oracle.collect_writes(&theirs, version).into_values().flatten() {
+        let writes = oracle.collect_writes(&theirs, version);
+        for (row, it) in writes.iter().flat_map(|(row, writes)| iproduct!([row], writes)) {
             let Some(original) = &it.write.original_row else { continue };
             let ((name, key), table) =
                 (describe_row(original), &oracle.schemas[version as usize][&original.0]);
@@ -279,7 +280,7 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
                 let cell = own_cells
                     .max_by_key(|it| it.0)
                     .filter(|it| it.0 == version && !is_moved_by_us(original));
-                let cells = cell.map(|(_, cell)| (cell, &it.write.cells[&id]));
+                let cells = cell.map(|(_, cell)| cell).zip(it.write.cells.get(&id));
                 match (table.columns[&id].rule, cells) {
                     (None, _) => false,
                     (Some(MergeRule::Sum), _) | (_, None) => true,
@@ -298,9 +299,11 @@ fn is_refusal_justified(checker: &Checker, merge: &ConflictedMerge, reason: &str
                     || !is_written_by_us(table.key[0]))
                 && let Some(before) =
                     oracle.compute_state(&it.commit.ancestors, version).rows.get(original)
+                && let Some(after) =
+                    oracle.compute_state(&it.commit.list_seen(), version).rows.get(row)
                 && columns.split(", ").map(|name| find_column(table, name)).all(|id| {
                     !table.key.contains(&id)
-                        && it.write.cells.get(&id).is_some_and(|cell| *cell != before[&id])
+                        && after[&id] != before[&id]
                         && (!is_written_by_us(id) || may_prevail(id))
                 })
             {

@@ -24,7 +24,8 @@ It is a conflict and not a refusal because the cause can be an earlier `resolve`
 
 ## Attempts that failed
 
-None. Writing the moved row again has the faults that bug-key-update-takes-other-cells.md lists.
+Writing the moved row again has the faults that bug-key-update-takes-other-cells.md lists. The first check knew only the former parent of a
+restored row, so a policy stopped at its new one. A model tester found that (`policy_stops_at_deleted_parent_of_moved_child`).
 
 ## Cost
 

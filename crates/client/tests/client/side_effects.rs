@@ -159,3 +159,12 @@ fn partly_overruled_resolution_restores_a_unique_value() {
     b.merge("feature", ConflictPolicy::Choose(Side::Ours)).unwrap();
     assert_eq!(b.query("SELECT * FROM users"), "1|ada|x, 2|bob|NULL, 3|1|NULL");
 }
+
+#[test]
+fn policy_restores_the_new_parent_that_was_deleted_together_with_a_row() {
+    let delete = "DELETE FROM posts; DELETE FROM users WHERE id = 2";
+    for side in ["ours", "theirs"] {
+        let choice = format_choice(&[delete], "UPDATE posts SET author = 2", side);
+        run_scenario(SCHEMA, ROWS, &format!("{choice}\n{AUTHORS} => 1|bob"));
+    }
+}

@@ -382,6 +382,10 @@ impl SideEffectSearch<'_> {
                 states.extend(delta.clone().invert().apply(table, row_key, Some(row))?);
             }
         }
+        // A row that returns has the references that the winner gave it.
+        if write.is_delete() {
+            states.extend(snapshots[0].get_row(nodes, table.id, row_key)?);
+        }
         let mut parent_keys = Vec::new();
         for state in states {
             let values =

@@ -16,16 +16,19 @@ has it for the whole table.
 
 ## Fix
 
-A `DELETE` logs nothing by itself. The insert of a different row does. The mark of a delete whose
+A `DELETE` logs nothing by itself. The insert of a row with another referenced value does. The mark of a delete whose
 action changed a child counts only together with `UNEQUAL_INSERT`, which an insert logs if its cells differ from the committed row's.
 
 ## Attempts that failed
 
-None.
+The first version marked an insert that differed in any cell, so a large reload still marked its table. The tester of the fixes, a model,
+found that (`ours_rename_beside_bulk_reload_drops_new_child`). That script had a second cause, in every bulk write: the scan of the
+constraints did not name the row that had a UNIQUE value, so no child could follow it. It now reads the difference once if there is such a violation.
 
 ## Cost
 
-None.
+One lookup for each insert into a referenced table. A bulk write has no marks for single rows, so the child is still dropped if such a write
+replaces other rows (`ours_rename_beside_bulk_replacement_drops_new_child`, an expected failure).
 
 ## Tests
 

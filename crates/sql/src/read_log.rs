@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, ForeignKeyAction, Key, RowId, Schema, TableId, TableSchema};
+use anabranch_table::{ColumnId, ForeignKeyAction, Key, Row, RowId, Schema, TableId, TableSchema};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::RecentDeletes;
@@ -53,10 +53,15 @@ impl ReadColumns {
 
     /// Returns whether a delete and an insert of one key of `table` must be logged as a replacement,
     /// because children would otherwise follow what looks like an update of a referenced value.
-    pub fn has_cascading_values(schema: &Schema, table: &TableSchema) -> bool {
+    pub fn changes_cascading_value(
+        schema: &Schema,
+        table: &TableSchema,
+        deleted: &Row,
+        inserted: &Row,
+    ) -> bool {
         schema.list_references_to(table.id).any(|(_, key)| {
             key.on_update == ForeignKeyAction::Cascade
-                && !key.parent_columns.iter().all(|id| table.primary_key.contains(id))
+                && table.has_changed_cells(&key.parent_columns, Some(deleted), Some(inserted))
         })
     }
 

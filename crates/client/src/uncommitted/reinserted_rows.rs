@@ -22,7 +22,8 @@ pub(crate) fn record_imported_reinserts(
                 && deleted != inserted
             {
                 reads.record_pseudocolumn(id, &key, ReadColumns::UNEQUAL_INSERT);
-                if ReadColumns::has_cascading_values(&before.schema, table) {
+                if ReadColumns::changes_cascading_value(&before.schema, table, &deleted, &inserted)
+                {
                     reads.record_pseudocolumn(id, &key, ReadColumns::DELETED_PARENT);
                 }
             }

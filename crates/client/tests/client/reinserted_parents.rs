@@ -92,8 +92,10 @@ fn new_child_follows_our_rename_after_a_reload() {
     let (many_users, delete) = (render_user_inserts(5000), "DELETE FROM users WHERE id > 2");
     for (rows, edit) in [
         ("", &*reload),
+        ("", &reload.replace("Alice", "Ali")),
         (grants, &format!("{reload}; {grants}")),
         (&many_users, delete),
+        (&render_user_inserts(10_100), delete),
         (&format!("{many_users}; {grants}"), delete),
     ] {
         let script = format!(

@@ -155,7 +155,7 @@ impl<'a> ReadTracker<'a> {
         {
             self.record_pseudocolumn(table.id, key, ReadColumns::UNEQUAL_INSERT);
             let before = &self.transaction.snapshot;
-            if ReadColumns::has_cascading_values(&before.schema, table)
+            if ReadColumns::changes_cascading_value(&before.schema, table, &committed, cells)
                 && before.get_row(self.nodes, table.id, key)?.is_none()
             {
                 self.record_pseudocolumn(table.id, key, ReadColumns::DELETED_PARENT);

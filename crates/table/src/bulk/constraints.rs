@@ -3,7 +3,7 @@
 //! Equal cells are adjacent in an index, so a scan sees each distinct value once. The tasks only
 //! collect candidates; the row-by-row checker confirms and describes them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use anabranch_tree::bulk::Stage;
@@ -13,9 +13,10 @@ use smallvec::SmallVec;
 use crate::constraints::Checker;
 use crate::key::split_key_cell;
 use crate::scan::list_positions;
+use crate::schema::is_permutation;
 use crate::{
-    AccessPath, ForeignKey, Index, Result, Snapshot, TableError, TableId, TableSchema, Value,
-    Violation, decode_key_cells, diff_rows, find_violations, split_key_cells,
+    AccessPath, ForeignKey, Index, Result, RowId, Snapshot, TableError, TableId, TableSchema,
+    Value, Violation, ViolationKind, decode_key_cells, diff_rows, find_violations, split_key_cells,
 };
 
 /// Checking a changed row costs about as much as scanning this many index entries in parallel.
@@ -54,7 +55,9 @@ pub fn find_bulk_violations(
         if batch.is_empty() {
             break;
         } else if change_count.max(rows.len().abs_diff(before.len())) > max_change_count {
-            return find_table_violations(context, after, table, limit);
+            let mut violations = find_table_violations(context, after, table, limit)?;
+            add_former_parents(context, after, schema, before, &mut violations)?;
+            return Ok(violations);
         }
         for violation in find_violations(context.nodes(), after, table, &batch)? {
             if violations.len() < limit && !violations.contains(&violation) {
@@ -63,6 +66,44 @@ pub fn find_bulk_violations(
         }
     }
     Ok(violations)
+}
+
+/// Adds to each of the scanned `violations` of a reference to a UNIQUE value of `parent` the row that
+/// had this value in `before`, as the check of single rows does.
+fn add_former_parents(
+    context: &BulkContext,
+    after: &Snapshot,
+    parent: &TableSchema,
+    before: &LayeredTree,
+    violations: &mut [Violation],
+) -> Result<()> {
+    let nodes = context.nodes();
+    for (child, key) in after.schema.list_references_to(parent.id) {
+        if is_permutation(&parent.primary_key, &key.parent_columns) {
+            continue;
+        }
+        let mut pending = BTreeMap::new();
+        for violation in violations.iter_mut().filter(|it| {
+            (it.kind, it.table, &it.constraint_name)
+                == (ViolationKind::ForeignKey, child.id, &key.name)
+        }) {
+            if let Some(row) = after.get_row(nodes, child.id, &violation.rows[0].key)? {
+                let values = child.get_column_indexes(&key.columns).map(|it| row[it].clone());
+                pending.insert(Vec::from_iter(values), violation);
+            }
+        }
+        let mut changes = diff_rows(nodes, parent, before, &after.get_rows_tree(parent.id));
+        while !pending.is_empty()
+            && let Some(change) = changes.next().transpose()?
+        {
+            let Some(row) = change.before else { continue };
+            let values = parent.get_column_indexes(&key.parent_columns).map(|it| row[it].clone());
+            if let Some(violation) = pending.remove(&Vec::from_iter(values)) {
+                violation.rows.push(RowId { table: parent.id, key: change.key });
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns at most `limit` violations of the unique indexes of `table`, of its foreign keys, and of

@@ -22,6 +22,10 @@ It also covers a late delete of a row that the branch no longer has at the last 
 Including rows whose insert had been reverted gave a conflict that the oracle could not justify, in seed 140 of the history simulation.
 One more row that the migration rejected then hid all others (seed 1455), so the trial is now repeated up to twice without such rows.
 
+A model tester showed that the rule stopped `push --recover` of two such commits that the previous release had accepted, and that `theirs` then deleted
+the row. Two commits of one lost log are now exempt (`delete_and_reinsert_that_a_lost_log_has_accepted_are_recovered` in
+`crates/history/tests/history/moves.rs`, and `migration/recovery_of_released_history_drops_reinserted_row`).
+
 ## Cost
 
 One more row lookup for each late delete in a table whose rows a migration moves.

@@ -144,7 +144,7 @@ impl WriteCheck<'_> {
                     && it.stamp.position.max(write.stamp.position) >= self.entry.first_position
                     && !write.stamp.includes(&it.stamp)
                     && !it.stamp.includes(&write.stamp)
-                    && !self.are_acknowledged(&it.stamp, &write.stamp)
+                    && !self.rows.share_merged_log(&it.stamp, &write.stamp)
             };
             if !find_heads(older.iter(), |it| &it.stamp).iter().any(is_missed) {
                 continue;

@@ -205,7 +205,7 @@ fn find_undone_replacement(
     let mut amended = list_amended_writes(rows.reader, version, table, &source.key, prefix)?;
     amended.retain(|it| it.column.is_none() && !it.has_moved_row() && it.is_stale_for(write));
     let classify_amendment = |amendment: &Stamp| {
-        if rows.are_acknowledged(amendment, stamp) {
+        if rows.share_merged_log(amendment, stamp) {
             Removal::Acknowledged
         } else if amendment.position.max(stamp.position) < rows.entry.first_position {
             Removal::Logged

@@ -64,17 +64,19 @@ impl WriteCheck<'_> {
 
     /// Returns whether a remote branch that is being merged has accepted both commits.
     pub fn are_acknowledged(&self, left: &Stamp, right: &Stamp) -> bool {
-        self.rows.are_acknowledged(left, right)
+        self.entry.list_stamped_commits().any(|(stamp, commit)| {
+            commit.is_acknowledged_through(self.rows.version)
+                && stamp.includes(left)
+                && stamp.includes(right)
+        })
     }
 }
 
 impl RowMerger<'_> {
-    /// See [`WriteCheck::are_acknowledged`].
-    pub(super) fn are_acknowledged(&self, left: &Stamp, right: &Stamp) -> bool {
-        self.entry.list_stamped_commits().any(|(stamp, commit)| {
-            commit.is_acknowledged_through(self.version)
-                && stamp.includes(left)
-                && stamp.includes(right)
-        })
+    /// Like [`WriteCheck::are_acknowledged`], and also for a log that a restore has lost. It suits the
+    /// rules that depend on the two commits alone, and on no write since that restore.
+    pub(super) fn share_merged_log(&self, left: &Stamp, right: &Stamp) -> bool {
+        let mut commits = self.entry.list_stamped_commits();
+        commits.any(|(stamp, it)| it.is_header() && stamp.includes(left) && stamp.includes(right))
     }
 }

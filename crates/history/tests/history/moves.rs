@@ -2,7 +2,7 @@
 
 use anabranch_history::ConflictKind::Moved;
 use anabranch_history::{
-    Commit, CommitContent, HistoryError, LogTimeline, MergeRequest, PushResult,
+    Commit, CommitContent, HistoryError, LogTimeline, MergeOutcome, MergeRequest, PushResult,
 };
 
 use anabranch_table::SchemaVersion;
@@ -107,4 +107,22 @@ fn write_to_a_filtered_row_does_not_reach_a_row_with_its_key() {
     branch.release_versions_below(SchemaVersion(3));
     let outcome = history.merge(branch, &LogTimeline::default(), request);
     assert!(matches!(outcome, Err(HistoryError::VersionNotHeld(SchemaVersion(2)))), "{outcome:?}");
+}
+
+#[test]
+fn delete_and_reinsert_that_a_lost_log_has_accepted_are_recovered() {
+    let old = Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY, a TEXT)")
+        .execute("INSERT INTO t VALUES (1, 'x')");
+    let restored = old.migrate("ALTER TABLE t ADD b TEXT").execute("DELETE FROM t").migrate(REKEY);
+    let commits = [restored.commit("INSERT INTO t (a) VALUES ('x')"), old.commit("DELETE FROM t")];
+    let lost = crate::fixture::merge(&old.history, &restored.branch, &commits, &[]).entry;
+    let header = lost.to_header(SchemaVersion(3), vec![SchemaVersion(2), SchemaVersion(3)]);
+    for (headers, expected) in [(&[][..], false), (&[header], true)] {
+        let commits = &[&commits[..], headers].concat();
+        let request =
+            MergeRequest { commits, checks_late_commits: true, ..MergeRequest::default() };
+        let outcome =
+            old.history.merge(&restored.branch, &LogTimeline::default(), request).unwrap();
+        assert_eq!(matches!(outcome, MergeOutcome::Merged(_)), expected);
+    }
 }

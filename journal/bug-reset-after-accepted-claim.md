@@ -14,8 +14,8 @@ The tester of the fixes of resolutions and claims, a model.
 
 ## Fix
 
-The pull that brings such a claim [settles it](bug-stopped-sync-applies-part-of-claim.md). Before that pull the refusal stays, and its
-hint is `pull`, which publishes nothing.
+The pull that brings such a claim [settles it](bug-stopped-sync-applies-part-of-claim.md). `reset` is no longer refused, since the
+claim stays recorded until the branch has its commit.
 
 ## Attempts that failed
 

@@ -20,7 +20,9 @@ that `resolve` completes. A sync whose other commits are refused pulls first, be
 
 ## Attempts that failed
 
-None.
+In the first version only a pull settled the claim, as a model tester showed. `merge origin/main` brought only its synced rows
+(`clone/merge_of_upstream_applies_part_of_claim`), and `reset` could not discard a conflicting commit
+(`clone/accepted_claim_blocks_reset_of_conflicting_commit`). Both now settle a claim whose commit they bring, and otherwise leave it recorded.
 
 ## Cost
 

@@ -129,7 +129,7 @@ impl Workspace {
         if self.is_settled_by_pull(&claim)? { Ok(()) } else { self.accept_local_tables(&claim) }
     }
 
-    /// Settles the recorded claim if it has local writes and the branch has pulled its commit.
+    /// Settles the recorded claim if it has local writes and the branch has its commit.
     pub(crate) fn settle_pulled_claim(&mut self) -> Result<()> {
         let Some(claim) = self.read_claim()? else { return Ok(()) };
         if !self.is_settled_by_pull(&claim)? {
@@ -139,7 +139,7 @@ impl Workspace {
             Parent::Entry(entry) => Some(entry.index),
             _ => None,
         });
-        let indexes = parent_index.unwrap_or(0) + 1..=self.state.branch.published.index;
+        let indexes = parent_index.unwrap_or(0) + 1..=self.get_head().get_tip().index;
         if indexes.is_empty() {
             return Ok(());
         }

@@ -125,6 +125,11 @@ pub(crate) fn reset_branch(
     if mode == ResetMode::KeepChanges {
         keep_changes(&mut update, connections, &old, &removed)?;
     }
+    match update.settle_pulled_claim() {
+        // The next pull fetches those entries.
+        Err(Error::History(anabranch_history::HistoryError::EntryNotHeld(_))) => {}
+        result => result?,
+    }
     record_pushed_commits(&mut update, old.get_clean_branch(), &old.state.branch)?;
     update.add_pins([])?;
     update.finish()

@@ -87,6 +87,20 @@ impl Update {
     /// Learns from the remote which commits in doubt it has, and makes sure that it never accepts
     /// the others from an earlier attempt. Other processes can change the clone meanwhile.
     pub(crate) fn settle_commits(&mut self, connections: &ConnectionCache) -> Result<()> {
+        self.settle_without_pull(connections)?;
+        let Some(claim) = self.read_claim()? else { return Ok(()) };
+        Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            format!(
+                "the remote has accepted the claim {:.12}, whose rows this clone lacks",
+                claim.commit.id()
+            ),
+            "run `anabranch pull` and resolve any conflict, then repeat the command",
+        ))
+    }
+
+    /// Like [`Update::settle_commits`], but an accepted claim with local writes stays recorded.
+    fn settle_without_pull(&mut self, connections: &ConnectionCache) -> Result<()> {
         let (name, upstream) = (self.state.branch_name.clone(), self.state.branch.upstream.clone());
         let require_same_branch =
             |update: &Update| match (&update.state.branch_name, &update.state.branch.upstream)
@@ -101,24 +115,7 @@ impl Update {
             let mut exchange = Exchange::new(self, connections, remote, LockPolicy::Release)?;
             exchange.run_with_restarts(|exchange| {
                 require_same_branch(exchange.update)?;
-                let settlement = request_settlement(exchange)?;
-                // Only a pull brings the rows that belong to the claim's local writes.
-                if settlement.tip.is_some()
-                    && let Some(claim) = exchange.update.read_claim()?
-                    && settlement.accepted.contains(&claim.commit.id())
-                    && exchange.update.has_claim_with_local_writes()?
-                {
-                    return Err(Error::refuse_with_hint(
-                        ErrorCode::Usage,
-                        format!(
-                            "the remote has accepted the claim {:.12}, whose rows this clone lacks",
-                            claim.commit.id()
-                        ),
-                        "run `anabranch pull`, then repeat the command",
-                    )
-                    .into());
-                }
-                record_settlement(exchange, settlement).map(drop)
+                settle_pushes(exchange).map(drop)
             })?;
             self.save()?;
         }
@@ -126,7 +123,7 @@ impl Update {
         self.fence_unsettled_pushes(connections, &name, &fences)
     }
 
-    /// Like [`Update::settle_commits`], before `command` discards commits. It fails if another
+    /// Like [`Update::settle_without_pull`], before `command` discards commits. It fails if another
     /// process has written meanwhile, because the user did not ask to discard those writes.
     pub(crate) fn settle_before_discard(
         &mut self,
@@ -141,7 +138,7 @@ impl Update {
             )
         };
         let work = get_work(self);
-        self.settle_commits(connections)?;
+        self.settle_without_pull(connections)?;
         if get_work(self) == work { Ok(()) } else { Err(create_concurrent_change_error(command)) }
     }
 }

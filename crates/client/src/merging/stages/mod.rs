@@ -98,6 +98,7 @@ impl StageMerger<'_> {
             resolved_conflict_count: 0,
             commit: committed.own_commit.as_ref().map(Commit::id),
         };
+        new.settle_pulled_claim()?;
         let result = merge_uncommitted(self, &mut new)?;
         if result.is_ok() {
             drop_retracted_commits(&mut new)?;

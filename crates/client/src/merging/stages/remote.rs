@@ -65,6 +65,5 @@ pub(super) fn merge_into_mirror(
     if result.branch.get_tip() != target.get_tip() {
         new.set_head(result.branch.clone());
     }
-    new.settle_pulled_claim()?;
     Ok(Ok(result))
 }

@@ -209,3 +209,22 @@ fn sync_settles_the_claim_of_a_clone_that_is_newer_than_its_remote() {
     assert_eq!(clone.get_status().unwrap().claim_in_doubt, None);
     assert_eq!(clone.query(CLAIM_ROW_COUNTS), "0|0");
 }
+
+#[test]
+fn merge_or_reset_that_brings_an_accepted_claim_applies_its_local_writes() {
+    for is_reset in [false, true] {
+        let mut remote = Remote::start_tracker();
+        let clone = create_accepted_claim(&mut remote);
+        clone.commit_sql(INCREMENT);
+        if is_reset {
+            clone.reset("HEAD~1", ResetMode::Hard).unwrap();
+            assert_eq!(clone.query(CLAIM_ROW_COUNTS), "0|0");
+            clone.reset("origin/main", ResetMode::Hard).unwrap();
+        } else {
+            clone.merge("origin/main", ConflictPolicy::Stop).unwrap();
+        }
+        assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
+        clone.sync();
+        assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
+    }
+}

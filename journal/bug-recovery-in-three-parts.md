@@ -42,6 +42,9 @@ written now.
 Writing the parent also for a delete of an older version kept the children deleted. But that write hid the reinsert, so the parent kept
 the backup's values in 2 combinations. That was undone.
 
+`ours` first wrote the cells of every conflict. A later edit of such a cell then conflicted with that write, as a model tester showed
+(`remote/ours_in_recovery_conflicts_with_later_edit`). It now does so only against a key update, or under a rule across a migration.
+
 ## Cost
 
 `theirs` cannot discard a recovered write that meets only lost commits; `revert` can.

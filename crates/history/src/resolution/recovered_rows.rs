@@ -42,6 +42,9 @@ impl Choice<'_> {
         let mut is_whole_row = conflict.kind != ConflictKind::Cell
             || self.winner != side
             || self.list_side_writes(side, &conflict.rows)?.iter().any(is_reset);
+        if !is_whole_row && !self.must_write_cells(conflict)? {
+            return Ok(false);
+        }
         let mut rows = match self.list_incoming_rows(conflict) {
             // The general rule can decide between cells without the older row.
             Err(HistoryError::RefusedChoice(_)) if !is_whole_row => Vec::new(),
@@ -90,6 +93,20 @@ impl Choice<'_> {
             }
         }
         Ok(is_changed)
+    }
+
+    /// Returns whether retracting the loser's writes would undo a key update, or let a rule take the
+    /// value beneath them. Otherwise a retraction is better, since later edits do not conflict with it.
+    fn must_write_cells(&self, conflict: &Conflict) -> Result<bool> {
+        let table = get_table(&self.merged_rows.schema, conflict.rows[0].table)?;
+        let has_rule = table
+            .columns
+            .iter()
+            .any(|it| it.merge_rule.is_some() && conflict.columns.contains(&it.name));
+        let losing = self.list_side_writes(self.winner.to_opposite(), &conflict.rows)?;
+        Ok(losing
+            .iter()
+            .any(|it| it.kind.is_key_update() || (has_rule && it.version < self.version)))
     }
 
     /// Returns the rows of `conflict` as `side` has them, or none if it does not hold their version.

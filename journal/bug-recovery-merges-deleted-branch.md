@@ -32,6 +32,8 @@ That commit could be an unpulled one of `main`, which the deleted branch had inh
 Up to six more requests. If the clone has never pulled its branch and the backup has none of its commits, the logs do not show whether
 the branches are the same (`remote/unpulled_branch_is_recovered_into_deleted_one`). That recovery is refused too, and the hint says how
 to merge the two. Branches that started from a third one are told apart by the index at which the backup's branch starts.
+An earlier restore leaves such an index too (`remote/second_restore_refuses_recovery_of_same_branch`), so another branch must also have
+the common entry, which can take two requests for each branch.
 
 They still merge if the clone's log lacks the start of its branch (`remote/short_log_branch_is_recovered_into_deleted_one`, an expected
 failure); the clone keeps its rows on `before-recovery`. No check of the stored data can fix that. Only the lost entries link such a log

@@ -128,18 +128,22 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
     }
     let branches = log.client.get_database_status()?.branches;
     let find_branch = |name: &str| branches.iter().find(|branch| branch.name == name);
-    let default_log = RemoteLog { branch_name: DEFAULT_BRANCH.to_owned(), ..log.clone() };
-    let is_inherited = |index: u64| -> Result<bool> {
-        Ok(find_branch(DEFAULT_BRANCH).is_some_and(|branch| index <= branch.tip.index)
-            && log.fetch_entry_reference(index)? == default_log.fetch_entry_reference(index)?)
+    let is_shared = |other: &str, index: u64| -> Result<bool> {
+        let other_log = RemoteLog { branch_name: other.to_owned(), ..log.clone() };
+        Ok(find_branch(other).is_some_and(|branch| index <= branch.tip.index)
+            && log.fetch_entry_reference(index)? == other_log.fetch_entry_reference(index)?)
     };
+    let is_inherited = |index| is_shared(DEFAULT_BRANCH, index);
     let mut indexes = find_branch(name).into_iter().flat_map(|it| &it.resumption_indexes).copied();
     // The index before the end of the backup is the start of its branch, or an earlier restore.
     let (backup_end, start_index) = (indexes.next_back(), indexes.next_back());
     let Some(backup_end) = backup_end.filter(|index| *index > common_index) else { return Ok(()) };
-    if is_inherited(backup_end)?
-        || (Some(common_index) > start_index && !is_inherited(common_index)?)
+    let mut has_source = is_inherited(common_index)?;
+    for other in branches.iter().filter(|it| it.name != *name && Some(common_index) <= start_index)
     {
+        has_source = has_source || is_shared(&other.name, common_index)?;
+    }
+    if !has_source || is_inherited(backup_end)? {
         return Ok(());
     }
     let nodes = exchange.update.stores.get_nodes();

@@ -25,6 +25,9 @@ Refusing the retirement while another branch has the version was rejected on pap
 
 One request for such a revert, with a short timeout. If the remote does not answer, the revert is made, and the merge names it as before.
 
+A resolution on a branch can still write to that version (`migration/ours_on_branch_writes_to_retired_version`, an expected failure, found by
+a model tester). The merge into `main` then fails once and names the commit. No fix was built for that.
+
 ## Tests
 
 `branch_refuses_a_revert_at_a_version_that_main_has_retired` in `crates/client/tests/client/retirement/late_commits.rs`, and the script.

@@ -46,6 +46,10 @@ A clone that is further behind still starts a new log, because a log has no gaps
 its rows on `before-recovery` (`remote/long_absence_shortens_recoverable_log`, an expected failure). Fetching every missed entry would
 make the cost of a pull unbounded again. With the default `limits.tree_difference_commit_count`, that is every pull that copies rows.
 
+Only a pull keeps the log. A model tester showed that the repair of the clone itself, and a `reset --hard` to a downloaded mirror, still
+shorten it (`remote/repair_shortens_own_recoverable_log` and `remote/reset_to_upstream_shortens_recoverable_log`, expected failures).
+No fix was built for those.
+
 ## Tests
 
 `new_clone_does_not_shorten_the_log_of_another_clone_of_its_store`, `recovery_does_not_shorten_the_log_of_its_clone` and

@@ -19,17 +19,16 @@ histories of the token model and grouped them. The list is not complete, and the
 
 | Seed of the command model | Failure |
 |---|---|
-| 166, 254 | An update stays visible although its side lost an `existence` conflict of an older version |
-| 187 | An update that changes a content key is lost when `ours` restores its row against a newer delete |
-| 194 | A late delete meets no conflict with a row that was deleted and inserted again after a rekey |
-| 150, 418, 474, 477, 479, 521, 545, 724, 734, 806, 841 | Not diagnosed, and without a test. 724 strands a clone with an invalid commit |
+| 965 | A choice that undoes the move of a parent also retracts an increment of it, if a table split lies between the two updates |
+| 1030 | Choices in such conflicts restore a reverted increment |
+| 1392 | The winning delete of a row that a migration split off also retracts late updates of the columns that stayed in its source |
+| 1101, 1303 | `ours` restores a row with the cells of an undeliverable commit |
+| 966, 1184 | A reverted update returns after several choices. The model may be wrong |
+| 1344 | A late delete of a retitled row merges with the reinsert of an untitled one. The keys differ, so the model may be wrong |
+| 1372 | A revert conflicts with a resolution only without an unrelated migration. The rows are equal |
+| 1324 | After a retirement, a choice reveals a `moved` conflict in which both sides are refused |
 
-| Seed of the history simulation | Failure |
-|---|---|
-| 3075, 12818 | A push has an `existence` conflict on a content key that the oracle does not have |
-| 3564 | `theirs` is refused for a row that was moved to another content key |
-| 10371 | `theirs` leaves a `moved` conflict of a reference |
-| 12390 | A `migration` conflict names a row that the oracle does not |
+The history simulation has [its own list](bug-open-resolutions.md). [Seven earlier seeds](bug-command-model-confuses-rows.md) were errors of the command model.
 
 ## Cause
 

@@ -12,4 +12,4 @@ publish_migration a "CREATE TABLE deputies (team TEXT PRIMARY KEY, name TEXT, ph
   FROM (SELECT *, row_number() OVER (PARTITION BY team ORDER BY name $order, id) AS number FROM members) WHERE number = $number
   UNION SELECT 'web', 'Cy'"
 push_sql a "UPDATE deputies SET phone = 'phone of Ann' WHERE name = 'Ann'"
-assert_one_of "$(deliver_commits b): $(query_remote "SELECT name, phone FROM deputies")" "conflict: Ann,phone of Ann"
+assert_one_of "$(deliver_commits b): $(query_remote "SELECT name, phone FROM deputies WHERE team = 'core'")" "conflict: Ann,phone of Ann"

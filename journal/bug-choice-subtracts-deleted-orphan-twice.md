@@ -19,11 +19,12 @@ No commit records which decrement belongs to which delete, so a user who accepts
 
 ## Attempts that failed
 
-None.
+The first version compared only tables, so an unrelated counter stopped a policy. A model tester found that
+(`unrelated_counter_stops_policy_after_count`).
 
 ## Cost
 
-The conflict is also reported if that side updated an unrelated counter of the table. It is not if a migration has changed the key of the child.
+The conflict is also reported if that side updated the computed counter for another reason. It is not if a migration has changed the key of the child.
 
 ## Tests
 

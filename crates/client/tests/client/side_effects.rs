@@ -168,3 +168,19 @@ fn policy_restores_the_new_parent_that_was_deleted_together_with_a_row() {
         run_scenario(SCHEMA, ROWS, &format!("{choice}\n{AUTHORS} => 1|bob"));
     }
 }
+
+#[test]
+fn counter_that_no_migration_computes_does_not_stop_a_policy() {
+    let script = "b commit INSERT INTO posts VALUES (2, 'second', 3)
+         a push DELETE FROM users WHERE id = 3
+         a publish UPDATE users SET name = (SELECT max(title) FROM posts WHERE author = users.id)
+         b migrate
+         b commit DELETE FROM posts WHERE id = 2; UPDATE users SET views = views + 1 WHERE id = 1
+         b choose theirs
+         remote SELECT views FROM users => 1, 0";
+    run_scenario(
+        &SCHEMA.replace("login TEXT UNIQUE", "views INTEGER DEFAULT 0 MERGE SUM"),
+        ROWS,
+        script,
+    );
+}

@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
-    ForeignKey, MergeRule, Row, RowId, SchemaVersion, Snapshot, TableId, TableSchema, Value,
+    ColumnId, ForeignKey, MergeRule, Row, RowId, SchemaVersion, Snapshot, TableId, TableSchema,
+    Value,
 };
 use itertools::Itertools;
 
@@ -64,24 +65,24 @@ impl SideEffectSearch<'_> {
                     || (rows.len() == 1 && is_displaced(&undone[&rows[0]]))
             });
         }
-        let mut adjusted_tables = None;
+        let mut updated_counters = None;
         for ((version, _, row, _), amendment) in &self.resolution.amendments {
             if matches!(amendment, (AmendmentKind::Retract, RowDelta::Insert(_)))
                 && !self.resolution.scope.accepted_rows.contains(row)
                 && *version < self.merge.merged.get_version()
             {
-                let tables = match &mut adjusted_tables {
-                    Some(tables) => tables,
-                    empty => empty.insert(self.list_adjusted_tables()?),
+                let counters = match &mut updated_counters {
+                    Some(counters) => counters,
+                    empty => empty.insert(self.list_updated_counters()?),
                 };
-                effects.extend(self.describe_repeated_subtraction(*version, row, tables)?);
+                effects.extend(self.describe_repeated_subtraction(*version, row, counters)?);
             }
         }
         Ok(effects)
     }
 
-    /// Returns the tables in which each side may have updated a `MERGE SUM` cell.
-    fn list_adjusted_tables(&self) -> Result<Vec<(Side, TableId)>> {
+    /// Returns the `MERGE SUM` columns that each side may have updated.
+    fn list_updated_counters(&self) -> Result<Vec<(Side, TableId, ColumnId)>> {
         let ConflictedMerge { history, branch, merged, request, incoming_side, .. } = *self.merge;
         // The updated columns of the branch's side and of the incoming one. `None` stands for a bulk write.
         let mut updates = [BTreeSet::new(), BTreeSet::new()];
@@ -110,20 +111,22 @@ impl SideEffectSearch<'_> {
             },
         )?;
         request.commits.iter().for_each(|commit| add_commit(1, commit));
-        let mut tables = Vec::new();
+        let mut updated = Vec::new();
         for (side, updates) in sides.into_iter().zip(updates) {
             for (version, table, column) in updates {
                 let schema = history.get_schema(merged, version)?;
-                let mut counters = get_table(&schema, table)?
+                let counters = get_table(&schema, table)?
                     .columns
                     .iter()
                     .filter(|it| it.merge_rule == Some(MergeRule::Sum));
-                tables.extend(
-                    counters.any(|it| column.is_none_or(|id| id == it.id)).then_some((side, table)),
+                updated.extend(
+                    counters
+                        .filter(|it| column.is_none_or(|id| id == it.id))
+                        .map(|it| (side, table, it.id)),
                 );
             }
         }
-        Ok(tables)
+        Ok(updated)
     }
 
     /// Returns a conflict if a migration counts `row`, whose insert at `version` is retracted, and a side has
@@ -132,20 +135,27 @@ impl SideEffectSearch<'_> {
         &self,
         version: SchemaVersion,
         row: &RowId,
-        adjusted_tables: &[(Side, TableId)],
+        updated_counters: &[(Side, TableId, ColumnId)],
     ) -> Result<Option<(Conflict, Side)>> {
         let ConflictedMerge { history, merged, .. } = *self.merge;
         let last_version = self.sides.find_last_version(version, row)?;
         for next in (version.0 + 1..=last_version.0).map(SchemaVersion) {
             let (plan, mut tables) = (history.get_plan(merged, next)?, BTreeSet::from([row.table]));
+            let previous = history.get_schema(merged, SchemaVersion(next.0 - 1))?;
             let data_flow = plan.get_data_flow();
             data_flow.add_dependent_tables(&mut tables);
             tables.retain(|&table| table != row.table || data_flow.is_looked_up(table));
             for side in [Side::Ours, Side::Theirs] {
-                let mut tables = tables.iter().filter_map(|&table| plan.schema().get_table(table));
-                let Some(counting) =
-                    tables.find(|table| adjusted_tables.contains(&(side, table.id)))
-                else {
+                let mut computed = updated_counters.iter().filter(|&&(writer, table, column)| {
+                    let sources = plan.lineage_map().trace_columns([(table, column)].into());
+                    writer == side
+                        && tables.contains(&table)
+                        && sources
+                            .into_iter()
+                            .flatten()
+                            .all(|it| previous.get_table(it.0).is_none())
+                });
+                let Some(counting) = computed.find_map(|it| plan.schema().get_table(it.1)) else {
                     continue;
                 };
                 let cells = Cells { row: row.clone(), columns: None };

@@ -22,7 +22,7 @@ None.
 
 ## Cost
 
-If two branches resolve one conflict with the same such insert, their merge had two rows, until [a later fix](bug-equal-resolutions-insert-twice.md).
+If two branches resolve one conflict with the same such insert, their merge has two rows.
 
 ## Tests
 

@@ -193,8 +193,7 @@ pub enum WriteKind {
     /// A write that supersedes conflicting ones, even if it leaves the merged row as it is.
     Resolution,
     /// An insert of a row that had to leave its content key. The digest identifies the original
-    /// insert, so that two copies of one row count once. With [`ReadColumns::RESOLVING_INSERT`] it is a
-    /// new row, and the digest identifies the equal resolutions that insert it.
+    /// insert, so that two copies of one row count once.
     Copy([u8; 16]),
     /// A resolution that no user chose, because the row's newest writes agree. Its commit confirms
     /// those writes, and whoever retracts one of them retracts this write too.

@@ -158,12 +158,6 @@ impl RowWrite {
         }
     }
 
-    /// Returns whether this is the insert of a row that had to leave its content key.
-    pub(crate) fn is_moved_copy(&self) -> bool {
-        matches!(self.kind, WriteKind::Copy(_))
-            && !self.relative_columns.contains(&ReadColumns::RESOLVING_INSERT)
-    }
-
     /// Returns whether this is the insert of a key update. A commit of format version 2 does not tell.
     pub(crate) fn is_moved_insert(&self) -> bool {
         self.relative_columns.contains(&ReadColumns::FORMER_KEY)

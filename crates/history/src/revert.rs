@@ -378,7 +378,7 @@ fn is_resolution(commit: &Commit) -> bool {
 
 fn is_automatic(commit: &Commit) -> bool {
     let mut writes = commit.changesets.iter().flat_map(Changeset::list_row_writes);
-    writes.any(|(_, it)| it.is_moved_copy() || it.kind == WriteKind::Provisional)
+    writes.any(|(_, it)| matches!(it.kind, WriteKind::Copy(_) | WriteKind::Provisional))
 }
 
 /// Returns the retractions of the provisional writes of `resolving` that rely on writes of `commits`.

@@ -38,17 +38,14 @@ impl ReadColumns {
     /// Logged for a row that can have children, if it was inserted under the key of a committed row with
     /// other cells. Without it, [`Self::DELETED_PARENT`] has no effect on an update. No commit has it.
     pub const UNEQUAL_INSERT: ColumnId = ColumnId(u32::MAX - 6);
-    /// Never logged. It tells a row that a resolution inserts from the copy of a moved row.
-    pub const RESOLVING_INSERT: ColumnId = ColumnId(u32::MAX - 5);
     /// IDs that no column has. They record what the net change of a row does not show.
-    pub const PSEUDOCOLUMNS: [ColumnId; 7] = [
+    pub const PSEUDOCOLUMNS: [ColumnId; 6] = [
         Self::FORMER_KEY,
         Self::LEGACY_FORMER_KEY,
         Self::DELETED_PARENT,
         Self::CASCADED_CHILD,
         Self::DIRECT_DELETE,
         Self::UNEQUAL_INSERT,
-        Self::RESOLVING_INSERT,
     ];
 
     /// Returns whether a delete and an insert of one key of `table` must be logged as a replacement,

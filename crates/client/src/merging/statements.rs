@@ -295,7 +295,7 @@ impl Merging<'_> {
         let resolution = &mut self.resolutions[stop.stage];
         let named_rows = BTreeSet::from_iter(stop.conflicts.iter().flat_map(|it| &it.rows));
         columns.keys().for_each(|row| resolution.record_assigned_row(version, row));
-        let (mut has_increment, mut digest) = (false, None);
+        let mut has_increment = false;
         for (row, columns) in columns.iter().filter(|(_, it)| it.as_deref() != Some(&[])) {
             let (table, increments) =
                 (merged.schema.require_table(row.table)?, revealed.remove(row).unwrap_or_default());
@@ -311,13 +311,7 @@ impl Merging<'_> {
                 && changes.get(row).is_some_and(|change| change.before.is_none())
                 && !named_rows.contains(row)
             {
-                if digest.is_none() {
-                    digest = Some(
-                        stop.to_merge(history)
-                            .compute_resolution_digest(&stop.conflicts, &edited)?,
-                    );
-                }
-                writes.mark_new_row(version, row, digest.flatten());
+                writes.mark_new_row(version, row);
             }
             has_increment |= columns.iter().flatten().any(|&index| is_counter(table, index));
         }

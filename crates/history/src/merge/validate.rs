@@ -232,9 +232,7 @@ impl Validator<'_> {
         }
         write.original_key.iter().try_for_each(|key| validate_key(table, key))?;
         let is_mark = |id: ColumnId| match write.delta {
-            RowDelta::Insert(_) => {
-                [ReadColumns::FORMER_KEY, ReadColumns::RESOLVING_INSERT].contains(&id)
-            }
+            RowDelta::Insert(_) => id == ReadColumns::FORMER_KEY,
             RowDelta::Update(_) => id == ReadColumns::DELETED_PARENT,
             RowDelta::Delete(_) => write.is_direct_delete(),
         };

@@ -11,7 +11,6 @@ mod children;
 mod choice;
 mod compaction;
 mod dependents;
-mod digest;
 mod effects;
 mod equal_inserts;
 mod equal_moves;

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 
-use anabranch_base::encode;
 use anabranch_sql::ReadColumns;
 use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
 use itertools::Itertools;
@@ -16,9 +15,7 @@ use crate::changeset::get_column_index;
 use crate::history::get_table;
 use crate::merge::add_difference;
 use crate::record::{list_relative_columns, record_delta};
-use crate::{
-    Branch, CellChange, Changeset, History, ObservedBase, Result, RowDelta, RowWrite, WriteKind,
-};
+use crate::{Branch, CellChange, Changeset, History, Result, RowDelta, RowWrite, WriteKind};
 
 /// The writes collected so far, at any versions.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -256,20 +253,9 @@ impl ResolvingWrites {
 
     /// Records that the insert of `row` by [`Self::set_row`] adds a row of its own. It repeats no
     /// write of the two sides, so it merges like any other insert.
-    /// Equal inserts with the same `resolution_digest` are one row.
-    pub fn mark_new_row(
-        &mut self,
-        version: SchemaVersion,
-        row: &RowId,
-        resolution_digest: Option<[u8; 16]>,
-    ) {
+    pub fn mark_new_row(&mut self, version: SchemaVersion, row: &RowId) {
         if let Some(write) = self.writes.get_mut(&version).and_then(|writes| writes.get_mut(row)) {
             write.kind = WriteKind::Edit;
-            if let Some(digest) = resolution_digest {
-                let identity = ObservedBase::compute_digest(&encode(&(digest, row, &write.delta)));
-                write.kind = WriteKind::Copy(identity);
-                write.relative_columns = vec![ReadColumns::RESOLVING_INSERT];
-            }
         }
     }
 

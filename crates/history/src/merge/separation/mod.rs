@@ -21,7 +21,7 @@ use crate::stamp::find_heads;
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
     Entry, History, HistoryError, MergeOutcome, MergeRequest, Parent, Result, RowWrite,
-    TableWrites, Timeline,
+    TableWrites, Timeline, WriteKind,
 };
 
 /// The number of rows that one separating commit moves at most.
@@ -80,7 +80,8 @@ impl Commit {
     /// Returns whether the commit moves a row to another content key.
     pub fn moves_rows(&self) -> bool {
         let mut tables = self.changesets.iter().flat_map(|changeset| &changeset.tables);
-        tables.any(|(_, writes)| matches!(writes, TableWrites::Rows(it) if it.iter().any(RowWrite::is_moved_copy)))
+        let is_copy = |write: &RowWrite| matches!(write.kind, WriteKind::Copy(_));
+        tables.any(|(_, writes)| matches!(writes, TableWrites::Rows(it) if it.iter().any(is_copy)))
     }
 }
 

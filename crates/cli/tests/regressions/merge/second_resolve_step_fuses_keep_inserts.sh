@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Promise (merging.md): under ON DUPLICATE KEEP, the inserts of resolutions of different commits are separate rows.
+# CONTROL=1 leaves out the second write to the event.
+. "$(dirname "$0")/../common.sh"
+create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
+  CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP)" "INSERT INTO issues (id) VALUES (1), (2)" a b c
+push_sql a "UPDATE issues SET title = 'a'"
+edit="; UPDATE events SET kind = 'resolved'"; [ -z "${CONTROL:-}" ] || edit=
+for clone in b c; do
+  commit_sql $clone "UPDATE issues SET title = '$clone'"
+  try_command $clone pull
+  try_command $clone resolve --sql "UPDATE issues SET title = 'both' WHERE id = 1; INSERT INTO events (kind) VALUES ('resolving')"
+  run_command $clone resolve --sql "UPDATE issues SET title = 'both' WHERE id = 2$edit"
+done
+sync_clones b c
+assert_one_of "$(query_remote "SELECT count(*) FROM events")" 2

@@ -14,12 +14,12 @@ The statements run on merged rows that violate the UNIQUE constraint, and an act
 
 ## Fix
 
-The statements are refused if an action changes a child that one side has together with another remaining row. A later `UPDATE ...
-WHERE` of that child decides on it.
+The statements are refused if an action changes a child that one side has together with another remaining row.
 
 ## Attempts that failed
 
-None.
+The first version took a child for written by the user exactly if a `WHERE` had matched it. The tester of the fixes, a model, showed both faults
+(`sql_resolution_without_where_is_refused_as_cascade`, `edit_of_child_hides_cascade_from_duplicate`). The result is now compared with that of the action.
 
 ## Cost
 

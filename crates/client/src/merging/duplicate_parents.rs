@@ -50,10 +50,24 @@ pub(super) fn check_children_of_duplicates(
         for child_key in merged.find_keys(nodes, child_table, &key.columns, values, usize::MAX)? {
             let child = RowId { table: child_table.id, key: child_key };
             let read = reads.get_read_columns(&child);
-            let is_matched =
-                !read.filter.is_empty() && !read.assignment.contains(&ReadColumns::CASCADED_CHILD);
             let reference = get_reference(get_row(edited, &child)?);
-            if is_matched || reference == duplicate {
+            let has_action = |action| [key.on_delete, key.on_update].contains(&action);
+            let may_be_action = match &reference {
+                None if read.has_former_key() => {
+                    has_key_column && key.on_update == ForeignKeyAction::Cascade
+                }
+                None => {
+                    key.on_delete == ForeignKeyAction::Cascade
+                        && read.assignment.contains(&ReadColumns::CASCADED_CHILD)
+                }
+                Some(cells) => {
+                    holders.iter().any(|(_, value)| *value == reference)
+                        || (has_action(ForeignKeyAction::SetNull)
+                            && cells.iter().all(Value::is_null))
+                        || (has_action(ForeignKeyAction::SetDefault) && read.filter.is_empty())
+                }
+            };
+            if !may_be_action || reference == duplicate {
                 continue;
             }
             for (side, (holder, value)) in

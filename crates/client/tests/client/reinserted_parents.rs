@@ -213,6 +213,7 @@ fn sql_resolution_of_a_duplicate_value_does_not_cascade_to_the_child_of_the_othe
                  b sync => conflict
                  b resolve {rename}; {last} => refused
                  b resolve {delete} => refused
+                 b resolve UPDATE grants SET holder = 1 WHERE id > 0; {rename} => refused
                  b resolve {rename}; UPDATE grants SET login = 'sam' WHERE id = {other_id}; {last}
                  b sync
                  {HOLDERS} => {holders}",
@@ -222,4 +223,14 @@ fn sql_resolution_of_a_duplicate_value_does_not_cascade_to_the_child_of_the_othe
             run_scenario(SCHEMA, ROWS, &script);
         }
     }
+}
+
+#[test]
+fn sql_resolution_of_a_duplicate_value_can_delete_all_children() {
+    let script = "a push INSERT INTO users VALUES (3, 'sam', '', 0); INSERT INTO grants VALUES (3, NULL, 'sam')
+        b commit INSERT INTO users VALUES (4, 'sam', '', 0)
+        b sync => conflict
+        b resolve DELETE FROM grants; DELETE FROM users WHERE id = 4
+        b SELECT count(*) FROM grants => 0";
+    run_scenario(SCHEMA, ROWS, script);
 }

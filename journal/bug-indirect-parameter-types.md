@@ -20,7 +20,8 @@ differently, because its other uses may need a number.
 
 ## Attempts that failed
 
-None.
+The first version also took the type from a literal number, and so refused 0.5 in `coalesce(v.price, 0)`. The tester of the fixes, a model, found
+that (`bulk_update_with_coalesce_refuses_fraction`). Beside literal numbers alone, such a parameter stays text.
 
 ## Cost
 

@@ -131,6 +131,10 @@ impl Inference {
                 value.value_type.contains(ValueType::DYNAMIC)
                     && !self.find_parameters(value).is_empty()
             });
+        // The literal in `coalesce(price, 0)` does not rule out a fraction.
+        if known.iter().all(|value| matches!(value.kind, ExpressionKind::Number(_))) {
+            return;
+        }
         let column_type = unite_types(known).predict_column_type();
         let Some(column_type) = column_type.filter(|it| *it != ColumnType::Text) else { return };
         for value in unknown {

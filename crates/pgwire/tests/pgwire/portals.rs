@@ -361,6 +361,8 @@ async fn indirect_parameter_has_the_type_of_a_direct_one() {
     let sql = "WITH settings (fallback) AS (SELECT $1), t (n) AS (VALUES (NULL), (20))
         SELECT max(coalesce(n, fallback)) FROM t, settings";
     assert_eq!(client.query_one(sql, &[&7_i64]).await.unwrap().get::<_, i64>(0), 20);
+    let sql = "SELECT CAST(coalesce(column1, 0) AS REAL) FROM (VALUES ($1))";
+    assert_eq!(client.query_one(sql, &[&"0.5"]).await.unwrap().get::<_, f64>(0), 0.5);
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ administrator deleted it.
 
 ## Attempts that failed
 
-None.
+`clone --branch` at first had that hint too, as the tester of the fixes found (`clone_of_unknown_branch_has_hint_for_commits`).
 
 ## Cost
 

@@ -42,7 +42,13 @@ pub(crate) fn create_clone(
     let upstream = Upstream { remote: DEFAULT_REMOTE.to_owned(), branch: branch_name.clone() };
     let client = open_client(url.clone(), options, None)?;
     let mut remote = RemoteBranch { client, upstream, database_id: None, identity: None };
-    let newest = remote.find_newest_version()?;
+    let newest = remote.find_newest_version().map_err(|error| match error {
+        Error::Refused { code: ErrorCode::NotFound, message, hint: None } => {
+            let hint = "run `anabranch remote status --url URL` to list the branches";
+            Error::refuse_with_hint(ErrorCode::NotFound, message, hint)
+        }
+        error => error,
+    })?;
     let version = request.schema_version.unwrap_or(newest);
     if version > newest {
         let message = format!(

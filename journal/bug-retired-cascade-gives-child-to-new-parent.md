@@ -25,7 +25,8 @@ The first version stopped at a migration that changed the parent's key, and so m
 
 ## Cost
 
-The user chooses `theirs` and repeats the write. After a rekey or a copy, `ours` can also be refused if the parent was only updated.
+The user chooses `theirs` and repeats the write. After a rekey or a copy, `ours` can also be refused if the parent was only updated
+(`migration/ours_is_refused_after_unrelated_delete_in_rekeyed_table`, an expected failure).
 
 ## Tests
 

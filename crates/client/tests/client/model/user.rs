@@ -193,6 +193,7 @@ impl User<'_> {
         let (Resolution::Policy(side) | Resolution::Command(side) | Resolution::Sql(side)) =
             self.resolution;
         self.record.defeated.clear();
+        let undecided = (self.record.ledger.overruled.clone(), self.record.ledger.restored.clone());
         for _ in 0..MAX_ATTEMPT_COUNT {
             let conflicts = self
                 .clone
@@ -232,6 +233,7 @@ impl User<'_> {
                     && result.as_ref().is_err_and(|it| it.to_string().contains("an earlier choice"))
                 {
                     self.record.add_event("merge --abort", "");
+                    (self.record.ledger.overruled, self.record.ledger.restored) = undecided;
                     self.resolution = Resolution::Command(side.to_opposite());
                     return Ok(self.clone.abort_merge().map(drop));
                 }

@@ -1,0 +1,30 @@
+# A late move conflicts with a copy that keeps its key
+
+## Who found it
+
+The command model, with seed 187, and the model that checked the changes to it.
+
+## How it showed
+
+One migration rekeyed the issues by title, and the next copied their notes by name. A late edit of a title was a `moved` conflict
+with a write to the note, whose key does not change.
+
+## Cause
+
+A write conflicts if any row on its path through the migrations has another key, even if the path ends at the same row.
+
+## Fix
+
+None yet.
+
+## Attempts that failed
+
+None.
+
+## Cost
+
+None.
+
+## Tests
+
+`migration/late_edit_conflicts_with_copy_that_keeps_its_key`, an expected failure.

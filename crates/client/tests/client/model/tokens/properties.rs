@@ -22,8 +22,6 @@ struct Checker<'a> {
     entries: BTreeMap<Token, Vec<Entry>>,
     /// The pairs of rows that one key has stood for, so that a reference may lead to either.
     reinserted_rows: Vec<[Token; 2]>,
-    /// The rows that were inserted with one key, and have each lost a conflict.
-    mixed_rows: BTreeSet<Token>,
 }
 
 pub fn check_rows(ledger: &Ledger, known: &EventSet, rows: &Snapshot) -> Result<(), String> {
@@ -33,7 +31,6 @@ pub fn check_rows(ledger: &Ledger, known: &EventSet, rows: &Snapshot) -> Result<
         decisions: Vec::new(),
         entries: BTreeMap::new(),
         reinserted_rows: Vec::new(),
-        mixed_rows: BTreeSet::new(),
     };
     for &id in known {
         let Action::Write(write) = &ledger.events[id].action else { continue };
@@ -62,26 +59,14 @@ pub fn check_rows(ledger: &Ledger, known: &EventSet, rows: &Snapshot) -> Result<
 
 impl Checker<'_> {
     /// Two inserts of one key are one row. Its counter has the amounts of both, and a write to either
-    /// of them that the decision `id` did not know is a write to that row. Once both inserts have lost a
-    /// conflict, the row can have cells of either.
+    /// of them that the decision `id` did not know is a write to that row.
     fn fuse_rows(&mut self, id: EventId, [first, second]: [Token; 2]) {
-        let has_lost = |token| {
-            let mut entries = self.entries.get(token).into_iter().flatten();
-            entries.any(|it| (it.effect, it.status) == (Effect::Insert, Status::Optional))
-        };
-        let is_mixed = has_lost(&first) && has_lost(&second);
-        self.mixed_rows.extend([first, second].into_iter().filter(|_| is_mixed));
         for (source, target) in [(first, second), (second, first)] {
             let mut copies = Vec::new();
             for entry in self.entries.get_mut(&source).into_iter().flatten() {
                 let (is_concurrent, status) =
                     (self.ledger.is_concurrent(id, entry.id), entry.status.to_optional());
-                let is_earlier_cell =
-                    matches!(entry.effect, Effect::Set(..)) && self.ledger.has_seen(id, entry.id);
-                if is_concurrent
-                    || matches!(entry.effect, Effect::Add(_))
-                    || (is_mixed && is_earlier_cell)
-                {
+                if is_concurrent || matches!(entry.effect, Effect::Add(_)) {
                     copies.push(Entry { status, ..*entry });
                 }
                 if is_concurrent && !self.rows.contains_key(&source) {
@@ -125,10 +110,7 @@ impl Checker<'_> {
         });
         let mut writes = writes.collect_vec();
         for (entry, _) in &mut writes {
-            if Some(entry.id) == insert_id
-                && self.rows.contains_key(&token)
-                && !self.mixed_rows.contains(&token)
-            {
+            if Some(entry.id) == insert_id && self.rows.contains_key(&token) {
                 entry.status = Status::Required;
             }
         }

@@ -32,4 +32,4 @@ costs one more merge. Speed was not measured. No format and no merge rule change
 
 ## Tests
 
-`crates/client/tests/client/uncaused_actions.rs`.
+`crates/client/tests/client/uncaused_actions.rs`, and histories in `model/tokens/fixed_bugs`.

@@ -25,4 +25,4 @@ The revert of a key update looks up the writes to each child of a reused key. No
 
 ## Tests
 
-The tests of refusals in `crates/client/tests/client/reverts.rs`.
+`revert_of_a_key_update_is_refused_if_a_concurrent_child_would_pass_to_another_row`, and the histories `revert_misses_*` in `model/tokens/fixed_bugs`.

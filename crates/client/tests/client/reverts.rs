@@ -47,35 +47,6 @@ fn revert_of_a_revert_does_not_restore_a_write_that_had_lost() {
 }
 
 #[test]
-fn revert_of_an_insert_is_refused_if_a_resolution_has_inserted_its_row_again() {
-    let script = "a push UPDATE users SET name = 'Joe' WHERE id = 2
-         b commit UPDATE users SET id = 3 WHERE id = 2
-         b commit UPDATE users SET id = 2 WHERE id = 3
-         b commit INSERT INTO users VALUES (3, 'Eve', 0)
-         b branch insert
-         b choose theirs
-         b SELECT name FROM users => Ada, Joe, Eve
-         b revert insert => conflict
-         b push DELETE FROM users WHERE id = 3
-         remote SELECT name FROM users => Ada, Joe";
-    run_scenario(SCHEMA, ROWS, script);
-}
-
-#[test]
-fn revert_of_a_losing_reference_is_refused_if_a_winning_cascade_has_kept_it() {
-    let script = "a commit UPDATE tasks SET owner = 2
-         a branch assignment
-         a sync
-         a commit UPDATE users SET id = 3 WHERE id = 2
-         b commit DELETE FROM users WHERE id = 2
-         b choose ours
-         a choose ours
-         a SELECT owner FROM tasks => 3
-         a revert assignment => conflict";
-    run_scenario(SCHEMA, ROWS, script);
-}
-
-#[test]
 fn revert_of_a_key_update_is_refused_if_a_concurrent_child_would_pass_to_another_row() {
     let script = "a commit UPDATE users SET id = 3 - id
          a commit UPDATE users SET id = id + 1

@@ -74,24 +74,6 @@ fn revert_does_not_reveal_the_null_of_a_losing_delete() {
 }
 
 #[test]
-fn revert_restores_children_across_a_conversion_of_the_keys_of_their_parent() {
-    let script = format!(
-        "a commit DELETE FROM issues
-         a commit DELETE FROM users WHERE id = 1
-         a branch delete
-         a sync
-         b commit UPDATE issues SET title = 'kept'
-         b choose ours
-         a sync
-         a publish UPDATE users SET id = id + 1000
-         a revert delete
-         a sync
-         {VOTED_AUTHORS} => Ada"
-    );
-    run_scenario(SCHEMA, ROWS, &script);
-}
-
-#[test]
 fn null_that_won_a_conflict_ends_with_its_delete() {
     let script = "b push UPDATE tasks SET owner = 2
          a commit DELETE FROM users WHERE id = 1

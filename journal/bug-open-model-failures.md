@@ -9,6 +9,11 @@ histories of the token model and grouped them. The list is not complete, and the
 
 | History in `model/tokens/open_bugs` | Failure |
 |---|---|
+| `update_wins_on_row_of_other_insert` | After a choice between two inserts of one key, an update of the losing row can win its cell in the other row |
+| `restored_key_update_keeps_null_of_losing_delete` | A key update that a second resolution restores has copied the NULL of a delete that has lost |
+| `later_choice_keeps_null_of_earlier_one` | One choice sets a reference to NULL, and the next choice of that merge restores its parent |
+| `child_of_rekeyed_parent_stays_deleted_after_key_collision` | A cascade stands after a resolution between two key updates to one key is undone in part |
+| `revert_of_delete_is_hidden_by_resolving_delete` | The revert of a delete has no effect if `resolve --sql` has deleted another row under that key |
 | `update_passes_to_swapped_row_across_migration` | An update lands on another row if a swap is undone beneath a migration that converts the keys |
 | `choice_undoes_unlisted_delete_of_same_commit` | A row that wins against a delete also restores its other parents that the same commit deleted, without listing them |
 | `undone_swap_loses_child_across_migration` | `theirs` against a swap loses our new child if a migration has rebuilt its table |
@@ -44,6 +49,11 @@ None yet.
 For the first history, a write was made to conflict if a key update of its source row had been undone or restored since. That fixed it, but
 gave false conflicts where a migration derives the same key from the row under its other key, as `REKEY` does. The third narrowing still
 differed from the oracle in 9 of 2,000 simulated histories. The other failures were not attempted.
+
+For `revert_of_delete_is_hidden_by_later_delete`, `revert` was made to refuse if a different row had taken the key, or if a resolution had deleted it. That fixed the
+history, but took away a documented use, in which the later writes stand (`revert_of_a_superseded_delete_merges_with_a_concurrent_delete`). The
+[search for actions without a cause](bug-actions-without-cause.md) was run on the histories with a NULL or a cascade. It only retracts writes, so it cannot correct a copied NULL,
+and it cannot tell a NULL of the unfinished resolution from one that `--sql` assigned.
 
 ## Cost
 

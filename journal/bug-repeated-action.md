@@ -16,6 +16,11 @@ In a sync, `ours` writes its value again. That write belongs to the resolution, 
 
 If the winning write can be a foreign key action, `ours` retracts the losing write instead, as it does in a branch merge.
 
+## Attempts that failed
+
+The first version took any write to the parent's table for a cause. A model tester then got a false conflict with a third clone's equal assignment
+(`equal_assignment_conflicts_after_ours_retracts`). That remains possible if the commit deletes a parent or updates its key.
+
 ## Cost
 
 A concurrent revert of the losing write merges with that retraction, where it conflicted before. No format and no merge rule changed.

@@ -84,3 +84,15 @@ fn null_that_won_a_conflict_ends_with_its_delete() {
          remote SELECT owner FROM tasks => 1";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+#[test]
+fn winning_assignment_beside_an_edit_of_a_parent_merges_with_an_equal_one() {
+    let script = "a push UPDATE tasks SET owner = NULL
+         c sync
+         b commit UPDATE users SET name = 'Eve' WHERE id = 2; UPDATE tasks SET owner = 2
+         b pull ours
+         b sync
+         c push UPDATE tasks SET owner = 2
+         remote SELECT owner FROM tasks => 2";
+    run_scenario(SCHEMA, ROWS, script);
+}

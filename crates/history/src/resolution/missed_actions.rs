@@ -16,7 +16,7 @@ use super::sides::{Cells, SideWrite};
 use crate::history::get_table;
 use crate::merge::visit_entries;
 use crate::stamp::Stamp;
-use crate::{Commit, Result, WriteKind};
+use crate::{Commit, Result, RowDelta, TableWrites, WriteKind};
 
 impl Choice<'_> {
     pub fn get_merged_row(&self, row: &RowId) -> Result<Option<Row>> {
@@ -24,7 +24,7 @@ impl Choice<'_> {
     }
 
     /// Returns whether one of `writes`, which are incoming, updates a reference that has an action, and
-    /// its commit also writes to the referenced table.
+    /// its commit has a write that runs that action.
     pub fn has_possible_action(&self, writes: &[SideWrite]) -> Result<bool> {
         let history = self.merge.history;
         for write in writes {
@@ -38,7 +38,12 @@ impl Choice<'_> {
             let keys = get_table(&schema, row.table)?.foreign_keys.iter();
             let mut keys = keys.filter(|key| has_action(key) && key.columns.contains(&column));
             let tables = changesets.flat_map(|changeset| &changeset.tables);
-            if keys.any(|key| tables.clone().any(|(table, _)| *table == key.parent_table)) {
+            let is_null =
+                matches!(&write.delta, RowDelta::Update(cells) if cells[0].after.is_null());
+            if keys.any(|key| {
+                let mut parents = tables.clone().filter(|(table, _)| *table == key.parent_table);
+                parents.any(|(_, writes)| may_cause_update(key, writes, is_null))
+            }) {
                 return Ok(true);
             }
         }
@@ -196,4 +201,21 @@ impl Choice<'_> {
             (row.key, last) = (key, Some(removal.stamp));
         }
     }
+}
+
+/// Returns whether `writes` to the parent table of `key` may have updated a reference, to NULL if `is_null`.
+fn may_cause_update(key: &ForeignKey, writes: &TableWrites, is_null: bool) -> bool {
+    let TableWrites::Rows(writes) = writes else { return true };
+    let assigns_value =
+        |it| it == ForeignKeyAction::SetDefault || (it == ForeignKeyAction::SetNull && is_null);
+    writes.iter().any(|write| {
+        let is_update = write.kind.is_key_update()
+            || matches!(&write.delta, RowDelta::Update(cells)
+                if cells.iter().any(|it| key.parent_columns.contains(&it.column)));
+        let is_delete = matches!(write.delta, RowDelta::Delete(_))
+            || write.is_replacement()
+            || write.kind == WriteKind::FormerKey;
+        (is_update && (assigns_value(key.on_update) || key.on_update == ForeignKeyAction::Cascade))
+            || (is_delete && assigns_value(key.on_delete))
+    })
 }

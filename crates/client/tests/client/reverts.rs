@@ -59,3 +59,31 @@ fn revert_of_a_key_update_is_refused_if_a_concurrent_child_would_pass_to_another
          a SELECT name FROM users ORDER BY id => Bob, Ada";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+#[test]
+fn revert_of_a_losing_update_wins_against_its_return_without_removing_the_row() {
+    let cases = [
+        ("c", "b", "ours", 20),
+        ("c", "b", "theirs", 25),
+        ("b", "c", "theirs", 20),
+        ("b", "c", "ours", 25),
+    ];
+    for (first, second, side, score) in cases {
+        let script = format!(
+            "a commit DELETE FROM users WHERE id = 2
+             b commit UPDATE users SET score = score + 5 WHERE id = 2
+             b branch write
+             b sync
+             c sync
+             a choose ours
+             b sync
+             b revert write
+             c commit UPDATE users SET name = 'Eve' WHERE id = 2
+             c pull ours
+             {first} sync
+             {second} choose {side}
+             remote SELECT name, score FROM users WHERE id = 2 => Eve|{score}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}

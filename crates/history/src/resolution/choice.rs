@@ -374,6 +374,13 @@ impl Choice<'_> {
             return self.decide_reused_key(conflict);
         }
         let mut losing = self.list_conflicting_writes(self.winner.to_opposite(), conflict)?;
+        if conflict.kind == ConflictKind::Cell
+            && !losing.iter().all(SideWrite::is_update)
+            && let updates = self.list_reverted_updates(conflict)?
+            && !updates.is_empty()
+        {
+            return Ok(Decision::Undo(updates));
+        }
         self.check_separated_rows(conflict, &losing)?;
         // The incoming write cannot follow its row, so it stands only if the move can be undone.
         if conflict.kind == ConflictKind::UntracedMove

@@ -249,6 +249,24 @@ impl Choice<'_> {
         Ok(migrated)
     }
 
+    /// Returns the updates of the cells of `conflict` that the loser has restored with their row, and that
+    /// the winner has reverted. The winner has not decided against the row's return.
+    pub fn list_reverted_updates(&self, conflict: &Conflict) -> Result<Vec<SideWrite>> {
+        let mut updates = Vec::new();
+        for cells in self.list_cells(conflict)? {
+            for write in self.sides.list_writes(self.winner.to_opposite(), self.version, &cells)? {
+                if write.is_disputed
+                    && write.is_update()
+                    && write.undo == AmendmentKind::Retract
+                    && self.is_retracted_twice(&write)?
+                {
+                    updates.push(write);
+                }
+            }
+        }
+        Ok(updates)
+    }
+
     /// Returns whether `write` was reverted after a resolution had retracted it.
     pub fn is_retracted_twice(&self, write: &SideWrite) -> Result<bool> {
         let Some(amended) = &write.amended else { return Ok(false) };

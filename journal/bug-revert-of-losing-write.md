@@ -16,7 +16,12 @@ The revert of a retracted write recorded nothing, so the second resolution took 
 ## Fix
 
 The revert retracts a write again if only resolutions have retracted it. A write with two successive retractions does not return with its row
-or its parent, and neither does it if the revert is reverted. A commit's message tells whether it is a revert. No merge depends on that.
+or its parent. The revert of that revert records a third retraction, which cancels the second. A commit's message tells whether it is a revert. No merge depends on that.
+
+## Attempts that failed
+
+A model tester broke the first version twice. It recorded no third retraction (`revert_of_revert_loses_half_of_transfer`). And a revert that won against
+a concurrent resolution removed the whole restored row (`ours_for_revert_of_lost_update_deletes_restored_row`). It now retracts only the update.
 
 ## Cost
 
@@ -24,4 +29,4 @@ Such a revert now makes a commit that changes no row. It conflicts with a concur
 
 ## Tests
 
-The first two tests in `crates/client/tests/client/reverts.rs`.
+`crates/client/tests/client/reverts.rs`.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use anabranch_sql::ReadColumns;
 use anabranch_table::{Key, RowChange, RowId, SchemaVersion, TableId, TableSchema};
 use anabranch_tree::{Edit, persist_trees};
-use itertools::Itertools;
+use itertools::{Itertools, iproduct};
 
 use crate::changeset::{edit_rows, read_row};
 use crate::history::get_table;
@@ -33,7 +33,7 @@ impl History {
         commits: &[Commit],
     ) -> Result<Result<Vec<Amendment>, Conflict>> {
         let reader = TimelineReader::new(self, branch, timeline);
-        let mut amendments = invert_commits(commits);
+        let mut inverted = invert_commits(commits);
         let later = list_later_commits(&reader, commits)?;
         let writes = WriteReader { history: self, branch, reader: &reader };
         if let Some(conflict) = moved_cells::find_copy_of_retracted_write(writes, commits, &later)?
@@ -46,14 +46,14 @@ impl History {
         }
         let automatic = Vec::from_iter(later.iter().filter(|it| is_automatic(it)).cloned());
         for resolving in automatic.iter().filter(|it| !commits.contains(it)) {
-            amendments.extend(retract_provisional_writes(self, branch, resolving, commits)?);
+            inverted.extend(retract_provisional_writes(self, branch, resolving, commits)?);
         }
         match retract_copies(self, branch, &automatic, commits)? {
-            Ok(retractions) => amendments.extend(retractions),
+            Ok(retractions) => inverted.extend(retractions),
             Err(conflict) => return Ok(Err(conflict)),
         }
         let select_unsettled = |repeats_retractions| -> Result<_> {
-            let mut selected = amendments.clone();
+            let mut selected = inverted.clone();
             for amendment in &mut selected {
                 remove_settled_writes(writes, commits, &later, amendment, repeats_retractions)?;
             }
@@ -86,7 +86,11 @@ impl History {
         let resolved = later.iter().filter(|it| is_resolution(it)).flat_map(|it| &it.amendments);
         let mut targets = resolved.map(|amendment| amendment.target);
         let has_lost = targets.any(|id| commits.iter().any(|commit| commit.id() == id));
-        Ok(Ok(if has_lost { select_unsettled(true)? } else { amendments }))
+        let mut selected = if has_lost { select_unsettled(true)? } else { amendments };
+        for amendment in inverted.iter().filter(|it| it.kind == AmendmentKind::Restore) {
+            selected.extend(invert_repeated_retractions(writes, commits, amendment)?);
+        }
+        Ok(Ok(selected))
     }
 }
 
@@ -292,6 +296,9 @@ fn remove_settled_writes(
         let table = get_table(&schema, *table)?;
         let remove_settled = |key: &Key, mut delta: RowDelta| -> Result<Option<RowDelta>> {
             let mut settled = list_amended_writes(reader, *version, table, key, target.position)?;
+            if status == WriteStatus::Retracted {
+                settled = settled.into_iter().map(AmendedWrite::remove_cancelled_reverts).collect();
+            }
             settled.retain(|it| it.target.id == target.id && is_settled(it));
             if let RowDelta::Update(cells) = &mut delta {
                 cells.retain(|cell| !settled.iter().any(|it| it.is_writing(cell.column)));
@@ -347,6 +354,55 @@ fn remove_settled_writes(
         }
     });
     Ok(())
+}
+
+/// Returns a further retraction of those writes of `restoration` that had lost a conflict before
+/// `reverted` retracted them. See [`AmendedWrite::count_repeated_retractions`].
+fn invert_repeated_retractions(
+    WriteReader { history, branch, reader }: WriteReader,
+    reverted: &[Commit],
+    restoration: &Amendment,
+) -> Result<Option<Amendment>> {
+    let Some(target) = reader.find_commit_near(&restoration.target, u64::MAX)? else {
+        return Ok(None);
+    };
+    let (version, mut lost) = (restoration.writes.version, Vec::new());
+    visit_entries(reader.nodes, branch, target.position, |entry| {
+        let resolutions = entry.commits.iter().filter(|it| is_resolution(&it.commit));
+        for amendment in resolutions.flat_map(|it| &it.commit.amendments) {
+            if (amendment.target, amendment.writes.version) == (target.id, version) {
+                lost.extend(amendment.writes.tables.iter().cloned());
+            }
+        }
+    })?;
+    let is_inverted = |write: &AmendedWrite| {
+        let (counts, heads) = (write.count_repeated_retractions(), write.list_retractions());
+        let is_reverted =
+            counts.iter().any(|(stamp, count)| count % 2 == 1 && heads.contains(stamp));
+        let mut own =
+            counts.iter().filter(|it| reverted.iter().any(|commit| commit.id() == it.0.id));
+        write.target.id == target.id
+            && own.any(|&(_, count)| count > 0 && (count % 2 == 1) == is_reverted)
+    };
+    let (schema, mut rows) = (history.get_schema(branch, version)?, BTreeMap::new());
+    for ((id, writes), (other_id, restored)) in iproduct!(&lost, &restoration.writes.tables) {
+        let table = get_table(&schema, *id)?;
+        for item in writes.list_deltas(reader.nodes, table).take_while(|_| id == other_id) {
+            let (key, _) = item?;
+            let mut parts = list_amended_writes(reader, version, table, &key, target.position)?;
+            parts.retain(is_inverted);
+            let delta = restored.find_delta(reader.nodes, table, &key)?;
+            let Some(mut delta) = delta.filter(|_| !parts.is_empty()) else { continue };
+            if let RowDelta::Update(cells) = &mut delta {
+                cells.retain(|cell| parts.iter().any(|it| it.is_writing(cell.column)));
+            }
+            rows.insert(RowId { table: *id, key: key.clone() }, RowWrite::from_delta(key, delta));
+        }
+    }
+    let mut retraction =
+        Amendment::new(target.id, AmendmentKind::Retract, &Changeset::from_rows(version, &rows));
+    history.compact_amendments(branch, std::slice::from_mut(&mut retraction))?;
+    Ok((!rows.is_empty()).then_some(retraction))
 }
 
 /// Returns the commits since `commits` that have amendments, copies, resolving writes or key updates.

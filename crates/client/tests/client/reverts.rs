@@ -87,3 +87,31 @@ fn revert_of_a_losing_update_wins_against_its_return_without_removing_the_row() 
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn losing_half_of_a_transfer_returns_with_its_row_unless_the_transfer_is_reverted() {
+    let cases = [
+        ("b revert HEAD", "5, 25"),
+        ("b revert HEAD\nb revert HEAD~1", "5, 25"),
+        ("b revert HEAD\nb revert HEAD", "10, 20"),
+        ("b revert HEAD\nb revert transfer", "10, 20"),
+    ];
+    for (further_reverts, scores) in cases {
+        let script = format!(
+            "a commit DELETE FROM users WHERE id = 2
+             b commit UPDATE users SET score = score + 10 * id - 15
+             b branch transfer
+             b sync
+             c sync
+             a choose ours
+             b sync
+             b revert transfer
+             {further_reverts}
+             b sync
+             c commit UPDATE users SET name = 'Eve' WHERE id = 2
+             c choose ours
+             remote SELECT score FROM users ORDER BY id => {scores}"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}

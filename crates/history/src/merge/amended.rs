@@ -70,6 +70,33 @@ impl AmendedWrite {
         heads.filter(|(_, kind)| *kind == AmendmentKind::Retract).map(|(stamp, _)| stamp).collect()
     }
 
+    /// Returns each retraction, with the number of those that directly precede it. The first repetition
+    /// is the revert of a write that has lost a conflict, and each further one inverts the previous one.
+    pub fn count_repeated_retractions(&self) -> Vec<(&Stamp, usize)> {
+        let mut counts = Vec::<(&Stamp, usize)>::new();
+        for (stamp, _) in self.amendments.iter().filter(|it| it.1 == AmendmentKind::Retract) {
+            let earlier = self.select_amendments(|it| stamp.descends_from(it));
+            let (heads, is_repeated) =
+                (earlier.list_retractions(), earlier.get_status() == WriteStatus::Retracted);
+            let preceding = counts.iter().filter(|it| is_repeated && heads.contains(&it.0));
+            counts.push((stamp, preceding.map(|it| it.1 + 1).max().unwrap_or(0)));
+        }
+        counts
+    }
+
+    /// Returns this write without its repeated retractions, if they cancel each other.
+    pub fn remove_cancelled_reverts(self) -> Self {
+        if self.amendments.len() < 3 || self.get_status() != WriteStatus::Retracted {
+            return self;
+        }
+        let (counts, heads) = (self.count_repeated_retractions(), self.list_retractions());
+        let is_reverted =
+            counts.iter().any(|(stamp, count)| count % 2 == 1 && heads.contains(stamp));
+        self.select_amendments(|stamp| {
+            is_reverted || !counts.iter().any(|it| it.0 == stamp && it.1 > 0)
+        })
+    }
+
     /// Returns the commit that made this write, and then those that amend it.
     pub fn list_commits(&self) -> impl Iterator<Item = &Stamp> {
         [&self.target].into_iter().chain(self.amendments.iter().map(|(stamp, _)| stamp))

@@ -355,7 +355,7 @@ impl<'a> Sides<'a> {
                         is_own: is_own(&write.stamp),
                         undo,
                         amended: amended
-                            .map(|it| it.select_amendments(is_merged))
+                            .map(|it| it.select_amendments(is_merged).remove_cancelled_reverts())
                             .filter(|it| it.get_status() != WriteStatus::Live),
                         follows_undone_write: false,
                         is_disputed: status == WriteStatus::Disputed && !is_own(&write.stamp),

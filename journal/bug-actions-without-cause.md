@@ -28,7 +28,8 @@ A child stays deleted if another row has taken the former key of its parent, or 
 ## Cost
 
 A resolution that undoes a write to a table with `ON DELETE` actions reads the log since that write once more. Each round that finds an action
-costs one more merge. Speed was not measured. No format and no merge rule changed.
+costs one more merge. The search can need older log entries from the remote, so it runs only if a row returns or a reference
+gets the value of an action (`offline_revert_needs_log_of_unrelated_delete`). Speed was not measured. No format and no merge rule changed.
 
 ## Tests
 

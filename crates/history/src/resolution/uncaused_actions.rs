@@ -119,7 +119,8 @@ impl ActionSearch<'_> {
         for amendment in amendments.iter().filter(|it| it.kind != AmendmentKind::Confirm) {
             let schema = history.get_schema(branch, amendment.writes.version)?;
             let undone = amendment.writes.list_row_writes();
-            let undone = Vec::from_iter(undone.filter(|it| can_affect_action(&schema, it)));
+            let undone =
+                Vec::from_iter(undone.filter(|it| can_affect_action(&schema, amendment.kind, it)));
             if !undone.is_empty()
                 && let Some(target) = reader.find_commit_near(&amendment.target, u64::MAX)?
             {
@@ -317,13 +318,26 @@ impl ActionSearch<'_> {
     }
 }
 
-/// Returns whether undoing `write` to `row` can remove the cause of an action, or reveal an action.
-fn can_affect_action(schema: &Schema, (row, write): &(RowId, &RowWrite)) -> bool {
+/// Returns whether an amendment of `kind` for `write` to `row` can remove the cause of an action, or reveal an action.
+fn can_affect_action(
+    schema: &Schema,
+    kind: AmendmentKind,
+    (row, write): &(RowId, &RowWrite),
+) -> bool {
     let Some(table) = schema.get_table(row.table) else { return false };
     let has_action = |key: &&ForeignKey| is_writing(key.on_delete);
     let mut keys = table.foreign_keys.iter().filter(has_action);
     if let RowDelta::Update(cells) = &write.delta {
-        return keys.any(|key| cells.iter().any(|cell| key.columns.contains(&cell.column)));
+        return keys.any(|key| {
+            let mut cells = cells.iter().filter(|cell| key.columns.contains(&cell.column));
+            cells.any(|it| {
+                compute_assigned_value(table, key, it.column).as_ref() == Some(&it.before)
+            })
+        });
+    }
+    // Only the return of a row can.
+    if matches!(write.delta, RowDelta::Delete(_)) != (kind == AmendmentKind::Retract) {
+        return false;
     }
     let children = schema.list_references_to(row.table).map(|(child, _)| child);
     keys.chain(children.flat_map(|it| &it.foreign_keys).filter(has_action)).next().is_some()

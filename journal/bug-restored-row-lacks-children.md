@@ -26,7 +26,7 @@ After `sync --on-conflict ours` the row was back, but without:
 
 ## Cost
 
-In the third case an unattended `ours` now stops. The second costs a lookup for each retracted row of the losing side. Speed was not measured.
+In the third case an unattended `ours` now stops, also if a statement had deleted the child at that version. The second costs a lookup for each retracted row of the losing side. Speed was not measured.
 
 ## Tests
 

@@ -3,14 +3,14 @@
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
 
 const SCHEMA: &str = "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, owner TEXT);
-    CREATE TABLE comments (id INTEGER PRIMARY KEY, issue TEXT REFERENCES issues ON DELETE CASCADE)";
-const ROWS: &str =
-    "INSERT INTO issues VALUES ('a', 'old', NULL); INSERT INTO comments VALUES (1, 'a')";
+    CREATE TABLE comments (id INTEGER PRIMARY KEY, issue TEXT REFERENCES issues ON DELETE CASCADE,
+      body TEXT)";
+const ROWS: &str = "INSERT INTO issues VALUES ('a', 'old', NULL); INSERT INTO comments (id, issue) VALUES (1, 'a')";
 
 #[test]
 fn writes_that_the_winner_pulled_after_its_last_commit_return() {
     let script = "a commit DELETE FROM issues
-         c push UPDATE issues SET owner = 'ada'; INSERT INTO comments VALUES (2, 'a')
+         c push UPDATE issues SET owner = 'ada'; INSERT INTO comments (id, issue) VALUES (2, 'a')
          b commit UPDATE issues SET title = 'new'
          b pull
          a choose ours
@@ -27,10 +27,10 @@ fn child_that_lost_to_a_late_delete_returns_with_its_migrated_parent() {
         let script = format!(
             "b commit DELETE FROM issues
              a publish {migration}
-             a push INSERT INTO comments SELECT 2, id FROM issues
+             a push INSERT INTO comments (id, issue) SELECT 2, id FROM issues
              b migrate
              b choose ours
-             a commit INSERT INTO comments SELECT 3, id FROM issues
+             a commit INSERT INTO comments (id, issue) SELECT 3, id FROM issues
              a choose ours
              remote SELECT id FROM comments ORDER BY id => 1, 2, 3"
         );
@@ -46,10 +46,25 @@ fn ours_is_refused_if_the_cascade_of_a_retired_delete_would_stand() {
          b migrate
          b sync
          b retire 1
-         a commit UPDATE issues SET title = 'new'; INSERT INTO comments VALUES (2, 'a')
+         a commit UPDATE issues SET title = 'new'; INSERT INTO comments (id, issue) VALUES (2, 'a')
          a choose ours => conflict
-         a resolve INSERT OR REPLACE INTO issues VALUES ('a', 'new', NULL); INSERT OR REPLACE INTO comments VALUES (1, 'a'), (2, 'a')
+         a resolve INSERT OR REPLACE INTO issues VALUES ('a', 'new', NULL); INSERT OR REPLACE INTO comments (id, issue) VALUES (1, 'a'), (2, 'a')
          a sync
          remote SELECT title, (SELECT count(*) FROM comments) FROM issues => new|2";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+#[test]
+fn ours_restores_a_row_whose_child_had_left_it_before_its_retired_delete() {
+    let script = "a publish CREATE TABLE unrelated (id INTEGER)
+         a sync
+         b commit UPDATE comments SET issue = NULL
+         b commit DELETE FROM issues
+         b migrate
+         b sync
+         b retire 1
+         a commit UPDATE issues SET title = 'new'
+         a choose ours
+         remote SELECT title, issue FROM issues, comments => new|NULL";
     run_scenario(SCHEMA, ROWS, script);
 }

@@ -11,6 +11,7 @@ use anabranch_table::{
 use super::cascades::{evaluate_default, is_writing};
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
+use super::uncaused_actions::compute_assigned_value;
 use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
 use crate::merge::WriteStatus;
@@ -293,10 +294,25 @@ impl Choice<'_> {
                 let (table, merged) =
                     (get_table(&winning.schema, row.table)?, self.get_merged_row(&row)?);
                 let cells = Cells { row, columns: merged.as_ref().map(|_| key.columns.clone()) };
-                if merged.is_none_or(|it| select_values(table, &key.columns, &it) != values)
-                    && self.sides.list_all_writes(Side::Ours, self.version, &cells)?.is_empty()
-                    && self.sides.list_all_writes(Side::Theirs, self.version, &cells)?.is_empty()
+                let list_writes = |side| self.sides.list_all_writes(side, self.version, &cells);
+                let assigned = key.columns.iter().map(|&id| compute_assigned_value(table, key, id));
+                let is_changed = match list_writes(self.winner.to_opposite())?
+                    .iter()
+                    .min_by_key(|it| it.stamp.position)
                 {
+                    // Another row has taken the key of the deleted child.
+                    Some(first) => {
+                        first.is_own
+                            && matches!(first.delta, RowDelta::Insert(_))
+                            && merged
+                                .is_some_and(|it| select_values(table, &key.columns, &it) != values)
+                            && self.has_winning_base_row(&cells.row)?
+                    }
+                    None => merged
+                        .map(|it| select_values(table, &key.columns, &it))
+                        .is_none_or(|it| it != values && Some(it) == assigned.collect()),
+                };
+                if is_changed && list_writes(self.winner)?.is_empty() {
                     let parent_table = get_table(&winning.schema, parent.table)?;
                     return Err(HistoryError::RefusedChoice(format!(
                         "the delete of row {} of {} can no longer be undone, so that row would return without \
@@ -310,6 +326,11 @@ impl Choice<'_> {
             }
         }
         Ok(())
+    }
+
+    fn has_winning_base_row(&self, row: &RowId) -> Result<bool> {
+        let Some(branch) = self.merge.get_side_branch(self.winner) else { return Ok(false) };
+        Ok(self.merge.history.get_base_row(branch, self.version, row)?.is_some())
     }
 
     /// Returns the rows of `side` at `version` or at its own older version, if they are held.

@@ -344,7 +344,7 @@ fn can_affect_action(
 }
 
 /// Returns the value that the `ON DELETE` action of `key` assigns to `column` of `table`.
-fn compute_assigned_value(
+pub(super) fn compute_assigned_value(
     table: &TableSchema,
     key: &ForeignKey,
     column: ColumnId,

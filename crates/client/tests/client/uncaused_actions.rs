@@ -96,3 +96,21 @@ fn winning_assignment_beside_an_edit_of_a_parent_merges_with_an_equal_one() {
          remote SELECT owner FROM tasks => 2";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+#[test]
+fn child_that_two_cascades_deleted_returns_with_its_other_parent() {
+    let script = format!(
+        "a commit DELETE FROM issues
+         c push DELETE FROM issues
+         a commit DELETE FROM users WHERE id = 1
+         a branch delete
+         a sync
+         b commit UPDATE issues SET title = 'kept'
+         b choose ours
+         a sync
+         a revert delete
+         a sync
+         {VOTED_AUTHORS} => Ada"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}

@@ -77,7 +77,7 @@ impl<'a> RowTracer<'a> {
     }
 
     /// Returns whether the write of `commit` to `columns` of `row`, or to all of them, is in effect and
-    /// supersedes every other one.
+    /// supersedes every other one but a concurrent cascade.
     pub fn is_last_write(
         &self,
         commit: &Stamp,
@@ -96,8 +96,12 @@ impl<'a> RowTracer<'a> {
                 it.is_former_key()
                     || columns.is_none_or(|all| all.iter().any(|&id| it.is_writing(id)))
             });
+            let is_equal_cascade = |it: &DecodedWrite| {
+                columns.is_none() && it.write.is_cascaded() && !it.stamp.includes(commit)
+            };
             is_live |= live.iter().any(|it| it.stamp.id == commit.id);
-            if !is_live || !live.iter().all(|it| commit.includes(&it.stamp)) {
+            if !is_live || !live.iter().all(|it| commit.includes(&it.stamp) || is_equal_cascade(it))
+            {
                 return Ok(false);
             }
             next = self.find_migrated_row(version, row)?;

@@ -14,12 +14,15 @@ In a sync, `ours` writes its value again. That write belongs to the resolution, 
 
 ## Fix
 
-If the winning write can be a foreign key action, `ours` retracts the losing write instead, as it does in a branch merge.
+If the winning write can be an `ON DELETE` action, `ours` retracts the losing write instead, as it does in a branch merge.
 
 ## Attempts that failed
 
 The first version took any write to the parent's table for a cause. A model tester then got a false conflict with a third clone's equal assignment
-(`equal_assignment_conflicts_after_ours_retracts`). That remains possible if the commit deletes a parent or updates its key.
+(`equal_assignment_conflicts_after_ours_retracts`). That remains possible if the commit deletes a parent and sets the reference to NULL.
+
+It also covered `ON UPDATE CASCADE`. When that key update lost later, the retracted assignment did not return, where the choice had been refused before
+(`ours_loses_own_assignment_to_undone_cascade`). Such a cascade is written again, as it was.
 
 ## Cost
 

@@ -8,7 +8,7 @@ use anabranch_table::{
 use itertools::Itertools;
 
 use super::Side;
-use super::cascades::{evaluate_default, has_action};
+use super::cascades::evaluate_default;
 use super::choice::Choice;
 use super::key_updates::find_key_updates;
 use super::null_references::ChildWrite;
@@ -16,14 +16,14 @@ use super::sides::{Cells, SideWrite};
 use crate::history::get_table;
 use crate::merge::visit_entries;
 use crate::stamp::Stamp;
-use crate::{Commit, Result, RowDelta, TableWrites, WriteKind};
+use crate::{Commit, Result, RowDelta, RowWrite, TableWrites, WriteKind};
 
 impl Choice<'_> {
     pub fn get_merged_row(&self, row: &RowId) -> Result<Option<Row>> {
         Ok(self.merged_rows.get_row(self.merge.history.get_nodes(), row.table, &row.key)?)
     }
 
-    /// Returns whether one of `writes`, which are incoming, updates a reference that has an action, and
+    /// Returns whether one of `writes`, which are incoming, updates a reference that has an `ON DELETE` action, and
     /// its commit has a write that runs that action.
     pub fn has_possible_action(&self, writes: &[SideWrite]) -> Result<bool> {
         let history = self.merge.history;
@@ -36,7 +36,7 @@ impl Choice<'_> {
             let schema = history.get_schema(self.merge.merged, version)?;
             let changesets = accepted.commit.changesets.iter().filter(|it| it.version == version);
             let keys = get_table(&schema, row.table)?.foreign_keys.iter();
-            let mut keys = keys.filter(|key| has_action(key) && key.columns.contains(&column));
+            let mut keys = keys.filter(|key| key.columns.contains(&column));
             let tables = changesets.flat_map(|changeset| &changeset.tables);
             let is_null =
                 matches!(&write.delta, RowDelta::Update(cells) if cells[0].after.is_null());
@@ -203,19 +203,14 @@ impl Choice<'_> {
     }
 }
 
-/// Returns whether `writes` to the parent table of `key` may have updated a reference, to NULL if `is_null`.
+/// Returns whether a delete among `writes` to the parent table of `key` may have updated a reference, to
+/// NULL if `is_null`.
 fn may_cause_update(key: &ForeignKey, writes: &TableWrites, is_null: bool) -> bool {
-    let TableWrites::Rows(writes) = writes else { return true };
-    let assigns_value =
-        |it| it == ForeignKeyAction::SetDefault || (it == ForeignKeyAction::SetNull && is_null);
-    writes.iter().any(|write| {
-        let is_update = write.kind.is_key_update()
-            || matches!(&write.delta, RowDelta::Update(cells)
-                if cells.iter().any(|it| key.parent_columns.contains(&it.column)));
-        let is_delete = matches!(write.delta, RowDelta::Delete(_))
+    let is_delete = |write: &RowWrite| {
+        (matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_key_update())
             || write.is_replacement()
-            || write.kind == WriteKind::FormerKey;
-        (is_update && (assigns_value(key.on_update) || key.on_update == ForeignKeyAction::Cascade))
-            || (is_delete && assigns_value(key.on_delete))
-    })
+    };
+    (key.on_delete == ForeignKeyAction::SetDefault
+        || (key.on_delete == ForeignKeyAction::SetNull && is_null))
+        && !matches!(writes, TableWrites::Rows(writes) if !writes.iter().any(is_delete))
 }

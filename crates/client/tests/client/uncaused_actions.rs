@@ -2,15 +2,15 @@
 
 use crate::scenario::{run_scenario, run_scenario_with_migrations};
 
-const SCHEMA: &str = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
-    CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
+const SCHEMA: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
+    CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
     CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE,
       author INTEGER REFERENCES users ON DELETE CASCADE ON UPDATE CASCADE);
     CREATE TABLE votes (id INTEGER PRIMARY KEY, comment INTEGER REFERENCES comments ON DELETE CASCADE);
     CREATE TABLE tasks (id INTEGER PRIMARY KEY,
       owner INTEGER REFERENCES users ON DELETE SET NULL ON UPDATE CASCADE)";
-const ROWS: &str = "INSERT INTO issues VALUES (1, 'first');
-    INSERT INTO users VALUES (1, 'Ada'), (2, 'Bob');
+const ROWS: &str = "INSERT INTO users VALUES (1, 'Ada'), (2, 'Bob');
+    INSERT INTO issues VALUES (1, 'first');
     INSERT INTO comments VALUES (1, 1, 1);
     INSERT INTO votes VALUES (1, 1);
     INSERT INTO tasks VALUES (1, 1)";
@@ -111,6 +111,22 @@ fn child_that_two_cascades_deleted_returns_with_its_other_parent() {
          a revert delete
          a sync
          {VOTED_AUTHORS} => Ada"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}
+
+#[test]
+fn cascade_that_a_resolution_restored_ends_when_the_other_parent_returns() {
+    let script = format!(
+        "a push DELETE FROM users WHERE id = 1
+         b commit UPDATE users SET name = 'Eve' WHERE id = 1
+         b choose ours
+         a commit DELETE FROM issues
+         a branch delete
+         a choose ours
+         a revert delete
+         a sync
+         {VOTED_AUTHORS} => Eve"
     );
     run_scenario(SCHEMA, ROWS, &script);
 }

@@ -92,7 +92,7 @@ struct ActionSearch<'a> {
     tracer: RowTracer<'a>,
     /// The rows whose writes the new commit undoes. Only their actions and those of their children count.
     undone_rows: BTreeSet<RowId>,
-    /// The writes that the new commit amends, and those that a resolution has restored.
+    /// The writes that the new commit amends.
     decided_writes: BTreeSet<(CommitId, RowId, Option<ColumnId>)>,
     /// The commit and the row of each retracted delete of a referenced value.
     restored_parents: BTreeMap<(SchemaVersion, Reference), BTreeSet<(CommitId, RowId)>>,
@@ -152,9 +152,7 @@ impl ActionSearch<'_> {
             // A revert retracts a delete together with all of its actions.
             let is_resolution = !commit.is_revert();
             for amendment @ Amendment { target, kind, writes } in &commit.amendments {
-                if *kind == AmendmentKind::Restore && is_resolution {
-                    self.add_decided_writes(amendment);
-                } else if *kind == AmendmentKind::Retract
+                if *kind == AmendmentKind::Retract
                     && self.can_amend(writes)
                     && self.add_restored_parents(amendment)?
                     && is_resolution

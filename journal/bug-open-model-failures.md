@@ -55,6 +55,9 @@ history, but took away a documented use, in which the later writes stand (`rever
 [search for actions without a cause](bug-actions-without-cause.md) was run on the histories with a NULL or a cascade. It only retracts writes, so it cannot correct a copied NULL,
 and it cannot tell a NULL of the unfinished resolution from one that `--sql` assigned.
 
+For `restored_row_ignores_concurrent_delete`, `is_revealed` was made to list a conflict whose winner retracts a second delete. That passed the history and the client tests.
+It was ready too late for an independent test before the release, and is not included.
+
 ## Cost
 
 None.

@@ -19,7 +19,8 @@ None yet. Pull before the revert, which is then refused.
 
 ## Attempts that failed
 
-None was built. A conflict would have no write that `theirs` could undo, and an automatic update of the copy would count twice in
+`revert` was made to require a pull after a push of the row's insert. That passed the script, but misses a separation by a merge into another branch
+(`revert_on_branch_is_lost_after_concurrent_separation`), and is not included. No change of the merge was built. A conflict would have no write that `theirs` could undo, and an automatic update of the copy would count twice in
 a `MERGE SUM` cell if two merges made it.
 
 ## Cost
@@ -28,4 +29,4 @@ None.
 
 ## Tests
 
-Only the script, which fails.
+Only the two scripts, which fail.

@@ -22,6 +22,7 @@ origin. A reference must lead to the origin that its author or a side meant. Oth
 
 At first a side could win these conflicts, and they were checked at every version. A reference that a newer version had corrected then cost
 the child under `theirs`. Now only `--sql` resolves them, and a reference is checked at the last version that has its keys.
+The check also took two concurrent inserts at different versions for the newer row. A model tester found that false conflict (`ours_late_insert_conflicts_with_own_child`).
 
 ## Cost
 

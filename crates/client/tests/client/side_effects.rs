@@ -184,3 +184,19 @@ fn counter_that_no_migration_computes_does_not_stop_a_policy() {
         script,
     );
 }
+
+#[test]
+fn child_of_a_winning_insert_is_not_reported() {
+    for (first, second, side) in [("a", "b", "ours"), ("b", "a", "theirs")] {
+        let (winning, losing) = (
+            "b commit INSERT INTO users VALUES (4, 'won', NULL); INSERT INTO posts VALUES (2, NULL, 4)",
+            "a commit INSERT INTO users VALUES (4, 'lost', NULL)",
+        );
+        for commits in [[winning, losing], [losing, winning]].map(|lines| lines.join("\n")) {
+            let script = format!(
+                "{commits}\n{first} sync\n{second} choose {side}\n{AUTHORS} => 1|ada, 2|won"
+            );
+            run_scenario_with_migrations(SCHEMA, ROWS, &script);
+        }
+    }
+}

@@ -315,6 +315,13 @@ impl ReferenceCheck<'_> {
                 break Identity::Original(row);
             };
             let [write] = newest[..] else { break Identity::Unknown };
+            // Concurrent inserts are one row, also if they were made at different versions.
+            let older_logs = &logs[logs.partition_point(|log| log.version >= write_version)..];
+            if let Some((_, older)) = self.find_newest_writes(older_logs, &view, &[])
+                && older.iter().any(|it| !it.is_delete() && !write.stamp.includes(&it.stamp))
+            {
+                break Identity::Unknown;
+            }
             (version, view) = (write_version, View::Before(write.stamp.clone()));
             if let Some(key) = &write.write.original_key {
                 row.key = key.clone();

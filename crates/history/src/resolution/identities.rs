@@ -256,7 +256,9 @@ impl ReferenceCheck<'_> {
                 if identity.may_equal(&identify_row(RowId { table: table.id, key })?) {
                     return Ok(false);
                 }
-                is_redirected = true;
+                // A graft hides the lost key updates that the incoming side had.
+                is_redirected |= side != self.merge.incoming_side
+                    || self.sides.get_reader().recovery_grafts.is_empty();
             }
         }
         Ok(is_redirected)

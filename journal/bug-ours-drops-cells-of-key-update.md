@@ -23,6 +23,7 @@ updates, and applies the column's rule to the two values.
 
 The first version skipped a row that we never had, and compared `MERGE MAX` values across a migration that scaled them. A model tester found both
 (`ours_drops_cells_of_key_update_of_their_new_row`, `ours_against_key_update_lowers_scaled_maximum`).
+The second also refused a row that we had moved and deleted (`ours_deletes_a_row_whose_key_update_has_lost`).
 
 ## Cost
 

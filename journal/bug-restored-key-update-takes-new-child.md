@@ -19,11 +19,12 @@ A reference conflicts if its author had the insert of a key update retracted, an
 
 ## Attempts that failed
 
-None.
+The first version also reported the restoration of one of two equal key updates. A model tester found that
+(`child_merges_with_the_restoration_of_an_equal_key_update`).
 
 ## Cost
 
-The conflict is false if an equal key update had given the author the same row under that key.
+The conflict can be false if other key updates had given the author the same row under that key.
 
 ## Tests
 

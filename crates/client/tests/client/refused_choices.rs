@@ -138,3 +138,28 @@ fn ours_does_not_compare_maximums_across_a_migration_that_computes_them() {
          remote SELECT high FROM items WHERE id = 3 => 9900";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+#[test]
+fn ours_deletes_a_row_whose_key_update_has_lost() {
+    let script = "b push UPDATE items SET id = 4 WHERE id = 1
+         a commit UPDATE items SET id = 5, title = 'theirs' WHERE id = 1
+         b commit DELETE FROM items WHERE id = 4
+         a choose ours
+         b choose ours
+         remote SELECT id FROM items => 2";
+    run_scenario(SCHEMA, ROWS, script);
+}
+
+#[test]
+fn child_merges_with_the_restoration_of_an_equal_key_update() {
+    let script = format!(
+        "a push UPDATE items SET id = 3 WHERE id = 1
+         b commit UPDATE items SET id = 3 WHERE id = 1
+         b choose ours
+         a commit UPDATE items SET state = 'done' WHERE id = 3
+         a choose ours
+         b push INSERT INTO parts VALUES (1, 3)
+         {PARENTS} => one"
+    );
+    run_scenario(SCHEMA, ROWS, &script);
+}

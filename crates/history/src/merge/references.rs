@@ -364,8 +364,16 @@ impl ReferenceCheck<'_> {
                 let Some(target) = targets.iter().find(|it| it.stamp.id == write.target.id) else {
                     continue;
                 };
-                let is_restored_move =
-                    target.write.is_moved_insert() && write.get_status() == WriteStatus::Live;
+                // An equal key update has given the key to the same row.
+                let mut equal_moves = targets.iter().filter(|it| {
+                    it.write.original_key.is_some()
+                        && it.write.original_key == target.write.original_key
+                });
+                let is_restored_move = target.write.is_moved_insert()
+                    && write.get_status() == WriteStatus::Live
+                    && equal_moves.all(|it| {
+                        it.stamp.includes(&target.stamp) || target.stamp.includes(&it.stamp)
+                    });
                 if target.is_former_key() || is_restored_move {
                     changes.amended_key_updates.push(write);
                 } else if table.content_key.is_some() && target.get_inserted_row().is_some() {

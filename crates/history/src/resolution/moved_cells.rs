@@ -227,7 +227,12 @@ impl Choice<'_> {
                 }
             }
             let Some(departure) = departure else {
-                return Ok(self.merge.find_side_row(self.winner, version, &row)?.map(|_| values));
+                // Unless the loser has inserted the row, a write that both sides have has removed it.
+                let losing = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
+                let first = losing.iter().min_by_key(|it| it.stamp.position);
+                let is_new = first.is_some_and(|it| matches!(it.delta, RowDelta::Insert(_)));
+                let found = self.merge.find_side_row(self.winner, version, &row)?;
+                return Ok(found.filter(|row| row.is_some() || is_new).map(|_| values));
             };
             if !departure.is_departure() {
                 return Ok(None);

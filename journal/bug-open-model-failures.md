@@ -24,8 +24,6 @@ histories of the token model and grouped them. The list is not complete, and the
 
 | Seed of the command model | Failure |
 |---|---|
-| 965 | A choice that undoes the move of a parent also retracts an increment of it, if a table split lies between the two updates |
-| 1030 | Choices in such conflicts restore a reverted increment |
 | 1392 | The winning delete of a row that a migration split off also retracts late updates of the columns that stayed in its source |
 | 1101, 1303 | `ours` restores a row with the cells of an undeliverable commit |
 | 966, 1184 | A reverted update returns after several choices. The model may be wrong |

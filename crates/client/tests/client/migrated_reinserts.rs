@@ -101,3 +101,22 @@ fn choice_cannot_address_a_row_that_an_earlier_choice_has_separated() {
         run_scenario(schema, insert, &script);
     }
 }
+
+#[test]
+fn undone_move_of_a_parent_keeps_an_increment_after_a_table_split() {
+    run_scenario(
+        "CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, views INTEGER NOT NULL MERGE SUM);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue TEXT REFERENCES issues)",
+        "INSERT INTO issues VALUES ('a', 'old', 0)",
+        "b commit UPDATE issues SET title = 'new'
+        a publish CREATE TABLE notes (id TEXT PRIMARY KEY); INSERT INTO notes SELECT id FROM issues
+        b migrate
+        b commit UPDATE issues SET views = views + 1
+        a publish ALTER TABLE issues REKEY id FROM (title)
+        a commit INSERT INTO comments SELECT 1, id FROM issues
+        b migrate
+        b sync
+        a choose ours
+        remote SELECT title, views FROM issues JOIN comments ON issue = issues.id => old|1",
+    );
+}

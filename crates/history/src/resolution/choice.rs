@@ -454,7 +454,9 @@ impl Choice<'_> {
             {
                 return Ok(Decision::SetNull(references, Vec::new()));
             } else if is_moved_by_loser || losing_parent.iter().any(SideWrite::is_removal) {
-                losing = losing_parent;
+                // The update that moved the parent can precede those under its newest key.
+                losing =
+                    if self.are_older_updates(&all_losing) { all_losing } else { losing_parent };
             } else if self.winner == Side::Ours && !self.is_undeliverable_parent(&parent.row)? {
                 // Nobody deleted the parent, so its children must not be discarded.
                 return Ok(Decision::Unresolved);

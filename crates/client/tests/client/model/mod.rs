@@ -25,9 +25,7 @@ use self::seeds::{
 type Counts = BTreeMap<String, usize>;
 
 const EXPECTED_FAILURES: &[ExpectedFailure] = &[
-    (965, "undone_move_takes_update_of_later_version", "lost write"),
     (966, "reverted_update_returns_with_reinsert", "visible write of an absent transaction"),
-    (1030, "undone_move_restores_reverted_update", "visible write of an absent transaction"),
     (1101, "ours_restores_undeliverable_write", "visible write of an absent transaction"),
     (1184, "reverted_update_returns_after_theirs", "visible write of an absent transaction"),
     (1324, "second_move_after_retirement_refuses_both_sides", "stranded clone"),

@@ -14,7 +14,7 @@ With branches named `head` and `origin/main`, merging either name merged nothing
 
 ## Fix
 
-A new branch cannot have either kind of name.
+A new branch cannot have either kind of name, and a new remote cannot have the name that starts a local branch's.
 
 ## Attempts that failed
 

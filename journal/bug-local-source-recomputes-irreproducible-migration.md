@@ -14,15 +14,15 @@ Only `--from-branch REMOTE/BRANCH` asked the remote. A local branch still had th
 
 ## Fix
 
-A local source's unchecked runs are checked first. A branch other than `main` also asks the remote about the files that it is to apply. If the remote does not answer within 1 s, a file is still computed, because migrating must work offline.
+A branch other than `main` asks the remote about the files that it is to apply. If the remote does not answer within 1 s, a file is still computed, because migrating must work offline. That case is open: `migration/offline_branch_recomputes_irreproducible_migration` is an expected failure.
 
 ## Attempts that failed
 
-None.
+The clone checked the source's runs itself, to cover the offline case. A model tester showed that this finds nothing on a synced `main`, so it was removed. A clone does not record which release published a migration, so refusing offline would refuse every migration.
 
 ## Cost
 
-One request for each `migrate` on a branch, or 1 s without a remote. A migration of an earlier release is computed twice.
+One request for each `migrate` on a branch, or 1 s without a remote.
 
 ## Tests
 

@@ -14,11 +14,11 @@ The revision fell back to the store's mirror, which `push` does not advance.
 
 ## Fix
 
-The fallback applies only if the mirror has every entry that a branch of the clone knows. Otherwise the command fails with `unavailable`.
+The fallback applies only if the mirror has every entry that the local branch of that name knows. Otherwise the command fails with `unavailable`.
 
 ## Attempts that failed
 
-None.
+Comparing with every local branch refused a current mirror after a recovery, because an old branch had an index of the lost log (`clone/lost_entry_of_other_branch_blocks_offline_revision`).
 
 ## Cost
 

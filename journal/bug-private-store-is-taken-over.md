@@ -14,11 +14,11 @@ A private store has no pin, lease or mark, so it looked unused.
 
 ## Fix
 
-The state file beside a store identifies it. `clone`, `init`, `gc` and `backup` refuse it. A private store that was moved out of its clone is recognized only through its link.
+The state file beside a store identifies it. `clone`, `init`, `gc` and `backup` refuse it. A registration also pins the clone in its private store, so that no other clone collects it after a move.
 
 ## Attempts that failed
 
-None.
+The state file alone missed a moved store, as a model tester of the fix showed (`clone/gc_of_moved_private_store_removes_unpushed_commit`).
 
 ## Cost
 

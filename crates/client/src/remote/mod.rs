@@ -216,6 +216,15 @@ pub(crate) fn add_remote(storage: &CloneStorage, name: &str, url: &str) -> Resul
             format!("run `anabranch remote set-url {name} URL` to change its address"),
         ));
     }
+    let (saved, prefix) = (update.read_saved_branches()?.0, format!("{name}/"));
+    let mut branch_names = saved.into_keys().chain([update.state.branch_name.clone()]);
+    if let Some(branch) = branch_names.find(|branch| branch.starts_with(&prefix)) {
+        return Err(Error::refuse_with_hint(
+            ErrorCode::Usage,
+            format!("the local branch {branch:?} would hide a branch of the remote {name:?}"),
+            "choose another name for the remote, or copy that branch to another name and delete it",
+        ));
+    }
     if name == DEFAULT_REMOTE {
         update.require_no_claim("change the default remote")?;
     }

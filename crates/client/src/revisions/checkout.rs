@@ -205,7 +205,7 @@ impl<'a> RevisionReader<'a> {
     }
 
     /// Returns the current state of a remote branch, or its last fetched one if the remote is down
-    /// and no branch of the clone knows a later one.
+    /// and the local branch of that name knows no later one.
     pub(super) fn check_out_remote_branch(&self, upstream: Upstream) -> Result<Checkout> {
         let mut remote = self.connections.get_anonymous_branch(
             &self.workspace.stores,
@@ -220,11 +220,12 @@ impl<'a> RevisionReader<'a> {
                 let mirrors = remote.open_mirrors(stores)?;
                 let range =
                     mirrors.get_catalog().find_newest_version()?.map(VersionRange::from_version);
-                let saved = self.workspace.read_saved_branches()?.0;
-                let last_index = (saved.values().chain([&self.workspace.state.branch]))
+                let (state, saved) =
+                    (&self.workspace.state, self.workspace.read_saved_branches()?.0);
+                let current = Some(&state.branch).filter(|_| state.branch_name == upstream.branch);
+                let last_index = (current.or(saved.get(&upstream.branch)))
                     .filter(|branch| branch.upstream.as_ref() == Some(&upstream))
-                    .filter_map(|branch| Some(branch.get_last_upstream_entry()?.index))
-                    .max();
+                    .and_then(|branch| Some(branch.get_last_upstream_entry()?.index));
                 range
                     .map(|range| mirrors.get_catalog().read_mirror(range))
                     .transpose()?

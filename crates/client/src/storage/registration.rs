@@ -81,9 +81,15 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
     state_file.make_durable(&lock.get_stored_state())?;
     let (old_state, fingerprint) =
         (lock.load_state()?, Fingerprint::create(&*stores.file_system, state_file)?);
-    match stores.private {
-        Some(_) => Lease::new(&stores.shared, state_file)
-            .acquire(&old_state.list_shared_roots(), &encode(&get_leased_version(&old_state)))?,
+    match &stores.private {
+        Some(private) => {
+            // This identifies a private store that is moved out of its clone.
+            private.register_pin(PIN_ID, state_file)?;
+            Lease::new(&stores.shared, state_file).acquire(
+                &old_state.list_shared_roots(),
+                &encode(&get_leased_version(&old_state)),
+            )?;
+        }
         None => {
             stores.shared.create_fingerprint()?;
             stores.shared.register_pin(PIN_ID, state_file)?;

@@ -252,10 +252,6 @@ fn require_reproducible(
         let migrations =
             remote.client.get_migrations(remote.get_name(), workspace.get_version())?;
         versions.extend(migrations.irreproducible_versions);
-    } else if workspace.get_history().has_outdated_runs(source)? {
-        let _guards = workspace.stores.begin_write()?;
-        let checked = workspace.get_history().refresh_runs(source)?;
-        versions.extend(checked.list_irreproducible_versions());
     }
     match versions.into_iter().find(|&it| it > workspace.get_version()) {
         Some(version) => Err(create_irreproducible_error(workspace, version, name)),

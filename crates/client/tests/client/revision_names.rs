@@ -12,6 +12,7 @@ fn branch_cannot_take_the_name_of_another_revision() {
         assert_fails(clone.create_branch(name, None, false), ErrorCode::Usage);
     }
     clone.create_branch("feature/head", None, false).unwrap();
+    assert_fails(clone.add_remote("feature", &remote.get_url()), ErrorCode::Usage);
 }
 
 #[test]

@@ -18,7 +18,7 @@ impl Inference {
         {
             "a computed number; write it without quotes"
         } else if left.value_type == ValueType::DATE_TEXT
-            && text.get(10..11) == Some("T")
+            && text.get(10..).is_some_and(|time| time.contains(['T', 'Z', '+', '-']))
             && is_time_bound(text)
         {
             "the result of date() or datetime(); cast it with ::TIMESTAMP"
@@ -54,6 +54,7 @@ impl Inference {
     }
 
     fn is_computed_result(&self, query: &Query, index: usize) -> bool {
-        list_result_values(query, index).all(|value| self.is_computed(value))
+        let is_number = |value: &Expression| matches!(value.kind, ExpressionKind::Number(_));
+        list_result_values(query, index).all(|value| is_number(value) || self.is_computed(value))
     }
 }

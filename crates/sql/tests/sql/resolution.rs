@@ -193,6 +193,8 @@ fn literal_that_would_compare_by_its_spelling_is_refused() {
             "EXISTS (WITH c (n) AS (SELECT count(*) FROM imports) SELECT 1 FROM c WHERE n < '1')",
             "without quotes",
         ),
+        ("(SELECT 1 UNION SELECT count(*) FROM imports) < '1'", "without quotes"),
+        ("datetime(at) > '2027-01-08 11:00:00+02:00'", "::TIMESTAMP"),
         ("datetime(at) < '2027-01-08T09:00Z'", "::TIMESTAMP"),
     ] {
         let error = database.get_error(&format!("DELETE FROM issues WHERE {condition}"));

@@ -114,8 +114,10 @@ fn private_store_of_a_clone_cannot_be_shared() {
     remote.create_clone("owner");
     let [store, link] = ["owner/.anabranch/store", "link"].map(|name| remote.get_path(name));
     std::os::unix::fs::symlink(&store, &link).unwrap();
-    for path in [store, link] {
-        let result = Repository::init(&remote.get_path("other"), Some(&path), remote.get_options());
-        assert_fails(result, ErrorCode::Usage);
-    }
+    let init = |path| Repository::init(&remote.get_path("other"), Some(path), remote.get_options());
+    assert_fails(init(&store), ErrorCode::Usage);
+    assert_fails(init(&link), ErrorCode::Usage);
+    let moved = remote.get_path("moved");
+    fs::rename(&store, &moved).unwrap();
+    assert_fails(init(&moved).unwrap().collect_garbage(false), ErrorCode::Usage);
 }

@@ -128,20 +128,14 @@ impl Checker {
             OrderDependence::Survivor => false,
         };
         let in_sql = run_statement(database, text);
-        if let Outcome::Error(message) = &in_sql
-            && let Some((prefix, _)) = message.split_once(" with a computed number")
-            && let Some((_, literal)) = prefix.split_once("cannot compare the text ")
+        if let Some(literal) = find_refused_literal(&in_sql)
+            && plan.is_err()
             && !text.contains(&format!("(+{literal})"))
         {
-            // With a unary plus the literal is accepted, and SQLite compares it in the same way.
+            // SQLite keeps the original, so its rows differ if a refused literal had been converted.
             let mut case = case.clone();
-            for Statement { text, query, .. } in
-                [&mut case.distinct, &mut case.colliding, &mut case.sqlite]
-            {
-                for sql in [text].into_iter().chain(query) {
-                    *sql = sql.replace(literal, &format!("(+{literal})"));
-                }
-            }
+            mark_refused_literals(database, &mut case.distinct, literal);
+            mark_refused_literals(&self.colliding.database, &mut case.colliding, literal);
             return self.check_case(&case);
         }
         if let (Outcome::Error(message), Err(_)) = (&in_sql, &plan)
@@ -339,5 +333,28 @@ impl From<rusqlite::Error> for Outcome {
         let code = error.sqlite_error_code();
         assert_eq!(code, Some(rusqlite::ErrorCode::ConstraintViolation), "SQLite failed: {error}");
         Self::Violation(error.to_string())
+    }
+}
+
+/// Returns the quoted number for which a comparison was refused.
+fn find_refused_literal(outcome: &Outcome) -> Option<&str> {
+    let Outcome::Error(message) = outcome else { return None };
+    let (prefix, _) = message.split_once(" with a computed number")?;
+    Some(prefix.split_once("cannot compare the text ")?.1)
+}
+
+/// Adds a unary plus, with which a comparison is accepted, to each refused occurrence of `literal`.
+fn mark_refused_literals(database: &Database, statement: &mut Statement, literal: &str) {
+    let marked = format!("(+{literal})");
+    for sql in [&mut statement.text].into_iter().chain(&mut statement.query) {
+        *sql = sql.replace(literal, &marked);
+        let starts = Vec::from_iter(sql.rmatch_indices(&marked).map(|(start, _)| start));
+        for start in starts {
+            let mut restored = sql.clone();
+            restored.replace_range(start..start + marked.len(), literal);
+            if find_refused_literal(&run_statement(database, &restored)).is_none() {
+                *sql = restored;
+            }
+        }
     }
 }

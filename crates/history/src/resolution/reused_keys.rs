@@ -71,7 +71,13 @@ impl Choice<'_> {
             (write.kind, write.undo) == (WriteKind::KeyUpdate, AmendmentKind::Retract)
                 && matches!(write.delta, RowDelta::Insert(_))
         };
+        // Across a conversion of keys, the counters of a losing insert would add to those of a moved row.
+        let winning = match losing.iter().all(SideWrite::is_update) {
+            true => Vec::new(),
+            false => self.list_conflicting_writes(self.winner, conflict)?,
+        };
         Ok(losing.iter().any(is_arrival)
+            || winning.iter().any(|it| is_arrival(it) && it.version < self.version)
             || (!losing.is_empty() && self.has_moved_parent(conflict)?))
     }
 

@@ -20,7 +20,6 @@ histories of the token model and grouped them. The list is not complete, and the
 | `restored_child_passes_to_reinserted_parent` | A child that returns across a conversion of its keys refers to a row that took the key of its deleted parent |
 | `fused_insert_refers_to_swapped_parent` | Two inserts of one key across a conversion of keys hide a swap of their parents |
 | `revert_of_delete_is_hidden_by_later_delete` | The revert of a delete succeeds without effect if another row has had that key and was deleted |
-| `restored_row_ignores_concurrent_delete` | A losing cascade restores a row that a third clone had deleted, if that conflict had been resolved automatically |
 
 | Seed of the command model | Failure |
 |---|---|
@@ -52,9 +51,6 @@ For `revert_of_delete_is_hidden_by_later_delete`, `revert` was made to refuse if
 history, but took away a documented use, in which the later writes stand (`revert_of_a_superseded_delete_merges_with_a_concurrent_delete`). The
 [search for actions without a cause](bug-actions-without-cause.md) was run on the histories with a NULL or a cascade. It only retracts writes, so it cannot correct a copied NULL,
 and it cannot tell a NULL of the unfinished resolution from one that `--sql` assigned.
-
-For `restored_row_ignores_concurrent_delete`, `is_revealed` was made to list a conflict whose winner retracts a second delete. That passed the history and the client tests.
-It was ready too late for an independent test before the release, and is not included.
 
 ## Cost
 

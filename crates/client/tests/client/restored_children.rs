@@ -83,3 +83,18 @@ fn reinserted_row_is_not_restored_automatically_without_its_parent() {
          remote SELECT count(*), (SELECT count(*) FROM votes) FROM comments => 1|0";
     run_scenario(&schema, ROWS, script);
 }
+
+#[test]
+fn direct_delete_that_a_losing_cascade_had_hidden_needs_its_own_choice() {
+    let script = "a push DELETE FROM comments
+         b commit UPDATE comments SET body = 'edited'
+         b push DELETE FROM issues
+         c commit UPDATE issues SET title = 'new'
+         c sync => conflict
+         c resolve ours
+         c conflicts => existence
+         c resolve theirs
+         c sync
+         remote SELECT title, (SELECT count(*) FROM comments) FROM issues => new|0";
+    run_scenario(SCHEMA, ROWS, script);
+}

@@ -180,6 +180,15 @@ impl OriginSearch<'_> {
             && writes.all(|&(_, it, delta, _)| it == kind && matches!(delta, RowDelta::Delete(_)))
     }
 
+    /// Returns whether the winner of `conflict` retracts a delete of its row, which only the retraction
+    /// of another delete has revealed.
+    fn undoes_second_delete(&self, conflict: &Conflict) -> Result<bool> {
+        let is_delete = |it: &SideWrite| it.is_own && it.is_removal() && it.kind == WriteKind::Edit;
+        Ok(self.has_only_undone_deletes(&conflict.rows[0], AmendmentKind::Retract)
+            && matches!(self.choice.decide_conflict(conflict, &mut 0)?,
+                Decision::Undo(writes) if writes.iter().any(is_delete)))
+    }
+
     /// Returns whether the loser of `conflict` loses writes that need none of the undone ones. An
     /// undone write has then only hidden the conflict.
     fn is_revealed(&self, conflict: &Conflict) -> Result<bool> {
@@ -191,7 +200,8 @@ impl OriginSearch<'_> {
                     && match self.discards_values(conflict)? {
                         true => self.has_only_undone_deletes(row, AmendmentKind::Retract),
                         // The loser had restored the row in order to delete it.
-                        false => self.has_only_undone_deletes(row, AmendmentKind::Restore),
+                        false if self.has_only_undone_deletes(row, AmendmentKind::Restore) => true,
+                        false => self.undoes_second_delete(conflict)?,
                     }
             }
             // A restored child needs a parent that another commit than its own has removed.

@@ -15,18 +15,18 @@ The separation retracts the edit and copies its value. The revert retracts the s
 
 ## Fix
 
-None yet. Pull before the revert, which is then refused.
+Partial. `revert` is refused if the clone has pushed the edit and the row's insert but has not pulled them. After the pull it succeeds, or is
+refused if the row has moved. The bug remains if a merge into another branch has moved the row (`revert_on_branch_is_lost_after_concurrent_separation`).
 
 ## Attempts that failed
 
-`revert` was made to require a pull after a push of the row's insert. That passed the script, but misses a separation by a merge into another branch
-(`revert_on_branch_is_lost_after_concurrent_separation`), and is not included. No change of the merge was built. A conflict would have no write that `theirs` could undo, and an automatic update of the copy would count twice in
+No change of the merge was built. A conflict would have no write that `theirs` could undo, and an automatic update of the copy would count twice in
 a `MERGE SUM` cell if two merges made it.
 
 ## Cost
 
-None.
+Such a revert needs the remote, even if no row has moved.
 
 ## Tests
 
-Only the two scripts, which fail.
+`revert_of_an_edit_requires_a_pull_if_the_remote_may_have_moved_its_row`, and the two scripts. The second fails.

@@ -1,8 +1,11 @@
 //! Undoing a commit with a new one.
 
+use std::collections::BTreeMap;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitId, CommitKind, Conflict, HistoryError, LogTimeline,
+    Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, HistoryError,
+    LogTimeline, RowDelta,
 };
 use anabranch_mirror::MissingHistory;
 use anabranch_protocol::DEFAULT_BRANCH;
@@ -14,7 +17,7 @@ use crate::announcement::{create_short_timeout_connections, finish_merge};
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::merging::widen_branch;
-use crate::pending::find_tips;
+use crate::pending::{find_tips, list_pending_commits};
 use crate::remote::list_work_versions;
 use crate::storage::{CloneStorage, Update};
 use crate::{Error, Result};
@@ -45,6 +48,7 @@ pub(crate) fn revert_commit(
         let hint = "revert the merged commits, which `anabranch log` lists, newest first";
         return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
     }
+    require_pulled_inserts(&update, &parts)?;
     let header = CommitFactory::new(storage.get_options()).describe_commit(
         update.get_head(),
         CommitKind::Regular,
@@ -76,6 +80,50 @@ pub(crate) fn revert_commit(
     update.set_head(head);
     update.state.branch.tips = find_tips(&commits);
     finish_merge(update, &work_versions).map(|()| Some(commit.id()))
+}
+
+/// Fails if `parts` update or delete a row with a content key whose insert was pushed but not pulled. The
+/// remote may have moved that row to another key, and the copy would keep the reverted write.
+fn require_pulled_inserts(update: &Update, parts: &[Commit]) -> Result<()> {
+    let (history, head, state) = (update.get_history(), update.get_head(), &update.state.branch);
+    let (nodes, mut edits) = (history.get_nodes(), BTreeMap::<_, Vec<_>>::new());
+    for Changeset { version, tables } in parts.iter().flat_map(|commit| &commit.changesets) {
+        let schema = history.get_schema(head, *version)?;
+        for (id, writes) in tables {
+            if let Some(table) = schema.get_table(*id).filter(|it| it.content_key.is_some()) {
+                edits.entry((*version, *id)).or_default().push((table.clone(), writes));
+            }
+        }
+    }
+    if edits.is_empty() || state.upstream.is_none() {
+        return Ok(());
+    }
+    let mut sent = list_pending_commits(nodes, head, state, state.published.index)?;
+    sent.retain(|it| it.is_acknowledged(state) || state.progress.has_commits_in_doubt());
+    if !sent.iter().any(|it| parts.contains(&it.commit)) {
+        return Ok(());
+    }
+    for Changeset { version, tables } in sent.iter().flat_map(|it| &it.commit.changesets) {
+        for (id, writes) in tables {
+            for (table, edited) in edits.get(&(*version, *id)).into_iter().flatten() {
+                for item in writes.list_deltas(nodes, table) {
+                    if let (key, RowDelta::Insert(_)) = item?
+                        && let Some(RowDelta::Update(_) | RowDelta::Delete(_)) =
+                            edited.find_delta(nodes, table, &key)?
+                    {
+                        let message = format!(
+                            "the remote may have moved row {} of {} to another content key",
+                            table.format_key(&key),
+                            table.name
+                        );
+                        let hint = "run `anabranch pull`, then repeat the revert";
+                        return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
+                    }
+                }
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Returns the commit that reverts `parts`, followed by the separating commits that the restored

@@ -115,3 +115,21 @@ fn losing_half_of_a_transfer_returns_with_its_row_unless_the_transfer_is_reverte
         run_scenario(SCHEMA, ROWS, &script);
     }
 }
+
+#[test]
+fn revert_of_an_edit_requires_a_pull_if_the_remote_may_have_moved_its_row() {
+    let script = "b commit INSERT INTO scores (peak) VALUES (50)
+         b commit UPDATE scores SET peak = 7
+         b branch edit
+         b push
+         b revert edit => conflict
+         b pull
+         b revert edit
+         b sync
+         remote SELECT peak FROM scores ORDER BY peak => 40, 50";
+    run_scenario(
+        "CREATE TABLE scores (id UUID, peak INTEGER, CONTENT KEY id ON DUPLICATE KEEP)",
+        "INSERT INTO scores (peak) VALUES (40)",
+        script,
+    );
+}

@@ -130,29 +130,3 @@ fn cascade_that_a_resolution_restored_ends_when_the_other_parent_returns() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
-
-#[test]
-fn concurrent_return_of_the_other_parent_conflicts_and_restores_the_child() {
-    let cases = [
-        ("b", "a", "ours", 1),
-        ("b", "a", "theirs", 0),
-        ("a", "b", "theirs", 1),
-        ("a", "b", "ours", 0),
-    ];
-    for (first, second, side, vote_count) in cases {
-        let script = format!(
-            "a commit DELETE FROM issues
-             a push DELETE FROM users WHERE id = 1
-             b commit UPDATE issues SET title = 'kept'
-             b pull ours
-             a revert HEAD
-             {first} sync
-             {second} sync => conflict
-             {second} choose {side}
-             remote SELECT title, (SELECT count(*) FROM votes) FROM issues => kept|{vote_count}
-             remote SELECT count(owner) FROM tasks => {vote_count}
-             remote SELECT count(*) FROM users WHERE id = 1 => {vote_count}"
-        );
-        run_scenario(SCHEMA, ROWS, &script);
-    }
-}

@@ -380,7 +380,7 @@ impl Choice<'_> {
         let parts = BTreeSet::from_iter(undone.iter().map(SideWrite::to_part));
         let mut retracted = BTreeSet::new();
         for commit in confirming {
-            let confirmed = self.list_winning_parts(&commit)?;
+            let confirmed = self.list_amended_parts(&commit, AmendmentKind::Confirm)?;
             let was_retracted =
                 |part| matches!(resolution.amendments.get(part), Some((AmendmentKind::Retract, _)));
             if !confirmed.iter().any(|part| parts.contains(part)) {
@@ -405,33 +405,6 @@ impl Choice<'_> {
         }
         writes.retain(|it| it.undo == AmendmentKind::Restore && retracted.remove(&it.to_part()));
         Ok(writes)
-    }
-
-    /// Returns the writes that `commit` confirms, without the deletes that follow a delete which it retracts.
-    /// Those have won no conflict, and only keep a cascaded row absent.
-    fn list_winning_parts(&self, commit: &Commit) -> Result<Vec<AmendedPart>> {
-        let list_deletes = |kind| -> Result<Vec<_>> {
-            let mut deletes = Vec::new();
-            for amendment in commit.amendments.iter().filter(|it| it.kind == kind) {
-                let writes = amendment.writes.list_row_writes();
-                let rows = writes.filter(|it| matches!(it.1.delta, RowDelta::Delete(_)));
-                let rows = BTreeSet::from_iter(rows.map(|(row, _)| row));
-                if !rows.is_empty() {
-                    let stamp =
-                        self.sides.get_reader().find_commit_near(&amendment.target, u64::MAX)?;
-                    deletes.extend(stamp.map(|stamp| (stamp, rows)));
-                }
-            }
-            Ok(deletes)
-        };
-        let mut parts = self.list_amended_parts(commit, AmendmentKind::Confirm)?;
-        let retracted = list_deletes(AmendmentKind::Retract)?;
-        for (stamp, rows) in list_deletes(AmendmentKind::Confirm)? {
-            if retracted.iter().any(|(cause, _)| stamp.descends_from(cause)) {
-                parts.retain(|(_, id, row, _)| *id != stamp.id || !rows.contains(row));
-            }
-        }
-        Ok(parts)
     }
 
     /// Returns the writes at live versions that the amendments of `kind` in `commit` name.

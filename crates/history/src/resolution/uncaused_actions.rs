@@ -29,15 +29,9 @@ use crate::{
 /// A parent table, its referenced columns and their values.
 type Reference = (TableId, Vec<ColumnId>, Vec<Value>);
 
-/// The deletes of the other parents of cascaded rows, by their version and commit.
-type BlockingDeletes = BTreeMap<(SchemaVersion, CommitId), BTreeMap<RowId, RowWrite>>;
-
 impl History {
     /// Returns the retractions of the actions whose last cause `amendments` have removed. `merged` has
     /// no conflict, and includes the commit with those amendments.
-    ///
-    /// Once there are none, it returns confirmations of the deletes that still keep such a child absent.
-    /// A concurrent commit that undoes one cannot restore the child either, so it must conflict.
     pub fn list_uncaused_actions(
         &self,
         merged: &Branch,
@@ -54,10 +48,10 @@ impl History {
             restored_parents: BTreeMap::new(),
         };
         let Some(position) = search.add_undone_rows(amendments)? else { return Ok(Vec::new()) };
-        let (mut retractions, mut deletes) = (Vec::new(), BlockingDeletes::new());
+        let mut retractions = Vec::new();
         for (stamp, commit) in search.list_candidates(position)? {
             for changeset in commit.changesets.iter().filter(|it| search.can_amend(it)) {
-                let mut actions = search.select_cascades(&stamp, changeset, &mut deletes)?;
+                let mut actions = search.select_cascades(&stamp, changeset)?;
                 actions.extend(search.select_updates(&stamp, changeset)?);
                 if !actions.is_empty() {
                     let actions = Changeset::from_rows(changeset.version, &actions);
@@ -65,19 +59,12 @@ impl History {
                 }
             }
         }
-        let confirm = |((version, id), writes)| {
-            Amendment::new(id, AmendmentKind::Confirm, &Changeset::from_rows(version, &writes))
-        };
-        Ok(if retractions.is_empty() {
-            deletes.into_iter().map(confirm).collect()
-        } else {
-            retractions
-        })
+        Ok(retractions)
     }
 }
 
 impl Resolution {
-    /// Returns this resolution with [`History::list_uncaused_actions`], if there are any.
+    /// Returns this resolution with [`History::list_uncaused_actions`] retracted, if there are any.
     /// `merged` is the result of the merge with its commit.
     pub fn retract_uncaused_actions(
         &self,
@@ -223,12 +210,10 @@ impl ActionSearch<'_> {
     }
 
     /// Returns the cascaded deletes in `changeset` of `commit` whose rows have all of their parents.
-    /// Adds to `deletes` those that remove a parent of the other rows.
     fn select_cascades(
         &self,
         commit: &Stamp,
         changeset: &Changeset,
-        deletes: &mut BlockingDeletes,
     ) -> Result<BTreeMap<RowId, RowWrite>> {
         let version = changeset.version;
         let schema = self.writes.history.get_schema(self.writes.branch, version)?;
@@ -246,7 +231,7 @@ impl ActionSearch<'_> {
             }
         }
         // Indexes of `children`: the rows that refer to each one, and those that return or cannot.
-        let (mut referrers, mut absent_parents) = (vec![Vec::new(); children.len()], Vec::new());
+        let mut referrers = vec![Vec::new(); children.len()];
         let (mut uncaused, mut affected, mut orphans) = (Vec::new(), Vec::new(), Vec::new());
         for (index, (row, write, table, cells)) in children.iter().enumerate() {
             affected.extend(self.undone_rows.contains(row).then_some(index));
@@ -268,7 +253,6 @@ impl ActionSearch<'_> {
                     .extend(rows.iter().any(|it| self.undone_rows.contains(it)).then_some(index));
                 if state == ParentState::Replaced || (state == ParentState::Absent && is_required) {
                     orphans.push(index);
-                    absent_parents.extend(rows.last().map(|parent| (index, parent.clone())));
                 }
             }
         }
@@ -281,15 +265,6 @@ impl ActionSearch<'_> {
             }
             descendants
         });
-        absent_parents.retain(|(index, _)| uncaused.contains(index) && affected.contains(index));
-        for parent in BTreeSet::from_iter(absent_parents.into_iter().map(|(_, parent)| parent)) {
-            if let Some((version, delete)) =
-                self.tracer.find_later_delete(commit, version, &parent)?
-                && !self.decided_writes.contains(&(delete.stamp.id, parent.clone(), None))
-            {
-                deletes.entry((version, delete.stamp.id)).or_default().insert(parent, delete.write);
-            }
-        }
         let returning = uncaused.intersection(&affected).filter(|it| !orphans.contains(it));
         Ok(returning.map(|&index| (children[index].0.clone(), children[index].1.clone())).collect())
     }

@@ -11,5 +11,5 @@ commit_sql b "UPDATE issues SET title = 'keep'"
 run_command b sync --on-conflict ours
 [ -z "${CONTROL:-}" ] || run_command a sync
 run_command a revert "$delete_id"
-run_command a sync --on-conflict ours
-assert_one_of "$(query_remote "SELECT title, (SELECT count(*) FROM comments) FROM issues")" keep,1
+run_command a sync
+assert_one_of "$(query_remote "SELECT count(*) FROM comments")" 1

@@ -8,12 +8,11 @@ use anabranch_table::{ColumnId, Key, RowId, SchemaVersion};
 use super::Reference;
 use crate::history::get_table;
 use crate::merge::{
-    AmendedWrite, DecodedWrite, VersionedWrite, WriteReader, WriteStatus, list_amended_writes,
-    visit_entries,
+    AmendedWrite, DecodedWrite, WriteReader, WriteStatus, list_amended_writes, visit_entries,
 };
 use crate::stamp::Stamp;
 use crate::timeline::WriteFilter;
-use crate::{CommitId, Result, WriteKind};
+use crate::{CommitId, Result};
 
 /// What has become of the row that a reference meant.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -108,33 +107,6 @@ impl<'a> RowTracer<'a> {
             next = self.find_migrated_row(version, row)?;
         }
         Ok(true)
-    }
-
-    /// Returns the first delete of `row` from `version` on that is in effect and descends from `commit`.
-    pub fn find_later_delete(
-        &self,
-        commit: &Stamp,
-        version: SchemaVersion,
-        row: &RowId,
-    ) -> Result<Option<VersionedWrite>> {
-        let WriteReader { history, branch, .. } = self.writes;
-        for version in (version.0..=branch.get_version().0).map(SchemaVersion) {
-            let schema = history.get_schema(branch, version)?;
-            let Some(table) = schema.get_table(row.table) else { continue };
-            let (live, _) = self.writes.list_live_with_newest_values(
-                version,
-                table,
-                &row.key,
-                commit.position,
-            )?;
-            let is_later_delete = |it: &DecodedWrite| {
-                it.is_delete() && it.write.kind == WriteKind::Edit && it.stamp.descends_from(commit)
-            };
-            if let Some(delete) = live.into_iter().find(is_later_delete) {
-                return Ok(Some((version, delete)));
-            }
-        }
-        Ok(None)
     }
 
     /// Returns the next version, and the row that its migration makes of `row`.

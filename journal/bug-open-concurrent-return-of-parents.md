@@ -1,0 +1,32 @@
+# A child stays deleted if its two parents return concurrently
+
+## Who found it
+
+The model tester of the fixes for foreign key actions.
+
+## How it showed
+
+A resolution restored one parent of a comment, and a concurrent revert the other. The comment stayed deleted
+(`concurrent_revert_lacks_child_of_two_parents`). Two concurrent resolutions do the same (`concurrent_resolutions_lack_child_of_two_parents`).
+
+## Cause
+
+Each of the two commits sees the other parent as absent, and a merge restores no row by itself.
+
+## Fix
+
+None yet. Pull before the revert.
+
+## Attempts
+
+A commit that leaves the child deleted was made to confirm the delete of its other parent, so that the two commits conflict. The winning revert or
+resolution then restored the child, and the client tests passed.
+It was ready too late for an independent test before the release, and is not included.
+
+## Cost
+
+None.
+
+## Tests
+
+Only the script, which fails.

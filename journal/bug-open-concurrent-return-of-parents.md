@@ -21,7 +21,8 @@ None yet. Pull before the revert.
 
 A commit that leaves the child deleted was made to confirm the delete of its other parent, so that the two commits conflict. The winning revert or
 resolution then restored the child, and the client tests passed.
-It was ready too late for an independent test before the release, and is not included.
+A model tester showed that `ours` then deleted a user whom another clone had restored, and that a correct merge became a conflict
+(`ours_deletes_user_that_other_clone_restored`, `confirmed_delete_drops_revert_of_both_parents`). It was undone.
 
 ## Cost
 

@@ -70,21 +70,6 @@ fn ours_restores_a_row_whose_child_had_left_it_before_its_retired_delete() {
 }
 
 #[test]
-fn reinserted_row_is_not_restored_automatically_without_its_parent() {
-    let schema =
-        format!("{SCHEMA}; CREATE TABLE votes (comment INTEGER PRIMARY KEY REFERENCES comments)");
-    let script = "a push INSERT INTO votes VALUES (1)
-         b commit DELETE FROM issues
-         all migrate
-         b commit INSERT INTO comments (id) VALUES (1)
-         b sync => conflict
-         b resolve ours votes
-         b sync
-         remote SELECT count(*), (SELECT count(*) FROM votes) FROM comments => 1|0";
-    run_scenario(&schema, ROWS, script);
-}
-
-#[test]
 fn direct_delete_that_a_losing_cascade_had_hidden_needs_its_own_choice() {
     let script = "a push DELETE FROM comments
          b commit UPDATE comments SET body = 'edited'

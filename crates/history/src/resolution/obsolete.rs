@@ -10,9 +10,7 @@ mod migrated_deletes;
 
 use std::collections::BTreeSet;
 
-use anabranch_table::{
-    ColumnId, MergeRule, Row, RowId, SchemaVersion, Snapshot, TableSchema, Value,
-};
+use anabranch_table::{ColumnId, MergeRule, Row, RowId, SchemaVersion, TableSchema, Value};
 use itertools::{Itertools, izip};
 
 use super::sides::{Cells, Sides};
@@ -172,12 +170,7 @@ impl AgreementSearch<'_> {
         let agreement = if heads.iter().all(|it| it.0 == version) || heads.iter().any(is_opposed) {
             None
         } else if is_parent {
-            let restored = restore_parent(table, &writes, version).filter(|_| is_absent);
-            // A choice would remove a row without its own parents, and this would add it again.
-            match restored.as_ref().and_then(|it| it.kept.as_ref()) {
-                Some(kept) if self.has_parents(&rows, table, kept)? => restored,
-                _ => None,
-            }
+            restore_parent(table, &writes, version).filter(|_| is_absent)
         } else if heads.iter().all(|(_, head)| head.is_delete()) {
             if conflict.kind == ConflictKind::ForeignKey
                 && self.has_derived_values(conflict, row, &heads)?
@@ -246,25 +239,6 @@ impl AgreementSearch<'_> {
             }
         }
         Ok(false)
-    }
-
-    /// Returns whether each reference of `row`, a row of `table`, leads to itself or to one of `rows`.
-    fn has_parents(&self, rows: &Snapshot, table: &TableSchema, row: &Row) -> Result<bool> {
-        let select_values = |columns| {
-            table.get_column_indexes(columns).map(|index| row[index].clone()).collect_vec()
-        };
-        for key in &table.foreign_keys {
-            let (parent, values) =
-                (get_table(&rows.schema, key.parent_table)?, select_values(&key.columns));
-            let (nodes, columns) = (self.merge.history.get_nodes(), &key.parent_columns);
-            if !values.iter().any(Value::is_null)
-                && (parent.id != table.id || select_values(columns) != values)
-                && rows.find_keys(nodes, parent, columns, &values, 1)?.is_empty()
-            {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     /// The resolving commit can confirm only the writes of its ancestors.

@@ -24,13 +24,14 @@ A copy whose source keys differ belongs to another row. Nothing is stored from i
 
 Storing such lineage was rejected on paper, because published migrations would become irreproducible.
 
-The first version compared every row that supplies the key. A model tester showed a false conflict when a user moved to another team that gives
-the same key, and a missed one when the team alone supplies it. A row that is looked up by its primary key now yields to the row that refers to it,
-in a ranking or if that row supplies the key too.
+The fix compares every row that supplies the key. A model tester showed a false conflict when a user moved to another team that gives
+the same key, and a missed one when the team alone supplies it. Both are still open. A second version let a row that is looked up by its primary key
+yield to the row that refers to it, and passed keys through `DISTINCT` and `GROUP BY`. Another model tester showed that it gave an update to the wrong row,
+and a false conflict for the latest order of each user (`ranked_lookup_passes_update_to_other_row`, `late_order_conflicts_with_copy_of_its_user`), so it was undone.
 
 ## Cost
 
-Two more evaluations of the affected part of the query for each 65,536 changed copies. No key passes through a group of several rows, a compound
+Two more evaluations of the affected part of the query for each 65,536 changed copies. No key passes through `DISTINCT`, `GROUP BY`, a compound
 query or a recursion. That was not built: keys would have to survive the removal of duplicates. If one of those follows the ranking, only the [earlier inference](bug-selecting-row-counts-as-source.md) applies, with its gaps
 (`migration/second_rank_in_union_passes_update_to_other_row`, an expected failure).
 
@@ -38,6 +39,6 @@ query or a recursion. That was not built: keys would have to survive the removal
 
 `rename_that_gives_the_second_rank_to_another_row_conflicts` and `insert_into_a_lookup_that_every_cell_reads_conflicts_only_if_it_selects_another_winner`
 in `crates/client/tests/client/late_query_shapes.rs`. The scripts `migration/renamed_second_rank_passes_update_to_other_row` and
-`migration/late_insert_into_copied_lookup_selects_other_row`. For the corrections: `other_lookup_row_that_gives_a_copy_the_same_key_merges`,
+`migration/late_insert_into_copied_lookup_selects_other_row`. These are expected failures:
 `migration/late_change_of_lookup_row_with_equal_key_conflicts`, `migration/ranked_copy_with_joined_key_passes_update_to_other_row` and
 `migration/grouped_second_rank_passes_update_to_other_row`.

@@ -164,8 +164,6 @@ pub(crate) struct SourceKeyQuery {
     pub printed: PrintedQuery,
     /// The table of each further column.
     pub tables: Vec<TableId>,
-    /// Whether those rows decide the key of a result. Otherwise some may only be looked up.
-    pub supplies_key: bool,
 }
 
 /// The idle engines of one plan. Its queries share them, so their memory does not grow with the

@@ -327,16 +327,10 @@ fn row_that_only_selects_the_copied_row_is_not_its_source() {
 #[test]
 fn rename_that_gives_the_second_rank_to_another_row_conflicts() {
     let ranked = "SELECT *, row_number() OVER (PARTITION BY team ORDER BY name DESC, id) AS n";
-    let rows = "INSERT INTO teams VALUES (1, '');
-        INSERT INTO users VALUES (5, '', 'Ann', 1, 4), (6, '', 'Bob', 1, 4)";
+    let rows = "INSERT INTO users VALUES (5, '', 'Ann', 1, 4), (6, '', 'Bob', 1, 4)";
     let view = "CREATE VIEW members AS SELECT id, login, team, name FROM users";
     for query in [
         format!("SELECT team, name FROM ({ranked} FROM users) WHERE n = 2"),
-        format!("SELECT DISTINCT team, name FROM ({ranked} FROM users) WHERE n = 2"),
-        format!("SELECT team, name FROM ({ranked} FROM users) WHERE n = 2 GROUP BY team, name"),
-        "SELECT id, name FROM (SELECT t.id, name, row_number() OVER (PARTITION BY team \
-         ORDER BY name DESC, users.id) AS n FROM users JOIN teams t ON t.id = team) WHERE n = 2"
-            .into(),
         format!("WITH r AS ({ranked} FROM members) SELECT team, trim(name) FROM r WHERE n = 2"),
         "WITH u AS (SELECT * FROM members) SELECT team, name FROM u \
          WHERE EXISTS (SELECT 1 FROM u o WHERE o.team = u.team AND o.name > u.name)"
@@ -505,22 +499,5 @@ fn only_a_shift_of_a_list_conflicts_with_a_write_to_an_element() {
                 &script,
             );
         }
-    }
-}
-
-#[test]
-fn other_lookup_row_that_gives_a_copy_the_same_key_merges() {
-    for source in ["users u", "(SELECT * FROM users) u"] {
-        let script = format!(
-            "a publish CREATE TABLE members (initial TEXT, id INTEGER, title TEXT, phone TEXT, \
-                PRIMARY KEY (initial, id)); INSERT INTO members (initial, id, title) \
-                SELECT substr(title, 1, 1), u.id, title FROM {source} JOIN teams t ON t.id = team
-            a push UPDATE members SET phone = '1' WHERE id = 5
-            b commit UPDATE users SET team = 3 WHERE id = 5
-            b migrate
-            b sync
-            remote SELECT title, phone FROM members WHERE id = 5 => cloud|1"
-        );
-        run_scenario(SCHEMA, &format!("{ROWS}; INSERT INTO teams VALUES (3, 'cloud')"), &script);
     }
 }

@@ -137,11 +137,7 @@ impl StepExecutor<'_> {
     ) -> Result<Vec<RowId>> {
         let (identity, mut rows) = (RowIdentity::new(self.step, producer), Vec::new());
         let query = producer.query.as_ref().and_then(|query| query.source_keys.as_ref());
-        let is_compared = |table: &TableId| {
-            identity.tables.contains(table)
-                || (query.is_some_and(|it| it.supplies_key)
-                    && producer.origin != Origin::Row(*table))
-        };
+        let is_compared = |table: &TableId| identity.tables.contains(table);
         let Some(query) = query.filter(|it| it.tables.iter().any(is_compared)) else {
             return Ok(rows);
         };

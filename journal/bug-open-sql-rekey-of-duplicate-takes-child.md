@@ -1,0 +1,29 @@
+# A resolving update of both keys takes another row's child
+
+## Who found it
+
+A model tester of the fixes.
+
+## How it showed
+
+Two rows had one UNIQUE value. `resolve --sql` changed that value and the primary key of one, which then had the other's child.
+
+## Cause
+
+The check of a resolving cascade does not find a row whose primary key the statement has changed. The tester read this from the code.
+
+## Fix
+
+None. Change only the UNIQUE value, which is refused if it would take a child.
+
+## Attempts that failed
+
+0fc880c refused this case, but also refused plain deletes and missed others. 04d1e70 replaced it with a check of the result, which has this gap.
+
+## Cost
+
+None.
+
+## Tests
+
+`merge/sql_rekey_of_duplicate_takes_child_of_other_row` is an expected failure.

@@ -18,6 +18,7 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [A late delete cannot win against a reinsert across a REKEY](bug-open-late-delete-cannot-win-against-reinsert.md)
 - [The switch to a migration that fills a local table holds the pushes of its branch](bug-open-local-step-holds-pushes.md)
 - [The memory of a pull grows with the unpushed commits](bug-open-long-backlog-memory.md)
+- [A merge after a reset brings a claim without its local writes](bug-open-merge-after-reset-applies-part-of-claim.md)
 - [Open failures of the model tests](bug-open-model-failures.md)
 - [A late move conflicts with a copy that keeps its key](bug-open-move-conflicts-with-unmoved-copy.md)
 - [One choice restores a parent but leaves its reference NULL](bug-open-null-before-return-of-parent.md)
@@ -26,9 +27,11 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [A repeated migration conflicts with a local edit from before its abort](bug-open-repeated-migration-conflicts-with-local-edit.md)
 - [Open failures of the history simulation](bug-open-resolutions.md)
 - [The revert of an edit is lost after a concurrent separation](bug-open-revert-after-separation.md)
+- [A hint of `revert` fails on a branch that was never pushed](bug-open-revert-hint-on-unpushed-branch.md)
 - [A row that wins against a retired write leaves other rows wrong](bug-open-rewritten-retired-rows.md)
 - [A resolving update of both keys takes another row's child](bug-open-sql-rekey-of-duplicate-takes-child.md)
 - [`theirs` restores the deleted child of our retracted insert](bug-open-theirs-restores-deleted-child.md)
+- [A leader that its followers cannot connect to blocks bulk pushes](bug-open-unreachable-leader-blocks-bulk-push.md)
 - [A write discards the resolutions of an unfinished merge](bug-open-write-discards-partial-resolution.md)
 
 ## Fixed in part

@@ -65,6 +65,11 @@ impl BlockingConnection {
         matches!(result, Err(rustix::io::Errno::AGAIN))
     }
 
+    /// Replaces [`ConnectOptions::silence_timeout`] for later calls.
+    pub fn set_silence_timeout(&mut self, timeout: Duration) {
+        self.stream.get_mut().get_socket().limits.silence_timeout = timeout;
+    }
+
     /// Sends `request` and returns its response. After an error every later call fails too.
     pub fn call(&mut self, request: &[u8], deadline: Instant) -> Result<Bytes, TransportError> {
         if let Some(error) = &self.failure {

@@ -25,6 +25,8 @@ use crate::{
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 /// The pause after as many failed attempts as there are nodes.
 const RETRY_DELAY: Duration = Duration::from_millis(15);
+/// A silent node may take the time for which the call has been failing, divided by this.
+const SILENCE_TIMEOUT_DIVISOR: u32 = 4;
 /// A longer push may be the reason why its connection broke, so the call does not send it to another node.
 const MAX_REPEATED_PUSH_LENGTH: usize = 16 << 20;
 /// How often concurrent changes of the same subject may overtake a call before it fails.
@@ -153,7 +155,7 @@ impl RemoteClient {
         let mut renewal_count = 0;
         let mut may_have_killed_node = false;
         let mut has_unanswered_attempt = false;
-        let mut deadline = None;
+        let mut first_failure_time: Option<Instant> = None;
         let mut attempt_count = 0;
         let mut cause = None;
         // A rejected connection ends the call only if no listed node answers.
@@ -166,7 +168,9 @@ impl RemoteClient {
                 relay.as_ref().map(|_| Request::Relay(encoded.clone().into()).to_record());
             let address = relay.unwrap_or_else(|| self.router.lock().select_node(target));
             let message = relayed.as_ref().unwrap_or(&encoded);
-            let response = self.send_request(&address, message, &mut has_unanswered_attempt);
+            let timeout = self.compute_silence_timeout(first_failure_time);
+            let response =
+                self.send_request(&address, message, timeout, &mut has_unanswered_attempt);
             has_answer |= response.is_ok();
             let is_redirect =
                 matches!(response, Ok(Err(Failure::NotLeader { leader_address: Some(_) })));
@@ -224,8 +228,8 @@ impl RemoteClient {
             // A redirect must not hide why the leader has failed.
             cause.take_if(|_| !is_redirect);
             let (address, reason) = cause.get_or_insert((address, reason));
-            let now = Instant::now();
-            let is_late = now >= *deadline.get_or_insert(now + self.retry_timeout);
+            let is_late =
+                first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.retry_timeout;
             if let Some(error) = rejection.take_if(|_| is_late && !has_answer) {
                 break error;
             }
@@ -238,6 +242,16 @@ impl RemoteClient {
             }
         };
         Err(error.with_delivery(has_unanswered_attempt))
+    }
+
+    /// Returns the silence timeout of the next attempt. It grows while a call fails, because a
+    /// constant one would never reach an overloaded or distant node, and ends with the retries.
+    fn compute_silence_timeout(&self, first_failure_time: Option<Instant>) -> Duration {
+        let elapsed = first_failure_time.map_or(Duration::ZERO, |time| time.elapsed());
+        let remaining = self.retry_timeout.saturating_sub(elapsed);
+        // Errors name the timeout, so it is rounded.
+        let milliseconds = (elapsed / SILENCE_TIMEOUT_DIVISOR).min(remaining).as_millis() as u64;
+        Duration::from_millis(milliseconds).max(self.connect_options.silence_timeout)
     }
 
     /// Returns the reason for a retry, or the error that ends the call.
@@ -267,13 +281,18 @@ impl RemoteClient {
         &self,
         address: &str,
         request: &[u8],
+        silence_timeout: Duration,
         is_unanswered: &mut bool,
     ) -> std::result::Result<std::result::Result<T, Failure>, TransportError> {
         let deadline = Instant::now() + ATTEMPT_TIMEOUT;
         let mut connection = match self.take_idle_connection(address) {
             Some(connection) => connection,
-            None => BlockingConnection::connect(address, &self.connect_options, deadline)?,
+            None => {
+                let options = ConnectOptions { silence_timeout, ..self.connect_options.clone() };
+                BlockingConnection::connect(address, &options, deadline)?
+            }
         };
+        connection.set_silence_timeout(silence_timeout);
         let was_unanswered = std::mem::replace(is_unanswered, true);
         self.bytes_sent.fetch_add(request.len() as u64, Ordering::Relaxed);
         let response = connection.call(request, deadline).inspect_err(|error| {

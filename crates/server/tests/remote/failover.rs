@@ -1,6 +1,8 @@
 //! Nodes that answer but must not be used, and the first pushes of a new leader.
 
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anabranch_base::{ErrorCode, Record};
 use anabranch_protocol::{
@@ -22,7 +24,7 @@ fn create_sync(request: SyncRequest) -> Vec<u8> {
 }
 
 fn create_client_with_hint(url: RemoteUrl, credentials: &Credentials, hint: &str) -> RemoteClient {
-    let retry_timeout = std::time::Duration::from_secs(60);
+    let retry_timeout = Duration::from_secs(60);
     let options = ClientOptions { retry_timeout, leader_hint: Some(hint.to_owned()) };
     RemoteClient::new(url, credentials, options).unwrap()
 }
@@ -39,6 +41,45 @@ fn node_without_a_leader_answers_no_waiting_pull() {
     wait_until("the node answers", || send(&mut connection, &request).unwrap().is_none());
     (1..3).for_each(|index| cluster.stop_node(index));
     assert_eq!(send(&mut connection, &request).unwrap(), Some(ErrorCode::Unavailable));
+}
+
+/// Returns the address of a proxy to `target` that serves each connection only after `delay`.
+fn start_delaying_proxy(target: String, delay: Duration) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let copy_bytes = |mut source: &TcpStream, mut destination: &TcpStream| {
+        drop(std::io::copy(&mut source, &mut destination));
+        drop(destination.shutdown(Shutdown::Write));
+    };
+    let serve_connection = move |client: TcpStream, target: String| {
+        std::thread::sleep(delay);
+        let Ok(node) = TcpStream::connect(target) else { return };
+        std::thread::scope(|scope| {
+            scope.spawn(|| copy_bytes(&client, &node));
+            copy_bytes(&node, &client);
+        });
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let target = target.clone();
+            std::thread::spawn(move || serve_connection(client, target));
+        }
+    });
+    address
+}
+
+#[test]
+fn node_whose_every_answer_takes_longer_than_the_silence_timeout_is_usable() {
+    let cluster = TestCluster::start(1);
+    let mut writer = create_tracker(&cluster);
+    writer.write("INSERT INTO issues (id) VALUES (1)");
+    let node_address = cluster.get_report().nodes[0].address.clone();
+    let address = start_delaying_proxy(node_address, Duration::from_millis(700));
+    let url = RemoteUrl::from_addresses(vec![address.clone()]).unwrap();
+    let url = url.with_database(DATABASE).unwrap();
+    let client = create_client_with_hint(url, &cluster.get_credentials(), &address);
+    let get_tip = |client: &RemoteClient| client.get_database_status().unwrap().branches[0].tip;
+    assert_eq!(get_tip(&client), get_tip(&cluster.create_client(DATABASE)));
 }
 
 #[test]

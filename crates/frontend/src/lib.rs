@@ -46,7 +46,8 @@ pub use resolver::{
 pub use runtime::{
     CAST_FUNCTION, CHARGE_FUNCTION, DATE_CAST, EXEMPT_FUNCTION, KEY_COLUMN, NORMALIZE_FUNCTION,
     NUMERIC_CAST, PACK_FUNCTION, SOURCE_TABLE, SPELLING_FUNCTION, TIME_ARGUMENT_CAST,
-    TIME_BOUND_CAST, get_table_name, is_time_bound, normalize_text,
+    TIME_BOUND_CAST, TIME_SEPARATOR_CAST, get_table_name, is_invalid_time, is_time_bound,
+    normalize_text,
 };
 pub use text::{
     Lexer, Token, TokenEdits, TokenKind, TokenReader, contains_phrase, get_source_text, is_keyword,

@@ -21,6 +21,9 @@ pub const TIME_BOUND_CAST: &str = "TIME BOUND";
 /// The target of a cast that respells a time whose offset has no minutes, which SQLite's date functions
 /// cannot read. It leaves any other value as it is.
 pub const TIME_ARGUMENT_CAST: &str = "TIME ARGUMENT";
+/// The target of a cast that replaces the space after the date by the `T` of the canonical spelling, in
+/// text for which [`is_invalid_time`] holds. It leaves any other value as it is.
+pub const TIME_SEPARATOR_CAST: &str = "TIME SEPARATOR";
 /// The function `(value, type)` that implements [`Operator::Normalize`](crate::Operator::Normalize).
 pub const NORMALIZE_FUNCTION: &str = "anabranch_normalize";
 /// The function of `text_column MATCH value`, which is always true. The table of `text_column` may
@@ -58,4 +61,10 @@ pub fn is_time_bound(text: &str) -> bool {
     };
     text.len() <= canonical.len() && text.bytes().zip(canonical).all(has_shape)
         || parse_timestamp(text, None).is_ok()
+}
+
+/// Returns whether `text` is a date, a space and no valid time of day, such as `2026-03-01 24:00:00`.
+pub fn is_invalid_time(text: &str) -> bool {
+    text.split_once(' ').is_some_and(|(date, _)| date.len() == 10 && is_time_bound(date))
+        && !is_time_bound(text)
 }

@@ -6,7 +6,8 @@ use super::parameters::{can_yield_operand, list_result_values};
 use super::{Inference, ValueType, unite_types};
 use crate::{
     CAST_FUNCTION, Expression, ExpressionKind, Operator, Result, Select, Source, StatementError,
-    SubqueryKind, TIME_BOUND_CAST, is_time_bound, normalize_text,
+    SubqueryKind, TIME_BOUND_CAST, TIME_SEPARATOR_CAST, is_invalid_time, is_time_bound,
+    normalize_text,
 };
 
 /// Makes the first of `operands` comparable with each of the others. An operand may be a row value
@@ -108,9 +109,38 @@ fn convert_compared_values(
             **value = Expression::from_call(CAST_FUNCTION, arguments, ValueType::TIMESTAMP);
         }
     }
+    if target == Some(ColumnType::Timestamp) {
+        convert_time_separators(inference, values)?;
+    }
     match target {
         Some(target) => values.iter_mut().for_each(|value| normalize_value(value, target)),
         None => convert_compared_booleans(inference, values)?,
+    }
+    Ok(())
+}
+
+/// A parameter makes `datetime()` compare in the canonical spelling, whose `T` follows a space. Text such
+/// as `2026-03-01 24:00:00`, which cannot be normalized, would then precede every time of its day.
+fn convert_time_separators(inference: &Inference, values: &mut [&mut Expression]) -> Result<()> {
+    let has_parameter = |value: &Expression| !inference.find_parameters(value).is_empty();
+    if !values.iter().any(|value| has_parameter(value)) {
+        // A conversion would change the result of a published migration.
+        let literal = values.iter().find_map(|value| find_literal(value, &is_invalid_time));
+        return literal.map_or(Ok(()), |text| {
+            inference.refuse_new_text(format!(
+                "cannot compare '{text:.40}' with a TIMESTAMP; write a time such as '2026-02-28 23:59:59.999999'"
+            ))
+        });
+    }
+    for value in values {
+        let value_type = value.value_type;
+        if value_type.contains(ValueType::TEXT)
+            && (has_parameter(value) || find_literal(value, &is_invalid_time).is_some())
+        {
+            let arguments =
+                vec![std::mem::take(*value), Expression::from_text(TIME_SEPARATOR_CAST)];
+            **value = Expression::from_call(CAST_FUNCTION, arguments, value_type);
+        }
     }
     Ok(())
 }

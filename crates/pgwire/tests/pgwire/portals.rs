@@ -350,6 +350,29 @@ async fn untyped_parameter_that_is_concatenated_with_a_blob_is_a_blob() {
 }
 
 #[tokio::test]
+async fn end_of_day_follows_the_times_of_that_day_beside_a_parameter() {
+    let server = TestServer::start();
+    let client = server.connect().await;
+    for (condition, parameter) in [
+        ("<= coalesce($1, '2027-01-01 24:00:00')", None),
+        ("<= coalesce($1, '2027-01-01 24:00:00')", Some("2027-01-01T23:00:00+00:00")),
+        ("<= coalesce($1, '2020-01-01')", Some("2027-01-01 24:00:00")),
+        ("<= $1", Some("2027-01-01 24:00:00")),
+        ("BETWEEN $1 AND '2027-01-01 24:00:00'", Some("2027-01-01T00:00:00+00:00")),
+    ] {
+        let sql = format!(
+            "SELECT group_concat(column1) FROM (VALUES (1, '2027-01-01 20:00'), (2, '2027-01-02 01:00'))
+             WHERE datetime(column2) {condition}"
+        );
+        let row = client.query_one(&sql, &[&parameter]).await.unwrap();
+        assert_eq!(row.get::<_, Option<&str>>(0), Some("1"), "{condition} with {parameter:?}");
+    }
+    let sql = "SELECT now() <= coalesce(nullif(now(), now()), '2027-01-01 24:00:00')";
+    let error = client.query_one(sql, &[]).await.unwrap_err();
+    assert!(error.as_db_error().unwrap().message().contains("cannot compare"), "{error:?}");
+}
+
+#[tokio::test]
 async fn indirect_parameter_has_the_type_of_a_direct_one() {
     let server = TestServer::start();
     let client = server.connect().await;

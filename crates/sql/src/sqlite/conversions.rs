@@ -1,7 +1,8 @@
 //! The functions through which printed SQL converts values.
 
 use anabranch_frontend::{
-    DATE_CAST, NUMERIC_CAST, TIME_ARGUMENT_CAST, TIME_BOUND_CAST, is_time_bound, normalize_text,
+    DATE_CAST, NUMERIC_CAST, TIME_ARGUMENT_CAST, TIME_BOUND_CAST, TIME_SEPARATOR_CAST,
+    is_invalid_time, is_time_bound, normalize_text,
 };
 use anabranch_table::{ColumnType, Row, Value, parse_local_timestamp};
 use rusqlite::functions::Context as Call;
@@ -23,6 +24,9 @@ pub(super) fn cast_value(call: &Call<'_>) -> Result<Value, SqlError> {
     let target = get_type_name(call, 1);
     if target == TIME_ARGUMENT_CAST {
         return Ok(respell_time_argument(convert_value(call.get_raw(0), None)?));
+    }
+    if target == TIME_SEPARATOR_CAST {
+        return Ok(replace_time_separator(convert_value(call.get_raw(0), None)?));
     }
     if target == TIME_BOUND_CAST {
         return Ok(match convert_value(call.get_raw(0), None)? {
@@ -79,6 +83,14 @@ fn respell_time_argument(value: Value) -> Value {
         return value;
     };
     converted.unwrap_or(value)
+}
+
+/// Implements [`TIME_SEPARATOR_CAST`].
+fn replace_time_separator(value: Value) -> Value {
+    match value {
+        Value::Text(text) if is_invalid_time(&text) => Value::Text(text.replacen(' ', "T", 1)),
+        _ => value,
+    }
 }
 
 /// Implements [`anabranch_frontend::NORMALIZE_FUNCTION`].

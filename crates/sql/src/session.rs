@@ -100,10 +100,15 @@ impl Session {
         });
         let is_undeclared = |index: &usize| declared_types.get(*index).is_none_or(Option::is_none);
         let undeclared = || (0..parameter_types.len()).filter(is_undeclared);
-        let is_ambiguous = |&index: &usize| match parameter_types[index] {
-            None => plan.parameters[index].is_compared,
-            Some(known) => {
-                known == ColumnType::Text && plan.parameters[index].has_number_comparison
+        let is_ambiguous = |&index: &usize| {
+            let parameter = &plan.parameters[index];
+            let is_sorted_with_numbers = parameter.has_number_alternative && parameter.is_sort_key;
+            match parameter_types[index] {
+                None => parameter.is_compared || is_sorted_with_numbers,
+                Some(known) => {
+                    known == ColumnType::Text
+                        && (parameter.has_number_comparison || is_sorted_with_numbers)
+                }
             }
         };
         let is_respelled = |&index: &usize| {

@@ -57,6 +57,7 @@ fn resolve_arms(
             }
         }
         query.order_by = sort_keys.into_terms()?;
+        context.inference.record_compound_sort_keys(&query);
         resolve_limit(context, with.get_environment(), &syntax.ordering, &mut query)?;
         Ok(query)
     })

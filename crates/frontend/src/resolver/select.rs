@@ -101,6 +101,9 @@ pub(super) fn resolve_select(
     sort_keys.resolve_terms(context, &scope)?;
     select.has_alias_references = results.is_referenced.get();
     select.results = results.into_outputs();
+    for output in select.results.iter().filter(|_| select.is_distinct) {
+        context.inference.record_sort_key(&output.expression);
+    }
     Ok(select)
 }
 
@@ -194,12 +197,15 @@ fn resolve_term(
     term: &syntax::Expression<'_>,
     clause: Clause,
 ) -> Result<Expression> {
-    if let Some(results) = scope.results
+    let key = if let Some(results) = scope.results
         && let Some(index) = find_result(context, results, term, clause)?
     {
-        return Ok(copy_collation(term, scope.read_result(&mut context.budget, results, index)?));
-    }
-    resolve_expression(context, scope.get_environment(), term)
+        copy_collation(term, scope.read_result(&mut context.budget, results, index)?)
+    } else {
+        resolve_expression(context, scope.get_environment(), term)?
+    };
+    context.inference.record_sort_key(&key);
+    Ok(key)
 }
 
 /// Returns the index of the result column that the whole `term` denotes by number. In `ORDER BY` it

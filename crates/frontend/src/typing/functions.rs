@@ -59,6 +59,7 @@ pub(crate) fn create_call(
             inference.record_text_use(argument);
         }
     }
+    record_sort_keys(inference, &call, &arguments);
     for time in arguments.get_mut(get_time_argument_indexes(name)).unwrap_or_default() {
         if inference
             .find_parameters(time)
@@ -96,6 +97,16 @@ pub(crate) fn create_call(
         _ => get_result_type(name, &arguments),
     };
     Ok(Expression::new(ExpressionKind::Call(call), arguments, value_type))
+}
+
+/// Records the `arguments` and the clauses of `call` by which it sorts, groups or deduplicates rows.
+fn record_sort_keys(inference: &mut Inference, call: &Call, arguments: &[Expression]) {
+    let is_sorted = call.is_distinct || matches!(call.name.as_str(), "max" | "min");
+    let terms = call.order_by.iter().chain(call.window.iter().flat_map(|it| &it.order_by));
+    (arguments.iter().filter(|_| is_sorted))
+        .chain(terms.map(|term| &term.expression))
+        .chain(call.window.iter().flat_map(|it| &it.partition_by))
+        .for_each(|key| inference.record_sort_key(key));
 }
 
 fn is_numeric_function(name: &str) -> bool {

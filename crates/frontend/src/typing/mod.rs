@@ -19,8 +19,10 @@ pub(crate) use functions::{create_call, is_aggregate};
 pub(crate) use operations::create_operation;
 pub use value_type::ValueType;
 
-use self::parameters::{QueryColumn, can_yield_operand};
-use crate::{Catalog, Expression, ExpressionKind, NodeId, Result, StatementError};
+use self::parameters::{QueryColumn, can_yield_operand, list_result_values};
+use crate::{
+    Catalog, CompoundOperator, Expression, ExpressionKind, NodeId, Query, Result, StatementError,
+};
 
 /// What a statement implies about one of its parameters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,6 +40,10 @@ pub struct Parameter {
     pub has_time_use: bool,
     /// Whether it is compared with a number where SQLite would not convert its text to one.
     pub has_number_comparison: bool,
+    /// Whether it comes from a subquery and is an alternative to literal numbers, which give it no type.
+    pub has_number_alternative: bool,
+    /// Whether rows are sorted, grouped or deduplicated by a value that it can yield.
+    pub is_sort_key: bool,
     /// Whether its type can change the resolved tree. That of a whole assigned value cannot.
     pub affects_tree: bool,
 }
@@ -97,6 +103,24 @@ impl Inference {
         }
     }
 
+    /// Records that rows are sorted, grouped or deduplicated by `expression`.
+    pub fn record_sort_key(&mut self, expression: &Expression) {
+        for index in self.find_parameters(expression).into_keys() {
+            self.parameters[index].is_sort_key = true;
+        }
+    }
+
+    /// As [`Self::record_sort_key`], for the result columns by which `query` sorts or deduplicates its arms.
+    pub fn record_compound_sort_keys(&mut self, query: &Query) {
+        let is_distinct = query.operators.iter().any(|it| *it != CompoundOperator::UnionAll);
+        for index in 0..query.get_column_count() {
+            let mut terms = query.order_by.iter().map(|term| term.expression.skip_collations());
+            if is_distinct || terms.any(|term| term.kind == ExpressionKind::Position(index)) {
+                list_result_values(query, index).for_each(|value| self.record_sort_key(value));
+            }
+        }
+    }
+
     /// Records that `expression` is read as a time.
     fn record_time_use(&mut self, expression: &Expression) {
         for index in self.find_parameters(expression).into_keys() {
@@ -133,6 +157,11 @@ impl Inference {
             });
         // The literal in `coalesce(price, 0)` does not rule out a fraction.
         if known.iter().all(|value| matches!(value.kind, ExpressionKind::Number(_))) {
+            for value in unknown.into_iter().filter(|_| !known.is_empty()) {
+                for (index, source) in self.find_parameters(value) {
+                    self.parameters[index].has_number_alternative |= source.is_indirect;
+                }
+            }
             return;
         }
         let column_type = unite_types(known).predict_column_type();

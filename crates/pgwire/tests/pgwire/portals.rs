@@ -389,6 +389,34 @@ async fn indirect_parameter_has_the_type_of_a_direct_one() {
 }
 
 #[tokio::test]
+async fn indirect_parameter_is_not_sorted_as_text_among_literal_numbers() {
+    let server = TestServer::start();
+    let client = server.connect().await;
+    let source = "WITH v (n) AS (VALUES ($1), (NULL)), w (n) AS (SELECT coalesce(n, 20) FROM v)";
+    for query in [
+        "SELECT max(coalesce(n, 20)) FROM v",
+        "SELECT min(CASE WHEN n IS NULL THEN 20 ELSE n END) FROM v",
+        "SELECT n FROM w ORDER BY 1",
+        "SELECT count(*) FROM w GROUP BY n",
+        "SELECT DISTINCT n FROM w",
+        "SELECT count(DISTINCT n) FROM w",
+        "SELECT group_concat(n ORDER BY n) FROM w",
+        "SELECT rank() OVER (ORDER BY n) FROM w",
+        "SELECT count(*) OVER (PARTITION BY n) FROM w",
+        "SELECT n FROM w UNION SELECT n FROM w",
+        "SELECT n FROM v UNION ALL SELECT 20 ORDER BY 1",
+    ] {
+        let sql = format!("{source} {query}");
+        let error = client.query(&sql, &[&"7"]).await.unwrap_err();
+        assert_eq!(error.code().map(|code| code.code()), Some("42P18"), "{query}");
+        client.query(&sql, &[&"none"]).await.unwrap();
+        client.query(&sql.replace("$1", "$1::int"), &[&7_i64]).await.unwrap();
+    }
+    let sql = format!("{source} SELECT max(CAST(n AS INTEGER)) FROM w");
+    assert_eq!(client.query_one(&sql, &[&"7"]).await.unwrap().get::<_, i64>(0), 20);
+}
+
+#[tokio::test]
 async fn indirect_numeric_parameter_keeps_its_spelling_or_is_refused() {
     let server = TestServer::start();
     let mut socket = open_session(&server).await;

@@ -5,9 +5,12 @@ use anabranch_history::{
     MergeOutcome, MergeRequest, Upgrade,
 };
 
-use crate::Result;
 use crate::commit_factory::CommitFactory;
 use crate::storage::{CloneStorage, Update, Workspace};
+use crate::{Error, ErrorCode, Result};
+
+/// A push cannot divide a commit, so its message must fit in one request beside its writes.
+const MAX_MESSAGE_LENGTH: usize = 1 << 20;
 
 impl Workspace {
     /// Makes `commit`, which records the whole working set, the tip of the branch.
@@ -57,7 +60,23 @@ pub(crate) fn commit_workspace(
     workspace: &mut Workspace,
     message: &str,
 ) -> Result<Option<CommitId>> {
+    check_message_length(message)?;
     workspace.commit(factory.describe_commit(workspace.get_head(), CommitKind::Regular, message))
+}
+
+/// Fails if `message` is longer than [`MAX_MESSAGE_LENGTH`].
+pub(crate) fn check_message_length(message: &str) -> Result<()> {
+    if message.len() <= MAX_MESSAGE_LENGTH {
+        return Ok(());
+    }
+    Err(Error::refuse_with_hint(
+        ErrorCode::Limit,
+        format!(
+            "the commit message has {} bytes, and the limit is {MAX_MESSAGE_LENGTH}",
+            message.len()
+        ),
+        "repeat the command with a shorter message",
+    ))
 }
 
 /// Returns `start` with `commits` and `upgrades` merged in, or else the first conflict.

@@ -14,6 +14,7 @@ use super::batches::{PushPlan, push_batches};
 use super::exchange::{Exchange, LockPolicy, StepResult};
 use super::other_remotes::select_upstream;
 use super::upstream::Attachment;
+use crate::commit::check_message_length;
 use crate::commit_factory::CommitFactory;
 use crate::connections::ConnectionCache;
 use crate::pending::{Claim, PendingCommit};
@@ -33,6 +34,7 @@ impl Update {
         read_set: ReadSet,
         message: &str,
     ) -> Result<(Option<CommitId>, SyncReport)> {
+        check_message_length(message)?;
         let content = CommitFactory::new(self.storage.get_options()).describe_commit(
             edited.get_head(),
             CommitKind::Claim,

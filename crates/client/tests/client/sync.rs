@@ -4,7 +4,7 @@ mod claims_in_doubt;
 mod remotes;
 mod repeated_commits;
 
-use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions};
+use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions, ScriptOptions};
 use anabranch_server::{back_up_database, restore_database};
 
 use crate::support::{Remote, assert_converged, assert_fails, run_with_both_stores};
@@ -204,4 +204,24 @@ fn commit_that_was_acknowledged_but_not_pulled_is_pushed_again_after_a_restore()
         assert_converged(remote, &[&clone]);
         assert_eq!(clone.query("SELECT view_count FROM issues"), "1, 1");
     });
+}
+
+#[test]
+fn commit_message_is_refused_above_the_limit_and_delivered_at_it() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    let (message, sql) = ("m".repeat((1 << 20) + 1), "INSERT INTO issues (id) VALUES ('c')");
+    for is_claim in [false, true] {
+        let options =
+            ScriptOptions { commit_message: Some(&message), is_claim, ..ScriptOptions::default() };
+        assert_fails(clone.run_script(sql, options), ErrorCode::Limit);
+    }
+    clone.run_sql(sql);
+    assert_fails(clone.commit(&message), ErrorCode::Limit);
+    let call = format!("SELECT anabranch_commit('{message}')");
+    assert_fails(clone.run_script(&call, ScriptOptions::default()), ErrorCode::Limit);
+    assert_eq!(clone.count_unpushed(), 0);
+    clone.commit(&message[1..]).unwrap();
+    clone.sync();
+    assert_eq!(remote.create_clone("new").query("SELECT id FROM issues"), "a, b, c");
 }

@@ -59,8 +59,7 @@ pub(crate) fn create_branch(
 ) -> Result<()> {
     validate_name("branch", name)?;
     let mut update = Update::begin(storage)?;
-    let names_remote = |(remote, _)| update.state.remotes.contains_key::<str>(remote);
-    if name.eq_ignore_ascii_case("HEAD") || name.split_once('/').is_some_and(names_remote) {
+    if update.is_reserved_name(name) {
         let message =
             format!("{name:?} is not a branch name: it means HEAD or a branch of a remote");
         return Err(Error::refuse(ErrorCode::Usage, message));
@@ -109,7 +108,7 @@ pub(crate) fn delete_branch(
         return Err(Error::refuse(ErrorCode::Usage, format!("{name:?} is the current branch")));
     }
     let mut branches = update.read_saved_branches()?;
-    let state = branches.0.remove(name).ok_or_else(|| create_unknown_branch_error(name))?;
+    let state = branches.0.remove(name).ok_or_else(|| update.create_unknown_branch_error(name))?;
     // The commits that wrote those rows are in no log, so nothing shows whether another branch has them.
     if !is_forced && is_recovery_branch(name) {
         return Err(Error::refuse_with_hint(
@@ -162,7 +161,7 @@ pub(crate) fn switch_branch(
     }
     if !branches.0.contains_key(name) {
         if update.state.remotes.is_empty() {
-            return Err(create_unknown_branch_error(name));
+            return Err(update.create_unknown_branch_error(name));
         }
         let upstream = Upstream {
             branch: name.to_owned(),
@@ -171,7 +170,7 @@ pub(crate) fn switch_branch(
         let checkout = RevisionReader::new(&update, connections)
             .check_out_remote_branch(upstream)
             .map_err(|error| match error.get_code() {
-                ErrorCode::NotFound => create_unknown_branch_error(name),
+                ErrorCode::NotFound => update.create_unknown_branch_error(name),
                 _ => error,
             })?;
         branches.0.insert(name.to_owned(), checkout.state);
@@ -223,7 +222,8 @@ impl Workspace {
     fn switch_branch(&mut self, connections: &ConnectionCache, name: &str) -> Result<()> {
         self.require_no_claim("switch branches")?;
         let mut branches = self.read_saved_branches()?;
-        let state = branches.0.remove(name).ok_or_else(|| create_unknown_branch_error(name))?;
+        let state =
+            branches.0.remove(name).ok_or_else(|| self.create_unknown_branch_error(name))?;
         let head: Branch = self.stores.get_nodes().get_object(&state.head)?;
         if state.head != self.state.branch.head {
             self.require_clean(&format!("a switch to {name:?}, which is at another commit,"))?;
@@ -259,11 +259,20 @@ impl Workspace {
             Err(error) => Err(error.into()),
         }
     }
-}
 
-fn create_unknown_branch_error(name: &str) -> Error {
-    let hint = format!(
-        "run `anabranch branch` to list the branches, or `anabranch switch -c {name}` to create it"
-    );
-    Error::refuse_with_hint(ErrorCode::NotFound, format!("there is no branch {name:?}"), hint)
+    /// Returns whether `name` means HEAD or a branch of a remote.
+    fn is_reserved_name(&self, name: &str) -> bool {
+        let names_remote = |(remote, _)| self.state.remotes.contains_key::<str>(remote);
+        name.eq_ignore_ascii_case("HEAD") || name.split_once('/').is_some_and(names_remote)
+    }
+
+    fn create_unknown_branch_error(&self, name: &str) -> Error {
+        let alternative = if validate_name("branch", name).is_err() || self.is_reserved_name(name) {
+            format!("`anabranch switch -c NAME {name}` to start one there, if that is a revision")
+        } else {
+            format!("`anabranch switch -c {name}` to create it")
+        };
+        let hint = format!("run `anabranch branch` to list the branches, or {alternative}");
+        Error::refuse_with_hint(ErrorCode::NotFound, format!("there is no branch {name:?}"), hint)
+    }
 }

@@ -68,3 +68,20 @@ fn script_writes_only_to_the_branch_that_it_switched_to() {
         assert_eq!(clone.query(sql), format!("{name}|200"));
     }
 }
+
+#[test]
+fn hint_for_an_unknown_branch_names_only_a_branch_that_can_be_created() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    for (name, expected) in [
+        ("topic", "`anabranch switch -c topic`"),
+        ("feature/topic", "`anabranch switch -c feature/topic`"),
+        ("origin/main", "`anabranch switch -c NAME origin/main`"),
+        ("HEAD~1", "`anabranch switch -c NAME HEAD~1`"),
+        ("head", "`anabranch switch -c NAME head`"),
+    ] {
+        let hint = clone.switch_branch(name).unwrap_err().get_hint().unwrap().to_string();
+        assert!(hint.contains(expected), "{hint}");
+    }
+    clone.create_branch("NAME", Some("origin/main"), true).unwrap();
+}

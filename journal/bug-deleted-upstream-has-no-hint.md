@@ -29,3 +29,4 @@ None.
 
 `hint_delivers_the_commits_of_a_branch_that_the_remote_has_deleted` in crates/client/tests/client/branches.rs, and the script
 clone/deleted_upstream_branch_has_no_hint.sh.
+`hint_for_a_clone_of_an_unknown_branch_says_how_to_list_the_branches` in crates/client/tests/client/revision_names.rs tests `clone --branch`.

@@ -61,3 +61,4 @@ Without a migration, all six orders give the lost rows in all 729 combinations. 
 The `three_parts_of_a_lost_history_give_its_rows` tests in `crates/client/tests/client/recovered_rows.rs`, and
 `third_part_of_a_lost_history_does_not_restore_a_maximum_of_the_first` in `crates/client/tests/client/backups.rs`.
 The latter fails if the graft joins the prefix (`has_lost_ancestors` in `merge/placement.rs`). That fix precedes the commit that added the test.
+`later_edit_of_a_cell_does_not_conflict_with_the_recovery_of_its_value` in `recovered_rows.rs` fails if `ours` writes the cells of every conflict.

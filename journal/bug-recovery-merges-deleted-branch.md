@@ -46,3 +46,5 @@ to its branch, and neither a clone nor a backup stores an ID of a branch. So the
 
 A model tester of the fixes found that the two branches still merge if the branch from which both started was deleted before the backup.
 `remote/recovery_merges_deleted_branch_whose_source_is_deleted` is an expected failure.
+
+`earlier_restore_does_not_count_as_the_start_of_a_recovered_branch` in `backups.rs` tests the recovery after a second restore.

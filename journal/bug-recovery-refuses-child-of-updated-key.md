@@ -26,4 +26,4 @@ In such a merge, the check relies on the authors of the reference and on the oth
 
 ## Tests
 
-The script.
+The script, and `recent_clone_supplies_a_lost_child_of_a_key_that_an_older_part_has_updated` in crates/client/tests/client/recovered_rows.rs.

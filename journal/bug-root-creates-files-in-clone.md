@@ -26,4 +26,5 @@ None.
 
 ## Tests
 
-The script, which changes the user only if root runs it.
+The script, and `files_that_root_adds_to_a_clone_of_an_earlier_release_belong_to_its_owner` in crates/cli/tests/cli/permissions.rs.
+Both change the user only if root runs them.

@@ -165,3 +165,15 @@ fn clone_stays_usable_for_its_owner_after_root_has_written_to_it() {
     let script = "./anabranch -C clone sql 'DELETE FROM t WHERE id = 1; SELECT id FROM t' --json";
     assert_eq!(host.run_as_user(1, script).expect_success().parse_json()["rows"][0]["id"], 2);
 }
+
+#[test]
+fn files_that_root_adds_to_a_clone_of_an_earlier_release_belong_to_its_owner() {
+    let host = SharedHost::start();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/0.1.0.tar.gz");
+    host.sandbox.run_shell(&format!("install -m 644 '{archive}' archive")).expect_success();
+    host.run_as_user(1, "tar -xzf archive private").expect_success();
+    host.sandbox.get_clone("private").run_json(&["status"]);
+    let owner_id = host.sandbox.get_directory().join("private").metadata().unwrap().uid();
+    host.sandbox.run_shell("test -e private/.anabranch/sentinel").expect_success();
+    host.assert_nothing_found(&format!("private ! -uid {owner_id}"));
+}

@@ -925,6 +925,28 @@ fn branch_that_another_clone_has_recovered_before_a_second_restore_is_recovered(
 }
 
 #[test]
+fn earlier_restore_does_not_count_as_the_start_of_a_recovered_branch() {
+    let mut remote = Remote::start_tracker();
+    let [mut first, mut second] = ["first", "second"].map(|name| remote.create_clone(name));
+    first.create_branch("task", None, true).unwrap();
+    first.commit_sql(INCREMENT);
+    first.sync();
+    second.switch_branch("task").unwrap();
+    back_up(&remote);
+    restore_backup(&mut remote, &mut [&mut first, &mut second]);
+    first.commit_sql(INCREMENT);
+    first.sync();
+    std::fs::remove_dir_all(remote.get_path("backup")).unwrap();
+    back_up(&remote);
+    second.commit_sql(INCREMENT);
+    second.push(PushOptions::default()).unwrap();
+    restore_backup(&mut remote, &mut [&mut first, &mut second]);
+    second.push(RECOVER).unwrap();
+    first.sync();
+    assert_eq!(first.query("SELECT sum(view_count) FROM issues"), "3");
+}
+
+#[test]
 fn branch_that_is_recovered_after_a_retirement_gets_no_later_commit_of_main() {
     let mut remote = Remote::start_tracker();
     let mut late = remote.create_clone("late");

@@ -306,3 +306,48 @@ fn revert_after_a_recovery_wins_against_a_part_that_is_recovered_later() {
     second.sync();
     assert_eq!(second.query("SELECT name FROM jobs"), "name0");
 }
+
+#[test]
+fn later_edit_of_a_cell_does_not_conflict_with_the_recovery_of_its_value() {
+    let mut remote = start_remote(1);
+    let mut first = remote.create_clone("first");
+    first.commit_sql("UPDATE jobs SET name = 'first'");
+    first.sync();
+    let mut third = remote.create_clone("third");
+    push_long_history(&third, 1);
+    let mut second = remote.create_clone("second");
+    second.commit_sql("UPDATE jobs SET name = 'second'");
+    second.sync();
+    third.sync();
+    third.commit_sql("UPDATE jobs SET name = 'third'");
+    third.sync();
+    restore_backup(&mut remote, &mut [&mut first, &mut second, &mut third]);
+    first.push(RECOVER).unwrap();
+    recover(&second, Side::Ours);
+    third.push(RECOVER).unwrap();
+    assert_eq!(remote.create_clone("new").query("SELECT name FROM jobs"), "third");
+}
+
+#[test]
+fn recent_clone_supplies_a_lost_child_of_a_key_that_an_older_part_has_updated() {
+    let migration = "CREATE TABLE parents (id INTEGER PRIMARY KEY);
+        CREATE TABLE children (id INTEGER PRIMARY KEY,
+            parent_id INTEGER REFERENCES parents ON UPDATE CASCADE, name TEXT);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, text TEXT)";
+    let mut remote = Remote::start(&[migration], "INSERT INTO parents VALUES (1)");
+    back_up(&remote);
+    let mut old = remote.create_clone("old");
+    old.commit_sql("UPDATE parents SET id = 2");
+    old.sync();
+    let lost = remote.create_clone("lost");
+    lost.commit_sql("INSERT INTO children VALUES (1, 2, 'old')");
+    lost.sync();
+    push_long_history(&lost, 1);
+    let mut recent = remote.create_clone("recent");
+    recent.commit_sql("UPDATE children SET name = 'new'");
+    recent.sync();
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    old.push(RECOVER).unwrap();
+    recover(&recent, Side::Ours);
+    assert_eq!(remote.create_clone("new").query("SELECT * FROM children"), "1|2|new");
+}

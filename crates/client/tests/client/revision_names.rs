@@ -1,6 +1,8 @@
 //! A name of a branch denotes the state that its user means.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions, ScriptOptions};
+use anabranch_client::{
+    CloneRequest, ConflictPolicy, ErrorCode, PushOptions, Repository, ScriptOptions,
+};
 
 use crate::support::{Remote, assert_fails};
 
@@ -84,4 +86,16 @@ fn hint_for_an_unknown_branch_names_only_a_branch_that_can_be_created() {
         assert!(hint.contains(expected), "{hint}");
     }
     clone.create_branch("NAME", Some("origin/main"), true).unwrap();
+}
+
+#[test]
+fn hint_for_a_clone_of_an_unknown_branch_says_how_to_list_the_branches() {
+    let remote = Remote::start_tracker();
+    let request = CloneRequest { branch: Some("mian"), ..CloneRequest::default() };
+    let path = remote.get_path("clone");
+    let result = Repository::clone_from(&remote.get_url(), &path, request, remote.get_options());
+    let error = result.map(drop).unwrap_err();
+    assert_eq!(error.get_code(), ErrorCode::NotFound);
+    let hint = error.get_hint().unwrap();
+    assert!(hint.contains("remote status") && !hint.contains("switch -c"), "{hint}");
 }

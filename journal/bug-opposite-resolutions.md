@@ -33,7 +33,8 @@ and conflicts with a concurrent revert of them. Speed was not measured. No forma
 
 ## Open
 A commit does not record which retraction belongs to which confirmation. If a resolution of commits that were still private overrules only some of the other's
-choices, a write in another row, such as the other holder of a UNIQUE value, stays retracted (`partly_overruled_resolution_keeps_neither_unique_value`).
+choices, a write in another row, such as the other holder of a UNIQUE value, stays retracted if a choice about another UNIQUE value stands.
+`merge/overruling_one_of_two_unique_choices_keeps_neither` is an expected failure.
 
 ## Tests
 The ten tests `resolutions_of_*` in `crates/client/tests/client/opposite_resolutions.rs`. Each runs one kind of conflict through 14 ways of resolving it twice

@@ -23,3 +23,14 @@ damaged chunks unreachable, but writing one row only gave 19 failures in 100. Th
 the follower had installed no checkpoint. A purge of the log waits for the append that is in flight to the stopped follower, so that
 follower could still replay the log. It then fetches only the primary tree, and the damaged part of the segment is never read. The test
 now counts only a cluster whose follower has installed a checkpoint. Every cluster must still deliver the whole head.
+
+## The disk load of the client's tests
+
+In one run of CI, the builds and all earlier tests took 8 minutes, and the 895 tests of `crates/client` then took 30. Small tests ran for over a
+minute, and four with large requests failed because their node [did not respond](bug-slow-node-is-never-reached.md). These tests start a new remote for
+each case of their matrices. While they ran for 9 minutes on another machine, beside builds and testers, its disk received 145 GB, 1.1 million flushes and
+750,000 discards. So a slow disk is the likely cause, though the disk of that run was not observed.
+
+`Remote` now keeps its node and its clones in `/dev/shm`. The tests then wrote 2.4 GB to the disk. No timeout, workload or assertion changed. None of these
+tests depends on a real sync: those of power losses and full disks inject them through the `FileSystem` trait. The tests of the other crates, the
+scripts and `fleet` still use the disk.

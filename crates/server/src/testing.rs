@@ -35,6 +35,11 @@ impl TestCluster {
     /// Like [`TestCluster::start`], with TLS if `uses_tls`, and with `limits`.
     pub fn start_with(node_count: usize, uses_tls: bool, limits: Limits) -> Self {
         let directory = tempfile::tempdir().expect("cannot create a temporary directory");
+        Self::start_in(directory, node_count, uses_tls, limits)
+    }
+
+    /// Like [`TestCluster::start_with`], with the files of the nodes in `directory`.
+    pub fn start_in(directory: TempDir, node_count: usize, uses_tls: bool, limits: Limits) -> Self {
         let addresses = create_addresses(node_count);
         let options = InitOptions { addresses, is_tls_forced: uses_tls, limits };
         let report = initialize_cluster(directory.path(), &options).expect("cannot initialize");

@@ -2,9 +2,8 @@
 
 use anabranch_client::{ConflictPolicy, ErrorCode, Options, ResetMode, Side};
 use anabranch_server::Limits;
-use anabranch_server::testing::TestCluster;
 
-use crate::support::{INCREMENT, Remote, TestClone, assert_converged, assert_fails};
+use crate::support::{INCREMENT, Remote, TestClone, assert_converged, assert_fails, start_node};
 
 const VIEW_COUNT: &str = "SELECT view_count FROM issues WHERE id = 'a'";
 
@@ -59,7 +58,7 @@ fn backlog_above_the_limit_of_a_tree_value_passes_through_pull_migrate_and_merge
 /// Starts a remote that cannot take more than 12.8 MiB of commits in one request.
 fn start_small_remote(schema: &str, rows_sql: &str) -> Remote {
     let limits = Limits { request_memory_mib: 128, cache_mib: 64, ..Limits::default() };
-    Remote::start_on(TestCluster::start_with(1, false, limits), &[schema], rows_sql)
+    Remote::start_on(start_node(limits), &[schema], rows_sql)
 }
 
 #[test]

@@ -9,6 +9,7 @@ use anabranch_client::{
     MigrationFile, MigrationSource, Options, PushOptions, Repository, Result, ResultSet, RootHash,
     SchemaVersion, ScriptOptions, ScriptReport, SyncReport, UpgradeMode,
 };
+use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
 use tempfile::TempDir;
 
@@ -62,6 +63,22 @@ pub fn create_migrations(texts: &[&str]) -> Vec<MigrationFile> {
     (1..).zip(texts).map(create_file).collect()
 }
 
+/// Creates a temporary directory, in memory if `/dev/shm` has ample space. These tests start
+/// thousands of remotes, whose syncs can saturate a disk until requests time out.
+fn create_test_directory() -> TempDir {
+    const MEMORY_DIRECTORY: &str = "/dev/shm";
+    const MIN_AVAILABLE_BYTES: u64 = 8 << 30;
+    let has_space = rustix::fs::statvfs(MEMORY_DIRECTORY)
+        .is_ok_and(|status| status.f_bavail * status.f_frsize >= MIN_AVAILABLE_BYTES);
+    let directory = has_space.then(|| tempfile::tempdir_in(MEMORY_DIRECTORY).ok()).flatten();
+    directory.unwrap_or_else(|| tempfile::tempdir().unwrap())
+}
+
+/// Starts one node with `limits`.
+pub fn start_node(limits: Limits) -> TestCluster {
+    TestCluster::start_in(create_test_directory(), 1, false, limits)
+}
+
 /// A one-node remote and a directory for its clones.
 pub struct Remote {
     pub cluster: TestCluster,
@@ -79,14 +96,18 @@ impl Remote {
 
     /// Starts a remote whose database is at version 1 of `migrations` and has `rows_sql` committed.
     pub fn start(migrations: &[&str], rows_sql: &str) -> Self {
-        Self::start_on(TestCluster::start(1), migrations, rows_sql)
+        Self::start_on(
+            start_node(Limits { cache_mib: 64, ..Limits::default() }),
+            migrations,
+            rows_sql,
+        )
     }
 
     /// Like [`Remote::start`], on the nodes of `cluster`.
     pub fn start_on(cluster: TestCluster, migrations: &[&str], rows_sql: &str) -> Self {
         let remote = Self {
             cluster,
-            directory: tempfile::tempdir().unwrap(),
+            directory: create_test_directory(),
             migrations: create_migrations(migrations),
             shares_store: false,
         };

@@ -95,9 +95,11 @@ fn require_pulled_inserts(update: &Update, parts: &[Commit]) -> Result<()> {
             }
         }
     }
-    if edits.is_empty() || state.upstream.is_none() {
+    let Some(upstream) = state.upstream.as_ref().filter(|_| !edits.is_empty()) else {
         return Ok(());
-    }
+    };
+    // A branch that was never pushed has the upstream of its source, and no remote branch to pull.
+    let command = if upstream.branch == update.state.branch_name { "pull" } else { "sync" };
     let mut sent = list_pending_commits(nodes, head, state, state.published.index)?;
     sent.retain(|it| it.is_acknowledged(state) || state.progress.has_commits_in_doubt());
     if !sent.iter().any(|it| parts.contains(&it.commit)) {
@@ -116,7 +118,7 @@ fn require_pulled_inserts(update: &Update, parts: &[Commit]) -> Result<()> {
                             table.format_key(&key),
                             table.name
                         );
-                        let hint = "run `anabranch pull`, then repeat the revert";
+                        let hint = format!("run `anabranch {command}`, then repeat the revert");
                         return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
                     }
                 }

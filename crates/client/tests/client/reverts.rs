@@ -1,6 +1,7 @@
 //! A revert that follows a resolution takes effect, or is refused.
 
 use crate::scenario::run_scenario;
+use crate::support::Remote;
 
 const SCHEMA: &str = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT,
       score INTEGER NOT NULL DEFAULT 0 MERGE SUM);
@@ -132,4 +133,23 @@ fn revert_of_an_edit_requires_a_pull_if_the_remote_may_have_moved_its_row() {
         "INSERT INTO scores (peak) VALUES (40)",
         script,
     );
+}
+
+#[test]
+fn revert_on_an_unpushed_branch_requires_a_sync_instead_of_a_pull() {
+    let remote = Remote::start(
+        &["CREATE TABLE scores (id UUID, peak INTEGER, CONTENT KEY id ON DUPLICATE KEEP)"],
+        "INSERT INTO scores (peak) VALUES (40)",
+    );
+    let clone = remote.create_clone("a");
+    clone.commit_sql("INSERT INTO scores (peak) VALUES (50)");
+    let edit = clone.commit_sql("UPDATE scores SET peak = 7").to_string();
+    clone.push(Default::default()).unwrap();
+    let get_hint = || clone.revert(&edit).unwrap_err().get_hint().unwrap();
+    assert_eq!(get_hint(), "run `anabranch pull`, then repeat the revert");
+    clone.create_branch("task", None, true).unwrap();
+    assert_eq!(get_hint(), "run `anabranch sync`, then repeat the revert");
+    clone.sync();
+    clone.revert(&edit).unwrap();
+    assert_eq!(clone.query("SELECT peak FROM scores ORDER BY peak"), "40, 50");
 }

@@ -15,8 +15,10 @@ mod stop;
 mod undeliverable;
 mod widening;
 
+use std::collections::HashSet;
+
 pub(crate) use self::resolve::{resolve_conflicts, resolve_with_sql};
-use anabranch_base::ErrorCode;
+use anabranch_base::{ErrorCode, HASH_LENGTH};
 pub use anabranch_history::Side;
 use anabranch_history::{CommitId, Conflict, ConflictOrigin, Resolution};
 use anabranch_store::ChunkHash;
@@ -97,6 +99,8 @@ pub(crate) struct Merging<'a> {
     lists_all_conflicts: bool,
     fetches_history: bool,
     accepts_consequences: bool,
+    /// The hash of each choice that this command has applied, with the resolutions before it.
+    applied_choices: HashSet<[u8; HASH_LENGTH]>,
 }
 
 impl<'a> Merging<'a> {
@@ -115,6 +119,7 @@ impl<'a> Merging<'a> {
             lists_all_conflicts: false,
             fetches_history: true,
             accepts_consequences: false,
+            applied_choices: HashSet::new(),
         }
     }
 

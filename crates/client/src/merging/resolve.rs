@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use anabranch_base::ErrorCode;
+use anabranch_base::{ErrorCode, HASH_LENGTH, compute_hash, encode};
 use anabranch_history::{
     Changeset, CommitId, Conflict, ConflictKind, ConflictOrigin, History, HistoryError, Resolution,
     WriteKind,
@@ -186,6 +186,7 @@ impl Merging<'_> {
             .iter()
             .filter(|it| earlier.contains(&(it.version, &it.rows, &it.message)));
         let remaining: Vec<_> = remaining.cloned().collect();
+        self.require_new_choice(stop, &remaining)?;
         match self.choose_side(stop, &remaining, side) {
             Err(error) if error.get_code() == ErrorCode::Conflict => Ok(Vec::new()),
             result => result.map(|()| remaining),
@@ -270,6 +271,20 @@ impl Merging<'_> {
         Ok(())
     }
 
+    /// Returns the hash of a choice for `conflicts`. Fails if this command has applied that choice to the
+    /// same resolutions: an automatic resolution has undone it, and would do so in every further round.
+    fn require_new_choice(&self, stop: &Stop, conflicts: &[Conflict]) -> Result<[u8; HASH_LENGTH]> {
+        let hash = compute_hash(&encode(&(stop.stage, &self.resolutions, conflicts)));
+        match conflicts.first().filter(|_| self.applied_choices.contains(&hash)) {
+            None => Ok(hash),
+            Some(Conflict { message, .. }) => Err(Error::refuse_with_hint(
+                ErrorCode::Conflict,
+                format!("the conflict returns after each choice of that side: {message}"),
+                "choose the other side, or delete the conflicting row with `anabranch resolve --sql`",
+            )),
+        }
+    }
+
     /// Makes `side` win `conflicts`, which are some or all of those of `stop`.
     pub(super) fn choose_side(
         &mut self,
@@ -288,6 +303,7 @@ impl Merging<'_> {
         if side == Side::Ours {
             self.check_uncommitted_key_updates(stop, conflicts)?;
         }
+        let choice_hash = self.require_new_choice(stop, conflicts)?;
         let merge = stop.to_merge(self.update.get_history());
         let resolution = &mut self.resolutions[stop.stage];
         let choose_side = |it: &mut Resolution| it.choose_side(&merge, conflicts, side);
@@ -296,7 +312,7 @@ impl Merging<'_> {
                 format!("the rows of that side do not resolve the conflict: {message}")
             }
             Err(error @ HistoryError::RefusedChoice(_)) => error.to_string(),
-            result => return Ok(result.map(drop)?),
+            result => return Ok(result.map(|_| _ = self.applied_choices.insert(choice_hash))?),
         };
         let mut hint =
             "choose the other side, or correct the rows with `anabranch resolve --sql`".to_owned();

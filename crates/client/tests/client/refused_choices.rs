@@ -163,3 +163,30 @@ fn child_merges_with_the_restoration_of_an_equal_key_update() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn choice_that_an_automatic_resolution_undoes_is_refused() {
+    let schema = "CREATE TABLE projects (id INTEGER PRIMARY KEY);
+        CREATE TABLE issues (id INTEGER PRIMARY KEY,
+          project INTEGER REFERENCES projects ON DELETE CASCADE, title TEXT);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE)";
+    let rows = "INSERT INTO projects VALUES (1); INSERT INTO issues VALUES (2, 1, 'old')";
+    for (resolution, expected) in [("theirs", "old|1|1"), ("DELETE FROM issues", "new|0|0")] {
+        let script = format!(
+            "a push INSERT INTO comments VALUES (1, 2)
+             b commit DELETE FROM projects
+             all migrate
+             b commit INSERT INTO issues (id, title) VALUES (2, 'new')
+             b choose ours => conflict
+             b resolve ours => conflict
+             b resolve ours issues => conflict
+             b conflicts => foreign_key
+             b SELECT title FROM issues => new
+             b resolve {resolution}
+             b sync
+             remote SELECT title, (SELECT count(*) FROM projects), (SELECT count(*) FROM comments) \
+               FROM issues => {expected}"
+        );
+        run_scenario(schema, rows, &script);
+    }
+}

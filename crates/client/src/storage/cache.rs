@@ -67,11 +67,18 @@ impl StateCache {
         contents.stores.clone()
     }
 
-    /// Returns the current fingerprints. If they have changed, everything cached is dropped.
+    /// Returns the current fingerprints. If they have changed, or the clone's own store was replaced,
+    /// everything cached is dropped.
     pub fn revalidate(&self, options: &Options) -> Result<Fingerprints> {
         let mut contents = self.contents.lock();
         let fingerprints = Fingerprints::read(&contents.stores, &self.state_file)?;
-        if contents.fingerprints.is_some_and(|known| known != fingerprints) {
+        // A write through a stale handle would go to a deleted segment.
+        let is_stale = contents.stores.get_own_store().is_stale()?;
+        if is_stale {
+            // This fails if the whole clone was moved or deleted.
+            self.state_file.is_current(&contents.stored)?;
+        }
+        if is_stale || contents.fingerprints.is_some_and(|known| known != fingerprints) {
             (contents.stores, contents.workspace) = (contents.stores.reopen(options)?, None);
         }
         Ok(*contents.fingerprints.insert(fingerprints))

@@ -181,6 +181,23 @@ fn open_handle_follows_a_clone_that_is_restored_in_place() {
 }
 
 #[test]
+fn open_handle_writes_to_the_moved_store_of_its_clone() {
+    run_with_both_stores(|remote| {
+        let served = remote.create_clone("clone");
+        served.commit_sql(&format_event_insert(5000));
+        let (store, moved) =
+            (served.get_directory().join(".anabranch/store"), remote.get_path("moved"));
+        copy_directory(&store, &moved);
+        fs::remove_dir_all(&store).unwrap();
+        std::os::unix::fs::symlink(&moved, &store).unwrap();
+        served.commit_sql("UPDATE events SET kind = hex(randomblob(40))");
+        let other = remote.open_clone("clone", remote.get_options());
+        assert_eq!(other.query("SELECT count(*) FROM events WHERE length(kind) = 80"), "5002");
+        other.verify().unwrap();
+    });
+}
+
+#[test]
 fn restored_clone_downloads_what_the_store_has_collected_since() {
     for restore in [Restore::InPlace, Restore::ByReplacement] {
         let remote = start_remote();

@@ -167,6 +167,15 @@ impl DiskStore {
         Self::open_shared(self.shared.file_system.clone(), self.directory())
     }
 
+    /// Returns whether the directory no longer has the files that this handle has open, as after a move
+    /// to another file system.
+    pub fn is_stale(&self) -> Result<bool> {
+        match self.shared.control.check_identity() {
+            Err(StoreError::StaleHandle(_)) => Ok(true),
+            result => result.map(|()| false),
+        }
+    }
+
     /// Adds new segments to this view. To keep a snapshot that a state file names readable, read
     /// the file and then refresh, both under one [`WriteGuard`].
     pub fn refresh(&self) -> Result<()> {

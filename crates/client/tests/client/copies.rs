@@ -289,3 +289,14 @@ fn new_clone_ignores_a_mirror_whose_chunks_a_restore_has_removed() {
     assert_eq!(clone.query(EVENT_COUNT), "3002");
     clone.verify().unwrap();
 }
+
+#[test]
+fn store_keeps_the_unrelated_files_of_its_directory() {
+    let remote = Remote { shares_store: true, ..Remote::start_tracker() };
+    let directory = remote.get_store_directory().unwrap();
+    fs::create_dir(&directory).unwrap();
+    let paths = ["verified-users", "generation-1", "generation-z"].map(|name| directory.join(name));
+    paths.iter().for_each(|path| fs::write(path, "text").unwrap());
+    remote.create_clone("clone").sync();
+    paths.iter().for_each(|path| assert_eq!(fs::read_to_string(path).unwrap(), "text"));
+}

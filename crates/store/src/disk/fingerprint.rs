@@ -175,8 +175,10 @@ impl DiskStore {
 
     fn list_files_with_prefix(&self, prefix: &str) -> Result<Vec<PathBuf>> {
         let mut files = self.list_subdirectory("")?;
-        // A file with an extension is still being written.
-        files.retain(|(name, path)| name.starts_with(prefix) && path.extension().is_none());
+        // Any other file is still being written, or belongs to the user of the directory.
+        let is_suffix =
+            |it: &str| it.len() == 16 && it.bytes().all(|byte| byte.is_ascii_hexdigit());
+        files.retain(|(name, _)| name.strip_prefix(prefix).is_some_and(is_suffix));
         Ok(files.into_iter().map(|(_, path)| path).collect())
     }
 

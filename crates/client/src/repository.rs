@@ -58,6 +58,7 @@ impl Repository {
     /// [`Repository::repair`] can fill it.
     pub fn open_for_repair(directory: &Path, options: Options) -> Result<Self> {
         Self::assemble(options, |options, _, maintenance| {
+            CloneStorage::require_store_directories(directory, &options)?;
             CloneStorage::open(directory, options, maintenance, DiskStore::open_for_repair)
         })
         .map_err(maintenance::explain_failed_repair)

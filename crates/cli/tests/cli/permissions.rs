@@ -177,3 +177,20 @@ fn files_that_root_adds_to_a_clone_of_an_earlier_release_belong_to_its_owner() {
     host.sandbox.run_shell("test -e private/.anabranch/sentinel").expect_success();
     host.assert_nothing_found(&format!("private ! -uid {owner_id}"));
 }
+
+#[test]
+fn repair_by_root_leaves_a_deleted_store_usable_for_the_owner_of_its_clone() {
+    let host = SharedHost::start();
+    host.run_as_user(1, "./anabranch clone $URL clone --store store && rm -r store")
+        .expect_success();
+    let repair = || host.sandbox.get_clone("clone").run_command(&["verify", "--repair"]);
+    if !repair().status.success() {
+        host.run_as_user(1, "mkdir store").expect_success();
+        repair().expect_success();
+    }
+    let script = "./anabranch -C clone sql 'SELECT count(parity) AS n FROM t' --json";
+    assert_eq!(
+        host.run_as_user(1, script).expect_success().parse_json()["rows"][0]["n"],
+        ROW_COUNT
+    );
+}

@@ -91,6 +91,37 @@ impl CloneStorage {
         Ok(Self::assemble(directory, stores, state_file, stored, options, maintenance))
     }
 
+    /// Fails if root would have to create the directory of a store for another user's clone, who could
+    /// then not use it. Root must not give that user a path that only the clone's state names.
+    pub fn require_store_directories(directory: &Path, options: &Options) -> Result<()> {
+        let file_system = &options.file_system;
+        if file_system.get_user_id() != Some(0) {
+            return Ok(());
+        }
+        let directory = find_clone_directory(&**file_system, directory)?;
+        let state_path = get_state_path(&directory);
+        let metadata = file_system.get_metadata(&state_path).with_path("stat", &state_path)?;
+        let owner_id = metadata.permissions.user_id;
+        if owner_id == 0 {
+            return Ok(());
+        }
+        let state = decode_state(&StateFile::open(Arc::clone(file_system), &state_path)?.read()?)?;
+        let own = directory.join(METADATA_DIRECTORY).join(STORE_DIRECTORY);
+        for path in state.store_directory.iter().chain([&own]) {
+            if !file_system.exists(path).with_path("examine", path)? {
+                return Err(Error::refuse_with_hint(
+                    ErrorCode::Usage,
+                    format!(
+                        "the store {} is gone, and the clone's owner, user {owner_id}, could not use one that root creates",
+                        path.display()
+                    ),
+                    "run `anabranch verify --repair` as that user, or first create that directory for them",
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Implements [`crate::Repository::find_store_directory`].
     pub fn find_store_directory(directory: &Path) -> Result<PathBuf> {
         let directory = find_clone_directory(&OsFileSystem, directory)?;

@@ -357,6 +357,16 @@ impl Repository {
         sync::sync_branch(&self.storage, &self.connections, remote, policy)
     }
 
+    /// Like [`Repository::sync`], after the script that returned `report`. It fails with `cancelled` if
+    /// another process has switched away from the script's branch since.
+    pub fn sync_script(
+        &self,
+        report: &crate::ScriptReport,
+        policy: ConflictPolicy,
+    ) -> Result<SyncReport> {
+        sync::sync_script(&self.storage, &self.connections, report.branch_name.as_deref(), policy)
+    }
+
     /// Pushes the unacknowledged commits. What the clone reads does not change.
     pub fn push(&self, options: PushOptions) -> Result<SyncReport> {
         sync::push_branch(&self.storage, &self.connections, options)

@@ -44,6 +44,8 @@ pub struct ScriptReport {
     pub push: Option<SyncReport>,
     /// How often the script ran again because its claim was stale.
     pub rerun_count: u32,
+    /// The branch on which it ended, for [`crate::Repository::sync_script`]. A claim has none.
+    pub branch_name: Option<String>,
 }
 
 impl Connection {
@@ -90,6 +92,8 @@ impl Connection {
             Ok(ScriptReport {
                 changed_row_count: row_counts.iter().sum(),
                 commit,
+                branch_name: (self.transaction.as_ref())
+                    .map(|it| it.get_workspace().state.branch_name.clone()),
                 ..ScriptReport::default()
             })
         });
@@ -130,6 +134,7 @@ impl Connection {
                     commit,
                     push: Some(push),
                     rerun_count,
+                    branch_name: None,
                 })
             });
             self.end_transaction(false)?;

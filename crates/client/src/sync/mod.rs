@@ -59,7 +59,28 @@ pub(crate) fn sync_branch(
     remote: Option<&str>,
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
-    run_command(storage, connections, remote, |exchange| push_and_pull(exchange, policy))
+    run_command(Update::begin(storage)?, connections, remote, |exchange| {
+        push_and_pull(exchange, policy)
+    })
+}
+
+/// Implements [`crate::Repository::sync_script`].
+pub(crate) fn sync_script(
+    storage: &CloneStorage,
+    connections: &ConnectionCache,
+    branch_name: Option<&str>,
+    policy: ConflictPolicy,
+) -> Result<SyncReport> {
+    let update = Update::begin(storage)?;
+    let current_name = &update.state.branch_name;
+    if let Some(name) = branch_name.filter(|name| name != current_name) {
+        return Err(Error::refuse_with_hint(
+            crate::ErrorCode::Cancelled,
+            format!("another process switched from the branch {name:?} to {current_name:?}"),
+            format!("run `anabranch switch {name}`, then repeat the command"),
+        ));
+    }
+    run_command(update, connections, None, |exchange| push_and_pull(exchange, policy))
 }
 
 /// Implements [`crate::Repository::push`].
@@ -68,7 +89,7 @@ pub(crate) fn push_branch(
     connections: &ConnectionCache,
     options: PushOptions,
 ) -> Result<SyncReport> {
-    run_command(storage, connections, options.remote, |exchange| {
+    run_command(Update::begin(storage)?, connections, options.remote, |exchange| {
         push_or_stop(exchange, options)?;
         // Only a pull settles an accepted claim that has local writes.
         match exchange.update.has_claim_with_local_writes()? {
@@ -85,7 +106,7 @@ pub(crate) fn pull_branch(
     remote: Option<&str>,
     policy: ConflictPolicy,
 ) -> Result<SyncReport> {
-    run_command(storage, connections, remote, |exchange| {
+    run_command(Update::begin(storage)?, connections, remote, |exchange| {
         select_upstream(exchange, Attachment::Pull)?;
         pull_entries(exchange, None, policy, None)
     })
@@ -134,12 +155,11 @@ impl Update {
 /// Runs `steps`. If they have moved commits to a branch, they run again for the other commits. The
 /// first error is still the result, because no later command repeats it.
 fn run_command(
-    storage: &CloneStorage,
+    update: Update,
     connections: &ConnectionCache,
     remote: Option<&str>,
     steps: impl Fn(&mut Exchange) -> StepResult<()>,
 ) -> Result<SyncReport> {
-    let update = Update::begin(storage)?;
     Exchange::run_operation(update, connections, remote, LockPolicy::Release, |exchange| {
         let result = exchange.run_with_restarts(&steps).inspect_err(|error| {
             if let Error::SchemaVersion(VersionError::Undeliverable { .. }) = error {

@@ -99,3 +99,18 @@ fn hint_for_a_clone_of_an_unknown_branch_says_how_to_list_the_branches() {
     let hint = error.get_hint().unwrap();
     assert!(hint.contains("remote status") && !hint.contains("switch -c"), "{hint}");
 }
+
+#[test]
+fn sync_of_a_script_fails_if_another_process_has_left_its_branch() {
+    let remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    clone.create_branch("draft", None, false).unwrap();
+    let options = ScriptOptions { commit_message: Some("edit"), ..ScriptOptions::default() };
+    let report = clone.run_script("INSERT INTO issues (id) VALUES ('c')", options).unwrap();
+    remote.open_clone("clone", remote.get_options()).switch_branch("draft").unwrap();
+    assert_fails(clone.sync_script(&report, ConflictPolicy::Stop), ErrorCode::Cancelled);
+    let script = "SELECT anabranch_switch('main'); INSERT INTO issues (id) VALUES ('d')";
+    let report = clone.run_script(script, options).unwrap();
+    clone.sync_script(&report, ConflictPolicy::Stop).unwrap();
+    assert_eq!(remote.create_clone("new").query("SELECT id FROM issues"), "a, b, c, d");
+}

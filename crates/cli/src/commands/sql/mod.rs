@@ -117,7 +117,8 @@ pub fn run(mut arguments: Arguments, context: &mut Context) -> Result<()> {
     )?;
     drop(connection);
     let sync = || {
-        let result = repository.sync(None, arguments.on_conflict.unwrap_or_default().get_policy());
+        let result =
+            repository.sync_script(&report, arguments.on_conflict.unwrap_or_default().get_policy());
         result.map_err(|error| describe_sync_failure(error.into(), report.commit))
     };
     let sync_report = arguments.sync.then(sync).transpose()?;

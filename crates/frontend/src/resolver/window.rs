@@ -33,14 +33,16 @@ pub(super) fn resolve_window(
     }
     let scope = Scope { allows_window: false, ..*scope };
     let environment = scope.get_environment();
-    Ok(Window {
+    let window = Window {
         partition_by: resolve_expressions(context, environment, partition_by)?,
         order_by: resolve_sort_terms(context, environment, order_by)?,
         frame: frame
             .as_ref()
             .map(|frame| resolve_frame(context, environment, frame))
             .transpose()?,
-    })
+    };
+    context.inference.check_range_frame(&window)?;
+    Ok(window)
 }
 
 fn resolve_frame(

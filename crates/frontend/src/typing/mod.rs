@@ -21,7 +21,8 @@ pub use value_type::ValueType;
 
 use self::parameters::{QueryColumn, can_yield_operand, list_result_values};
 use crate::{
-    Catalog, CompoundOperator, Expression, ExpressionKind, NodeId, Query, Result, StatementError,
+    Catalog, CompoundOperator, Expression, ExpressionKind, FrameUnit, NodeId, Query, Result,
+    StatementError, Window,
 };
 
 /// What a statement implies about one of its parameters.
@@ -206,6 +207,24 @@ impl Inference {
     /// Fails with `message` unless the text is stored, in which case it keeps SQLite's result.
     fn refuse_new_text(&self, message: String) -> Result<()> {
         if self.is_new_text { Err(StatementError::Invalid(message)) } else { Ok(()) }
+    }
+
+    /// Refuses an offset of a `RANGE` frame over times, which SQLite would ignore because they are text.
+    pub fn check_range_frame(&self, window: &Window) -> Result<()> {
+        let has_offset = window.frame.as_ref().is_some_and(|frame| {
+            frame.unit == FrameUnit::Range && frame.bounds.iter().any(|it| it.offset.is_some())
+        });
+        let key_type = unite_types(window.order_by.iter().map(|term| &term.expression));
+        let time_types = ValueType::TIMESTAMP | ValueType::DATE_TEXT | ValueType::DATE_PART;
+        if !has_offset
+            || !key_type.intersects(time_types)
+            || key_type.intersects(ValueType::ANY_NUMBER)
+        {
+            return Ok(());
+        }
+        self.refuse_new_text(
+            "a RANGE frame with an offset cannot be ordered by a time; order it by unixepoch() or julianday()".into(),
+        )
     }
 
     /// Refuses arithmetic on a TIMESTAMP, for which SQLite would take the year alone.

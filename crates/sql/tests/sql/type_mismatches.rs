@@ -146,3 +146,21 @@ fn parameter_is_a_date_only_if_each_use_casts_it_to_one() {
         assert_eq!(description.date_parameters == [0], is_date, "{condition}");
     }
 }
+
+#[test]
+fn range_frame_with_an_offset_is_refused_over_times() {
+    let mut database = create_database();
+    let format_query = |key, frame| format!("SELECT count(*) OVER (ORDER BY {key} {frame}) FROM t");
+    for key in ["at", "date(at)", "coalesce(at, now())"] {
+        let error = database.get_error(&format_query(key, "RANGE 86400 PRECEDING")).to_string();
+        assert!(error.contains("unixepoch()"), "{key}: {error}");
+    }
+    for (key, frame) in [
+        ("unixepoch(at)", "RANGE 86400 PRECEDING"),
+        ("at", "RANGE UNBOUNDED PRECEDING"),
+        ("at", "ROWS 1 PRECEDING"),
+        ("at", "GROUPS 1 PRECEDING"),
+    ] {
+        assert_eq!(database.query_with(&format_query(key, frame), &[]), "1", "{key} {frame}");
+    }
+}

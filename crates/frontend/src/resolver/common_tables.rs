@@ -3,8 +3,8 @@
 //! As in SQLite, an unused common table is never checked, and a used one sees the queries that
 //! enclose its use. It is resolved only once unless it refers to one of them.
 
-use std::cell::RefCell;
-use std::collections::HashMap;
+use std::cell::{Cell, RefCell};
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use anabranch_table::View;
@@ -23,6 +23,10 @@ pub(super) struct WithClause<'e> {
     /// By name, in lower case.
     tables: HashMap<String, (&'e syntax::CommonTable<'e>, RefCell<State>)>,
     outer: Environment<'e>,
+    /// The names of those whose rows have random values.
+    random_tables: RefCell<HashSet<String>>,
+    /// Whether further uses are in queries that compute the tables again for each written row.
+    pub is_recomputed: Cell<bool>,
 }
 
 #[derive(Clone)]
@@ -44,7 +48,7 @@ impl<'e> WithClause<'e> {
                 return Err(StatementError::Invalid(message));
             }
         }
-        Ok(Self { tables, outer })
+        Ok(Self { tables, outer, random_tables: RefCell::default(), is_recomputed: false.into() })
     }
 
     pub fn get_environment(&self) -> Environment<'_> {
@@ -65,13 +69,35 @@ pub(super) fn resolve_common_table(
     let mut clauses = std::iter::successors(environment.with, |clause| clause.outer.with);
     let found = clauses.find_map(|clause| Some((clause, clause.tables.get(name)?)));
     let Some((clause, (table, state))) = found else { return Ok(None) };
+    let earlier_count = context.random_use_count;
+    let definition = resolve_use(context, environment, clause, table, state)?;
+    if context.random_use_count > earlier_count || clause.random_tables.borrow().contains(name) {
+        if clause.is_recomputed.get() {
+            return Err(StatementError::Invalid(format!(
+                "RETURNING and ON CONFLICT cannot read the common table {}, whose random values would be computed again; read the written column or that of `excluded`",
+                table.name
+            )));
+        }
+        clause.random_tables.borrow_mut().insert(name.to_owned());
+        context.random_use_count += 1;
+    }
+    Ok(Some(definition))
+}
+
+fn resolve_use(
+    context: &mut Context<'_>,
+    environment: Environment<'_>,
+    clause: &WithClause<'_>,
+    table: &syntax::CommonTable<'_>,
+    state: &RefCell<State>,
+) -> Result<Definition> {
     match &*state.borrow() {
         State::Unresolved => {}
         State::Resolving => {
             return Err(StatementError::Invalid(format!("circular reference: {}", table.name)));
         }
         State::Resolved(definition) => {
-            return context.budget.add_subtree(definition.size).map(|()| Some(definition.clone()));
+            return context.budget.add_subtree(definition.size).map(|()| definition.clone());
         }
     }
     state.replace(State::Resolving);
@@ -81,7 +107,7 @@ pub(super) fn resolve_common_table(
     let is_shared = earlier_counts == environment.list_reference_counts();
     let shared = result.as_ref().ok().filter(|_| is_shared);
     state.replace(shared.cloned().map_or(State::Unresolved, State::Resolved));
-    result.map(Some)
+    result
 }
 
 fn resolve_definition(

@@ -24,6 +24,8 @@ pub(super) struct Context<'c> {
     pub table_columns: BTreeMap<TableId, Arc<[Column]>>,
     /// The views that the statement has used, by name. One that is being resolved is `None`.
     pub views: HashMap<&'c str, Option<Definition>>,
+    /// The calls of `random()` and `randomblob()` so far, and the uses of common tables that have one.
+    pub random_use_count: usize,
 }
 
 impl<'c> Context<'c> {
@@ -39,6 +41,7 @@ impl<'c> Context<'c> {
             budget: Budget { written_node_count: parsed.size, ..Budget::default() },
             table_columns: BTreeMap::new(),
             views: HashMap::new(),
+            random_use_count: 0,
             occurrences: Occurrences::default(),
         }
     }

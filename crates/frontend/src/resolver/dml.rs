@@ -34,6 +34,7 @@ pub(super) fn resolve_dml(context: &mut Context<'_>, dml: &syntax::Dml<'_>) -> R
     let (verb, (selection, assigned_columns)) = match &dml.action {
         DmlAction::Insert(insert) => {
             let rows = target.select_new_rows(context, insert)?;
+            with.is_recomputed.set(true);
             for upsert in &insert.upserts {
                 upserts.push(target.resolve_upsert(context, upsert)?);
             }
@@ -46,6 +47,7 @@ pub(super) fn resolve_dml(context: &mut Context<'_>, dml: &syntax::Dml<'_>) -> R
             (DmlVerb::Delete, target.select_matched_rows(context, change, &dml.ordering)?)
         }
     };
+    with.is_recomputed.set(true);
     let has_returning = !dml.returning.is_empty();
     let returning = has_returning.then(|| target.resolve_returning(context, &dml.returning));
     Ok(Mutation {

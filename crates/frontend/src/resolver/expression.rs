@@ -147,6 +147,7 @@ fn resolve_call(
     let mut call = Box::<Call>::default();
     call.name = syntax.name.to_ascii_lowercase();
     call.is_distinct = syntax.is_distinct;
+    context.random_use_count += usize::from(matches!(call.name.as_str(), "random" | "randomblob"));
     call.is_aggregate = syntax.window.is_none() && is_aggregate(&call.name, arguments.len());
     let earlier_counts = call.is_aggregate.then(|| environment.list_reference_counts());
     let arguments = resolve_expressions(context, environment, arguments)?;

@@ -187,3 +187,23 @@ fn statement_larger_than_the_write_buffer_keeps_constraints_and_indexes() {
     );
     assert_eq!(database.query("SELECT n FROM t WHERE name = 'n40001'"), "40000");
 }
+
+#[test]
+fn returning_and_upserts_do_not_compute_a_random_common_table_again() {
+    let mut database = Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)");
+    database.execute("INSERT INTO t VALUES (1, 0)");
+    let with =
+        "WITH r (v) AS (SELECT random()), copy (v) AS (SELECT v FROM r), c (v) AS (SELECT 7)";
+    let upsert = "INSERT INTO t VALUES (1, (SELECT v FROM r)) ON CONFLICT DO UPDATE SET n =";
+    for statement in [
+        "UPDATE t SET n = (SELECT v FROM r) RETURNING (SELECT v FROM r)",
+        "UPDATE t SET n = (SELECT v FROM r) RETURNING (SELECT v FROM copy)",
+        "DELETE FROM t RETURNING (SELECT v FROM r)",
+        &format!("{upsert} (SELECT v FROM r)"),
+    ] {
+        let error = database.get_error(&format!("{with} {statement}")).to_string();
+        assert!(error.contains("random values"), "{statement}: {error}");
+    }
+    let sql = format!("{with} {upsert} excluded.n RETURNING (SELECT v FROM c), typeof(random())");
+    assert!(database.query(&sql).starts_with('7'));
+}

@@ -232,7 +232,7 @@ impl Validator<'_> {
         }
         write.original_key.iter().try_for_each(|key| validate_key(table, key))?;
         let is_mark = |id: ColumnId| match write.delta {
-            RowDelta::Insert(_) => id == ReadColumns::FORMER_KEY,
+            RowDelta::Insert(_) => id == ReadColumns::FORMER_KEY || is_dropped_column(table, id),
             RowDelta::Update(_) => id == ReadColumns::DELETED_PARENT,
             RowDelta::Delete(_) => write.is_direct_delete(),
         };
@@ -315,7 +315,9 @@ impl Validator<'_> {
         write
             .read_columns
             .iter()
-            .filter(|id| !ReadColumns::PSEUDOCOLUMNS.contains(id))
+            .filter(|&&id| {
+                !ReadColumns::PSEUDOCOLUMNS.contains(&id) && !is_dropped_column(table, id)
+            })
             .try_for_each(|&id| validate_cell(table, id, &Value::Null).map(drop))
     }
 
@@ -401,4 +403,10 @@ fn validate_cell(
         table.validate_cell(index, value.as_value_ref()).map_err(reject)?;
     }
     Ok(index)
+}
+
+/// Returns whether `table` once had the column `id`. In an earlier release, an insert listed such a column
+/// as read if its script had read and dropped it. No merge looks up a read column that the table lacks.
+fn is_dropped_column(table: &TableSchema, id: ColumnId) -> bool {
+    id < table.next_column_id && table.get_column_index(id).is_none()
 }

@@ -195,6 +195,33 @@ fn writes_that_do_not_fit_the_schema_are_refused() {
 }
 
 #[test]
+fn insert_that_lists_a_dropped_column_as_read_is_accepted() {
+    let first = Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER)");
+    let schema = first.history.get_head(&first.branch).unwrap().schema;
+    let dropped = schema.find_table("t").unwrap().columns[1].id;
+    let second = first.migrate("ALTER TABLE t DROP COLUMN a");
+    let remote = second.migrate("ALTER TABLE t REKEY id FROM (b)");
+    let clones = [first, second.clone(), remote.clone()];
+    let statements = ["INSERT INTO t (id, b) VALUES (1, 1)", "INSERT INTO t (id, b) VALUES (1, 2)"];
+    let later_commits =
+        clones[..2].iter().flat_map(|clone| statements.map(|sql| clone.commit(sql)));
+    let scenario = Scenario { remote, later_commits: later_commits.collect(), clones };
+    for clone in [second.clone(), second.with_bulk_writes()] {
+        let add_read =
+            |content: &mut CommitContent, column| match &mut content.changesets[0].tables[0].1 {
+                TableWrites::Rows(writes) => writes[0].relative_columns.push(column),
+                TableWrites::Bulk(write) => write.read_columns.push(column),
+            };
+        let commit = clone.commit(statements[0]);
+        scenario.assert_refused(&commit, ErrorCode::InvalidInput, |c| add_read(c, ColumnId(99)));
+        let mut content = CommitContent::clone(&commit);
+        add_read(&mut content, dropped);
+        let result = scenario.push(&Commit::new(content));
+        assert!(matches!(result, PushResult::Accepted { .. }), "{result:?}");
+    }
+}
+
+#[test]
 fn malformed_bulk_trees_are_refused() {
     let scenario = Scenario::new();
     let commit = scenario.commit_in_bulk(3, "UPDATE t SET n = 7");

@@ -2,27 +2,48 @@
 //!
 //! In a `unique` conflict several rows have one value, so an action of one reaches the children of all.
 
+use std::collections::BTreeMap;
+
 use anabranch_base::ErrorCode;
 use anabranch_history::{Conflict, ConflictKind, ConflictedMerge, Side};
-use anabranch_sql::{ReadColumns, ReadLog};
+use anabranch_sql::{ReadColumns, ReadLog, RowOrigin};
 use anabranch_table::{ColumnId, ForeignKeyAction, Row, RowId, Snapshot, TableSchema, Value};
 use itertools::Itertools;
 
 use crate::{Error, Result};
 
+/// The rows whose primary keys statements have updated, by their former keys.
+pub(super) type MovedRows = BTreeMap<RowId, RowId>;
+
+/// Returns the rows that have another primary key after the statements with the log `reads`.
+pub(super) fn index_moved_rows(reads: &ReadLog) -> MovedRows {
+    let find_move = |row: RowId| match reads.get_origin(&row)? {
+        RowOrigin::Key(key) => Some((RowId { table: row.table, key: key.clone() }, row)),
+        RowOrigin::Inserted => None,
+    };
+    reads.list_tracked_keys().into_iter().filter_map(find_move).collect()
+}
+
 /// Fails if the statements that turned `merged` into `edited` took a duplicate value from one row, and
-/// its action has changed the child of another. `reads` is their log.
+/// its action has changed the child of another. `reads` is their log, and `moved_rows` its key updates.
 pub(super) fn check_children_of_duplicates(
     merge: &ConflictedMerge,
     conflict: &Conflict,
     [merged, edited]: [&Snapshot; 2],
     reads: &ReadLog,
+    moved_rows: &MovedRows,
 ) -> Result<()> {
     let (ConflictKind::Unique, Some(first)) = (conflict.kind, conflict.rows.first()) else {
         return Ok(());
     };
     let (nodes, table) = (merge.history.get_nodes(), merged.schema.require_table(first.table)?);
     let get_row = |rows: &Snapshot, id: &RowId| rows.get_row(nodes, id.table, &id.key);
+    let get_edited_row = |id: &RowId| match moved_rows.get(id) {
+        Some(moved) => get_row(edited, moved),
+        // Another row has taken the key of a deleted one.
+        None if matches!(reads.get_origin(id), Some(RowOrigin::Key(_))) => Ok(None),
+        None => get_row(edited, id),
+    };
     for (child_table, key) in merged.schema.list_references_to(table.id) {
         let get_value = |row| select_values(table, &key.parent_columns, row);
         let get_reference = |row| select_values(child_table, &key.columns, row);
@@ -35,7 +56,7 @@ pub(super) fn check_children_of_duplicates(
         let (mut holders, mut is_released) = (Vec::new(), false);
         for id in &conflict.rows {
             if get_value(get_row(merged, id)?) == duplicate {
-                let value = get_value(get_row(edited, id)?);
+                let value = get_value(get_edited_row(id)?);
                 is_released |= value != duplicate;
                 let keeps_children = value == duplicate
                     || (value.is_some()
@@ -49,8 +70,9 @@ pub(super) fn check_children_of_duplicates(
         }
         for child_key in merged.find_keys(nodes, child_table, &key.columns, values, usize::MAX)? {
             let child = RowId { table: child_table.id, key: child_key };
-            let read = reads.get_read_columns(&child);
-            let reference = get_reference(get_row(edited, &child)?);
+            let current = moved_rows.get(&child).filter(|_| !has_key_column).unwrap_or(&child);
+            let read = reads.get_read_columns(current);
+            let reference = get_reference(get_row(edited, current)?);
             let has_action = |action| [key.on_delete, key.on_update].contains(&action);
             let may_be_action = match &reference {
                 None if read.has_former_key() => {

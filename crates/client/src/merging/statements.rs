@@ -15,7 +15,7 @@ use anabranch_table::{
 use itertools::Itertools;
 
 use super::Merging;
-use super::duplicate_parents::check_children_of_duplicates;
+use super::duplicate_parents::{check_children_of_duplicates, index_moved_rows};
 use super::stop::Stop;
 use crate::{Error, Result};
 
@@ -105,12 +105,14 @@ impl Merging<'_> {
         let merged = history.get_head_at(&stop.conflicted, version)?;
         let Transaction { snapshot: edited, reads, read_set, .. } =
             self.run_statements(&merged, sql)?;
+        let moved_rows = index_moved_rows(&reads);
         for conflict in &stop.conflicts {
             check_children_of_duplicates(
                 &stop.to_merge(history),
                 conflict,
                 [&merged, &edited],
                 &reads,
+                &moved_rows,
             )?;
         }
         let read_set = read_set.unwrap_or_default();

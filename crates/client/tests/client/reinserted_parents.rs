@@ -226,6 +226,28 @@ fn sql_resolution_of_a_duplicate_value_does_not_cascade_to_the_child_of_the_othe
 }
 
 #[test]
+fn sql_resolution_of_a_duplicate_value_follows_updated_primary_keys() {
+    let rename = "UPDATE users SET login = 'sam2' WHERE id = 4";
+    for statements in [
+        "UPDATE users SET id = 9, login = 'sam2' WHERE id = 4".to_owned(),
+        format!("{rename}; UPDATE users SET id = 9 WHERE id = 4"),
+        format!("{rename}; UPDATE users SET id = 8 WHERE id = 3"),
+        format!("UPDATE grants SET id = 7; {rename}"),
+    ] {
+        let script = format!(
+            "a push INSERT INTO users VALUES (3, 'sam', 'Samuel', 0); INSERT INTO grants VALUES (3, NULL, 'sam')
+             b commit INSERT INTO users VALUES (4, 'sam', 'Samira', 0)
+             b sync => conflict
+             b resolve {statements} => refused
+             b resolve {statements}; UPDATE grants SET login = 'sam'
+             b sync
+             remote SELECT name FROM grants JOIN users USING (login) => Samuel"
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
 fn sql_resolution_of_a_duplicate_value_can_delete_all_children() {
     let script = "a push INSERT INTO users VALUES (3, 'sam', '', 0); INSERT INTO grants VALUES (3, NULL, 'sam')
         b commit INSERT INTO users VALUES (4, 'sam', '', 0)

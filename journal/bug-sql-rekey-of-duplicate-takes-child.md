@@ -14,7 +14,8 @@ The check of a resolving cascade does not find a row whose primary key the state
 
 ## Fix
 
-None. Change only the UNIQUE value, which is refused if it would take a child.
+The check follows the conflicting rows and their children to their new primary keys, which the statements' log records. It then refuses as it
+does without a key update.
 
 ## Attempts that failed
 
@@ -22,8 +23,9 @@ None. Change only the UNIQUE value, which is refused if it would take a child.
 
 ## Cost
 
-None.
+None. The log does not pair the keys if the statements update more than about 1,000 of one table.
 
 ## Tests
 
-`merge/sql_rekey_of_duplicate_takes_child_of_other_row` is an expected failure.
+`sql_resolution_of_a_duplicate_value_follows_updated_primary_keys` in crates/client/tests/client/reinserted_parents.rs, and
+`merge/sql_rekey_of_duplicate_takes_child_of_other_row`.

@@ -27,8 +27,8 @@ constraints did not name the row that had a UNIQUE value, so no child could foll
 
 ## Cost
 
-One lookup for each insert into a referenced table. A bulk write has no marks for single rows, so the child is still dropped if such a write
-replaces other rows (`ours_rename_beside_bulk_replacement_drops_new_child`, an expected failure).
+One lookup for each insert into a referenced table. A bulk write has no marks for single rows, so `ours` is
+[refused](bug-rename-beside-replacements-drops-child.md) if such a write replaces other rows.
 
 ## Tests
 

@@ -110,6 +110,25 @@ fn new_child_follows_our_rename_after_a_reload() {
     }
 }
 
+#[test]
+fn ours_is_refused_if_a_rename_cannot_be_told_from_many_replacements() {
+    for last_id in [4300, 10_100] {
+        let users = render_user_inserts(last_id);
+        let replacements = users.replace("(id) SELECT i", "(id, login) SELECT i, 'new' || i");
+        let script = format!(
+            "a push {}
+             b edit DELETE FROM users WHERE id > 2; {replacements}
+             b commit UPDATE users SET login = 'alice' WHERE id = 1
+             b pull ours => conflict
+             b resolve UPDATE grants SET login = 'alice'
+             b sync
+             {HOLDERS} => 1|Alice",
+            GRANTS[1]
+        );
+        run_scenario(SCHEMA, &format!("{ROWS}; {users}"), &script);
+    }
+}
+
 /// Returns a statement that inserts the users from 3 to `last_id`.
 fn render_user_inserts(last_id: usize) -> String {
     format!(

@@ -10,7 +10,13 @@ use super::sides::{Cells, SideWrite};
 use super::{ConflictedMerge, Resolution, Side};
 use crate::changeset::get_column_index;
 use crate::history::get_table;
-use crate::{Conflict, ConflictKind, Result, RowDelta, WriteKind};
+use crate::merge::visit_entries;
+use crate::{
+    Conflict, ConflictKind, Entry, HistoryError, Result, RowDelta, TableWrites, WriteKind,
+};
+
+/// Up to this many replacements of one table, no update is marked as one only because the others are.
+const MAX_EXACT_REPLACEMENT_COUNT: usize = 1000;
 
 /// The writes of the foreign key actions that a write to `parent` has missed.
 pub(super) struct NullReferences {
@@ -83,13 +89,53 @@ impl Choice<'_> {
                 (Cells { row: parent.clone(), columns: Some(key.parent_columns.clone()) })
             && let winning = self.sides.list_writes(self.winner, self.version, &cells)?
             && !winning.is_empty()
-            && winning.iter().all(|it| it.is_update() && it.kind == WriteKind::Edit)
+            && winning.iter().all(|it| {
+                it.is_update() && matches!(it.kind, WriteKind::Edit | WriteKind::Replacement)
+            })
             && let Some(row) = self.get_merged_row(parent)?
             && let Some(cells) = self.compute_action(table, key, key.on_update, Some(&row))?
         {
-            return Ok(take_inserts(conflict, parent, &cells, losing));
+            if winning.iter().all(|it| it.kind == WriteKind::Edit) {
+                return Ok(take_inserts(conflict, parent, &cells, losing));
+            }
+            let child = losing.iter().find(|it| !it.is_update() && conflict.rows.contains(&it.row));
+            let Some(child) = child else { return Ok(None) };
+            for write in winning.iter().filter(|it| it.kind == WriteKind::Replacement) {
+                if self.is_exact_replacement(write)? {
+                    return Ok(None);
+                }
+            }
+            let parent_table = get_table(&self.merged_rows.schema, parent.table)?;
+            return Err(HistoryError::RefusedChoice(format!(
+                "that would delete the other side's new row {} of {}, and our commit replaces too many \
+                 rows of {} to record whether its parent {} was only updated",
+                table.format_key(&child.row.key),
+                table.name,
+                parent_table.name,
+                parent_table.format_key(&parent.key)
+            )));
         }
         Ok(None)
+    }
+
+    /// Returns whether the commit of `write` marks it as a replacement individually, and not only
+    /// because it marks every update of that table.
+    fn is_exact_replacement(&self, write: &SideWrite) -> Result<bool> {
+        let mut is_exact = true;
+        let mut check_entry = |entry: &Entry| {
+            let commits = entry.list_stamped_commits().filter(|it| it.0.id == write.stamp.id);
+            let changesets = commits.flat_map(|(_, commit)| &commit.changesets);
+            let tables =
+                changesets.filter(|it| it.version == write.version).flat_map(|it| &it.tables);
+            for (_, writes) in tables.filter(|(id, _)| *id == write.row.table) {
+                is_exact = matches!(writes, TableWrites::Rows(rows)
+                    if rows.iter().filter(|it| it.is_replacement()).count() <= MAX_EXACT_REPLACEMENT_COUNT);
+            }
+        };
+        let ConflictedMerge { history, branch, .. } = *self.merge;
+        visit_entries(history.get_nodes(), branch, write.stamp.position, &mut check_entry)?;
+        check_entry(self.incoming);
+        Ok(is_exact)
     }
 
     /// Returns the children of `conflict` if the resolution has undone their deletes, and the loser has

@@ -8,7 +8,7 @@ The token model, and a model tester for the script.
 
 | History in `model/tokens/open_bugs`, or script | Failure |
 |---|---|
-| 1. `merge/ours_deletes_insert_at_key_vacated_after_rekey` | `ours` deletes their new row under a key that our row left after a migration had converted the keys |
+| 1. Fixed | See [bug-ours-deletes-insert-at-converted-key.md](bug-ours-deletes-insert-at-converted-key.md) |
 | 2. `twice_moved_row_is_duplicated` | A row that moved twice is under its first and its last key, if new rows had taken both vacated keys |
 | 3. `undone_swap_loses_child_across_migration` | `theirs` against a swap loses our new child |
 | 4. `rekeyed_child_passes_to_moved_parent` | A child that returns across a conversion of its keys refers to a row that moved to its parent's key |
@@ -32,7 +32,6 @@ Each was built and run on its case. Those for 3 to 5 also ran 106 tests of resol
 
 | Case | Change | Result |
 |---|---|---|
-| 1 | Follow the key through the migration, and refuse `ours` | `theirs`, which the hint names, then loses our row |
 | 2 | Undo a key update even if the insert of its former key is retracted | The row is still duplicated |
 | 3 | Report every retracted insert whose row had moved | It passes, but two tests fail |
 | 4 | Let only the sides' rows clear a reference that a migration computed | It passes, and so do the tests |
@@ -47,4 +46,4 @@ None.
 
 ## Tests
 
-`edits_that_meet_open_bugs_still_fail`, and the script, which is an expected failure.
+`edits_that_meet_open_bugs_still_fail`.

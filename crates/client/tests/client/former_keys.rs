@@ -663,3 +663,31 @@ fn renumbering_of_any_size_cannot_be_reverted_after_a_delete_of_one_of_its_rows(
         run_scenario(SCHEMA, &format!("{ROWS}; {}", render_equal_steps(last_id)), &script);
     }
 }
+
+#[test]
+fn ours_keeps_their_insert_at_a_key_that_our_row_left_after_its_conversion() {
+    let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT)";
+    let conversion = "UPDATE items SET id = id + 100";
+    for migration in [format!("a publish {conversion}\nb migrate"), format!("b apply {conversion}")]
+    {
+        for (edit, resolution, expected) in [
+            (
+                "UPDATE items SET id = 108 WHERE id = 107",
+                " => conflict\nb pull theirs\nb commit INSERT INTO items VALUES (108, 'nut')",
+                "101|pin, 107|bolt, 108|nut",
+            ),
+            ("UPDATE items SET id = 102 WHERE id = 101", "", "102|pin, 107|nut"),
+            ("DELETE FROM items WHERE id = 107", "", "101|pin"),
+        ] {
+            let script = format!(
+                "a push INSERT INTO items VALUES (7, 'bolt')
+                 b commit INSERT INTO items VALUES (7, 'nut')
+                 {migration}
+                 b commit {edit}
+                 b pull ours{resolution}
+                 b SELECT * FROM items => {expected}"
+            );
+            run_scenario(schema, "INSERT INTO items VALUES (1, 'pin')", &script);
+        }
+    }
+}

@@ -106,6 +106,7 @@ impl Choice<'_> {
         conflicts: &[Conflict],
         keeps_children: bool,
     ) -> Result<()> {
+        self.check_converted_keys(conflicts)?;
         let (mut undone, mut superseded, mut untraced) = (Vec::new(), Vec::new(), Vec::new());
         let (mut moves, mut won_moves, mut byte_budget) = (Vec::new(), Vec::new(), BULK_BYTE_COUNT);
         let (loser, mut ambiguous, mut null_references) =

@@ -9,10 +9,11 @@ use super::choice::Choice;
 use super::sides::{Cells, SideWrite, Sides};
 use super::{ConflictedMerge, Side};
 use crate::history::get_table;
-use crate::merge::{index_commits, visit_entries};
+use crate::merge::{WriteReader, index_commits, visit_entries};
+use crate::timeline::TimelineReader;
 use crate::{
-    AmendmentKind, CommitId, Conflict, ConflictKind, Entry, HistoryError, Result, RowDelta,
-    TableWrites, WriteKind,
+    AmendmentKind, CommitId, Conflict, ConflictKind, Entry, HistoryError, LogTimeline, Result,
+    RowDelta, TableWrites, WriteKind,
 };
 
 /// The key that a commit gave a row of one version, by the row's former key.
@@ -150,6 +151,37 @@ impl Choice<'_> {
         Ok(())
     }
 
+    /// Like [`Self::check_vacated_keys`], if our row has moved after a migration converted its key. The
+    /// inserts that lose one of `conflicts` then have no further conflict with that key update.
+    pub fn check_converted_keys(&self, conflicts: &[Conflict]) -> Result<()> {
+        let (history, branch) = (self.merge.history, self.merge.get_side_branch(self.winner));
+        let Some(branch) =
+            branch.filter(|it| self.winner == Side::Ours && it.get_version() > self.version)
+        else {
+            return Ok(());
+        };
+        let timeline = LogTimeline::default();
+        let reader = TimelineReader::new(history, branch, &timeline);
+        let writes = WriteReader { history, branch, reader: &reader };
+        for conflict in conflicts.iter().filter(|it| it.kind == ConflictKind::Cell) {
+            let row = &conflict.rows[0];
+            let winning = self.list_conflicting_writes(self.winner, conflict)?;
+            if let Some(insert) = winning.iter().find(|it| is_own_insert(it))
+                && has_left_converted_key(writes, insert.stamp.id, self.version, row)?
+                && self.find_new_row(self.version, row)?.is_some()
+            {
+                let table = get_table(&self.merged_rows.schema, row.table)?;
+                return Err(HistoryError::RefusedChoice(format!(
+                    "that would delete the other side's new row {} of {}, although our row has moved to \
+                     another key after a migration; if the other side wins, our row must be inserted again",
+                    table.format_key(&row.key),
+                    table.name
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the insert of the loser's row under the key of `row`, if it differs from all rows that the
     /// winner can have had there.
     fn find_new_row(&self, version: SchemaVersion, row: &RowId) -> Result<Option<SideWrite>> {
@@ -223,6 +255,38 @@ pub(super) fn remove_earlier_rows(losing: &mut Vec<SideWrite>, absent_parent: Op
     losing.retain(|write| {
         !departures.get(&write.row).into_iter().flatten().any(|it| it.includes(&write.stamp))
     });
+}
+
+/// Returns whether a migration of the branch of `writes` converts the key of `row` of `version`, which the
+/// commit `insert` made, and a key update has then left the converted key free.
+fn has_left_converted_key(
+    writes: WriteReader,
+    insert: CommitId,
+    version: SchemaVersion,
+    row: &RowId,
+) -> Result<bool> {
+    let WriteReader { history, branch, reader } = writes;
+    let (nodes, mut row, mut is_converted) = (history.get_nodes(), row.clone(), false);
+    for version in (version.0 + 1..=branch.get_version().0).map(SchemaVersion) {
+        let record = history.get_record(branch, version)?;
+        if !record.lineage_map.is_identity(row.table) {
+            let Some((plan, run)) = history.find_current_run(branch, version)? else { break };
+            let mut targets = plan.find_targets(nodes, run, &row)?;
+            targets.retain(|it| record.schema.get_table(it.table).is_some());
+            let Ok(target) = targets.into_iter().exactly_one() else { break };
+            (row, is_converted) = (target, true);
+        }
+        let Some(table) = record.schema.get_table(row.table) else { break };
+        if is_converted
+            && history.get_head_at(branch, version)?.get_row(nodes, row.table, &row.key)?.is_none()
+        {
+            let Some(insert) = reader.find_commit_near(&insert, u64::MAX)? else { break };
+            let (live, _) =
+                writes.list_live_with_newest_values(version, table, &row.key, insert.position)?;
+            return Ok(live.last().is_some_and(|it| it.is_former_key()));
+        }
+    }
+    Ok(false)
 }
 
 fn is_own_insert(write: &SideWrite) -> bool {

@@ -275,3 +275,55 @@ fn sql_resolution_of_a_duplicate_value_can_delete_all_children() {
         b SELECT count(*) FROM grants => 0";
     run_scenario(SCHEMA, ROWS, script);
 }
+
+const KEYLESS_SCHEMA: &str = "CREATE TABLE users (login TEXT UNIQUE, name TEXT);
+    CREATE TABLE grants (id INTEGER PRIMARY KEY, login TEXT REFERENCES users (login))";
+const KEYLESS_ROWS: &str = "INSERT INTO users VALUES ('al', 'Alice')";
+const KEYLESS_GRANT: &str = "INSERT INTO grants VALUES (1, 'al')";
+const KEYLESS_HOLDERS: &str = "remote SELECT name FROM grants JOIN users USING (login)";
+
+#[test]
+fn child_conflicts_with_another_row_that_takes_a_value_without_a_primary_key() {
+    let insert = "INSERT INTO users VALUES ('al', 'Albert')";
+    for writes in [
+        format!("a commit DELETE FROM users\na commit {insert}"),
+        format!(
+            "a commit DELETE FROM users\na commit {insert}\na commit DELETE FROM users; {insert}"
+        ),
+        format!("a commit UPDATE users SET login = 'alice'; {insert}"),
+    ] {
+        for script in [
+            format!("a sync\nb sync => conflict\nb choose theirs\n{KEYLESS_HOLDERS}"),
+            format!("b sync\na sync => conflict\na choose theirs\n{KEYLESS_HOLDERS} => Alice"),
+            format!("a sync\nb pull ours\nb sync\n{KEYLESS_HOLDERS} => Alice"),
+            format!(
+                "a sync\nb sync => conflict\nb resolve UPDATE grants SET login = 'al'
+                 b sync\n{KEYLESS_HOLDERS} => Albert"
+            ),
+        ] {
+            let script = format!("b commit {KEYLESS_GRANT}\n{writes}\n{script}");
+            run_scenario(KEYLESS_SCHEMA, KEYLESS_ROWS, &script);
+        }
+    }
+}
+
+#[test]
+fn child_merges_with_a_write_that_keeps_its_row_without_a_primary_key() {
+    let replace = "a commit REPLACE INTO users VALUES ('al', 'Ali')";
+    let (delete, insert) = ("a commit DELETE FROM users", "INSERT INTO users VALUES ('al', 'Ali')");
+    for writes in [
+        format!("{delete}; {insert}"),
+        format!("{replace}\n{delete}\na commit {insert}"),
+        format!("{delete}\na commit {KEYLESS_ROWS}\n{replace}"),
+        format!("{delete}\na revert HEAD\n{replace}"),
+        format!(
+            "a commit UPDATE users SET login = 'x'\na commit UPDATE users SET login = 'al'\n{replace}"
+        ),
+    ] {
+        for syncs in ["a sync\nb sync", "b sync\na sync"] {
+            let script =
+                format!("b commit {KEYLESS_GRANT}\n{writes}\n{syncs}\n{KEYLESS_HOLDERS} => Ali");
+            run_scenario(KEYLESS_SCHEMA, KEYLESS_ROWS, &script);
+        }
+    }
+}

@@ -4,6 +4,7 @@
 //! that another row has taken, through key updates, their undoing, the move of a content key, the
 //! resolution of a conflict between inserts, an insert after a delete, or the reuse of a UNIQUE value.
 
+mod keyless_parents;
 mod reinserts;
 mod replaced_inserts;
 mod unique_values;
@@ -16,6 +17,7 @@ use anabranch_table::{
 };
 use itertools::Itertools;
 
+use self::keyless_parents::FormerHolders;
 use self::reinserts::{Reinsert, may_differ};
 use self::replaced_inserts::ReplacedInsert;
 use self::unique_values::{FormerWrites, ValueWrites};
@@ -81,6 +83,7 @@ struct ReferenceCheck<'a> {
     /// Whether to check [`KeyChanges::reinserts`] instead of the other changes.
     checks_reinserts: bool,
     former_writes: RefCell<FormerWrites>,
+    former_holders: RefCell<Option<FormerHolders>>,
 }
 
 impl WriteCheck<'_> {
@@ -111,6 +114,7 @@ impl WriteCheck<'_> {
                         unchecked_rows: None,
                         checks_reinserts: false,
                         former_writes: RefCell::default(),
+                        former_holders: RefCell::default(),
                     };
                     check.check_incoming_children(&mut conflicts)?;
                     if incoming_tables.contains(&table) {
@@ -161,6 +165,7 @@ impl WriteCheck<'_> {
                         unchecked_rows,
                         checks_reinserts,
                         former_writes: RefCell::default(),
+                        former_holders: RefCell::default(),
                     };
                     check.check_incoming_children(&mut conflicts)?;
                     check.check_incoming_parents(&mut conflicts)?;

@@ -98,7 +98,7 @@ impl ReferenceCheck<'_> {
     }
 
     /// Returns whether `delete` holds stashed changes of `insert`. Such a commit updates the row.
-    fn are_parts_of_one_commit(&self, delete: &Stamp, insert: &Stamp) -> Result<bool> {
+    pub(super) fn are_parts_of_one_commit(&self, delete: &Stamp, insert: &Stamp) -> Result<bool> {
         Ok(insert.position == delete.position + 1
             && self.check.rows.reader.has_stashed_deletes(delete)?)
     }

@@ -261,6 +261,9 @@ impl ReferenceCheck<'_> {
             }) {
                 return Ok(match &arrival.write.original_key {
                     Some(key) => ValueOrigin::FormerKey(key.clone(), arrival.stamp.position),
+                    None if self.is_other_keyless_row(*version, arrival, has_met)? => {
+                        ValueOrigin::Acquired
+                    }
                     None => ValueOrigin::Retained,
                 });
             }

@@ -14,7 +14,8 @@ One clone deletes a user, and inserts another with the same UNIQUE login in a la
 
 ## Fix
 
-None yet. A primary key prevents it.
+The merge finds the rows that lost the value in the unseen log entries, and applies the rules of a primary key. The insert is another row if the former one
+was renamed, or if an earlier commit deleted it and the two differ.
 
 ## Attempts that failed
 
@@ -22,13 +23,14 @@ The author marked each insert that replaced the committed holder of a referenced
 That was built, and reported this case. It was dropped for two faults that its runs showed. An equal row conflicted if a commit lay between
 its delete and its insert, because the author no longer has the deleted row. A later `REPLACE` of the new row hid the reuse again.
 
-Comparing the two rows in the merge was rejected on paper. The write index cannot find a deleted row by a value, so the leader would read
-the log while other pushes wait.
+Comparing the two rows in the merge was at first rejected for the cost below.
 
 ## Cost
 
-None.
+If a new child refers to a concurrently inserted row of such a table, the merge reads the unseen log entries once for that foreign key, while other pushes
+wait. Bulk writes are not read, nor more than about 130,000 deletes, so a reuse after those is still missed. So is the rename of a value of several columns.
 
 ## Tests
 
-The script merge/child_passes_to_reinserted_keyless_parent.sh, which is an expected failure.
+`child_conflicts_with_another_row_that_takes_a_value_without_a_primary_key` and `child_merges_with_a_write_that_keeps_its_row_without_a_primary_key` in
+crates/client/tests/client/reinserted_parents.rs, and `merge/child_passes_to_reinserted_keyless_parent`.

@@ -15,7 +15,8 @@ migration was concurrent.
 
 ## Fix
 
-It gives up only if the holder's source row has such a write, or if the holder has several sources.
+It gives up only if the holder's source row has such a write, or if the holder has several sources. Even then it continues if the migration's result, which
+includes all older writes, gives the holder another value.
 
 ## Attempts that failed
 
@@ -24,10 +25,11 @@ rejected on paper, because its value can depend on other rows.
 
 ## Cost
 
-One read of the source row's recent writes for each such holder. The reuse is still missed if any cell of that row was written concurrently
-before the migration.
+One read of the source row's recent writes for each such holder. After such a write, the reuse is still missed if the migration's version is retired or its
+result lacks the holder. A child can conflict falsely if an older write takes the value from its parent and a newer one gives it back.
 
 ## Tests
 
-`late_child_conflicts_with_the_reuse_of_a_value_that_a_migration_rewrote` in crates/client/tests/client/reinserted_parents.rs, and the
-script migration/rewritten_unique_value_hides_its_reuse.sh. migration/older_write_hides_reuse_of_rewritten_value.sh is an expected failure.
+`late_child_conflicts_with_the_reuse_of_a_value_that_a_migration_rewrote` and `write_before_a_migration_does_not_hide_the_reuse_of_a_rewritten_value` in
+crates/client/tests/client/reinserted_parents.rs, and the scripts migration/rewritten_unique_value_hides_its_reuse.sh and
+migration/older_write_hides_reuse_of_rewritten_value.sh.

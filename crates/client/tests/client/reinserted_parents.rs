@@ -211,6 +211,30 @@ fn late_child_conflicts_with_the_reuse_of_a_value_that_a_migration_rewrote() {
 }
 
 #[test]
+fn write_before_a_migration_does_not_hide_the_reuse_of_a_rewritten_value() {
+    let swap = "UPDATE users SET login = iif(id = 1, 'BO', 'AL')";
+    let writes = [
+        ("name = 'Bobby'", swap, " => conflict", ""),
+        ("login = 'bob'", swap, " => conflict", ""),
+        ("name = 'Bobby'", "UPDATE users SET login = 'BOB' WHERE id = 2", "", " => 1|Alice"),
+    ];
+    for (older, write, outcome, holders) in writes {
+        let script = format!(
+            "b commit {}
+             a push UPDATE users SET {older} WHERE id = 2
+             a publish UPDATE users SET login = upper(login)
+             a push {write}
+             b migrate
+             b sync{outcome}
+             b choose theirs
+             {HOLDERS}{holders}",
+            GRANTS[1]
+        );
+        run_scenario(SCHEMA, ROWS, &script);
+    }
+}
+
+#[test]
 fn sql_resolution_of_a_duplicate_value_does_not_cascade_to_the_child_of_the_other_row() {
     let insert = |id, name| {
         format!(

@@ -82,6 +82,7 @@ impl ReferenceCheck<'_> {
                 if first_position < end_position
                     && !found.is_empty()
                     && self.has_source_writes(version, &row, first_position)?
+                    && !self.has_other_base_value(version, table, &row)?
                 {
                     found.clear();
                 }
@@ -89,6 +90,28 @@ impl ReferenceCheck<'_> {
             }
         }
         Ok(found)
+    }
+
+    /// Returns whether the migration to `version` gives the parent `row` of `table` another referenced
+    /// value than the merged row has, which no older write can then have given to it.
+    fn has_other_base_value(
+        &self,
+        version: SchemaVersion,
+        table: &TableSchema,
+        row: &RowId,
+    ) -> Result<bool> {
+        let (rows, columns) = (self.check.rows, &self.reference.parent_columns);
+        if version < rows.branch.first_live_version {
+            return Ok(false);
+        }
+        let merged = self.check.head.get_row(rows.reader.nodes, row.table, &row.key)?;
+        let Some(merged) = merged else { return Ok(false) };
+        let Some(base) = rows.history.get_base_row(rows.branch, version, row)? else {
+            return Ok(false);
+        };
+        let mut indexes =
+            table.get_column_indexes(columns).zip(self.parent.get_column_indexes(columns));
+        Ok(indexes.any(|(base_index, index)| base[base_index] != merged[index]))
     }
 
     /// Returns whether a row that became `row` of `version` may have a write or an amendment at

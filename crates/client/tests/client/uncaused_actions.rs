@@ -130,3 +130,24 @@ fn cascade_that_a_resolution_restored_ends_when_the_other_parent_returns() {
     );
     run_scenario(SCHEMA, ROWS, &script);
 }
+
+#[test]
+fn reference_returns_with_a_parent_that_a_later_round_restores() {
+    let schema = "CREATE TABLE users (id INTEGER PRIMARY KEY);
+        CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT,
+          owner INTEGER REFERENCES users ON DELETE SET NULL);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE,
+          author INTEGER REFERENCES users ON DELETE CASCADE);
+        CREATE TABLE votes (id INTEGER PRIMARY KEY, score INTEGER,
+          comment INTEGER REFERENCES comments ON DELETE CASCADE)";
+    let rows =
+        "INSERT INTO users VALUES (1), (2); INSERT INTO issues VALUES (1, NULL, 1), (2, NULL, 2);
+        INSERT INTO comments VALUES (1, 1, 1); INSERT INTO votes VALUES (1, 0, 1)";
+    let script = "a commit DELETE FROM issues
+        a push DELETE FROM users
+        b commit UPDATE issues SET title = 'new'; UPDATE votes SET score = 1
+        b choose ours
+        remote SELECT id FROM users => 1
+        remote SELECT id, title, owner FROM issues ORDER BY 1 => 1|new|1, 2|new|NULL";
+    run_scenario(schema, rows, script);
+}

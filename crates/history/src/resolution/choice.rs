@@ -239,6 +239,9 @@ impl Choice<'_> {
             superseded.iter().try_for_each(|it| self.supersede_writes(resolution, it))?;
             // Another conflict can restore the parent.
             let undone_rows: BTreeSet<_> = undone.iter().map(|write| &write.row).collect();
+            // So can the next round, if a row that this one restores needs it.
+            let restores_rows = undone.iter().any(SideWrite::is_removal);
+            null_references.retain(|it| !(restores_rows && it.is_parent_restorable));
             for references in null_references.iter().filter(|it| !undone_rows.contains(&it.parent))
             {
                 self.write_nulls(resolution, references)?;

@@ -22,6 +22,8 @@ const MAX_EXACT_REPLACEMENT_COUNT: usize = 1000;
 pub(super) struct NullReferences {
     pub parent: RowId,
     pub children: Vec<ChildWrite>,
+    /// Whether the loser has deleted `parent`, so that a later round can restore it.
+    pub is_parent_restorable: bool,
 }
 
 /// A row, and the new values of its reference. Without them, the row is deleted.
@@ -169,6 +171,7 @@ impl Choice<'_> {
         Ok(self.compute_action(table, key, action, Some(&row))?.map(|cells| NullReferences {
             parent: parent.clone(),
             children: children.iter().map(|row| (row.clone(), Some(cells.clone()))).collect(),
+            is_parent_restorable: false,
         }))
     }
 
@@ -216,7 +219,7 @@ impl Choice<'_> {
                 return Ok(None);
             }
         }
-        Ok(Some(NullReferences { parent: parent.clone(), children }))
+        Ok(Some(NullReferences { parent: parent.clone(), children, is_parent_restorable: true }))
     }
 
     /// Returns the winner's updates of `cells` at versions above that of the conflict, oldest first.
@@ -313,7 +316,11 @@ fn take_inserts(
     let is_child_insert = |it: &mut SideWrite| !it.is_update() && conflict.rows.contains(&it.row);
     let children: Vec<_> =
         losing.extract_if(.., is_child_insert).map(|it| (it.row, Some(cells.to_vec()))).collect();
-    (!children.is_empty()).then(|| NullReferences { parent: parent.clone(), children })
+    (!children.is_empty()).then(|| NullReferences {
+        parent: parent.clone(),
+        children,
+        is_parent_restorable: false,
+    })
 }
 
 /// Returns whether a row of `table` can outlive the parent that `key` refers to.

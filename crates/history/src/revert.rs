@@ -48,6 +48,7 @@ impl History {
         for resolving in automatic.iter().filter(|it| !commits.contains(it)) {
             inverted.extend(retract_provisional_writes(self, branch, resolving, commits)?);
         }
+        inverted.extend(retract_repeated_cascades(writes, commits, &later)?);
         match retract_copies(self, branch, &automatic, commits)? {
             Ok(retractions) => inverted.extend(retractions),
             Err(conflict) => return Ok(Err(conflict)),
@@ -435,6 +436,51 @@ fn is_resolution(commit: &Commit) -> bool {
 fn is_automatic(commit: &Commit) -> bool {
     let mut writes = commit.changesets.iter().flat_map(Changeset::list_row_writes);
     writes.any(|(_, it)| matches!(it.kind, WriteKind::Copy(_) | WriteKind::Provisional))
+}
+
+/// Returns the retractions of the deletes with which choices among `later` have repeated the cascades of
+/// `commits`, because the opposing write was at a retired version.
+fn retract_repeated_cascades(
+    writes: WriteReader,
+    commits: &[Commit],
+    later: &[Commit],
+) -> Result<Vec<Amendment>> {
+    let (WriteReader { history, branch, reader }, mut retractions) = (writes, Vec::new());
+    if branch.first_live_version.0 <= 1 || !later.iter().any(has_resolving_writes) {
+        return Ok(retractions);
+    }
+    for commit in commits {
+        let Some(stamp) = reader.find_commit_near(&commit.id(), u64::MAX)? else { continue };
+        for changeset in &commit.changesets {
+            let (version, mut repeated) = (changeset.version, BTreeMap::<_, BTreeMap<_, _>>::new());
+            let schema = history.get_schema(branch, version)?;
+            for (row, _) in changeset.list_row_writes().filter(|(_, write)| write.is_cascaded()) {
+                let table = get_table(&schema, row.table)?;
+                let (mut live, _) = writes.list_live_with_newest_values(
+                    version,
+                    table,
+                    &row.key,
+                    stamp.position,
+                )?;
+                live.retain(|write| write.stamp.descends_from(&stamp));
+                // A statement's delete of such a child has a mark.
+                let is_repeated = |it: &DecodedWrite| {
+                    it.is_delete()
+                        && it.write.kind == WriteKind::Resolution
+                        && it.write.relative_columns.is_empty()
+                };
+                if live.iter().all(is_repeated) {
+                    for DecodedWrite { stamp, write, .. } in live {
+                        repeated.entry(stamp.id).or_default().insert(row.clone(), write);
+                    }
+                }
+            }
+            retractions.extend(repeated.iter().map(|(&id, deletes)| {
+                Amendment::new(id, AmendmentKind::Retract, &Changeset::from_rows(version, deletes))
+            }));
+        }
+    }
+    Ok(retractions)
 }
 
 /// Returns the retractions of the provisional writes of `resolving` that rely on writes of `commits`.

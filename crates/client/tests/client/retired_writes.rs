@@ -192,3 +192,32 @@ fn child_is_not_written_again_for_a_row_that_replaced_its_parent() {
         run_scenario(schema, rows, &script);
     }
 }
+
+#[test]
+fn cascade_that_won_against_a_retired_write_ends_with_its_delete() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT); CREATE TABLE comments
+        (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE, body TEXT)";
+    let rows = "INSERT INTO issues VALUES (1, NULL); INSERT INTO comments VALUES (1, 1, NULL)";
+    let update = "UPDATE issues SET title = 'kept'";
+    for choices in [
+        format!("a choose ours\nb commit {update}\nb choose ours"),
+        format!("a pull ours\nb push {update}\na choose theirs"),
+        format!("a branch delete\na choose ours\na revert delete\na push {update}"),
+        format!(
+            "a branch delete\na choose ours\na revert delete\na revert HEAD
+             a SELECT count(*) FROM comments => 0\na revert HEAD\na push {update}"
+        ),
+    ] {
+        let script = format!(
+            "b commit UPDATE comments SET body = 'edited'
+            all migrate
+            a sync
+            b sync
+            a retire 1
+            a commit DELETE FROM issues
+            {choices}
+            remote SELECT title, body FROM comments JOIN issues ON issues.id = issue => kept|edited"
+        );
+        run_scenario(schema, rows, &script);
+    }
+}

@@ -7,7 +7,7 @@ use anabranch_table::{RowId, SchemaVersion};
 use super::cascades::list_cascaded_cells;
 use super::choice::Choice;
 use super::sides::{Cells, SideWrite};
-use super::{Resolution, Side};
+use super::{AmendedPart, Resolution, Side};
 use crate::{AmendmentKind, CommitId, Result, RowDelta, WriteKind};
 
 impl Choice<'_> {
@@ -59,6 +59,7 @@ impl Choice<'_> {
                 }
             }
             if children.is_empty() {
+                undone.extend(self.list_repeated_cascades(&effects, &parts)?);
                 undone.extend(effects);
                 self.add_repeated_deletes(undone)?;
                 self.restore_references(resolution, undone, cascades.restored_references)?;
@@ -68,6 +69,35 @@ impl Choice<'_> {
             }
             undone.extend(children);
         }
+    }
+
+    /// Returns the deletes with which the loser's choices have repeated cascades among `effects`, because
+    /// the opposing write was at a retired version. Those in `parts` are left out.
+    fn list_repeated_cascades(
+        &self,
+        effects: &[SideWrite],
+        parts: &BTreeSet<AmendedPart>,
+    ) -> Result<Vec<SideWrite>> {
+        let mut repeated = Vec::new();
+        let mut branches = [self.merge.merged].into_iter().chain(self.merge.incoming_branch);
+        if branches.all(|branch| branch.first_live_version.0 <= 1) {
+            return Ok(repeated);
+        }
+        let is_delete = |it: &SideWrite| it.is_own && it.is_removal() && !it.kind.is_key_update();
+        for cascade in effects.iter().filter(|it| is_delete(it)) {
+            let version = self.sides.find_last_version(cascade.version, &cascade.row)?;
+            let cells = Cells { row: cascade.row.clone(), columns: None };
+            let mut later = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
+            later.retain(|it| it.stamp.descends_from(&cascade.stamp));
+            // A statement's delete of such a child has a mark, which makes it relative.
+            if later
+                .iter()
+                .all(|it| is_delete(it) && it.kind == WriteKind::Resolution && !it.is_relative)
+            {
+                repeated.extend(later.into_iter().filter(|it| !parts.contains(&it.to_part())));
+            }
+        }
+        Ok(repeated)
     }
 
     /// Where `undone` returns a row to its former key, adds the loser's writes that inserted and deleted

@@ -166,6 +166,32 @@ fn hints_work_after_ours_is_refused_against_a_retired_cascade() {
 }
 
 #[test]
+fn row_is_not_written_again_if_a_backfill_has_counted_its_retired_delete() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY);
+        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues, body TEXT)";
+    let rows = "INSERT INTO issues VALUES (1); INSERT INTO comments VALUES (1, 1, NULL)";
+    let restoration =
+        "REPLACE INTO comments VALUES (1, 1, 'edited'); UPDATE issues SET total = total + 1";
+    for (resolution, expected) in [("theirs", "0|NULL"), (restoration, "1|edited")] {
+        let script = format!(
+            "b commit DELETE FROM comments
+            a publish ALTER TABLE issues ADD COLUMN total INTEGER NOT NULL DEFAULT 0 MERGE SUM; \
+                UPDATE issues SET total = (SELECT count(*) FROM comments WHERE issue = issues.id)
+            a sync
+            b migrate
+            b sync
+            a retire 1
+            a commit UPDATE comments SET body = 'edited'
+            a pull ours => conflict
+            a resolve {resolution}
+            a sync
+            remote SELECT total, (SELECT body FROM comments) FROM issues => {expected}"
+        );
+        run_scenario(schema, rows, &script);
+    }
+}
+
+#[test]
 fn child_is_not_written_again_for_a_row_that_replaced_its_parent() {
     let schema = "CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT); CREATE TABLE grants
         (id INTEGER PRIMARY KEY, holder TEXT REFERENCES users ON DELETE CASCADE, role TEXT)";

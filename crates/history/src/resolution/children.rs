@@ -4,9 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{
-    ColumnId, DuplicateRule, ForeignKey, ForeignKeyAction, Row, RowId, SchemaVersion, Snapshot,
-    TableId, TableSchema, Value,
+    ColumnId, DuplicateRule, ForeignKey, ForeignKeyAction, MergeRule, Row, RowId, SchemaVersion,
+    Snapshot, TableId, TableSchema, Value,
 };
+use itertools::iproduct;
 
 use super::cascades::{evaluate_default, is_writing};
 use super::choice::Choice;
@@ -16,7 +17,7 @@ use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
 use crate::merge::WriteStatus;
 use crate::stamp::find_heads;
-use crate::{AmendmentKind, HistoryError, Result, RowDelta, WriteKind};
+use crate::{AmendmentKind, Branch, HistoryError, Result, RowDelta, WriteKind};
 
 /// The rows of one table that refer to one parent.
 struct Children<'a> {
@@ -321,6 +322,56 @@ impl Choice<'_> {
                         parent_table.name,
                         table.format_key(&cells.row.key),
                         table.name
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the winner's `row` would return although a migration has counted its delete, which cannot
+    /// be undone, in a `MERGE SUM` column of its parent.
+    pub fn check_retired_counts(&self, row: &RowId) -> Result<()> {
+        let (ConflictedMerge { history, merged, .. }, schema) =
+            (*self.merge, &self.merged_rows.schema);
+        let Some(Some(cells)) = self.merge.find_side_row(self.winner, self.version, row)? else {
+            return Ok(());
+        };
+        let has_version = |it: &Branch| it.get_version() >= self.version;
+        if !self.merge.get_side_branch(self.winner).is_some_and(has_version)
+            || !self.has_winning_base_row(row)?
+            || history.get_base_row(merged, self.version, row)?.is_some()
+        {
+            return Ok(());
+        }
+        let table = get_table(schema, row.table)?;
+        for key in &table.foreign_keys {
+            let (parent, values) =
+                (get_table(schema, key.parent_table)?, select_values(table, &key.columns, &cells));
+            // Without its parent, the row has a foreign key conflict next.
+            if values.iter().any(Value::is_null)
+                || self
+                    .merged_rows
+                    .find_keys(history.get_nodes(), parent, &key.parent_columns, &values, 1)?
+                    .is_empty()
+            {
+                continue;
+            }
+            let counters = parent.columns.iter().filter(|it| it.merge_rule == Some(MergeRule::Sum));
+            for (counter, version) in iproduct!(counters, (2..=self.version.0).map(SchemaVersion)) {
+                if history
+                    .get_record(merged, version)?
+                    .lineage_map
+                    .is_computed(parent.id, counter.id)
+                    && history.get_plan(merged, version)?.get_data_flow().is_looked_up(table.id)
+                {
+                    return Err(HistoryError::RefusedChoice(format!(
+                        "the delete of row {} of {} can no longer be undone, and migration {version} has \
+                         computed {}.{} without it, so that row must be inserted and counted again",
+                        table.format_key(&row.key),
+                        table.name,
+                        parent.name,
+                        counter.name
                     )));
                 }
             }

@@ -189,6 +189,7 @@ impl Choice<'_> {
                 for conflict in untraced {
                     if !keeps_children && conflict.kind == ConflictKind::Existence {
                         self.check_retired_actions(&conflict.rows[0])?;
+                        self.check_retired_counts(&conflict.rows[0])?;
                     }
                     undone.extend(self.write_winning_rows(resolution, &mut moves, conflict)?);
                 }

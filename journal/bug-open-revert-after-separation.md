@@ -23,6 +23,10 @@ refused if the row has moved. The bug remains if a merge into another branch has
 No change of the merge was built. A conflict would have no write that `theirs` could undo, and an automatic update of the copy would count twice in
 a `MERGE SUM` cell if two merges made it.
 
+`revert` was made to refuse if another local branch had moved the row together with that update. That passed a test of the script's history, but it also refused
+`copy_with_a_reverted_edit_yields_to_the_concurrent_copy_without_it`, where a second merge moves the row without the edit and the revert takes effect.
+The two cannot be told apart at the time of the revert, so the change was dropped.
+
 ## Cost
 
 Such a revert needs the remote, even if no row has moved.

@@ -19,7 +19,9 @@ None yet.
 
 ## Attempts that failed
 
-None.
+`list_overruled_retractions` was extended to restore the retracted deletes of a commit whose cascade the winner had confirmed. That passed this case, also with
+the sides exchanged. It was not kept, because it can lose later work. If the editing branch had since added a comment or edited the issue, its `--on-conflict theirs`
+discarded that without a stop, although only the first comment had a conflict. `ours` on the other branch did not complete for the new comment.
 
 ## Cost
 

@@ -135,16 +135,22 @@ impl Workspace {
         if !self.is_settled_by_pull(&claim)? {
             return Ok(());
         }
-        let parent_index = claim.commit.parents.iter().find_map(|parent| match parent {
-            Parent::Entry(entry) => Some(entry.index),
+        let parent_entry = claim.commit.parents.iter().find_map(|parent| match parent {
+            Parent::Entry(entry) => Some(*entry),
             _ => None,
         });
-        let indexes = parent_index.unwrap_or(0) + 1..=self.get_head().get_tip().index;
+        let (nodes, head) = (self.stores.get_nodes(), self.get_head());
+        let parent_entry = parent_entry.unwrap_or_default();
+        // A log without `parent_entry` has other indexes, so any of its entries can have the claim.
+        let first_index = match head.contains_entry(nodes, &parent_entry)? {
+            true => parent_entry.index + 1,
+            false => head.find_first_held_index(nodes)?,
+        };
+        let indexes = first_index..=head.get_tip().index;
         if indexes.is_empty() {
             return Ok(());
         }
-        let nodes = self.stores.get_nodes();
-        for entry in self.get_head().read_entries(nodes, indexes, Direction::Forward)? {
+        for entry in head.read_entries(nodes, indexes, Direction::Forward)? {
             if entry?.commits.iter().any(|accepted| accepted.commit.id() == claim.commit.id()) {
                 return self.accept_local_tables(&claim);
             }

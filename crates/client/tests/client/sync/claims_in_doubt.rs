@@ -228,3 +228,24 @@ fn merge_or_reset_that_brings_an_accepted_claim_applies_its_local_writes() {
         assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
     }
 }
+
+#[test]
+fn merge_into_a_log_without_the_parent_of_an_accepted_claim_applies_its_local_writes() {
+    let mut remote = Remote::start_tracker();
+    let clone = remote.create_clone("clone");
+    clone.commit_sql(INCREMENT);
+    clone.sync();
+    remote.cluster.stop_node(0);
+    let options = Options { retry_timeout: Some(Duration::ZERO), ..remote.get_options() };
+    let sql = format!("{CLAIM}; INSERT INTO leases VALUES ('a')");
+    assert_fails(remote.open_clone("clone", options).claim(&sql), ErrorCode::Unavailable);
+    remote.cluster.start_node(0);
+    copy_directory(clone.get_directory(), &remote.get_path("copy"));
+    remote.open_clone("copy", remote.get_options()).sync();
+    clone.reset("HEAD~1", ResetMode::Hard).unwrap();
+    assert_eq!(clone.query(CLAIM_ROW_COUNTS), "0|0");
+    clone.merge("origin/main", ConflictPolicy::Stop).unwrap();
+    assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
+    clone.sync();
+    assert_eq!(clone.query(CLAIM_ROW_COUNTS), "1|1");
+}

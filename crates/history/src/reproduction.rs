@@ -98,6 +98,32 @@ impl History {
         Ok(Vec::from_iter(versions))
     }
 
+    /// Returns the tables to which the migrations up to `version` have given other rows on `left` than
+    /// on `right`. Both must have the same chain. Returns none unless both hold that version.
+    pub fn list_different_bases(
+        &self,
+        left: &Branch,
+        right: &Branch,
+        version: SchemaVersion,
+    ) -> Result<BTreeSet<TableId>> {
+        let Some((left_state, right_state)) =
+            left.versions.get(&version).zip(right.versions.get(&version))
+        else {
+            return Ok(BTreeSet::new());
+        };
+        let schemas = [self.get_schema(left, version)?, self.get_schema(right, version)?];
+        let is_different = |&table: &TableId| {
+            // Equal trees decode to other rows if an added column has another value.
+            let [left_values, right_values] = schemas.each_ref().map(|schema| {
+                let columns = schema.get_table(table).into_iter().flat_map(|it| &it.columns);
+                columns.map(|column| &column.absent_value)
+            });
+            left_state.get_base_tree(table) != right_state.get_base_tree(table)
+                || left_values.ne(right_values)
+        };
+        Ok(schemas[0].tables.keys().copied().filter(is_different).collect())
+    }
+
     /// Returns whether `branch` holds a run whose migration this release has yet to check.
     pub fn has_outdated_runs(&self, branch: &Branch) -> Result<bool> {
         for (&version, state) in &branch.versions {

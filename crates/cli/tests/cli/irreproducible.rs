@@ -333,3 +333,32 @@ fn a_branch_does_not_compute_the_file_of_an_irreproducible_migration() {
         assert_eq!(clone.run_json(&["status"])["schema_version"], 1);
     });
 }
+
+#[test]
+fn branch_that_has_computed_an_irreproducible_migration_offline_does_not_merge_main() {
+    let cases = [
+        ("join", "SELECT email FROM issues", "ada@x\nbob@x"),
+        ("default", "SELECT level FROM users", "7\n7"),
+    ];
+    for (database, query, published_rows) in cases {
+        run_with_node(|fixture, url| {
+            let clone = connect_clone(fixture, url, database, "old");
+            // The remaining unpushed commit writes no input of the migration.
+            clone.run_json(&["reset", "--hard", "HEAD~2"]);
+            clone.run_json(&["switch", "-c", "task"]);
+            clone.run_json(&["remote", "set-url", "origin", &format!("{url}/absent")]);
+            clone.run_json(&["migrate", "--from", &format!("{database}.migrations")]);
+            clone.run_json(&["remote", "set-url", "origin", &format!("{url}/{database}")]);
+            clone.run_json(&["sql", "INSERT INTO notes (id) VALUES ('task')", "--commit", "Task"]);
+            assert_ne!(query_csv(&clone, query), published_rows);
+            let root_hash = clone.get_root_hash();
+            clone.expect_error(&["merge", "origin/main"], "schema_version");
+            assert_eq!(clone.get_root_hash(), root_hash);
+
+            clone.run_json(&["switch", "-c", "upgraded", "origin/main"]);
+            clone.run_json(&["merge", "task"]);
+            assert_eq!(query_csv(&clone, query), published_rows);
+            assert_eq!(query_csv(&clone, "SELECT id FROM notes"), "author\nbefore\nstaged\ntask");
+        });
+    }
+}

@@ -2,6 +2,7 @@
 
 mod accepted_commits;
 mod legacy_abort;
+mod published_results;
 
 use std::collections::HashSet;
 
@@ -13,6 +14,7 @@ use anabranch_tree::{Direction, Tree};
 
 use self::accepted_commits::require_no_accepted_commit;
 use self::legacy_abort::{graft_replayed_commits, has_legacy_write};
+use self::published_results::require_published_results;
 use super::source_log::SourceLog;
 use super::{OrStop, Stage, StageMerger, StageResult};
 use crate::commit_factory::CommitFactory;
@@ -89,6 +91,7 @@ pub(super) fn merge_branch(
         }
         other => return Ok(other),
     };
+    require_published_results(old, (name, &source, source_state), &commits, &result.branch)?;
     let parents: HashSet<_> =
         result.commits.iter().flat_map(|c| &c.parents).map(Parent::get_id).collect();
     new.state.branch.tips.retain(|tip| !parents.contains(&tip.get_id()));

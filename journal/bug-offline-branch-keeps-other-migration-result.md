@@ -1,0 +1,33 @@
+# A branch kept its own result of a migration after merging main
+
+## Who found it
+
+The model tester of the operator's tools.
+
+## How it showed
+
+A branch applied an irreproducible migration of 0.1.0 while the remote was unavailable. `merge origin/main` succeeded and left other rows than `main` has.
+
+## Cause
+
+A merge copies commits, and assumed that equal commits give equal results of a migration.
+
+## Fix
+
+A merge of `main` into a branch that has applied a published migration itself compares the two results. It fails if a table differs that no older
+commit of the branch can reach through foreign keys or the migrations. The hint merges the branch into a new one from `main`. The check needs no remote.
+The remote already refused to push such a branch.
+
+## Attempts that failed
+
+See `bug-local-source-recomputes-irreproducible-migration.md`.
+
+## Cost
+
+Until that merge, the branch reads the result of this release. The check is skipped if the clone lacks the log back to the fork, if the branch has
+a graft or no longer holds the version, and for tables that its own older commits affect. If the results differ, a merge reads the branch's log
+backward until its commits explain that.
+
+## Tests
+
+`branch_that_has_computed_an_irreproducible_migration_offline_does_not_merge_main` and `migration/offline_branch_recomputes_irreproducible_migration`.

@@ -44,7 +44,7 @@ to its branch, and neither a clone nor a backup stores an ID of a branch. So the
 `lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup` and
 `unpulled_branch_is_recovered_under_a_new_name_if_the_backup_has_none_of_its_commits` in `crates/client/tests/client/backups.rs`.
 
-A model tester of the fixes found that the two branches still merge if the branch from which both started was deleted before the backup.
-`remote/recovery_merges_deleted_branch_whose_source_is_deleted` is an expected failure.
+A model tester of the fixes found that the two branches still merged if the branch from which both started was deleted before the backup.
+See `bug-recovery-merges-branch-of-deleted-source.md`.
 
 `earlier_restore_does_not_count_as_the_start_of_a_recovered_branch` in `backups.rs` tests the recovery after a second restore.

@@ -138,7 +138,10 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
     // The index before the end of the backup is the start of its branch, or an earlier restore.
     let (backup_end, start_index) = (indexes.next_back(), indexes.next_back());
     let Some(backup_end) = backup_end.filter(|index| *index > common_index) else { return Ok(()) };
-    let mut has_source = is_inherited(common_index)?;
+    // The lost branch has received the later pulled entries only as copies from this clone.
+    let last_native_index = state.progress.common_index;
+    let mut has_source = is_inherited(common_index)?
+        || (last_native_index < common_index && Some(common_index) <= start_index);
     for other in branches.iter().filter(|it| it.name != *name && Some(common_index) <= start_index)
     {
         has_source = has_source || is_shared(&other.name, common_index)?;
@@ -147,19 +150,24 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
         return Ok(());
     }
     let nodes = exchange.update.stores.get_nodes();
-    let lost_entry = match common_index < state.published.index {
+    let acknowledging_entry = state.progress.get_acknowledging_entry();
+    let inherited_index =
+        match last_native_index < state.published.index && acknowledging_entry.is_some() {
+            true => state.published.index,
+            false => common_index,
+        };
+    let lost_entry = match inherited_index < state.published.index {
         true => exchange.update.get_head().find_entry_reference(nodes, common_index + 1)?,
         // The clone has pulled no entry of the branch.
-        false => state.progress.get_acknowledging_entry(),
+        false => acknowledging_entry,
     };
     let Some(lost_entry) = lost_entry else { return Ok(()) };
     // After an earlier restore, another clone can have recovered that entry, or only the commits.
     let mut lost = vec![Parent::Entry(lost_entry)];
-    // Both branches can have inherited commits that the clone has pushed but not pulled.
+    // Both branches can have inherited commits that the clone has pushed but not pulled. Their source
+    // can be a deleted branch.
     let mut inherited_ids = HashSet::new();
-    if let Some(last_index) = start_index.filter(|index| *index > common_index)
-        && is_inherited(last_index)?
-    {
+    if let Some(last_index) = start_index.filter(|index| *index > common_index) {
         let mut index = common_index + 1;
         while index <= last_index {
             for entry in log.client.get_entries(name, index..=last_index)? {
@@ -168,10 +176,14 @@ fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()>
             }
         }
     }
-    let indexes = common_index + 1..=u64::MAX;
+    let indexes = inherited_index + 1..=u64::MAX;
     for entry in exchange.update.get_head().read_entries(nodes, indexes, Direction::Forward)? {
+        let commits = entry?.commits;
+        // A header follows commits that were copied from another log, which any branch can have.
+        let copied_count =
+            commits.iter().rposition(|it| it.commit.is_header()).map_or(0, |it| it + 1);
         if let Some(accepted) =
-            entry?.commits.iter().find(|it| !inherited_ids.contains(&it.commit.id()))
+            commits[copied_count..].iter().find(|it| !inherited_ids.contains(&it.commit.id()))
         {
             lost.push(accepted.commit.to_parent());
             break;

@@ -43,6 +43,7 @@ mod resolutions;
 mod restored_children;
 mod retired_writes;
 mod retirement;
+mod reused_branch_names;
 mod reverts;
 mod revision_names;
 mod scenario;

@@ -235,7 +235,7 @@ fn three_parts_of_a_lost_history_give_its_rows_if_the_middle_one_is_last() {
 
 #[test]
 fn three_parts_of_a_lost_history_give_its_rows_if_only_the_oldest_is_out_of_order() {
-    check_three_parts([1, 2, 0], 1);
+    [1, 2].into_iter().for_each(|version| check_three_parts([1, 2, 0], version));
 }
 
 #[test]

@@ -63,7 +63,7 @@ pub(super) fn has_insert_over_lost_row(
     grafts: &[RecoveryGraft],
     table: &TableSchema,
     writes: &[DecodedWrite],
-    has_unseen_base: bool,
+    has_unseen_base: impl Fn(&DecodedWrite) -> bool,
 ) -> bool {
     if grafts.is_empty() || table.columns.iter().all(|column| column.merge_rule.is_none()) {
         return false;
@@ -72,7 +72,8 @@ pub(super) fn has_insert_over_lost_row(
     resets.into_iter().filter(|reset| !reset.is_delete()).any(|insert| {
         LostAncestors::find(grafts, &insert.stamp, insert.write.kind).is_some_and(|lost| {
             let mut stamps = writes.iter().map(|write| &write.stamp);
-            has_unseen_base || stamps.any(|it| !insert.stamp.includes(it) && lost.may_contain(it))
+            has_unseen_base(insert)
+                || stamps.any(|it| !insert.stamp.includes(it) && lost.may_contain(it))
         })
     })
 }

@@ -31,7 +31,7 @@ use crate::base_view::{BaseView, LineageView};
 use crate::effect::Observer;
 use crate::stamp::find_heads;
 use crate::timeline::{SkippedCopies, TimelineReader, WriteFilter};
-use crate::{Branch, Conflict, ConflictKind, Entry, History, Result};
+use crate::{Branch, Conflict, ConflictKind, Entry, History, Result, WriteKind};
 
 /// The merged row. With a conflict, conflicting cells keep the branch's values.
 pub(crate) struct RowOutcome {
@@ -196,7 +196,14 @@ impl RowMerger<'_> {
         {
             return report_conflict(ConflictKind::Existence, vec![row_id], REINSERT_REASON);
         }
-        if has_insert_over_lost_row(grafts, table, &writes, base_row.is_some() && !is_base_seen) {
+        // An update that saw the base does not show that the resolution beneath it did.
+        let has_unseen_base = |insert: &DecodedWrite| {
+            base_row.is_some()
+                && (!is_base_seen
+                    || (insert.write.kind == WriteKind::Resolution
+                        && get_digest(insert) != base_digest))
+        };
+        if has_insert_over_lost_row(grafts, table, &writes, has_unseen_base) {
             return report_conflict(ConflictKind::Existence, vec![row_id], LOST_ROW_REASON);
         }
 

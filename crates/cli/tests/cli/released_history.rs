@@ -65,3 +65,33 @@ fn pending_key_updates_reverts_and_resolutions_are_delivered_through_a_staged_up
         assert_eq!(clone.run_json(&["verify"])["root_hash"], admin.get_root_hash());
     }
 }
+
+/// `scripts/fixtures/reinsert.sh` describes the archive.
+fn check_child_of_released_reinsert(is_restored: bool) {
+    let fixture = Fixture::unpack_scenario("reinsert/f550863.txt");
+    let (url, _node) = fixture.start_node();
+    let clone = fixture.verify_clone("stale");
+    clone.run_json(&["remote", "set-url", "origin", &url]);
+    if is_restored {
+        let status = clone.run_json(&["remote", "status"]);
+        let id = status["databases"][0]["id"].as_str().unwrap();
+        clone.run_json(&["remote", "delete-database", "--id", id]);
+        fixture.sandbox.run_json(&["restore", "backup", &url]);
+    }
+    clone.run_json(&["sql", "INSERT INTO comments VALUES (1, 1)", "--commit", "Comment"]);
+    clone.expect_error(&["sync"], "conflict");
+    clone.run_json(&["resolve", "--theirs"]);
+    clone.run_json(&["sync"]);
+    assert_eq!(query_csv(&clone, "SELECT * FROM issues"), "1,unrelated");
+    assert_eq!(query_csv(&clone, COMMENTS_QUERY), "");
+}
+
+#[test]
+fn child_conflicts_with_the_reinsert_of_its_parent_in_a_released_checkpoint() {
+    check_child_of_released_reinsert(false);
+}
+
+#[test]
+fn child_conflicts_with_the_reinsert_of_its_parent_in_a_released_backup() {
+    check_child_of_released_reinsert(true);
+}

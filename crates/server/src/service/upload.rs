@@ -65,12 +65,20 @@ impl UploadHandler {
         .await?;
         let reservation = self.admission.reserve_max_size().await;
         let max_size = reservation.decoded_size;
-        let load =
-            move |storage: &Storage| Database::load_backup(storage.get_nodes(), &root, max_size);
+        let load = move |storage: &Storage| {
+            let database = Database::load_backup(storage.get_nodes(), &root, max_size)?;
+            // Loading an older format writes a new index, which the command must not do again.
+            let current_root = database.persist(storage.get_nodes(), &mut Vec::new())?;
+            if current_root != root {
+                storage.sync_chunks()?;
+            }
+            Ok((database, current_root))
+        };
         let identify = |database: &Database| -> (_, Vec<_>) {
             (database.id, database.branches.values().map(|log| log.branch.get_tip()).collect())
         };
-        let restored = identify(&run_blocking(&self.storage, load).await?);
+        let (restored, root) =
+            run_blocking(&self.storage, load).await.map(|(it, root)| (identify(&it), root))?;
         drop(reservation);
         self.cluster.distribute_chunks(vec![root], CopyScope::AllChunks).await?;
         let change = move |round: &mut Round| match round.state.find_database(&database)? {

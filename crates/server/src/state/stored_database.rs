@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_base::{DecodeError, ErrorCode, Record};
-use anabranch_history::{Branch, IndexPartition, StoredWriteIndex};
+use anabranch_history::{Branch, IndexPartition, StoredWriteIndex, WriteIndex};
 use anabranch_protocol::DatabaseId;
 use anabranch_store::{Chunk, ChunkHash};
 use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
@@ -101,13 +101,27 @@ impl ObjectReader<'_> {
             Some(1) => (self.decode_object::<DatabaseVersion1>(&chunk, |_| Vec::new())?)
                 .into_database(|(branch, index)| Ok(BranchLog::new(branch, index.into()))),
             Some(2) => (self.decode_object::<DatabaseVersion2>(&chunk, |_| Vec::new())?)
-                .into_database(|(branch, index)| Ok(BranchLog::new(branch, index))),
+                .into_database(|(branch, index)| self.complete_index(branch, index)),
             _ => self.decode_object(&chunk, list_branch_objects)?.into_database(|hash| {
                 let StoredBranch { branch, index, resumption_indexes } =
                     self.decode_object(&store.get_chunk(&hash)?, |_| Vec::new())?;
                 Ok(BranchLog { resumption_indexes, ..BranchLog::new(branch, index) })
             }),
         }
+    }
+
+    /// Returns the log of `branch`, whose `index` has format version 2 of the database. That index lacks
+    /// the records by which a merge finds the deletes and amendments of a table, so it is derived again.
+    fn complete_index(&self, branch: Branch, index: StoredWriteIndex) -> Result<BranchLog> {
+        let index = match WriteIndex::rebuild(self.nodes, &branch).map_err(ServerError::from) {
+            // A damaged log must fail only the requests that need it.
+            Err(error) if !error.is_transient() => {
+                tracing::error!(%error, "cannot rebuild the write index of an earlier release");
+                index
+            }
+            rebuilt => rebuilt?,
+        };
+        Ok(BranchLog::new(branch, index))
     }
 
     /// An uploaded `chunk` must refer to every tree that it names, and to the result of `list_objects`.

@@ -49,11 +49,8 @@ the backup's values in 2 combinations. That was undone.
 
 `theirs` cannot discard a recovered write that meets only lost commits; `revert` can.
 
-Without a migration, all six orders give the lost rows in all 729 combinations. With one after the oldest part, one order still fails:
-
-| Order | Result | Expected failure |
-|---|---|---|
-| Newest, oldest, middle | A child returns if the middle part reinserted its deleted parent, and `theirs` is refused for some key updates | `remote/recovery_across_migration_restores_deleted_child` |
+All six orders give the lost rows in all 729 combinations, without a migration and with one after the oldest part.
+`bug-recovery-restores-deleted-child.md` lists the cases that still fail.
 
 ## Tests
 

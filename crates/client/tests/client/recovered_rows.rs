@@ -229,8 +229,9 @@ fn three_parts_of_a_lost_history_give_its_rows_if_the_newest_is_last() {
 
 #[test]
 fn three_parts_of_a_lost_history_give_its_rows_if_the_middle_one_is_last() {
-    check_three_parts([2, 0, 1], 1);
-    [1, 2].into_iter().for_each(|version| check_three_parts([0, 2, 1], version));
+    for order in [[2, 0, 1], [0, 2, 1]] {
+        [1, 2].into_iter().for_each(|version| check_three_parts(order, version));
+    }
 }
 
 #[test]

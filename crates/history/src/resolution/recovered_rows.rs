@@ -223,14 +223,22 @@ impl Choice<'_> {
             return Ok(false);
         };
         let opposing = self.list_side_writes(self.winner, &conflict.rows)?;
-        let follows_delete = |write: &SideWrite| {
-            let lost = LostAncestors::find(grafts, &write.stamp, WriteKind::Edit);
+        let follows_delete = |write: &SideWrite, kind| {
+            let lost = LostAncestors::find(grafts, &write.stamp, kind);
             write.is_own
                 && lost.is_some_and(|it| !it.are_recovered() && it.may_contain(&delete.stamp))
         };
-        Ok(incoming.iter().all(|it| (it.version, &it.row) == (self.version, &delete.row))
-            && !opposing.is_empty()
-            && opposing.iter().all(follows_delete))
+        // When the reinsert arrives, `replay_row` finds the delete only under the same key.
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        for version in (delete.version.0 + 1..=self.version.0).map(SchemaVersion) {
+            if !history.get_record(merged, version)?.lineage_map.is_identity(delete.row.table) {
+                return Ok(false);
+            }
+        }
+        // The resolution of the newer part's recovery has pulled the grafts, but only repeats that part.
+        Ok(incoming.iter().all(|it| (it.version, &it.row) == (delete.version, &delete.row))
+            && opposing.iter().any(|write| follows_delete(write, WriteKind::Edit))
+            && opposing.iter().all(|write| follows_delete(write, write.kind)))
     }
 
     /// Returns the result of the incoming writes to `row` followed by those of the log, if the former
@@ -274,6 +282,13 @@ impl Choice<'_> {
         {
             return Ok(None);
         }
+        let is_resolving_insert = |it: &&DecodedWrite| {
+            it.write.kind == WriteKind::Resolution && it.get_inserted_row().is_some()
+        };
+        let older_resets = match newer.iter().any(is_resolving_insert) {
+            true => self.list_older_resets(row, position)?,
+            false => Vec::new(),
+        };
         // The result of an earlier replay would hide the writes that have been recovered since.
         let mut writes: Vec<&DecodedWrite> = Vec::new();
         for write in [older, newer].concat() {
@@ -281,11 +296,15 @@ impl Choice<'_> {
                 let ancestors = writes.iter().filter(|it| write.stamp.descends_from(&it.stamp));
                 let ancestors = ancestors.copied().collect_vec();
                 // So would the row that has substituted for a lost insert after a delete.
-                let find_reset = |writes: &[&DecodedWrite]| {
-                    let reset = writes.iter().rfind(|it| !it.is_update());
+                let find_reset = |writes: &[&DecodedWrite], is_ancestor_only: bool| {
+                    let older = (older_resets.iter())
+                        .filter(|it| !is_ancestor_only || write.stamp.descends_from(&it.stamp));
+                    let reset = older.chain(writes.iter().copied()).rfind(|it| !it.is_update());
                     reset.filter(|it| may_be_lost(&it.stamp)).map(|it| it.is_delete())
                 };
-                if (find_reset(&ancestors), find_reset(&writes)) == (Some(true), Some(false)) {
+                if (find_reset(&ancestors, true), find_reset(&writes, false))
+                    == (Some(true), Some(false))
+                {
                     continue;
                 }
                 if ancestors.iter().any(|it| may_be_lost(&it.stamp))
@@ -298,6 +317,31 @@ impl Choice<'_> {
             writes.push(write);
         }
         self.apply_writes(row, position, &writes)
+    }
+
+    /// Returns the inserts and deletes of `row` from `position` on at the older live versions, back to
+    /// the last migration that changed its key. They are ordered by version and position.
+    fn list_older_resets(&self, row: &RowId, position: u64) -> Result<Vec<DecodedWrite>> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let reader = WriteReader { history, branch: merged, reader: self.sides.get_reader() };
+        let mut resets = Vec::new();
+        let versions = merged.get_first_live_version().0.max(1)..self.version.0;
+        for version in versions.rev().map(SchemaVersion) {
+            let schema = history.get_schema(merged, version)?;
+            let next = history.get_record(merged, SchemaVersion(version.0 + 1))?;
+            let table = schema.get_table(row.table);
+            let Some(table) = table.filter(|_| next.lineage_map.is_identity(row.table)) else {
+                break;
+            };
+            let next_position = merged.get_first_position(SchemaVersion(version.0 + 1));
+            if next_position.max(merged.late_end_position) <= position {
+                break;
+            }
+            merged.require_held_unless_retired(version)?;
+            let (writes, _) = reader.list_live(version, table, &row.key, position, |_| true)?;
+            resets.splice(..0, writes.into_iter().filter(|write| !write.is_update()));
+        }
+        Ok(resets)
     }
 
     /// Returns the result of `writes`, which are those to `row` from `position` on.

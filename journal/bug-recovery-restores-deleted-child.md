@@ -1,0 +1,42 @@
+# A recovery across a migration restored a deleted child
+
+## Who found it
+
+The test of all orders of a recovery in three parts; see `bug-recovery-in-three-parts.md`.
+
+## How it showed
+
+The oldest part deleted a parent, the middle one inserted its key again after a migration, and the newest updated it. In the order newest, oldest,
+middle, the child returned. With the migration after the middle part, the parent kept the values of the backup.
+
+## Cause
+
+`theirs` wrote the parent in place of the lost insert only if the delete had the version of the conflict, and otherwise retracted the delete.
+`replay_row` skipped such a write only if the delete and the insert had that version too.
+
+## Fix
+
+Both now follow the row through older versions, back to the last migration that changed its key. The resolution of the newest part's recovery counts as
+a part of it.
+
+## Attempts that failed
+
+Taking an absent base row for the delete passed with the migration after the oldest part, but kept the backup's values with the migration after the
+middle one. Reading only the held versions missed the delete, so the resolution now fetches the older ones.
+
+## Cost
+
+Such a resolution can download an older schema version. Variants of the test that were run once still fail:
+
+| Variant | Result |
+|---|---|
+| The migration follows the middle part; newest, oldest, middle | A row stays under its former key in 2 combinations, as it did before: `remote/recovery_across_migration_keeps_former_key`, an expected failure |
+| The same migration; newest, middle, oldest | `theirs` is refused for a delete |
+| No column has a `MERGE` rule, and the parts update keys | Choices are refused. Without a migration, one combination has a surplus row in the order newest, middle, oldest, and one has a child under the former key in the order middle, newest, oldest |
+
+The last variant fails in the same way without this fix. Its surplus row is the expected failure `remote/recovery_in_three_parts_keeps_former_key`:
+`theirs` retracts the key update to resolve a `reused_key` conflict with the newest part's child.
+
+## Tests
+
+`three_parts_of_a_lost_history_give_its_rows_if_the_middle_one_is_last` and `remote/recovery_across_migration_restores_deleted_child`.

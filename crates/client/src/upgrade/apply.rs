@@ -40,10 +40,11 @@ struct PreparedRuns {
     pins: Vec<ChunkHash>,
 }
 
-/// Applies `file` unless the clone has it. With `remote`, the remote has published it.
+/// Applies `file` unless `branch_name` has it. With `remote`, the remote has published it.
 pub(super) fn apply_migration(
     storage: &CloneStorage,
     connections: &ConnectionCache,
+    branch_name: &str,
     file: &MigrationFile,
     source: MigrationSource,
     remote: Option<&Migrations>,
@@ -51,6 +52,7 @@ pub(super) fn apply_migration(
 ) -> Result<()> {
     let _guards = storage.get_stores().begin_write()?;
     let start = storage.load_workspace()?;
+    require_branch(&start, branch_name)?;
     if list_unapplied_files(&start, std::slice::from_ref(file))?.is_empty() {
         return Ok(());
     }
@@ -62,8 +64,15 @@ pub(super) fn apply_migration(
                 let find_remote = || find_publication(connections, &start, file);
                 match Plan::compile(plan.previous_schema(), file) {
                     Ok(strict) if strict.has_strict_conversions() => {
-                        match compute_migration(storage, connections, file, &strict, false, report)
-                        {
+                        match compute_migration(
+                            storage,
+                            connections,
+                            branch_name,
+                            file,
+                            &strict,
+                            false,
+                            report,
+                        ) {
                             Err(error @ Error::Migrate(MigrateError::RowsRejected { .. })) => {
                                 remote = Some(find_remote().ok_or(error)?);
                             }
@@ -78,14 +87,24 @@ pub(super) fn apply_migration(
             }
             match remote.filter(|it| it.irreproducible_versions.contains(&file.version)) {
                 Some(remote) => remote,
-                None => return compute_migration(storage, connections, file, &plan, false, report),
+                None => {
+                    return compute_migration(
+                        storage,
+                        connections,
+                        branch_name,
+                        file,
+                        &plan,
+                        false,
+                        report,
+                    );
+                }
             }
         }
         (None, Err(error)) => find_publication(connections, &start, file)
             .filter(|remote| !remote.published.is_empty())
             .ok_or(error)?,
         (Some(remote), Ok(plan)) if !remote.irreproducible_versions.contains(&file.version) => {
-            match compute_migration(storage, connections, file, &plan, true, report) {
+            match compute_migration(storage, connections, branch_name, file, &plan, true, report) {
                 Err(Error::History(HistoryError::DivergedMigration { .. })) => remote,
                 result => return result,
             }
@@ -100,12 +119,14 @@ pub(super) fn apply_migration(
 fn compute_migration(
     storage: &CloneStorage,
     connections: &ConnectionCache,
+    branch_name: &str,
     file: &MigrationFile,
     plan: &Plan,
     is_published: bool,
     report: &mut MigrateReport,
 ) -> Result<()> {
     let mut update = Update::begin(storage)?;
+    require_branch(&update, branch_name)?;
     if list_unapplied_files(&update, std::slice::from_ref(file))?.is_empty() {
         return Ok(());
     }
@@ -332,6 +353,19 @@ impl Migrator<'_> {
         let run = switch_version(&factory, workspace, self.file, self.plan, &run, edited_run)?;
         workspace.add_pins(pins).map(|()| run)
     }
+}
+
+/// Fails if another process has switched away from the branch `name`, for which the migrations were listed.
+pub(super) fn require_branch(workspace: &Workspace, name: &str) -> Result<()> {
+    let current_name = &workspace.state.branch_name;
+    if current_name == name {
+        return Ok(());
+    }
+    Err(Error::refuse_with_hint(
+        ErrorCode::Cancelled,
+        format!("another process switched from the branch {name:?} to {current_name:?}"),
+        format!("run `anabranch switch {name}`, then repeat the command"),
+    ))
 }
 
 fn create_cancellation_error(file: &MigrationFile) -> Error {

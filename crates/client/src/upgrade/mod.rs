@@ -120,14 +120,20 @@ pub(crate) fn migrate_clone(
     }
     let mut report = MigrateReport::default();
     let own_store = workspace.stores.get_own_store();
-    let is_pending = || -> Result<bool> { Ok(storage.load_workspace()?.get_version() < target) };
+    let branch_name = &workspace.state.branch_name;
+    let is_pending = || -> Result<bool> {
+        let current = storage.load_workspace()?;
+        apply::require_branch(&current, branch_name)?;
+        Ok(current.get_version() < target)
+    };
     while is_pending()? {
         let Some(_lock) = own_store.lock_with_timeout(MIGRATOR_LOCK, WAIT_INTERVAL)? else {
             storage.get_options().report_progress("waiting for another migrator", 0, 0);
             continue;
         };
         for file in &files {
-            apply_migration(storage, connections, file, source, remote.as_ref(), &mut report)?;
+            let remote = remote.as_ref();
+            apply_migration(storage, connections, branch_name, file, source, remote, &mut report)?;
         }
     }
     let workspace = storage.load_workspace()?;

@@ -1,8 +1,13 @@
 //! A name of a branch denotes the state that its user means.
 
+use std::sync::Arc;
+
 use anabranch_client::{
-    CloneRequest, ConflictPolicy, ErrorCode, PushOptions, Repository, ScriptOptions,
+    CloneRequest, ConflictPolicy, ErrorCode, MigrationSource, PushOptions, Repository,
+    ScriptOptions,
 };
+use anabranch_store::{DiskStore, OsFileSystem};
+use parking_lot::Mutex;
 
 use crate::support::{Remote, assert_fails};
 
@@ -113,4 +118,27 @@ fn sync_of_a_script_fails_if_another_process_has_left_its_branch() {
     let report = clone.run_script(script, options).unwrap();
     clone.sync_script(&report, ConflictPolicy::Stop).unwrap();
     assert_eq!(remote.create_clone("new").query("SELECT id FROM issues"), "a, b, c, d");
+}
+
+#[test]
+fn migrate_is_cancelled_if_another_process_has_left_its_branch() {
+    let remote = Remote::start_tracker();
+    let other = remote.create_clone("clone");
+    other.create_branch("draft", None, false).unwrap();
+    let directory = other.get_directory().join(".anabranch/store");
+    let store = DiskStore::open(Arc::new(OsFileSystem), &directory).unwrap();
+    let migrator_lock = Mutex::new(store.try_lock("migrator").unwrap());
+    // The first report is that of the wait for this lock.
+    let progress = Arc::new(move |_: &_| {
+        if migrator_lock.lock().take().is_some() {
+            other.switch_branch("draft").unwrap();
+        }
+    });
+    let options = anabranch_client::Options { progress: Some(progress), ..remote.get_options() };
+    let clone = remote.open_clone("clone", options);
+    let result = clone.migrate(MigrationSource::Files(&clone.migrations), None);
+    assert_fails(result, ErrorCode::Cancelled);
+    assert!(clone.list_branches().unwrap().iter().all(|branch| branch.schema_version.0 == 1));
+    clone.switch_branch("main").unwrap();
+    assert_eq!(clone.migrate_to(3).applied.len(), 2);
 }

@@ -32,10 +32,8 @@ Such a resolution can download an older schema version. Variants of the test tha
 |---|---|
 | The migration follows the middle part; newest, oldest, middle | A row stays under its former key in 2 combinations, as it did before: `remote/recovery_across_migration_keeps_former_key`, an expected failure |
 | The same migration; newest, middle, oldest | `theirs` is refused for a delete |
-| No column has a `MERGE` rule, and the parts update keys | Choices are refused. Without a migration, one combination has a surplus row in the order newest, middle, oldest, and one has a child under the former key in the order middle, newest, oldest |
 
-The last variant fails in the same way without this fix. Its surplus row is the expected failure `remote/recovery_in_three_parts_keeps_former_key`:
-`theirs` retracts the key update to resolve a `reused_key` conflict with the newest part's child.
+`bug-recovery-retracts-key-update-for-child.md` covers the variant without `MERGE` rules.
 
 ## Tests
 

@@ -46,12 +46,16 @@ fn commit_part(clone: &TestClone, part: u32, part_count: u32) {
 }
 
 fn start_remote(case_count: usize) -> Remote {
+    start_remote_with_migrations(&MIGRATIONS, case_count)
+}
+
+fn start_remote_with_migrations(migrations: &[&str], case_count: usize) -> Remote {
     let rows_sql = format!(
         "WITH RECURSIVE series(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM series LIMIT {case_count})
          INSERT INTO jobs SELECT 2 * i, 'name' || (2 * i), 9, 10 FROM series;
          INSERT INTO steps SELECT id * 10, id FROM jobs"
     );
-    let remote = Remote::start(&MIGRATIONS, &rows_sql);
+    let remote = Remote::start(migrations, &rows_sql);
     back_up(&remote);
     remote
 }
@@ -195,7 +199,11 @@ fn recent_clone_supplies_the_rows_that_its_commits_of_older_versions_depend_on()
 
 /// Recovers three parts in `order`, where 0 is the oldest. `version` is published after that one.
 fn check_three_parts(order: [usize; 3], version: u32) {
-    let mut remote = start_remote(OPERATIONS.len().pow(3));
+    check_three_parts_with_migrations(&MIGRATIONS, order, version);
+}
+
+fn check_three_parts_with_migrations(migrations: &[&str], order: [usize; 3], version: u32) {
+    let mut remote = start_remote_with_migrations(migrations, OPERATIONS.len().pow(3));
     let mut first = remote.create_clone("first");
     commit_part(&first, 1, 3);
     upgrade(&first, version);
@@ -237,6 +245,14 @@ fn three_parts_of_a_lost_history_give_its_rows_if_the_middle_one_is_last() {
 #[test]
 fn three_parts_of_a_lost_history_give_its_rows_if_only_the_oldest_is_out_of_order() {
     [1, 2].into_iter().for_each(|version| check_three_parts([1, 2, 0], version));
+}
+
+#[test]
+fn three_parts_of_a_lost_history_give_its_rows_in_a_table_without_merge_rules() {
+    let schema = MIGRATIONS[0].replace(" MERGE MAX", "").replace(" MERGE SUM", "");
+    for (order, version) in [([2, 1, 0], 1), ([1, 2, 0], 2)] {
+        check_three_parts_with_migrations(&[&schema, MIGRATIONS[1]], order, version);
+    }
 }
 
 #[test]

@@ -65,6 +65,21 @@ impl Choice<'_> {
         if rows.is_empty() && self.lacks_lost_reinsert(conflict)? {
             rows = self.list_side_rows(self.winner, conflict)?;
         }
+        if rows.is_empty() && self.precedes_reference(conflict)? {
+            // A write of the parent accepts the reference, whose author had that row.
+            let (ConflictedMerge { history, merged, .. }, parent) =
+                (*self.merge, &conflict.rows[1]);
+            let cells = self.merged_rows.get_row(history.get_nodes(), parent.table, &parent.key)?;
+            resolution.writes.set_row(
+                history,
+                merged,
+                self.version,
+                parent,
+                cells.as_ref(),
+                None,
+            )?;
+            return Ok(true);
+        }
         // The other cells may still lack the writes of another part.
         let mut indexes = None;
         if conflict.kind == ConflictKind::Cell && !is_whole_row {
@@ -239,6 +254,28 @@ impl Choice<'_> {
         Ok(incoming.iter().all(|it| (it.version, &it.row) == (delete.version, &delete.row))
             && opposing.iter().any(|write| follows_delete(write, WriteKind::Edit))
             && opposing.iter().all(|write| follows_delete(write, write.kind)))
+    }
+
+    /// Returns whether `conflict` is between the log's reference to a key, and incoming writes to that
+    /// key which the author of the reference had before the loss.
+    fn precedes_reference(&self, conflict: &Conflict) -> Result<bool> {
+        let (grafts, side) = (&self.sides.get_reader().recovery_grafts, self.merge.incoming_side);
+        if (conflict.kind, conflict.rows.len()) != (ConflictKind::ReusedKey, 2)
+            || self.winner == side
+        {
+            return Ok(false);
+        }
+        let incoming = self.list_side_writes(side, &conflict.rows)?;
+        let references = self.list_side_writes(self.winner, &conflict.rows[..1])?;
+        let follows_incoming = |write: &SideWrite| {
+            let lost = LostAncestors::find(grafts, &write.stamp, WriteKind::Edit);
+            write.is_own
+                && lost.is_some_and(|lost| incoming.iter().all(|it| lost.may_contain(&it.stamp)))
+        };
+        Ok(!incoming.is_empty()
+            && incoming.iter().all(|write| self.is_published(write))
+            && !references.is_empty()
+            && references.iter().all(follows_incoming))
     }
 
     /// Returns the result of the incoming writes to `row` followed by those of the log, if the former

@@ -26,13 +26,10 @@ middle one. Reading only the held versions missed the delete, so the resolution 
 
 ## Cost
 
-Such a resolution can download an older schema version. Variants of the test that were run once still fail:
+Such a resolution can download an older schema version. A delete below a migration that rekeys the parent is still retracted; that was read from the code.
+With the migration after the middle part, `theirs` is refused for a delete in the order newest, middle, oldest. Neither has a script.
 
-| Variant | Result |
-|---|---|
-| The migration follows the middle part; newest, oldest, middle | A row stays under its former key in 2 combinations, as it did before: `remote/recovery_across_migration_keeps_former_key`, an expected failure |
-| The same migration; newest, middle, oldest | `theirs` is refused for a delete |
-
+`bug-recovery-keeps-former-key-below-migration.md` covers a key update below that migration.
 `bug-recovery-retracts-key-update-for-child.md` covers the variant without `MERGE` rules.
 
 ## Tests

@@ -287,6 +287,29 @@ fn last_part_of_a_lost_history_does_not_lose_to_the_resolutions_of_the_others() 
 }
 
 #[test]
+fn key_update_that_is_recovered_last_across_a_migration_removes_the_former_key() {
+    let mut remote = start_remote(1);
+    let mut first = remote.create_clone("first");
+    first.commit_sql("UPDATE jobs SET name = 'first'");
+    push_long_history(&first, 1);
+    let mut second = remote.create_clone("second");
+    second.commit_sql("UPDATE jobs SET id = 1");
+    second.sync();
+    upgrade(&second, 2);
+    push_long_history(&second, 1000);
+    let mut third = remote.create_clone("third");
+    third.commit_sql("UPDATE jobs SET runs = runs + 300");
+    third.sync();
+    restore_backup(&mut remote, &mut [&mut first, &mut second, &mut third]);
+    recover(&third, Side::Ours);
+    first.migrate_to(2);
+    recover(&first, Side::Theirs);
+    recover(&second, Side::Theirs);
+    assert_converged(&remote, &[&first, &second, &third]);
+    assert_rows(&first, &["1|first|9|310", "0|1"].map(str::to_owned));
+}
+
+#[test]
 fn unpushed_delete_that_loses_to_a_newer_part_restores_its_children() {
     let mut remote = start_remote(1);
     let mut old = remote.create_clone("old");

@@ -51,7 +51,7 @@ impl Choice<'_> {
             rows => rows?,
         };
         if rows.is_empty() && self.opposes_only_earlier_recovery(conflict)? {
-            rows = self.list_side_rows(side, conflict)?;
+            rows = self.find_incoming_rows(conflict)?.unwrap_or_default();
         }
         if let ([row], ConflictKind::Cell | ConflictKind::Existence) =
             (&conflict.rows[..], conflict.kind)
@@ -180,11 +180,7 @@ impl Choice<'_> {
         if self.merge.incoming_branch.is_none() || !is_successor {
             return Ok(Vec::new());
         }
-        let find_row = |row| match self.merge.find_side_row(side, version, row)? {
-            None => self.derive_older_row(row),
-            cells => Ok(cells),
-        };
-        match conflict.rows.iter().map(find_row).collect::<Result<Option<_>>>()? {
+        match self.find_incoming_rows(conflict)? {
             None if is_winner => Err(HistoryError::RefusedChoice(format!(
                 "the rows of schema version {version} depend on commits that a restore lost, which \
                  `anabranch push --recover` in an older clone delivers: {}",
@@ -192,6 +188,17 @@ impl Choice<'_> {
             ))),
             rows => Ok(rows.unwrap_or_default()),
         }
+    }
+
+    /// Returns the rows of `conflict` as the incoming side has them, or `None` if it neither holds
+    /// their version nor can derive them.
+    fn find_incoming_rows(&self, conflict: &Conflict) -> Result<Option<Vec<Option<Row>>>> {
+        let side = self.merge.incoming_side;
+        let find_row = |row| match self.merge.find_side_row(side, self.version, row)? {
+            None => self.derive_older_row(row),
+            cells => Ok(cells),
+        };
+        conflict.rows.iter().map(find_row).collect()
     }
 
     /// Returns whether the incoming writes of `conflict` were lost, and the log has only retracted their

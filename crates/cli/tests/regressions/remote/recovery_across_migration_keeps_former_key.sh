@@ -21,6 +21,10 @@ run_command . restore backup "$cluster_url/a"
 for step in c:ours a:theirs b:theirs; do
   clone=${step%:*}
   [ $clone != a ] || try_command a push --recover || try_command a migrate
-  try_command $clone push --recover --upgrade || { run_command $clone resolve --${step#*:}; run_command $clone push --upgrade; }
+  try_command $clone push --recover --upgrade && continue
+  run_command $clone resolve --${step#*:}
+  # The first choice can uncover another conflict.
+  try_command $clone resolve --${step#*:}
+  run_command $clone push --upgrade
 done
 assert_one_of "$(query_remote "SELECT id, name, total FROM t")" 2,second,310

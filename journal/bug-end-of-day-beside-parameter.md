@@ -21,7 +21,11 @@ Without a parameter, new SQL is refused if a TIMESTAMP meets such a literal as a
 
 ## Attempts that failed
 
-None. Accepting `24:00:00` as a TIMESTAMP was not tried, because that could change the rows of a published migration.
+The first version also respelled a parameter that met other text, so `2027-01-01 standup` no longer equalled itself in `coalesce(title, created_at) = $1`.
+A model tester found that (`sql/parameter_with_date_prefix_misses_equal_text`, `parameter_that_starts_with_a_date_equals_the_same_text_beside_a_time`).
+The rule now applies only if one side cannot be text.
+
+Accepting `24:00:00` as a TIMESTAMP was not tried, because that could change the rows of a published migration.
 
 ## Cost
 

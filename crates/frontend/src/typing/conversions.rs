@@ -122,6 +122,11 @@ fn convert_compared_values(
 /// A parameter makes `datetime()` compare in the canonical spelling, whose `T` follows a space. Text such
 /// as `2026-03-01 24:00:00`, which cannot be normalized, would then precede every time of its day.
 fn convert_time_separators(inference: &Inference, values: &mut [&mut Expression]) -> Result<()> {
+    // Text that can meet other text must keep its spelling, or equal values would differ.
+    let has_text = |value: &&mut Expression| value.value_type.contains(ValueType::TEXT);
+    if has_text(&values[0]) && values[1..].iter().any(has_text) {
+        return Ok(());
+    }
     let has_parameter = |value: &Expression| !inference.find_parameters(value).is_empty();
     if !values.iter().any(|value| has_parameter(value)) {
         // A conversion would change the result of a published migration.

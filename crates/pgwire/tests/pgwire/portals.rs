@@ -373,6 +373,15 @@ async fn end_of_day_follows_the_times_of_that_day_beside_a_parameter() {
 }
 
 #[tokio::test]
+async fn parameter_that_starts_with_a_date_equals_the_same_text_beside_a_time() {
+    let server = TestServer::start();
+    let client = server.connect().await;
+    let sql = "SELECT count(*) FROM (VALUES (lower('2027-01-01 standup'))) WHERE coalesce(column1, now()) = $1";
+    let row = client.query_one(sql, &[&"2027-01-01 standup"]).await.unwrap();
+    assert_eq!(row.get::<_, i64>(0), 1);
+}
+
+#[tokio::test]
 async fn indirect_parameter_has_the_type_of_a_direct_one() {
     let server = TestServer::start();
     let client = server.connect().await;

@@ -20,7 +20,8 @@ That covers `min`, `max`, `ORDER BY`, `GROUP BY`, `DISTINCT`, windows and compou
 
 ## Attempts that failed
 
-None. Refusing every such parameter would refuse the bulk `UPDATE` of `bulk_update_with_coalesce_refuses_fraction`, whose result is right.
+The first version missed a parameter that `nullif(column1, '')` had made text, as a model tester found (`sql/nullif_parameter_sorts_as_text_among_numbers`).
+Refusing every such parameter would refuse the bulk `UPDATE` of `bulk_update_with_coalesce_refuses_fraction`, whose result is right.
 
 ## Cost
 

@@ -102,7 +102,10 @@ impl Session {
         let undeclared = || (0..parameter_types.len()).filter(is_undeclared);
         let is_ambiguous = |&index: &usize| {
             let parameter = &plan.parameters[index];
-            let is_sorted_with_numbers = parameter.has_number_alternative && parameter.is_sort_key;
+            // Once another use has made it text, it no longer counts as an alternative of unknown type.
+            let is_sorted_with_numbers = [parameter, &first_plan.parameters[index]]
+                .iter()
+                .any(|it| it.has_number_alternative && it.is_sort_key);
             match parameter_types[index] {
                 None => parameter.is_compared || is_sorted_with_numbers,
                 Some(known) => {

@@ -406,6 +406,7 @@ async fn indirect_parameter_is_not_sorted_as_text_among_literal_numbers() {
         "SELECT max(coalesce(n, 20)) FROM v",
         "SELECT min(CASE WHEN n IS NULL THEN 20 ELSE n END) FROM v",
         "SELECT n FROM w ORDER BY 1",
+        "SELECT max(coalesce(nullif(n, ''), 20)) FROM v",
         "SELECT count(*) FROM w GROUP BY n",
         "SELECT DISTINCT n FROM w",
         "SELECT count(DISTINCT n) FROM w",

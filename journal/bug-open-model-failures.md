@@ -23,7 +23,6 @@ histories of the token model and grouped them. The list is not complete, and the
 
 | Seed of the command model | Failure |
 |---|---|
-| 1392 | The winning delete of a row that a migration split off also retracts late updates of the columns that stayed in its source |
 | 1101, 1303 | `ours` restores a row with the cells of an undeliverable commit |
 | 966, 1184 | A reverted update returns after several choices. The model may be wrong |
 | 1344 | A late delete of a retitled row merges with the reinsert of an untitled one. The keys differ, so the model may be wrong |

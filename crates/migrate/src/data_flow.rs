@@ -8,7 +8,7 @@ use crate::RetainedCells;
 use crate::analysis::Expansion;
 use crate::compile::Omission;
 use crate::identity::RowIdentity;
-use crate::step::{Cell, CollisionRule, Operation, Origin, Producer, Regroup, Rewrite, Step};
+use crate::step::{Cell, CollisionRule, Operation, Origin, Regroup, Rewrite, Step};
 
 /// The dependencies between the tables before and after a migration.
 #[derive(Clone, Copy)]
@@ -59,12 +59,33 @@ impl<'a> DataFlow<'a> {
 
     /// Adds to `tables` those whose output can change if the input rows of `tables` do.
     pub fn add_dependent_tables(self, tables: &mut BTreeSet<TableId>) {
+        self.add_tables_of_steps(tables, |_| false);
+    }
+
+    /// Like [`Self::add_dependent_tables`], and also adds those that depend on `column` of `table`.
+    pub fn add_column_dependents(
+        self,
+        table: TableId,
+        column: ColumnId,
+        tables: &mut BTreeSet<TableId>,
+    ) {
+        self.add_tables_of_steps(tables, |step| is_step_reading_column(step, table, column));
+    }
+
+    /// Adds the tables of the steps that read `tables` or satisfy `is_affected`.
+    fn add_tables_of_steps(
+        self,
+        tables: &mut BTreeSet<TableId>,
+        is_affected: impl Fn(&Step) -> bool,
+    ) {
         for step in self.list_writing_steps() {
             let reading_step = match step.operation {
                 Operation::MapKeys { rekey_step } => &self.steps[rekey_step],
                 _ => step,
             };
-            if reading_step.list_read_tables().any(|table| tables.contains(&table)) {
+            if is_affected(step)
+                || reading_step.list_read_tables().any(|table| tables.contains(&table))
+            {
                 tables.insert(step.table.id);
             }
         }
@@ -232,29 +253,30 @@ impl<'a> DataFlow<'a> {
 
     /// Returns whether anything but `column` of `table` itself can depend on that column's values.
     pub fn is_reading_column(self, table: TableId, column: ColumnId) -> bool {
-        let is_reading = |step: &Step, producer: &Producer| {
-            let mut references = producer.references.iter().filter(|it| it.table == table);
-            if producer.query.is_some() && references.any(|it| it.read_columns.contains(&column)) {
-                return true;
-            }
-            let source = step.input_schema.get_table(table);
-            let index = source.and_then(|source| source.get_column_index(column));
-            let Some(index) = index.filter(|_| producer.origin == Origin::Row(table)) else {
-                return false;
-            };
-            let mut cells = producer.cells.iter().zip(&step.table.columns);
-            let is_copied = cells.any(|(cell, target)| {
-                *cell == Cell::Source(index) && (step.table.id, target.id) != (table, column)
-            });
-            let is_in_key = step.table.primary_key.contains(&column)
-                || producer.content_key.as_ref().is_some_and(|key| {
-                    key.source_columns.contains(&column) || key.ordered_by == Some(column)
-                });
-            is_copied || (step.table.id == table && is_in_key)
-        };
         self.is_omitted(table)
-            || self
-                .list_writing_steps()
-                .any(|step| step.list_producers().iter().any(|producer| is_reading(step, producer)))
+            || self.list_writing_steps().any(|step| is_step_reading_column(step, table, column))
     }
+}
+
+fn is_step_reading_column(step: &Step, table: TableId, column: ColumnId) -> bool {
+    step.list_producers().iter().any(|producer| {
+        let mut references = producer.references.iter().filter(|it| it.table == table);
+        if producer.query.is_some() && references.any(|it| it.read_columns.contains(&column)) {
+            return true;
+        }
+        let source = step.input_schema.get_table(table);
+        let index = source.and_then(|source| source.get_column_index(column));
+        let Some(index) = index.filter(|_| producer.origin == Origin::Row(table)) else {
+            return false;
+        };
+        let mut cells = producer.cells.iter().zip(&step.table.columns);
+        let is_copied = cells.any(|(cell, target)| {
+            *cell == Cell::Source(index) && (step.table.id, target.id) != (table, column)
+        });
+        let is_in_key = step.table.primary_key.contains(&column)
+            || producer.content_key.as_ref().is_some_and(|key| {
+                key.source_columns.contains(&column) || key.ordered_by == Some(column)
+            });
+        is_copied || (step.table.id == table && is_in_key)
+    })
 }

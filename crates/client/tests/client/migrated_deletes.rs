@@ -219,3 +219,37 @@ fn key_swap_conflicts_with_a_delete_if_the_rows_differ_only_in_a_dropped_column(
         remote SELECT id FROM issues => 1, 2";
     run_scenario(SCHEMA, &format!("{ROWS}, (2, 'old', '[]')"), script);
 }
+
+#[test]
+fn delete_of_a_split_off_row_wins_only_against_the_updates_of_its_columns() {
+    let copy = "CREATE TABLE details (id INTEGER PRIMARY KEY, tags JSON); \
+        INSERT INTO details SELECT id, tags FROM issues";
+    let split = format!("a publish {copy}; ALTER TABLE issues DROP COLUMN tags");
+    let format_rebuild = |table, column, column_type| {
+        format!(
+            "CREATE TABLE rebuilt (id INTEGER PRIMARY KEY, {column} {column_type}); \
+             INSERT INTO rebuilt SELECT id, {column} FROM {table}; \
+             DROP TABLE {table}; ALTER TABLE rebuilt RENAME TO {table}"
+        )
+    };
+    for migrations in [
+        split.clone(),
+        format!("{UNRELATED}\n{split}"),
+        format!("{REKEY}\n{split}"),
+        format!("{split}\na publish {}", format_rebuild("details", "tags", "JSON")),
+        format!("a publish {copy}; {}", format_rebuild("issues", "title", "TEXT")),
+    ] {
+        let late_update = "b commit UPDATE issues SET title = 'new', tags = '[]'";
+        let expected = "remote SELECT title, (SELECT count(*) FROM details) FROM issues => new|0";
+        for choice in [
+            "a push DELETE FROM details\nb migrate\nb choose theirs",
+            "a commit DELETE FROM details\nb migrate\nb sync\na choose ours",
+        ] {
+            run_scenario(
+                SCHEMA,
+                ROWS,
+                &format!("{late_update}\n{migrations}\n{choice}\n{expected}"),
+            );
+        }
+    }
+}

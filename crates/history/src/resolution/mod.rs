@@ -35,6 +35,7 @@ mod sides;
 mod successors;
 mod trials;
 mod uncaused_actions;
+mod unrelated_updates;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anabranch_base::encode;
 use anabranch_table::{ColumnId, Key, RowId, SchemaVersion};
 
+use super::unrelated_updates::remove_updates_of_other_tables;
 use super::{AmendedPart, ConflictedMerge, Side};
 use crate::base_view::LineageView;
 use crate::history::get_table;
@@ -248,7 +249,8 @@ impl<'a> Sides<'a> {
 
     /// Returns those of [`Self::list_writes`] that decide `cells`: the newest ones that were made
     /// under one key, without the updates that precede an insert or a delete. With `spans_keys`, an
-    /// insert or a delete brings along those that were made under an earlier key.
+    /// insert or a delete brings along those that were made under an earlier key, and the updates of a
+    /// source row that do not reach the row of `cells` are left out.
     pub fn list_decisive_writes(
         &self,
         side: Side,
@@ -293,6 +295,9 @@ impl<'a> Sides<'a> {
             };
             let mut are_decisive = Vec::from_iter(writes.iter().map(is_decisive)).into_iter();
             writes.retain(|_| are_decisive.next() == Some(true));
+        }
+        if spans_keys {
+            remove_updates_of_other_tables(self.merge, version, cells.row.table, &mut writes)?;
         }
         Ok(writes)
     }

@@ -31,7 +31,6 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (1324, "second_move_after_retirement_refuses_both_sides", "stranded clone"),
     (1344, "delete_under_updated_key_meets_no_reinsert", "lost write"),
     (1372, "migration_hides_conflict_of_revert", "an unrelated migration has an effect"),
-    (1392, "delete_of_derived_row_takes_updates_of_source", "lost write"),
 ];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {

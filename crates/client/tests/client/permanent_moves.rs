@@ -128,3 +128,49 @@ fn second_update_that_wins_against_a_retired_delete_keeps_the_first() {
         remote SELECT state, body, total FROM issues => a|b|321";
     run_scenario(SCHEMA, ROW, script);
 }
+
+const COUNTER_SCHEMA: &str = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT, owner TEXT,
+      views INTEGER NOT NULL DEFAULT 0 MERGE SUM);
+    CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues)";
+const COUNTER_ROWS: &str = "INSERT INTO issues VALUES (1, 'first', NULL, 0)";
+
+#[test]
+fn choice_for_a_child_of_a_moved_parent_keeps_older_updates_of_other_columns() {
+    let script = "a push UPDATE issues SET title = 'second'
+        a branch retitle
+        b sync
+        b commit UPDATE issues SET views = views + 1
+        a publish ALTER TABLE issues REKEY id FROM (title)
+        b migrate
+        b commit UPDATE issues SET owner = 'Bob'
+        a revert retitle
+        a push INSERT INTO comments SELECT 1, id FROM issues
+        b sync => conflict
+        b resolve ours issues
+        b conflicts => foreign_key
+        b resolve theirs => conflict
+        b resolve UPDATE comments SET issue = (SELECT id FROM issues)
+        b sync
+        remote SELECT title, owner, views FROM issues JOIN comments ON issue = issues.id => second|Bob|1";
+    run_scenario(COUNTER_SCHEMA, COUNTER_ROWS, script);
+}
+
+#[test]
+fn undone_move_does_not_restore_a_reverted_update_from_before_the_rekey() {
+    let script = "c commit UPDATE issues SET title = 'second'
+        a publish CREATE TABLE unrelated (id INTEGER PRIMARY KEY)
+        a commit UPDATE issues SET views = views + 1
+        a branch increment
+        b migrate
+        b publish ALTER TABLE issues REKEY id FROM (title)
+        b commit UPDATE issues SET owner = 'Bob'
+        c migrate
+        c sync
+        a migrate
+        a sync
+        a revert increment
+        a sync
+        b choose ours
+        remote SELECT title, owner, views FROM issues => first|Bob|0";
+    run_scenario(COUNTER_SCHEMA, COUNTER_ROWS, script);
+}

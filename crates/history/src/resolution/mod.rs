@@ -303,6 +303,7 @@ impl Resolution {
         let conflicts = &conflicts.collect::<Result<Vec<_>>>()?;
         let mut next = self.clone();
         Choice::run(merge, version, winner, |choice| {
+            let choice = &choice.exclude_updates_without_move(conflicts)?;
             choice.resolve(&mut next, conflicts, keeps_children)?;
             let rows = conflicts.iter().filter_map(|conflict| conflict.rows.first());
             let mut inserted = rows.filter(|row| {

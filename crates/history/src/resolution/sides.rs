@@ -107,6 +107,7 @@ impl SideWrite {
 }
 
 /// Attributes writes to the sides of one merge.
+#[derive(Clone)]
 pub(super) struct Sides<'a> {
     merge: &'a ConflictedMerge<'a>,
     writes: WriteReader<'a>,
@@ -114,6 +115,8 @@ pub(super) struct Sides<'a> {
     incoming_tips: Vec<Stamp>,
     /// The resolving commit and its parts.
     resolving_ids: BTreeSet<CommitId>,
+    /// The updates that count as writes of neither side, so that no choice undoes them.
+    pub excluded_updates: BTreeSet<AmendedPart>,
 }
 
 impl<'a> Sides<'a> {
@@ -130,7 +133,7 @@ impl<'a> Sides<'a> {
         let stamps: Vec<_> = stamps.filter(|it| !resolving_ids.contains(&it.id)).collect();
         let incoming_tips = find_heads(stamps.iter(), |it| it).into_iter().cloned().collect();
         let writes = WriteReader { history: merge.history, branch: merge.merged, reader };
-        Self { merge, writes, incoming_tips, resolving_ids }
+        Self { merge, writes, incoming_tips, resolving_ids, excluded_updates: BTreeSet::new() }
     }
 
     /// Calls `operation` with the sides of `merge`.
@@ -204,6 +207,9 @@ impl<'a> Sides<'a> {
             sources.sort();
             sources.dedup();
             (version, pending) = (SchemaVersion(version.0 - 1), sources);
+        }
+        if !self.excluded_updates.is_empty() {
+            found.retain(|write| !self.excluded_updates.contains(&write.to_part()));
         }
         Ok(found)
     }

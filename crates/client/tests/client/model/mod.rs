@@ -28,9 +28,15 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (966, "reverted_update_returns_with_reinsert", "visible write of an absent transaction"),
     (1101, "ours_restores_undeliverable_write", "visible write of an absent transaction"),
     (1184, "reverted_update_returns_after_theirs", "visible write of an absent transaction"),
-    (1324, "second_move_after_retirement_refuses_both_sides", "stranded clone"),
-    (1344, "delete_under_updated_key_meets_no_reinsert", "lost write"),
     (1372, "migration_hides_conflict_of_revert", "an unrelated migration has an effect"),
+    (
+        1932,
+        "reverted_update_returns_after_opposite_choices",
+        "visible write of an absent transaction",
+    ),
+    (2123, "losing_increment_passes_to_reinserted_row", "visible loser of a conflict"),
+    (2571, "losing_update_of_split_row_returns", "visible loser of a conflict"),
+    (3179, "duplicate_of_separated_row_needs_a_commit", "stranded clone"),
 ];
 
 fn run_plan(plan: &Plan) -> Result<Outcome, String> {

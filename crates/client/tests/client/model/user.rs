@@ -36,6 +36,8 @@ pub struct Record {
     pub forcibly_retired_version: u32,
     /// The number of powers of 4 that inserts and increments have added to `views`.
     pub amount_count: u32,
+    /// The actions in which a merge was aborted because neither side could win, with their number of aborts.
+    pub abort_counts: BTreeMap<i64, usize>,
     pub counts: Counts,
     pub transcript: Vec<String>,
 }
@@ -194,6 +196,7 @@ impl User<'_> {
             self.resolution;
         self.record.defeated.clear();
         let undecided = (self.record.ledger.overruled.clone(), self.record.ledger.restored.clone());
+        let mut refusal_count = 0;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let conflicts = self
                 .clone
@@ -208,7 +211,15 @@ impl User<'_> {
             // The method must not depend on which other conflicts are listed with those of cells.
             let script: String =
                 conflicts.iter().filter_map(|it| format_resolution(it, side)).collect();
+            let abort_count = self.record.abort_counts.get(&self.record.action_number);
             let mut result = match self.resolution {
+                // Each side has been tried from the start, so only the hint's `--sql` is left.
+                _ if abort_count >= Some(&2) && conflicts[0].kind == ConflictKind::Unique => {
+                    self.record_choice(&conflicts[..1], side.to_opposite(), their_writes)?;
+                    let script = format_delete(&conflicts[0]);
+                    self.record.add_event("resolve --sql", &script);
+                    self.clone.resolve_with_sql(&script)
+                }
                 Resolution::Sql(_) if !script.is_empty() => {
                     self.record.add_event("resolve --sql", &script);
                     self.clone.resolve_with_sql(&script)
@@ -229,19 +240,27 @@ impl User<'_> {
                 if remaining.iter().any(|it| it.message == conflicts[0].message) {
                     self.record.ledger.restored = restored;
                 }
-                if conflicts[0].kind == ConflictKind::Unique
-                    && result.as_ref().is_err_and(|it| it.to_string().contains("an earlier choice"))
+                let needs_other_choices = conflicts[0].kind == ConflictKind::Unique
+                    && result
+                        .as_ref()
+                        .is_err_and(|it| it.to_string().contains("an earlier choice"));
+                if !needs_other_choices {
+                    result = result.or_else(|_| {
+                        self.clone.resolve_with_sql(&format_child_deletes(&remaining))
+                    });
+                }
+                // The other side can lead back to the conflict of an earlier round.
+                refusal_count += 1;
+                if needs_other_choices
+                    || refusal_count == MAX_ATTEMPT_COUNT / 3
+                    || result.as_ref().is_err_and(|it| it.to_string().contains("write none"))
                 {
                     self.record.add_event("merge --abort", "");
+                    *self.record.abort_counts.entry(self.record.action_number).or_default() += 1;
                     (self.record.ledger.overruled, self.record.ledger.restored) = undecided;
                     self.resolution = Resolution::Command(side.to_opposite());
                     return Ok(self.clone.abort_merge().map(drop));
                 }
-                result = result.or_else(|_| {
-                    self.clone.resolve_with_sql(
-                        "DELETE FROM comments WHERE issue_id NOT IN (SELECT id FROM issues)",
-                    )
-                });
             }
             if let Err(error) = result {
                 return Ok(Err(error));
@@ -442,4 +461,18 @@ fn format_resolution(conflict: &ConflictReport, side: Side) -> Option<String> {
         .map(format_cell)
         .join(", ");
     Some(format!("UPDATE {} SET {cells} WHERE {};", conflict.table, format_cell(&conflict.key[0])))
+}
+
+/// Returns statements that delete the comments without an issue, and those that `conflicts` list
+/// because another issue has taken the key of theirs.
+fn format_child_deletes(conflicts: &[ConflictReport]) -> String {
+    let children = conflicts.iter().filter(|it| it.kind == ConflictKind::ReusedKey);
+    let deletes = children.map(format_delete);
+    deletes
+        .chain(["DELETE FROM comments WHERE issue_id NOT IN (SELECT id FROM issues)".into()])
+        .join("")
+}
+
+fn format_delete(conflict: &ConflictReport) -> String {
+    format!("DELETE FROM {} WHERE id = {};", conflict.table, conflict.key[0].1.to_sql_literal())
 }

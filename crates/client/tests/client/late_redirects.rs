@@ -348,3 +348,47 @@ fn reference_conflicts_only_with_a_reuse_of_its_key_after_two_retirements() {
         run_scenario(schema, "INSERT INTO issues VALUES ('1', 'one', 1), ('2', 'two', 1)", &script);
     }
 }
+
+const EVENTS: &str = "CREATE TABLE events (id TEXT PRIMARY KEY DEFAULT 'e1', kind TEXT)";
+const REKEY_EVENTS: &str = "ALTER TABLE events REKEY id ON DUPLICATE KEEP";
+const CREATE_UNRELATED: &str = "CREATE TABLE unrelated (id INTEGER PRIMARY KEY)";
+const INSERT_EVENT: &str = "INSERT INTO events (kind) VALUES ('ping')";
+const COUNT_EVENTS: &str = "SELECT count(*) FROM events";
+
+/// Returns the script in which both clones delete the only event. Then `a`, which has `migrations`,
+/// commits `newer`, and `b` commits `late`.
+fn format_event_replacement(migrations: &[&str], newer: Option<&str>, late: &str) -> String {
+    let migrations: String = migrations.iter().map(|it| format!("a publish {it}\n")).collect();
+    let newer = newer.map(|it| format!("a commit {it}\n")).unwrap_or_default();
+    format!(
+        "{migrations}a sync
+        a commit DELETE FROM events
+        {newer}b commit DELETE FROM events
+        b commit {late}
+        b migrate"
+    )
+}
+
+#[test]
+fn delete_conflicts_with_identical_rows_that_replaced_its_row() {
+    let late = "INSERT INTO events VALUES ('e2', 'ping'), ('e3', 'ping')";
+    for migrations in [&[REKEY_EVENTS][..], &[REKEY_EVENTS, CREATE_UNRELATED]] {
+        for newer in [None, Some(INSERT_EVENT)] {
+            let setup = format_event_replacement(migrations, newer, late);
+            let newer_count = u32::from(newer.is_some());
+            for (first, second, row_count, side) in
+                [("a", "b", newer_count, "ours"), ("b", "a", 2, "theirs")]
+            {
+                let script = format!(
+                    "{setup}
+                    {first} sync
+                    {second} sync => conflict
+                    remote {COUNT_EVENTS} => {row_count}
+                    {second} choose {side}
+                    remote {COUNT_EVENTS} => 2"
+                );
+                run_scenario(EVENTS, INSERT_EVENT, &script);
+            }
+        }
+    }
+}

@@ -392,3 +392,28 @@ fn delete_conflicts_with_identical_rows_that_replaced_its_row() {
         }
     }
 }
+
+#[test]
+fn reinserts_of_an_identical_row_at_two_versions_stay_two_rows() {
+    let keyed_events = format!("{EVENTS}; {REKEY_EVENTS}");
+    for (schema, migrations) in [
+        (keyed_events.as_str(), &[CREATE_UNRELATED][..]),
+        (EVENTS, &[REKEY_EVENTS]),
+        (EVENTS, &[REKEY_EVENTS, CREATE_UNRELATED]),
+    ] {
+        let setup = format_event_replacement(migrations, Some(INSERT_EVENT), INSERT_EVENT);
+        for (first, second, side) in [("a", "b", "ours"), ("b", "a", "theirs")] {
+            let script = format!(
+                "{setup}
+                {first} sync
+                {second} sync => conflict
+                remote {COUNT_EVENTS} => 1
+                {second} choose {side}
+                remote {COUNT_EVENTS} => 2
+                {first} push {INSERT_EVENT}
+                remote {COUNT_EVENTS} => 3"
+            );
+            run_scenario(schema, INSERT_EVENT, &script);
+        }
+    }
+}

@@ -16,7 +16,7 @@ use crate::stamp::{Stamp, find_heads};
 use crate::timeline::SkippedCopies;
 use crate::{Result, WriteKind};
 
-fn is_reinsert(write: &DecodedWrite) -> bool {
+pub(super) fn is_reinsert(write: &DecodedWrite) -> bool {
     write.get_inserted_row().is_some()
         && matches!(write.write.kind, WriteKind::Edit | WriteKind::KeyUpdate)
         && write.write.observed_base.is_some()

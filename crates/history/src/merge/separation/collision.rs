@@ -10,6 +10,7 @@ use super::copies::{list_other_copies, list_reverted_copies};
 use crate::base_view::BaseView;
 use crate::merge::amended::AmendedWrite;
 use crate::merge::cell::{ColumnReference, DecodedWrite};
+use crate::merge::reinsert::{has_unseen_removal_of_sources, is_reinsert};
 use crate::merge::row::RowMerger;
 use crate::stamp::{Stamp, find_heads};
 use crate::{Entry, Result, TableWrites, WriteKind};
@@ -80,7 +81,11 @@ impl Collisions {
                         || self.headers.iter().chain(&self.legacy_commits).any(has_both))
             }
         };
-        Ok(find_unfused_collision(writes, has_base_row, is_fused))
+        let late_inserts = match has_base_row {
+            true => list_late_inserts(rows, table, row, writes)?,
+            false => Vec::new(),
+        };
+        Ok(find_unfused_collision(writes, has_base_row, &late_inserts, is_fused))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -136,16 +141,48 @@ impl Collisions {
     }
 }
 
-fn find_unfused_collision(
+/// Under `ON DUPLICATE KEEP`, returns the older-version inserts that have replaced the base row which
+/// the author of an insert among `writes` had underneath `row`.
+fn list_late_inserts(
+    rows: &RowMerger,
+    table: &TableSchema,
+    row: &RowId,
     writes: &[DecodedWrite],
+) -> Result<Vec<Stamp>> {
+    let mut late_inserts = Vec::new();
+    if table.content_key.as_ref().is_none_or(|key| key.on_duplicate != DuplicateRule::Keep) {
+        return Ok(late_inserts);
+    }
+    for insert in writes.iter().filter(|it| is_reinsert(it)) {
+        let is_removal = DecodedWrite::is_row_removal;
+        if !has_unseen_removal_of_sources(rows, insert, rows.version, row, is_removal)? {
+            continue;
+        }
+        for column in &table.columns {
+            let prefix = insert.stamp.ancestors.get_prefix();
+            let inherited = rows.list_inherited(row, column.id, prefix)?.candidates.into_iter();
+            let inserts = inherited.filter(|it| !it.is_update && !it.is_resolution);
+            late_inserts.extend(inserts.filter_map(|it| it.stamp));
+        }
+    }
+    Ok(late_inserts)
+}
+
+/// A write whose author lacked one of `late_inserts` observed a former base row, not the current one.
+fn find_unfused_collision<'a>(
+    writes: &'a [DecodedWrite],
     has_base_row: bool,
+    late_inserts: &[Stamp],
     is_fused: impl Fn(&Collision) -> bool,
-) -> Option<Collision<'_>> {
+) -> Option<Collision<'a>> {
     let inserts = writes
         .iter()
         .filter(|it| it.get_inserted_row().is_some() && !it.write.kind.is_resolution());
     if has_base_row {
-        let observers = writes.iter().filter(|it| it.write.observed_base.is_some());
+        let observers = writes.iter().filter(|it| {
+            it.write.observed_base.is_some()
+                && late_inserts.iter().all(|late| it.stamp.includes(late))
+        });
         let is_colliding = |insert: &&DecodedWrite| {
             !is_fused(&Collision::Base(insert))
                 && !observers.clone().rev().any(|it| it.stamp.includes(&insert.stamp))

@@ -417,3 +417,43 @@ fn reinserts_of_an_identical_row_at_two_versions_stay_two_rows() {
         }
     }
 }
+
+#[test]
+fn deletes_of_different_identical_rows_conflict() {
+    let publish_unrelated = format!("a publish {CREATE_UNRELATED}\n");
+    let insert_other = "INSERT INTO events VALUES ('e1', 'other')";
+    for later in ["", &publish_unrelated] {
+        for (rows_sql, side) in
+            [(insert_other, "theirs"), (insert_other, "ours"), (INSERT_EVENT, "theirs")]
+        {
+            let script = format!(
+                "a publish {REKEY_EVENTS}
+                {later}b commit INSERT INTO events VALUES ('b', 'ping')
+                c commit INSERT INTO events VALUES ('c', 'ping')
+                b migrate
+                c migrate
+                b push DELETE FROM events
+                c push DELETE FROM events => conflict
+                remote {COUNT_EVENTS} => 0
+                c choose {side}
+                remote {COUNT_EVENTS} => 1
+                c push DELETE FROM events
+                remote {COUNT_EVENTS} => 0"
+            );
+            run_scenario(EVENTS, rows_sql, &script);
+        }
+    }
+}
+
+#[test]
+fn deletes_of_one_identical_row_merge() {
+    let script = format!(
+        "a publish {REKEY_EVENTS}
+        a push DELETE FROM events
+        b commit INSERT INTO events VALUES ('b', 'ping')
+        b migrate
+        b push DELETE FROM events
+        remote {COUNT_EVENTS} => 0"
+    );
+    run_scenario(EVENTS, INSERT_EVENT, &script);
+}

@@ -3,7 +3,10 @@
 //! A write lists the origins of its row. The run of a migration tells where an origin's source is
 //! now. A clone that lacks the run learns the same from the relocations in the log.
 
+use std::collections::BTreeSet;
+
 use anabranch_table::{RowId, SchemaVersion};
+use itertools::Itertools;
 
 use super::cell::DecodedWrite;
 use super::row::RowMerger;
@@ -59,6 +62,9 @@ impl RowMerger<'_> {
                 moved_to.get_or_insert_default().extend(targets);
             }
         }
+        if moved_to.is_none() && self.has_deletes_of_different_rows(row, heads)? {
+            return Ok(Some(Vec::new()));
+        }
         if let Some(targets) = &mut moved_to {
             let schema = self.history.get_schema(self.branch, self.version)?;
             targets.retain(|target| target != row && schema.get_table(target.table).is_some());
@@ -66,6 +72,40 @@ impl RowMerger<'_> {
             targets.dedup();
         }
         Ok(moved_to)
+    }
+
+    /// Returns whether two of `heads` delete `row`, and each author had one of the identical rows underneath
+    /// it that the other lacked. One key then stands for two rows, and only one of them would be deleted.
+    fn has_deletes_of_different_rows(&self, row: &RowId, heads: &[&DecodedWrite]) -> Result<bool> {
+        let deletes = heads.iter().copied().filter(|head| head.is_counted_delete());
+        let deletes = deletes.filter(|head| list_origins(head).next().is_some()).collect_vec();
+        let [first, ..] = deletes[..] else { return Ok(false) };
+        if deletes.iter().all(|head| list_origins(head).eq(list_origins(first)))
+            || self.history.get_base_row(self.branch, self.version, row)?.is_none()
+        {
+            return Ok(false);
+        }
+        let origins = deletes.iter().flat_map(|head| list_origins(head));
+        for (version, target) in BTreeSet::from_iter(origins.map(|it| (it.version, &it.target))) {
+            let sources = self.get_lineage().list_sources(version, target)?.into_iter();
+            let identical_rows =
+                BTreeSet::from_iter(sources.filter(|it| it.is_one_of_identical).map(|it| it.row));
+            let mut seen_sets = Vec::new();
+            for head in &deletes {
+                let seen =
+                    list_origins(head).filter(|it| it.version == version && it.target == *target);
+                let seen = seen.map(|it| &it.source).filter(|it| identical_rows.contains(it));
+                let seen = BTreeSet::from_iter(seen);
+                if !seen.is_empty() && self.is_migrated_into(head, version, target, row)? {
+                    seen_sets.push(seen);
+                }
+            }
+            seen_sets.sort_by_key(BTreeSet::len);
+            if seen_sets.windows(2).any(|pair| !pair[0].is_subset(&pair[1])) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether identical rows that none of `heads` saw have taken the target of `origin`, which is

@@ -264,7 +264,11 @@ impl Oracle {
                 self.list_moves(commits, &state, head.commit, authors.as_deref(), version, &name)
             });
             let moves: Vec<_> = moves.collect();
-            if !moves.is_empty() {
+            let deletes = heads.iter().filter(|it| it.write.kind == WriteKind::Delete);
+            let deletes = Vec::from_iter(deletes.filter(|_| base.is_some()).map(|it| it.commit));
+            if !moves.is_empty()
+                || self.has_deletes_of_different_rows(commits, &state, &deletes, version, &name)
+            {
                 let targets =
                     moves.into_iter().flatten().filter(|target| *target != name).collect();
                 state
@@ -404,6 +408,47 @@ impl Oracle {
             }
         }
         writes
+    }
+
+    /// Returns whether two of `deletes` each had one of the identical rows underneath `row` of `version`
+    /// that the other lacked.
+    fn has_deletes_of_different_rows(
+        &self,
+        commits: &CommitSet,
+        state: &State,
+        deletes: &[&Commit],
+        version: u32,
+        row: &RowName,
+    ) -> bool {
+        if version == 1 || deletes.len() < 2 {
+            return false;
+        }
+        let get_sources = |state: &State| state.base.sources.get(row).cloned().unwrap_or_default();
+        let sources = match version == state.version {
+            true => get_sources(state),
+            false => get_sources(&self.compute_state(commits, version)),
+        };
+        let has_source = |author: &Commit, source: &RowName| {
+            get_sources(&self.compute_observed_base(author, version))
+                .iter()
+                .any(|it| it.row == *source)
+        };
+        let has_own_row = |left: &Commit, right: &Commit| {
+            let mut identical = sources.iter().filter(|it| it.is_one_of_identical);
+            identical.any(|it| has_source(left, &it.row) && !has_source(right, &it.row))
+        };
+        deletes.iter().any(|a| deletes.iter().any(|b| has_own_row(a, b) && has_own_row(b, a)))
+            || sources.iter().any(|source| {
+                let mut older = deletes.to_vec();
+                older.retain(|it| {
+                    has_source(it, &source.row)
+                        && !self
+                            .compute_state(&it.list_seen(), version - 1)
+                            .independent_rows
+                            .contains(&source.row)
+                });
+                self.has_deletes_of_different_rows(commits, state, &older, version - 1, &source.row)
+            })
     }
 
     /// Traces `row` of `version`, as `author` saw it, back through the migrations. For each row on

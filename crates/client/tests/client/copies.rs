@@ -47,7 +47,7 @@ fn remove_common_files(snapshot: &Path, directory: &Path) {
 
 fn start_remote() -> Remote {
     let rows_sql = format!("{TRACKER_ROWS} {}", format_event_insert(3000));
-    Remote { shares_store: true, ..Remote::start(&TRACKER_MIGRATIONS, &rows_sql) }
+    Remote { shares_store: true, ..Remote::start_on_disk(&TRACKER_MIGRATIONS, &rows_sql) }
 }
 
 fn insert_issue(clone: &TestClone, id: &str) {

@@ -35,7 +35,7 @@ fn start_remote(shares_store: bool) -> Remote {
         "{TRACKER_ROWS} {} UPDATE events SET kind = '<{MARKER}>' WHERE id = 'n3000'",
         format_event_insert(EVENT_COUNT)
     );
-    Remote { shares_store, ..Remote::start(&TRACKER_MIGRATIONS, &rows_sql) }
+    Remote { shares_store, ..Remote::start_on_disk(&TRACKER_MIGRATIONS, &rows_sql) }
 }
 
 /// Returns a clone with an unpushed commit, an uncommitted change, a local row and a second branch.
@@ -436,7 +436,7 @@ fn verify_reports_a_local_row_without_its_parent() {
     let migration = "CREATE TABLE issues (id INTEGER PRIMARY KEY);
         CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY);
         CREATE LOCAL TABLE tags (note_id INTEGER PRIMARY KEY REFERENCES notes)";
-    let remote = Remote::start(&[migration], "INSERT INTO issues VALUES (1)");
+    let remote = Remote::start_on_disk(&[migration], "INSERT INTO issues VALUES (1)");
     let clone = remote.create_clone("a");
     clone.run_sql("INSERT INTO notes VALUES (1); INSERT INTO tags VALUES (1)");
     clone.verify().unwrap();

@@ -79,6 +79,10 @@ pub fn start_node(limits: Limits) -> TestCluster {
     TestCluster::start_in(create_test_directory(), 1, false, limits)
 }
 
+fn start_default_node() -> TestCluster {
+    start_node(Limits { cache_mib: 64, ..Limits::default() })
+}
+
 /// A one-node remote and a directory for its clones.
 pub struct Remote {
     pub cluster: TestCluster,
@@ -91,23 +95,35 @@ pub struct Remote {
 impl Remote {
     /// Starts a remote whose database is at version 1 of [`TRACKER_MIGRATIONS`].
     pub fn start_tracker() -> Self {
-        Self::start(&TRACKER_MIGRATIONS, TRACKER_ROWS)
+        Self::start_on_disk(&TRACKER_MIGRATIONS, TRACKER_ROWS)
     }
 
     /// Starts a remote whose database is at version 1 of `migrations` and has `rows_sql` committed.
+    /// The clones may be in memory.
     pub fn start(migrations: &[&str], rows_sql: &str) -> Self {
-        Self::start_on(
-            start_node(Limits { cache_mib: 64, ..Limits::default() }),
-            migrations,
-            rows_sql,
-        )
+        Self::start_in(create_test_directory(), start_default_node(), migrations, rows_sql)
     }
 
-    /// Like [`Remote::start`], on the nodes of `cluster`.
+    /// Like [`Remote::start`], with the clones in the temporary directory. A test that replaces
+    /// their files needs that, because a tmpfs does not reuse inode numbers.
+    pub fn start_on_disk(migrations: &[&str], rows_sql: &str) -> Self {
+        Self::start_on(start_default_node(), migrations, rows_sql)
+    }
+
+    /// Like [`Remote::start_on_disk`], on the nodes of `cluster`.
     pub fn start_on(cluster: TestCluster, migrations: &[&str], rows_sql: &str) -> Self {
+        Self::start_in(tempfile::tempdir().unwrap(), cluster, migrations, rows_sql)
+    }
+
+    fn start_in(
+        directory: TempDir,
+        cluster: TestCluster,
+        migrations: &[&str],
+        rows_sql: &str,
+    ) -> Self {
         let remote = Self {
             cluster,
-            directory: create_test_directory(),
+            directory,
             migrations: create_migrations(migrations),
             shares_store: false,
         };

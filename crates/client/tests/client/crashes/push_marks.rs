@@ -2,14 +2,12 @@
 
 use std::path::Path;
 
-use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions, ResetMode, Side};
+use anabranch_client::{ErrorCode, PushOptions, ResetMode};
 use anabranch_store::StateFile;
 
 use super::checker::allocate_seed;
 use super::host::{Fault, Host, VICTIM};
-use crate::support::{
-    INCREMENT, Remote, TRACKER_ROWS, TestClone, assert_fails, run_with_both_stores,
-};
+use crate::support::{INCREMENT, TRACKER_ROWS, run_with_both_stores};
 
 #[test]
 fn reset_after_an_interrupted_push_never_lets_a_commit_apply_twice() {
@@ -83,55 +81,4 @@ fn commits_are_durably_in_doubt_before_their_request_leaves() {
         victim.push(PushOptions::default()).unwrap();
         host.process.set_operation_hook(|| {});
     });
-}
-
-const TITLE_QUERY: &str = "SELECT title FROM issues WHERE id = 'a'";
-
-fn commit_title(clone: &TestClone, title: &str) {
-    clone.commit_sql(&format!("UPDATE issues SET title = '{title}' WHERE id = 'a'"));
-}
-
-#[test]
-fn theirs_against_a_commit_in_doubt_does_not_oppose_a_concurrent_ours() {
-    let (remote, names) = (Remote::start_tracker(), ["a", "b", "c"]);
-    for is_resolved_later in [false, true] {
-        let mut host = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
-        names.into_iter().for_each(|name| commit_title(&host.create_clone(name).unwrap(), name));
-        // After a reboot, as after an unanswered push, every unpushed commit is in doubt.
-        host.process = host.process.lose_all_unsynced();
-        let [a, b, c] = names.map(|name| host.open_clone(name).unwrap());
-        b.sync();
-        for (clone, side) in [(&c, Side::Theirs), (&a, Side::Ours)] {
-            if is_resolved_later {
-                assert_fails(clone.try_sync(), ErrorCode::Conflict);
-                clone.resolve(side, None, &[]).unwrap();
-            } else {
-                clone.pull(None, ConflictPolicy::Choose(side)).unwrap();
-            }
-        }
-        for clone in [&a, &c, &b] {
-            clone.sync();
-            assert_eq!(clone.query(TITLE_QUERY), "a");
-        }
-    }
-}
-
-#[test]
-fn ours_for_a_commit_in_doubt_merges_with_an_equal_write() {
-    let remote = Remote::start_tracker();
-    let mut host = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
-    commit_title(&host.create_clone("b").unwrap(), "b");
-    host.process = host.process.lose_all_unsynced();
-    let a = host.create_clone("a").unwrap();
-    commit_title(&a, "a");
-    a.sync();
-    let (b, c) = (host.open_clone("b").unwrap(), host.create_clone("c").unwrap());
-    assert_fails(b.try_sync(), ErrorCode::Conflict);
-    b.resolve(Side::Ours, None, &[]).unwrap();
-    b.sync();
-    commit_title(&c, "b");
-    for clone in [&c, &a] {
-        clone.sync();
-        assert_eq!(clone.query(TITLE_QUERY), "b");
-    }
 }

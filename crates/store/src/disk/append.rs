@@ -229,13 +229,17 @@ impl DiskStore {
     }
 
     /// Syncs a segment and returns false. After a failed sync a second one would succeed without
-    /// writing anything, so this instead appends the records elsewhere and returns true.
+    /// writing anything, so this instead appends the records elsewhere and returns true. So it does
+    /// if the segment's file is no longer in the store.
     fn sync_or_rewrite(
         &self,
         UnsyncedRecords { segment, slots }: &UnsyncedRecords,
     ) -> Result<bool> {
         if segment.read_state()? != Some(SegmentState::Failed) {
-            return segment.sync().map(|()| false);
+            segment.sync()?;
+            if !segment.fail_if_unlinked(&*self.shared.file_system)? {
+                return Ok(false);
+            }
         }
         for slot in slots {
             let record = segment.read_record(*slot)?.ok_or_else(|| StoreError::CorruptFile {

@@ -69,7 +69,7 @@ impl ExclusiveWriter {
 
     /// Flushes the appended records without publishing them.
     pub fn sync_records(&self) -> Result<()> {
-        self.get_segment().map_or(Ok(()), |segment| segment.sync())
+        self.get_segment().map_or(Ok(()), |segment| sync_segment(&self.store, segment))
     }
 
     /// Returns the space of the records that no reader can find, and ends the current segment.
@@ -82,6 +82,15 @@ impl ExclusiveWriter {
     /// Returns the only segment that may hold unsynced records.
     fn get_segment(&self) -> Option<&Arc<Segment>> {
         self.writer.as_ref().map(|writer| &writer.segment)
+    }
+}
+
+/// Syncs `segment`, and fails if a copy has replaced its file in `store`.
+fn sync_segment(store: &DiskStore, segment: &Segment) -> Result<()> {
+    segment.sync()?;
+    match segment.is_replaced(&*store.shared.file_system)? {
+        true => Err(StoreError::StaleHandle(segment.path.clone())),
+        false => Ok(()),
     }
 }
 
@@ -179,7 +188,7 @@ impl ChunkStore for BulkWriter {
         self.flush(self.batch.lock(), Flush::Index)?;
         // Puts continue meanwhile. One that fills the segment syncs it, and records any failure.
         let segment = get_writer(&mut self.output.lock())?.get_segment().cloned();
-        let result = segment.map_or(Ok(()), |segment| segment.sync());
+        let result = segment.map_or(Ok(()), |segment| sync_segment(&self.store, &segment));
         let mut output = self.output.lock();
         record_failure(&mut output, result)?;
         get_writer(&mut output)?;

@@ -172,7 +172,7 @@ impl DiskStore {
     pub fn is_stale(&self) -> Result<bool> {
         match self.shared.control.check_identity() {
             Err(StoreError::StaleHandle(_)) => Ok(true),
-            result => result.map(|()| false),
+            result => result.and_then(|()| self.view.has_replaced_segment()),
         }
     }
 

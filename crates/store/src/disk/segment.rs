@@ -222,6 +222,30 @@ impl Segment {
         result.with_path("sync", &self.path)
     }
 
+    /// Returns whether the path leads to another file than the open one, as after a move to another
+    /// file system.
+    pub fn is_replaced(&self, file_system: &dyn FileSystem) -> Result<bool> {
+        Ok(self.compare_identity(file_system)? == Some(false))
+    }
+
+    /// Marks the segment as failed for this process if its file has left the store other than by
+    /// garbage collection, which seals it first. Returns whether it has.
+    pub fn fail_if_unlinked(&self, file_system: &dyn FileSystem) -> Result<bool> {
+        let is_unlinked = match self.compare_identity(file_system)? {
+            Some(is_same) => !is_same,
+            None => self.read_state()? == Some(SegmentState::Open),
+        };
+        self.has_failed.fetch_or(is_unlinked, Ordering::Relaxed);
+        Ok(is_unlinked)
+    }
+
+    /// Returns whether the path leads to the open file, or `None` if it leads to no file.
+    fn compare_identity(&self, file_system: &dyn FileSystem) -> Result<Option<bool>> {
+        let identity = self.file.get_metadata().with_path("stat", &self.path)?.identity;
+        let current = file_system.find_metadata(&self.path).with_path("stat", &self.path)?;
+        Ok(current.map(|current| current.identity == identity))
+    }
+
     /// Writes `record`, which `slot` points to, again, so that the next sync covers it.
     pub fn rewrite_record(&self, slot: Slot, record: &Record) -> Result<()> {
         let offset = self.get_data_start() + slot.get_data_offset();

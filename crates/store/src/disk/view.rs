@@ -54,6 +54,17 @@ impl View {
         segments.map_or_else(|| self.refresh(), Ok)
     }
 
+    /// Returns whether a copy has replaced the file of any segment seen so far.
+    pub fn has_replaced_segment(&self) -> Result<bool> {
+        let segments = self.segments.read().clone().unwrap_or_default();
+        for segment in segments.iter() {
+            if segment.is_replaced(&*self.file_system)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Opens the segments that are new, and returns those that currently exist.
     pub fn refresh(&self) -> Result<SegmentList> {
         let known = self.segments.read().clone().unwrap_or_default();

@@ -79,3 +79,23 @@ fn update_during_a_collection_lists_no_segment_that_is_being_removed() {
     assert_eq!(collect_all(&open_store(&collector)).unwrap().removed_segment_count, 1);
     assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Complete);
 }
+
+#[test]
+fn sync_does_not_confirm_chunks_that_only_an_unlinked_segment_has() {
+    for is_replaced in [true, false] {
+        let process = SimulatedFileSystem::new(0);
+        let store = create_store(&process);
+        put_tree(&store, create_leaves(0..8, 100));
+        store.sync().unwrap();
+        let (path, _) = list_segments(&process).remove(0);
+        match is_replaced {
+            true => process.write_file_atomically(&path, &process.read_file(&path).unwrap()),
+            false => process.remove_file(&path),
+        }
+        .unwrap();
+        let root = put_tree(&store, create_leaves(8..16, 100));
+        store.sync().unwrap();
+        assert_eq!(read_leaves(&open_store(&process), &root).unwrap().len(), 8);
+        assert_eq!(store.is_stale().unwrap(), is_replaced);
+    }
+}

@@ -166,15 +166,21 @@ impl DiskStore {
             let (own_count, total_count) = link_counts.entry(metadata.identity).or_default();
             (*own_count, *total_count) = (*own_count + 1, metadata.link_count.max(*total_count));
         }
-        pins.extend(links.into_iter().map(|(id, path, metadata)| {
+        pins.extend(links.into_iter().filter_map(|(id, path, metadata)| {
             let (own_count, total_count) = link_counts[&metadata.identity];
             let target = match total_count > own_count {
                 true => PinTarget::Visible(path.clone()),
-                false => PinTarget::Deleted,
+                false if self.is_state_file(&path) => PinTarget::Deleted,
+                // The file belongs to the user of the directory, or is a damaged pin that keeps nothing.
+                false => return None,
             };
-            PinFile { id, target, path }
+            Some(PinFile { id, target, path })
         }));
         Ok(pins)
+    }
+
+    fn is_state_file(&self, path: &Path) -> bool {
+        StateFile::open(self.shared.file_system.clone(), path).is_ok_and(|file| file.read().is_ok())
     }
 
     fn resolve_path_pin(&self, path: &Path) -> Result<PinTarget> {

@@ -281,3 +281,16 @@ fn segment_whose_live_records_do_not_fit_on_the_disk_is_kept() {
     assert!(process.get_used_bytes() < used_bytes + (100 << 10));
     assert_eq!(read_leaves(&open_store(&process), &root).unwrap().len(), 80);
 }
+
+#[test]
+fn collection_keeps_unrelated_files_among_pins_and_leases() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_store(&process);
+    process.create_directory_all(Path::new("/store/leases")).unwrap();
+    let paths = ["pins/notes", "pins/notes.txt", "leases/notes", "leases/notes.txt"]
+        .map(|name| Path::new("/store").join(name));
+    paths.iter().for_each(|path| process.write_file_atomically(path, b"text").unwrap());
+    let lease_timeout = std::time::Duration::ZERO;
+    store.collect_garbage(&GcOptions { lease_timeout, ..GcOptions::default() }).unwrap();
+    paths.iter().for_each(|path| assert_eq!(process.read_file(path).unwrap(), b"text"));
+}

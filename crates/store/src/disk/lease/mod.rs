@@ -226,14 +226,17 @@ fn create_leases_directory(store: &DiskStore) -> Result<()> {
     store.shared.file_system.create_directory_all(&directory).with_path("create", &directory)
 }
 
-/// Returns the paths of all files in the directory of the leases.
+/// Returns the paths of the leases and their auxiliary files. Any other file in their directory
+/// belongs to its user.
 fn list_files(store: &DiskStore) -> Result<Vec<PathBuf>> {
+    let is_identity = |it: &str| it.len() == 32 && it.bytes().all(|byte| byte.is_ascii_hexdigit());
     let directory = store.directory().join(LEASES_DIRECTORY);
     let names = ignore_not_found(store.shared.file_system.list_directory(&directory));
     Ok(names
         .with_path("list", &directory)?
         .iter()
         .flatten()
+        .filter(|name| name.split('.').next().is_some_and(is_identity))
         .map(|name| directory.join(name))
         .collect())
 }

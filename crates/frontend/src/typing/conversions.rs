@@ -127,10 +127,10 @@ fn convert_time_separators(inference: &Inference, values: &mut [&mut Expression]
     if has_text(&values[0]) && values[1..].iter().any(has_text) {
         return Ok(());
     }
-    let has_parameter = |value: &Expression| !inference.find_parameters(value).is_empty();
+    let has_parameter = |value: &Expression| depends_on_parameter(inference, value);
     if !values.iter().any(|value| has_parameter(value)) {
         // A conversion would change the result of a published migration.
-        let literal = values.iter().find_map(|value| find_literal(value, &is_invalid_time));
+        let literal = values.iter().find_map(|value| find_invalid_time(value));
         return literal.map_or(Ok(()), |text| {
             inference.refuse_new_text(format!(
                 "cannot compare '{text:.40}' with a TIMESTAMP; write a time such as '2026-02-28 23:59:59.999999'"
@@ -140,7 +140,7 @@ fn convert_time_separators(inference: &Inference, values: &mut [&mut Expression]
     for value in values {
         let value_type = value.value_type;
         if value_type.contains(ValueType::TEXT)
-            && (has_parameter(value) || find_literal(value, &is_invalid_time).is_some())
+            && (has_parameter(value) || find_invalid_time(value).is_some())
         {
             let arguments =
                 vec![std::mem::take(*value), Expression::from_text(TIME_SEPARATOR_CAST)];
@@ -148,6 +148,28 @@ fn convert_time_separators(inference: &Inference, values: &mut [&mut Expression]
         }
     }
     Ok(())
+}
+
+/// Returns whether `value` can yield a parameter, or is computed from an operand that can.
+fn depends_on_parameter(inference: &Inference, value: &Expression) -> bool {
+    !inference.parameters.is_empty()
+        && (!inference.find_parameters(value).is_empty()
+            || value.operands.iter().any(|operand| depends_on_parameter(inference, operand)))
+}
+
+/// Returns a literal that is an invalid time and that `value` can yield, or one with the hour 24
+/// from which `value` is computed.
+fn find_invalid_time(value: &Expression) -> Option<&str> {
+    let has_hour_24 = |text: &&str| text.contains(" 24:00") || text.starts_with("24:00");
+    let is_formatted = match &value.kind {
+        ExpressionKind::Call(call) => {
+            matches!(call.name.as_str(), "concat" | "concat_ws" | "format" | "printf" | "strftime")
+        }
+        kind => *kind == ExpressionKind::Operation(Operator::Concatenate),
+    };
+    let mut texts = value.operands.iter().filter_map(Expression::get_text);
+    find_literal(value, &is_invalid_time)
+        .or_else(|| texts.find(has_hour_24).filter(|_| is_formatted))
 }
 
 /// Infers the type of `left` from `right`, and refuses a TIMESTAMP `left` if `right` is no time.

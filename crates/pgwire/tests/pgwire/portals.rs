@@ -373,6 +373,26 @@ async fn end_of_day_follows_the_times_of_that_day_beside_a_parameter() {
 }
 
 #[tokio::test]
+async fn computed_end_of_day_follows_the_times_of_that_day() {
+    let server = TestServer::start();
+    let client = server.connect().await;
+    let query = "SELECT group_concat(column1) FROM (VALUES (1, '2027-01-01 20:00'), (2, '2027-01-02 01:00'))
+        WHERE column2::TIMESTAMP";
+    for condition in [
+        "<= $1 || ' 24:00:00'",
+        "<= $1 || ' 23:59:59'",
+        "<= strftime('%F 24:00', $1)",
+        "BETWEEN $1::TEXT AND date('2027-01-01') || ' 24:00:00'",
+    ] {
+        let row = client.query_one(&format!("{query} {condition}"), &[&"2027-01-01"]).await;
+        assert_eq!(row.unwrap().get::<_, Option<&str>>(0), Some("1"), "{condition}");
+    }
+    let sql = format!("{query} <= date('2027-01-01') || ' 24:00:00'");
+    let error = client.query_one(&sql, &[]).await.unwrap_err();
+    assert!(error.as_db_error().unwrap().message().contains("cannot compare"), "{error:?}");
+}
+
+#[tokio::test]
 async fn parameter_that_starts_with_a_date_equals_the_same_text_beside_a_time() {
     let server = TestServer::start();
     let client = server.connect().await;

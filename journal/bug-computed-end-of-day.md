@@ -1,0 +1,30 @@
+# A computed bound of `24:00:00` precedes its day
+
+## Who found it
+
+A model that tested the latest fixes.
+
+## How it showed
+
+`created_at > $1 || ' 24:00:00'` matched the rows of that day.
+
+## Cause
+
+[The earlier fix](bug-end-of-day-beside-parameter.md) covers only literals and parameters. Other text keeps its space, which precedes the `T` of a TIMESTAMP.
+
+## Fix
+
+Text that is computed from a parameter gets the `T`, as the parameter itself does. Without a parameter, new SQL is refused if `||`, `concat`, `printf` or
+`strftime` builds the bound from a literal with `24:00`. Published migrations, views and CHECK constraints have no parameters and keep their results.
+
+## Attempts that failed
+
+None.
+
+## Cost
+
+One more function call for such a bound. Such text still precedes its day if it comes from a column or is computed in a subquery.
+
+## Tests
+
+`computed_end_of_day_follows_the_times_of_that_day` in crates/pgwire/tests/pgwire/portals.rs, and the script sql/computed_end_of_day_precedes_its_day.sh.

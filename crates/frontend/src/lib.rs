@@ -44,10 +44,10 @@ pub use resolver::{
     resolve_constant, resolve_default, resolve_query, resolve_statement, resolve_stored_check,
 };
 pub use runtime::{
-    CAST_FUNCTION, CHARGE_FUNCTION, DATE_CAST, EXEMPT_FUNCTION, KEY_COLUMN, NORMALIZE_FUNCTION,
-    NUMERIC_CAST, PACK_FUNCTION, SOURCE_TABLE, SPELLING_FUNCTION, TIME_ARGUMENT_CAST,
-    TIME_BOUND_CAST, TIME_SEPARATOR_CAST, get_table_name, is_invalid_time, is_time_bound,
-    normalize_text,
+    CAST_FUNCTION, CHARGE_FUNCTION, CLOCK_FUNCTION, DATE_CAST, EXEMPT_FUNCTION, KEY_COLUMN,
+    NORMALIZE_FUNCTION, NUMERIC_CAST, PACK_FUNCTION, SOURCE_TABLE, SPELLING_FUNCTION,
+    TIME_ARGUMENT_CAST, TIME_BOUND_CAST, TIME_SEPARATOR_CAST, get_table_name, is_invalid_time,
+    is_time_bound, normalize_text,
 };
 pub use text::{
     Lexer, Token, TokenEdits, TokenKind, TokenReader, contains_phrase, get_source_text, is_keyword,

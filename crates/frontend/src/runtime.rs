@@ -24,6 +24,8 @@ pub const TIME_ARGUMENT_CAST: &str = "TIME ARGUMENT";
 /// The target of a cast that replaces the space after the date by the `T` of the canonical spelling, in
 /// text for which [`is_invalid_time`] holds. It leaves any other value as it is.
 pub const TIME_SEPARATOR_CAST: &str = "TIME SEPARATOR";
+/// The function `()` that returns the time at which the statement first called it, as text.
+pub const CLOCK_FUNCTION: &str = "anabranch_clock";
 /// The function `(value, type)` that implements [`Operator::Normalize`](crate::Operator::Normalize).
 pub const NORMALIZE_FUNCTION: &str = "anabranch_normalize";
 /// The function of `text_column MATCH value`, which is always true. The table of `text_column` may

@@ -135,6 +135,7 @@ impl DeterministicEngine {
             limits: limits.clone(),
             exempt_row_bytes: 0,
             start_time: 0,
+            clock_time: None,
         });
         connection.run(&query, &[], |row| Ok(visit(std::mem::take(row))))
     }

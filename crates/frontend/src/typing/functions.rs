@@ -6,8 +6,8 @@ use super::conversions::{convert_compared, unify_alternatives};
 use super::operations::{create_operation, infer_case, is_case_result};
 use super::{Inference, ValueType, select_operands};
 use crate::{
-    CAST_FUNCTION, Call, DATE_CAST, Expression, ExpressionKind, NUMERIC_CAST, Operator, Result,
-    TIME_ARGUMENT_CAST,
+    CAST_FUNCTION, CLOCK_FUNCTION, Call, DATE_CAST, Expression, ExpressionKind, NUMERIC_CAST,
+    Operator, Result, TIME_ARGUMENT_CAST,
 };
 
 /// Returns whether `name` is an aggregate when it has `argument_count` arguments and no window.
@@ -35,9 +35,12 @@ pub(super) fn can_return(name: &str, index: usize, argument_count: usize) -> boo
 /// Returns the typed node for `call`, whose `arguments` it converts as necessary.
 pub(crate) fn create_call(
     inference: &mut Inference,
-    call: Box<Call>,
+    mut call: Box<Call>,
     mut arguments: Vec<Expression>,
 ) -> Result<Expression> {
+    if inference.has_fixed_clock {
+        replace_clock_reads(&mut call, &mut arguments);
+    }
     let (name, argument_count) = (call.name.as_str(), arguments.len());
     if let (CAST_FUNCTION, [_, target]) = (name, &arguments[..])
         && let Some(column_type) = target.get_text().and_then(ColumnType::from_sql_name)
@@ -97,6 +100,22 @@ pub(crate) fn create_call(
         _ => get_result_type(name, &arguments),
     };
     Ok(Expression::new(ExpressionKind::Call(call), arguments, value_type))
+}
+
+/// Passes [`CLOCK_FUNCTION`] to a date function for each time argument that is `'now'` or omitted.
+fn replace_clock_reads(call: &mut Call, arguments: &mut Vec<Expression>) {
+    if matches!(call.name.as_str(), "current_date" | "current_time") && arguments.is_empty() {
+        call.name.replace_range(.."current_".len(), "");
+    }
+    let indexes = get_time_argument_indexes(&call.name);
+    if indexes.len() == 1 && arguments.len() == indexes.start {
+        arguments.push(Expression::from_text("now"));
+    }
+    for time in arguments.get_mut(indexes).unwrap_or_default() {
+        if time.get_text().is_some_and(|text| text.eq_ignore_ascii_case("now")) {
+            *time = Expression::from_call(CLOCK_FUNCTION, Vec::new(), ValueType::TEXT);
+        }
+    }
 }
 
 /// Records the `arguments` and the clauses of `call` by which it sorts, groups or deduplicates rows.

@@ -56,6 +56,8 @@ pub(crate) struct Inference {
     pub is_lenient: bool,
     /// As [`crate::Catalog::is_new_text`]. It is false inside a view.
     pub is_new_text: bool,
+    /// Whether date functions read [`crate::CLOCK_FUNCTION`] instead of SQLite's clock.
+    pub has_fixed_clock: bool,
     /// The columns of each item that has a query, if the statement has parameters.
     query_parameters: HashMap<NodeId, Vec<QueryColumn>>,
     /// The item and the index of each result column that is known to have no affinity.
@@ -82,6 +84,7 @@ impl Inference {
             parameters,
             is_lenient,
             is_new_text,
+            has_fixed_clock: false,
             query_parameters: HashMap::new(),
             computed_columns: HashSet::new(),
         }

@@ -29,6 +29,8 @@ pub(crate) struct Scope {
     pub(crate) exempt_row_bytes: u64,
     /// The result of `now()`, in microseconds since the Unix epoch.
     pub(crate) start_time: i64,
+    /// The result of [`anabranch_frontend::CLOCK_FUNCTION`] from its first call on, in the same unit.
+    pub(crate) clock_time: Option<i64>,
     /// What the statement has read so far, if it records that.
     pub(crate) read_set: Option<ReadSet>,
     /// The rows that external tables have revealed, even without a `read_set`. No analysis finds them.

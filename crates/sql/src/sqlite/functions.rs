@@ -1,10 +1,11 @@
 //! The SQL functions that are added to or withheld from SQLite's.
 
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anabranch_frontend::{
-    CAST_FUNCTION, CHARGE_FUNCTION, EXEMPT_FUNCTION, NORMALIZE_FUNCTION, PACK_FUNCTION,
-    SPELLING_FUNCTION,
+    CAST_FUNCTION, CHARGE_FUNCTION, CLOCK_FUNCTION, EXEMPT_FUNCTION, NORMALIZE_FUNCTION,
+    PACK_FUNCTION, SPELLING_FUNCTION,
 };
 use anabranch_table::{TableId, Value};
 use regex::bytes::Regex;
@@ -95,6 +96,11 @@ impl FunctionRegistry<'_> {
                 Ok(Value::Timestamp(context.lock().scope.start_time))
             })?;
         }
+        self.register(CLOCK_FUNCTION, 0, true, |_, context| {
+            // SQLite's clock also has whole milliseconds.
+            let read_clock = || UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64 * 1000;
+            Ok(Value::Timestamp(*context.lock().scope.clock_time.get_or_insert_with(read_clock)))
+        })?;
         self.register(ROW_COUNT_FUNCTION, 1, true, |call, context| {
             let table =
                 TableId(call.get(0).map_err(|error| SqlError::Evaluation(error.to_string()))?);

@@ -207,3 +207,22 @@ fn returning_and_upserts_do_not_compute_a_random_common_table_again() {
     let sql = format!("{with} {upsert} excluded.n RETURNING (SELECT v FROM c), typeof(random())");
     assert!(database.query(&sql).starts_with('7'));
 }
+
+#[test]
+fn returning_and_upserts_read_the_same_clock_as_their_common_table() {
+    let mut database = Database::new("CREATE TABLE t (id INTEGER PRIMARY KEY, token TEXT)");
+    database.execute("INSERT INTO t VALUES (1, NULL)");
+    for time in ["strftime('%F %R:%f', 'now')", "strftime('%F %R:%f') || CURRENT_TIME"] {
+        // The recursion only delays the second read. No timing can fail the assertions.
+        let with = format!(
+            "WITH RECURSIVE s (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 50000),
+             c AS MATERIALIZED (SELECT {time} AS v, count(*) FROM s)"
+        );
+        let update = "UPDATE t SET token = (SELECT v FROM c)
+            RETURNING iif(token = (SELECT v FROM c) AND token > '2020', 'equal', 'different')";
+        assert_eq!(database.query(&format!("{with} {update}")), "equal");
+        let upsert = "INSERT INTO t VALUES (1, (SELECT v FROM c)) ON CONFLICT DO UPDATE
+            SET token = iif(excluded.token = (SELECT v FROM c), 'equal', 'different') RETURNING token";
+        assert_eq!(database.query(&format!("{with} {upsert}")), "equal");
+    }
+}

@@ -34,3 +34,4 @@ wait. Bulk writes are not read, nor more than about 130,000 deletes, so a reuse 
 
 `child_conflicts_with_another_row_that_takes_a_value_without_a_primary_key` and `child_merges_with_a_write_that_keeps_its_row_without_a_primary_key` in
 crates/client/tests/client/reinserted_parents.rs, and `merge/child_passes_to_reinserted_keyless_parent`.
+The expected failure `merge/child_passes_to_keyless_parent_after_bulk_delete` shows the cost.

@@ -31,3 +31,4 @@ backward until its commits explain that.
 ## Tests
 
 `branch_that_has_computed_an_irreproducible_migration_offline_does_not_merge_main` and `migration/offline_branch_recomputes_irreproducible_migration`.
+The expected failure `migration/offline_branch_reads_other_rows_than_main` shows the cost.

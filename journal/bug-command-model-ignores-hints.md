@@ -6,11 +6,11 @@ A model that minimized the failures of seeds `1400..3400`.
 
 ## How it showed
 
-Most stranded clones ended with "the statements write none of the conflicting rows". Seeds 1344 and 1615 reported a lost update of a row that its own author had deleted.
+Most stranded clones ended with "the statements write none of the conflicting rows".
 
 ## Cause
 
-Both were errors of the model. If neither side could win, it only deleted the comments without an issue.
+That was an error of the model. If neither side could win, it only deleted the comments without an issue.
 
 | Seeds | What the hint named |
 |---|---|
@@ -18,15 +18,14 @@ Both were errors of the model. If neither side could win, it only deleted the co
 | 1324, 2051 | `merge --abort` and the other side |
 | 1834 | `resolve --sql` for a UNIQUE conflict that neither side can win |
 
-In 1344 and 1615, another clone inserted an issue of the same name under another key. The model accepted that for the delete, but not for the updates before it.
-
 ## Fix
 
-The model follows those hints, and only after both sides were refused. An update counts as removed by a later delete that the model accepts.
+The model follows those hints, and only after both sides were refused. It aborts only if a refusal has named `merge --abort`.
 
 ## Attempts that failed
 
-None.
+The first version aborted without reading the hint, and excused the lost updates of seeds 1344 and 1615, whose author had deleted the row while another clone
+inserted its name under another key. A model tester judged both changes weaker, so they were undone.
 
 ## Cost
 
@@ -34,4 +33,4 @@ None.
 
 ## Tests
 
-Those seeds pass with `ANABRANCH_MODEL_SEEDS`. They are not in the default range.
+`commands_that_met_fixed_bugs_pass` runs a seed of each kind.

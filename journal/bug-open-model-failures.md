@@ -25,6 +25,7 @@ histories of the token model and grouped them. The list is not complete, and the
 |---|---|
 | 1101, 1303, 3015 | `ours` restores a row with the cells of an undeliverable commit |
 | 966, 1184 | A reverted update returns after several choices. The model may be wrong |
+| 1344 | A late delete of a retitled row merges with the reinsert of an untitled one. The keys differ, so the model may be wrong |
 | 1372 | A revert conflicts with a resolution only without an unrelated migration. The rows are equal |
 | 1932, 1995, 3077, 3205 | A reverted write is visible after its revert has lost on one branch and further choices followed, two of them by `--sql`. The model may be wrong |
 | 2123 | After a retirement, `ours` for a reinsert keeps an increment that the other side made under the row's new key |
@@ -34,7 +35,7 @@ histories of the token model and grouped them. The list is not complete, and the
 Of seeds `1400..3400`, 31 failed in release candidate e41e0361, and 15 fail now. The fixes were derived from that range. Of seeds `0..13334`, 164 failed before them:
 41 lost a write or a delete, 63 showed a losing write, 6 updated a deleted row, 27 depended on an unrelated migration and 27 stranded a clone. That run was not repeated.
 [Split rows](bug-delete-of-split-row-retracts-other-updates.md) and
-[updates that moved no row](bug-choice-undoes-updates-that-moved-no-row.md) were bugs of the product. Most stranded clones and one kind of lost write were
+[updates that moved no row](bug-choice-undoes-updates-that-moved-no-row.md) were bugs of the product. Most stranded clones were
 [errors of the model](bug-command-model-ignores-hints.md). The seeds in which an unrelated migration has an effect were not minimized.
 
 The history simulation has [its own list](bug-open-resolutions.md). [Seven earlier seeds](bug-command-model-confuses-rows.md) were errors of the command model.

@@ -184,25 +184,24 @@ impl Ledger {
 
     fn is_visible_or_replaced(&self, id: WriteId, contents: &Contents) -> bool {
         let write = &self.writes[&id];
-        let mut later = self.writes.iter().filter(|(other_id, other)| {
-            (contents.receipts.contains(other_id) || self.restored.contains(other_id))
-                && other.seen.contains(&id)
-        });
-        let overwrites =
-            |(_, other): (_, &Write)| other.row == write.row && other.effect == write.effect;
+        let mut later = (self.writes.iter())
+            .filter(|(other_id, other)| {
+                (contents.receipts.contains(other_id) || self.restored.contains(other_id))
+                    && other.seen.contains(&id)
+            })
+            .map(|(_, other)| other);
+        let overwrites = |other: &Write| other.row == write.row && other.effect == write.effect;
         let is_reinserted = |delete: &Write| {
             let mut unseen = contents.receipts.difference(&delete.seen).map(|id| &self.writes[id]);
             unseen.any(|it| {
                 (it.effect, &it.row) == (Effect::Insert, &write.row) && delete.cancels_insert
             })
         };
-        let removes_row = |(other_id, other): (&WriteId, &Write)| {
+        let removes_row = |other: &Write| {
             is_within(&write.row, &other.row)
                 && match other.effect {
                     Effect::Delete => {
-                        !contents.rows.contains_key(&write.row)
-                            || is_reinserted(other)
-                            || other.row == write.row && self.has_other_key(*other_id, contents)
+                        !contents.rows.contains_key(&write.row) || is_reinserted(other)
                     }
                     // Its author found the row deleted.
                     Effect::Insert => true,

@@ -28,6 +28,7 @@ const EXPECTED_FAILURES: &[ExpectedFailure] = &[
     (966, "reverted_update_returns_with_reinsert", "visible write of an absent transaction"),
     (1101, "ours_restores_undeliverable_write", "visible write of an absent transaction"),
     (1184, "reverted_update_returns_after_theirs", "visible write of an absent transaction"),
+    (1344, "delete_under_updated_key_meets_no_reinsert", "lost write"),
     (1372, "migration_hides_conflict_of_revert", "an unrelated migration has an effect"),
     (
         1932,
@@ -83,6 +84,11 @@ fn random_commands_never_lose_repeat_or_strand_a_write() {
         run_plans(&plans)
             .map_err(|failure| describe_failure(failure, |it| shorten_failure(plans, it)))
     });
+}
+
+#[test]
+fn commands_that_met_fixed_bugs_pass() {
+    run_seeds(vec![1324, 1392, 1726, 1834, 2051], |seed| run_plans(&create_plans(seed)));
 }
 
 #[test]

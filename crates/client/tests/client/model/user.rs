@@ -231,10 +231,14 @@ impl User<'_> {
                 && error.get_hint().is_some_and(|hint| hint.contains("--sql"))
             {
                 self.record.add_event("impossible side", error);
+                let names_abort =
+                    |error: &Error| error.get_hint().is_some_and(|it| it.contains("merge --abort"));
+                let is_abort_hinted = names_abort(error);
                 let restored = self.record.ledger.restored.clone();
                 self.record_choice(&conflicts, side.to_opposite(), their_writes)?;
                 self.record.defeated.clear();
                 result = self.clone.resolve(side.to_opposite(), table, &[]);
+                let is_abort_hinted = is_abort_hinted || result.as_ref().is_err_and(names_abort);
                 // The other side cannot undo the earlier choices of this merge.
                 let remaining = self.clone.list_conflicts().unwrap();
                 if remaining.iter().any(|it| it.message == conflicts[0].message) {
@@ -251,10 +255,9 @@ impl User<'_> {
                 }
                 // The other side can lead back to the conflict of an earlier round.
                 refusal_count += 1;
-                if needs_other_choices
-                    || refusal_count == MAX_ATTEMPT_COUNT / 3
-                    || result.as_ref().is_err_and(|it| it.to_string().contains("write none"))
-                {
+                let is_exhausted = refusal_count >= MAX_ATTEMPT_COUNT / 3
+                    || result.as_ref().is_err_and(|it| it.to_string().contains("write none"));
+                if needs_other_choices || is_exhausted && is_abort_hinted {
                     self.record.add_event("merge --abort", "");
                     *self.record.abort_counts.entry(self.record.action_number).or_default() += 1;
                     (self.record.ledger.overruled, self.record.ledger.restored) = undecided;

@@ -28,10 +28,10 @@ Comparing the two rows in the merge was at first rejected for the cost below.
 ## Cost
 
 If a new child refers to a concurrently inserted row of such a table, the merge reads the unseen log entries once for that foreign key, while other pushes
-wait. Bulk writes are not read, nor more than about 130,000 deletes, so a reuse after those is still missed. So is the rename of a value of several columns.
+wait. It caused [three regressions](bug-keyless-parent-check-reads-unrelated-deletes.md), whose entry has the present limits.
 
 ## Tests
 
 `child_conflicts_with_another_row_that_takes_a_value_without_a_primary_key` and `child_merges_with_a_write_that_keeps_its_row_without_a_primary_key` in
 crates/client/tests/client/reinserted_parents.rs, and `merge/child_passes_to_reinserted_keyless_parent`.
-The expected failure `merge/child_passes_to_keyless_parent_after_bulk_delete` shows the cost.
+`merge/child_passes_to_keyless_parent_after_bulk_delete` covers a bulk delete.

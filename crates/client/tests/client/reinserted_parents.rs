@@ -351,3 +351,53 @@ fn child_merges_with_a_write_that_keeps_its_row_without_a_primary_key() {
         }
     }
 }
+
+#[test]
+fn child_merges_with_a_replace_after_deletes_of_rows_that_it_did_not_refer_to() {
+    let replace = |name| format!("REPLACE INTO users VALUES ('al', '{name}')");
+    for (deletes, writes) in iproduct!(
+        [
+            "b commit DELETE FROM users",
+            "b commit DELETE FROM users\nb commit INSERT INTO users VALUES ('al', 'Alma')
+         b commit DELETE FROM users",
+        ],
+        [
+            format!("b commit {}", replace("Ali")),
+            format!(
+                "b commit DELETE FROM users\nb commit {}\nb commit {}",
+                replace("Albert"),
+                replace("Ali")
+            ),
+        ]
+    ) {
+        let script = format!(
+            "{deletes}
+             a push {}
+             b pull
+             a push {KEYLESS_GRANT}
+             {writes}
+             b sync
+             {KEYLESS_HOLDERS} => Ali",
+            replace("Albert")
+        );
+        run_scenario(KEYLESS_SCHEMA, KEYLESS_ROWS, &script);
+    }
+}
+
+#[test]
+fn parent_without_a_primary_key_is_followed_through_a_bulk_delete() {
+    for (name, outcome, holders) in [("Alice", "", " => Ali"), ("Albert", " => conflict", "")] {
+        let script = format!(
+            "b commit {KEYLESS_GRANT}
+             a commit DELETE FROM users
+             a commit INSERT INTO users VALUES ('al', '{name}'); WITH RECURSIVE series(i) AS \
+                 (SELECT 1 UNION ALL SELECT i + 1 FROM series WHERE i < 10100) \
+                 INSERT INTO users SELECT 'u' || i, '' FROM series
+             a push DELETE FROM users; INSERT INTO users VALUES ('al', 'Ali')
+             b sync{outcome}
+             b choose theirs
+             {KEYLESS_HOLDERS}{holders}"
+        );
+        run_scenario(KEYLESS_SCHEMA, KEYLESS_ROWS, &script);
+    }
+}

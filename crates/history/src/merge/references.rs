@@ -17,7 +17,7 @@ use anabranch_table::{
 };
 use itertools::Itertools;
 
-use self::keyless_parents::FormerHolders;
+use self::keyless_parents::KeylessParents;
 use self::reinserts::{Reinsert, may_differ};
 use self::replaced_inserts::ReplacedInsert;
 use self::unique_values::{FormerWrites, ValueWrites};
@@ -83,7 +83,7 @@ struct ReferenceCheck<'a> {
     /// Whether to check [`KeyChanges::reinserts`] instead of the other changes.
     checks_reinserts: bool,
     former_writes: RefCell<FormerWrites>,
-    former_holders: RefCell<Option<FormerHolders>>,
+    keyless_parents: RefCell<KeylessParents>,
 }
 
 impl WriteCheck<'_> {
@@ -114,7 +114,7 @@ impl WriteCheck<'_> {
                         unchecked_rows: None,
                         checks_reinserts: false,
                         former_writes: RefCell::default(),
-                        former_holders: RefCell::default(),
+                        keyless_parents: RefCell::default(),
                     };
                     check.check_incoming_children(&mut conflicts)?;
                     if incoming_tables.contains(&table) {
@@ -165,7 +165,7 @@ impl WriteCheck<'_> {
                         unchecked_rows,
                         checks_reinserts,
                         former_writes: RefCell::default(),
-                        former_holders: RefCell::default(),
+                        keyless_parents: RefCell::default(),
                     };
                     check.check_incoming_children(&mut conflicts)?;
                     check.check_incoming_parents(&mut conflicts)?;

@@ -462,7 +462,12 @@ fn retract_repeated_cascades(
                     &row.key,
                     stamp.position,
                 )?;
-                live.retain(|write| write.stamp.descends_from(&stamp));
+                // A repeated delete also settles the other deletes of the row against the retired write.
+                live.retain(|it| {
+                    it.stamp.descends_from(&stamp)
+                        || (it.is_delete()
+                            && commits.iter().all(|commit| commit.id() != it.stamp.id))
+                });
                 // A statement's delete of such a child has a mark.
                 let is_repeated = |it: &DecodedWrite| {
                     it.is_delete()
@@ -470,6 +475,10 @@ fn retract_repeated_cascades(
                         && it.write.relative_columns.is_empty()
                 };
                 if live.iter().all(is_repeated) {
+                    live.retain(|write| write.stamp.descends_from(&stamp));
+                    if live.is_empty() || has_newer_delete(writes, version, &row, stamp.position)? {
+                        continue;
+                    }
                     for DecodedWrite { stamp, write, .. } in live {
                         repeated.entry(stamp.id).or_default().insert(row.clone(), write);
                     }
@@ -481,6 +490,28 @@ fn retract_repeated_cascades(
         }
     }
     Ok(retractions)
+}
+
+/// Returns whether a version after `version` has a live delete of `row` at `first_position` or later.
+fn has_newer_delete(
+    writes: WriteReader,
+    version: SchemaVersion,
+    row: &RowId,
+    first_position: u64,
+) -> Result<bool> {
+    for version in (version.0 + 1..=writes.branch.get_version().0).map(SchemaVersion) {
+        let record = writes.history.get_record(writes.branch, version)?;
+        let table = record.schema.get_table(row.table);
+        let Some(table) = table.filter(|_| record.lineage_map.is_identity(row.table)) else {
+            break;
+        };
+        let (live, _) =
+            writes.list_live_with_newest_values(version, table, &row.key, first_position)?;
+        if live.iter().any(DecodedWrite::is_delete) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns the retractions of the provisional writes of `resolving` that rely on writes of `commits`.

@@ -247,3 +247,31 @@ fn cascade_that_won_against_a_retired_write_ends_with_its_delete() {
         run_scenario(schema, rows, &script);
     }
 }
+
+#[test]
+fn directly_deleted_child_does_not_return_with_a_parent_whose_cascade_met_a_retired_write() {
+    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT); CREATE TABLE comments
+        (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE, body TEXT)";
+    let rows = "INSERT INTO issues VALUES (1, NULL); INSERT INTO comments VALUES (1, 1, NULL)";
+    let update = "UPDATE issues SET title = 'kept'";
+    for choices in [
+        format!("b commit {update}\nb choose ours"),
+        format!("a sync\na revert delete\na push {update}"),
+    ] {
+        let script = format!(
+            "b commit UPDATE comments SET body = 'edited'
+            all migrate
+            a sync
+            c sync
+            b sync
+            a retire 1
+            a commit DELETE FROM issues
+            a branch delete
+            a choose ours
+            c push DELETE FROM comments
+            {choices}
+            remote SELECT title, (SELECT count(*) FROM comments) FROM issues => kept|0"
+        );
+        run_scenario(schema, rows, &script);
+    }
+}

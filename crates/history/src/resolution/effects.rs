@@ -88,12 +88,19 @@ impl Choice<'_> {
             let version = self.sides.find_last_version(cascade.version, &cascade.row)?;
             let cells = Cells { row: cascade.row.clone(), columns: None };
             let mut later = self.sides.list_writes(self.winner.to_opposite(), version, &cells)?;
-            later.retain(|it| it.stamp.descends_from(&cascade.stamp));
+            // A repeated delete also settles the other deletes of the row against the retired write.
+            later.retain(|it| {
+                it.stamp.descends_from(&cascade.stamp)
+                    || (is_delete(it)
+                        && !cascade.stamp.includes(&it.stamp)
+                        && !parts.contains(&it.to_part()))
+            });
             // A statement's delete of such a child has a mark, which makes it relative.
-            if later
-                .iter()
-                .all(|it| is_delete(it) && it.kind == WriteKind::Resolution && !it.is_relative)
-            {
+            let is_repeated = |it: &SideWrite| {
+                is_delete(it) && it.kind == WriteKind::Resolution && !it.is_relative
+            };
+            if later.iter().all(is_repeated) {
+                later.retain(|it| it.stamp.descends_from(&cascade.stamp));
                 repeated.extend(later.into_iter().filter(|it| !parts.contains(&it.to_part())));
             }
         }

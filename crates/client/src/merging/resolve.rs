@@ -235,20 +235,28 @@ impl Merging<'_> {
             .flat_map(Changeset::list_row_writes)
             .filter_map(|(row, write)| (write.kind == WriteKind::FormerKey).then_some(row))
             .collect();
-        let (rows, mut vacated) = (self.update.get_snapshot()?, Vec::new());
+        let (rows, mut vacated, mut converted) =
+            (self.update.get_snapshot()?, Vec::new(), HashSet::new());
+        let is_vacated = |row: &RowId| -> Result<bool> {
+            Ok((stashed.contains(row) || working_set.reads.get_read_columns(row).has_former_key())
+                && rows.schema.get_table(row.table).is_some()
+                && rows.get_row(history.get_nodes(), row.table, &row.key)?.is_none())
+        };
+        let (version, merge) = (stop.get_version(), stop.to_merge(history));
         for row in conflicts.iter().filter(|it| it.kind == ConflictKind::Cell).map(|it| &it.rows[0])
         {
-            if (stashed.contains(row) || working_set.reads.get_read_columns(row).has_former_key())
-                && rows.schema.get_table(row.table).is_some()
-                && rows.get_row(history.get_nodes(), row.table, &row.key)?.is_none()
+            if is_vacated(row)? {
+                vacated.push(row);
+            } else if let Some(target) =
+                merge.find_converted_row(self.update.get_clean_branch(), version, row)?
+                && is_vacated(&target)?
             {
                 vacated.push(row);
+                converted.insert(row);
             }
         }
-        let version = stop.get_version();
         if !vacated.is_empty()
-            && let Some((row, is_moved)) =
-                stop.to_merge(history).find_their_new_row(version, &vacated)?
+            && let Some((row, is_moved)) = merge.find_their_new_row(version, &vacated)?
         {
             let schema = history.get_schema(&stop.conflicted, version)?;
             let table = schema.require_table(row.table)?;
@@ -262,6 +270,9 @@ impl Merging<'_> {
             let hint = if is_moved {
                 "run `anabranch commit`, repeat the merge or the sync, and give their row another \
                  key with `anabranch resolve --sql`"
+            } else if converted.contains(row) {
+                "to keep both rows, run `anabranch commit`, repeat the merge or the sync, choose --theirs \
+                 for that key, and insert our row again"
             } else {
                 "to keep both rows, run `anabranch commit`, repeat the merge or the sync, and \
                 choose --theirs for that key"

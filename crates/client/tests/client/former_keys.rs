@@ -708,3 +708,16 @@ fn ours_wins_if_our_row_has_returned_to_its_converted_key_at_a_later_version() {
     let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT)";
     run_scenario(schema, "INSERT INTO items VALUES (1, 'pin')", script);
 }
+
+#[test]
+fn ours_keeps_their_insert_at_a_converted_key_that_an_uncommitted_update_has_vacated() {
+    let script = "a push INSERT INTO items VALUES (7, 'bolt')
+        b commit INSERT INTO items VALUES (7, 'nut')
+        a publish UPDATE items SET id = id + 100
+        b migrate
+        b edit UPDATE items SET id = 108 WHERE id = 107
+        b pull ours => conflict
+        b SELECT * FROM items => 101|pin, 108|nut";
+    let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT)";
+    run_scenario(schema, "INSERT INTO items VALUES (1, 'pin')", script);
+}

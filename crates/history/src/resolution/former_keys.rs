@@ -12,8 +12,8 @@ use crate::history::get_table;
 use crate::merge::{WriteReader, index_commits, visit_entries};
 use crate::timeline::TimelineReader;
 use crate::{
-    AmendmentKind, CommitId, Conflict, ConflictKind, Entry, HistoryError, LogTimeline, Result,
-    RowDelta, TableWrites, WriteKind,
+    AmendmentKind, Branch, CommitId, Conflict, ConflictKind, Entry, HistoryError, LogTimeline,
+    Result, RowDelta, TableWrites, WriteKind,
 };
 
 /// The key that a commit gave a row of one version, by the row's former key.
@@ -85,6 +85,30 @@ impl ConflictedMerge<'_> {
             }
             Ok(None)
         })
+    }
+
+    /// Returns the one row that the migrations of `branch` have made of `row` of `version`, if it has another
+    /// key or table.
+    pub fn find_converted_row(
+        &self,
+        branch: &Branch,
+        version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<Option<RowId>> {
+        let (history, mut converted) = (self.history, row.clone());
+        for version in (version.0 + 1..=branch.get_version().0).map(SchemaVersion) {
+            let record = history.get_record(branch, version)?;
+            if !record.lineage_map.is_identity(converted.table) {
+                let Some((plan, run)) = history.find_current_run(branch, version)? else {
+                    return Ok(None);
+                };
+                let mut targets = plan.find_targets(history.get_nodes(), run, &converted)?;
+                targets.retain(|it| record.schema.get_table(it.table).is_some());
+                let Ok(target) = targets.into_iter().exactly_one() else { return Ok(None) };
+                converted = target;
+            }
+        }
+        Ok(Some(converted).filter(|it| it != row))
     }
 }
 

@@ -76,7 +76,11 @@ pub(super) fn check_children_of_duplicates(
             let has_action = |action| [key.on_delete, key.on_update].contains(&action);
             let may_be_action = match &reference {
                 None if read.has_former_key() => {
-                    has_key_column && key.on_update == ForeignKeyAction::Cascade
+                    // A child that moved and was then deleted has the mark under its last key.
+                    let last = reads.get_read_columns(moved_rows.get(&child).unwrap_or(&child));
+                    (has_key_column && key.on_update == ForeignKeyAction::Cascade)
+                        || (key.on_delete == ForeignKeyAction::Cascade
+                            && last.assignment.contains(&ReadColumns::CASCADED_CHILD))
                 }
                 None => {
                     key.on_delete == ForeignKeyAction::Cascade

@@ -300,6 +300,20 @@ fn sql_resolution_of_a_duplicate_value_can_delete_all_children() {
     run_scenario(SCHEMA, ROWS, script);
 }
 
+#[test]
+fn sql_delete_of_a_duplicate_value_does_not_cascade_to_a_moved_child_of_the_other_row() {
+    let schema =
+        "CREATE TABLE users (id INTEGER PRIMARY KEY, login TEXT UNIQUE); CREATE TABLE grants
+        (id INTEGER PRIMARY KEY, login TEXT REFERENCES users (login) ON DELETE CASCADE)";
+    let script = "a push INSERT INTO users VALUES (3, 'sam'); INSERT INTO grants VALUES (3, 'sam')
+        b commit INSERT INTO users VALUES (4, 'sam')
+        b sync => conflict
+        b resolve UPDATE grants SET id = 13; DELETE FROM users WHERE id = 4 => refused
+        b choose theirs
+        remote SELECT * FROM grants => 3|sam";
+    run_scenario(schema, "INSERT INTO users VALUES (1, 'al')", script);
+}
+
 const KEYLESS_SCHEMA: &str = "CREATE TABLE users (login TEXT UNIQUE, name TEXT);
     CREATE TABLE grants (id INTEGER PRIMARY KEY, login TEXT REFERENCES users (login))";
 const KEYLESS_ROWS: &str = "INSERT INTO users VALUES ('al', 'Alice')";

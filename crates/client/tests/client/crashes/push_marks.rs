@@ -2,12 +2,14 @@
 
 use std::path::Path;
 
-use anabranch_client::{ErrorCode, PushOptions, ResetMode};
+use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions, ResetMode, Side};
 use anabranch_store::StateFile;
 
 use super::checker::allocate_seed;
 use super::host::{Fault, Host, VICTIM};
-use crate::support::{INCREMENT, TRACKER_ROWS, run_with_both_stores};
+use crate::support::{
+    INCREMENT, Remote, TRACKER_ROWS, TestClone, assert_fails, run_with_both_stores,
+};
 
 #[test]
 fn reset_after_an_interrupted_push_never_lets_a_commit_apply_twice() {
@@ -80,5 +82,61 @@ fn commits_are_durably_in_doubt_before_their_request_leaves() {
         });
         victim.push(PushOptions::default()).unwrap();
         host.process.set_operation_hook(|| {});
+    });
+}
+
+const TITLE_QUERY: &str = "SELECT title FROM issues WHERE id = 'a'";
+
+fn commit_title(clone: &TestClone, title: &str) {
+    clone.commit_sql(&format!("UPDATE issues SET title = '{title}' WHERE id = 'a'"));
+}
+
+/// Calls `check` after each step at which a push of `VICTIM` that conflicts with `a` can be killed.
+fn check_killed_pushes(check: impl Fn(&Host)) {
+    let remote = Remote::start_tracker();
+    let create_host = || {
+        let host = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
+        for name in [VICTIM, "b", "a"] {
+            commit_title(&host.create_clone(name).unwrap(), name);
+        }
+        host.open_clone("a").unwrap().sync();
+        host
+    };
+    let push = |host: &Host| match host.open_clone(VICTIM)?.push(PushOptions::default()) {
+        Err(error) if error.get_code() == ErrorCode::Conflict => Ok(()),
+        result => result.map(drop),
+    };
+    for step in 0..=create_host().count_steps(push) {
+        let mut host = create_host();
+        host.run_with_fault(Fault::Kill, step, push).ok();
+        check(&host);
+    }
+}
+
+#[test]
+fn theirs_against_a_commit_in_doubt_does_not_oppose_a_concurrent_ours() {
+    check_killed_pushes(|host| {
+        let [victim, a, b] = [VICTIM, "a", "b"].map(|name| host.open_clone(name).unwrap());
+        victim.pull(None, ConflictPolicy::Choose(Side::Theirs)).unwrap();
+        // Another branch makes `ours` retract the losing write.
+        b.create_branch("other", None, false).unwrap();
+        b.pull(None, ConflictPolicy::Choose(Side::Ours)).unwrap();
+        for clone in [&b, &victim, &a] {
+            clone.sync();
+            assert_eq!(clone.query(TITLE_QUERY), "b");
+        }
+    });
+}
+
+#[test]
+fn ours_for_a_commit_in_doubt_merges_with_an_equal_write() {
+    check_killed_pushes(|host| {
+        let [victim, a] = [VICTIM, "a"].map(|name| host.open_clone(name).unwrap());
+        assert_fails(victim.try_sync(), ErrorCode::Conflict);
+        victim.resolve(Side::Ours, None, &[]).unwrap();
+        victim.sync();
+        commit_title(&a, VICTIM);
+        a.sync();
+        assert_eq!(a.query(TITLE_QUERY), VICTIM);
     });
 }

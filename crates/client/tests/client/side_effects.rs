@@ -200,3 +200,29 @@ fn child_of_a_winning_insert_is_not_reported() {
         }
     }
 }
+
+#[test]
+fn restored_cascade_that_replaces_a_later_assignment_is_reported() {
+    let schema = "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
+        CREATE TABLE tasks (id INTEGER PRIMARY KEY,
+          owner INTEGER REFERENCES users ON DELETE SET NULL ON UPDATE CASCADE)";
+    let rows = "INSERT INTO users VALUES (1, 'Ada'), (2, 'Bob'); INSERT INTO tasks VALUES (1, 1)";
+    for (resolution, owner) in [("UPDATE tasks SET owner = 2", "Bob"), ("theirs", "Ada")] {
+        let script = format!(
+            "a commit UPDATE users SET id = 10 WHERE id = 1
+            a push UPDATE tasks SET owner = 2
+            b branch unused
+            b commit UPDATE users SET id = 20 WHERE id = 1
+            b choose ours
+            a commit INSERT INTO users VALUES (1, 'Eve')
+            a pull ours => conflict
+            a SELECT owner FROM tasks => 2
+            a conflicts => undone
+            a resolve {resolution}
+            a sync
+            fresh SELECT name FROM users ORDER BY id => Eve, Bob, Ada
+            fresh SELECT name FROM tasks JOIN users ON users.id = owner => {owner}"
+        );
+        run_scenario(schema, rows, &script);
+    }
+}

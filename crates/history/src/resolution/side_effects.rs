@@ -1,4 +1,4 @@
-//! Finds the inserts, deletes and key updates that a resolution undoes although no conflict names them.
+//! Finds the writes that a resolution undoes although no conflict names them.
 //!
 //! A choice undoes whatever it needs to make the merge succeed. A user expects that for the named rows,
 //! for the rows that exchanged keys with them, for their new children, and for the parents and children
@@ -20,7 +20,8 @@ use crate::merge::{DecodedWrite, WriteReader, visit_entries};
 use crate::stamp::Stamp;
 use crate::timeline::WriteFilter;
 use crate::{
-    AmendmentKind, Branch, Commit, Conflict, ConflictKind, Result, RowDelta, TableWrites, WriteKind,
+    AmendmentKind, Branch, CellChange, Commit, CommitId, Conflict, ConflictKind, Result, RowDelta,
+    TableWrites, WriteKind,
 };
 
 /// A write of which the resolution retracts or restores some part.
@@ -78,7 +79,75 @@ impl SideEffectSearch<'_> {
                 effects.extend(self.describe_repeated_subtraction(*version, row, counters)?);
             }
         }
+        for ((version, id, row, _), amendment) in &self.resolution.amendments {
+            if let (AmendmentKind::Restore, RowDelta::Update(changes)) = amendment
+                && !named_rows.contains_key(row)
+            {
+                for change in changes {
+                    effects.extend(self.describe_obsolete_value(*version, *id, row, change)?);
+                }
+            }
+        }
         Ok(effects)
+    }
+
+    /// Returns a conflict if restoring `change` of the commit `id` gives a cell a value that neither side
+    /// has, because a later update of the cell, which one side still has, stays retracted.
+    fn describe_obsolete_value(
+        &self,
+        version: SchemaVersion,
+        id: CommitId,
+        row: &RowId,
+        change: &CellChange,
+    ) -> Result<Option<(Conflict, Side)>> {
+        let ConflictedMerge { history, merged, .. } = *self.merge;
+        let version = self.sides.find_last_version(version, row)?;
+        if version < merged.get_oldest_held_version() {
+            return Ok(None);
+        }
+        let rows = history.get_head_at(merged, version)?;
+        let table = get_table(&rows.schema, row.table)?;
+        let Some(index) = table.columns.iter().position(|it| it.id == change.column) else {
+            return Ok(None);
+        };
+        let merged_row = rows.get_row(history.get_nodes(), row.table, &row.key)?;
+        if table.columns[index].merge_rule.is_some()
+            || merged_row.is_none_or(|it| it[index] != change.after)
+        {
+            return Ok(None);
+        }
+        let mut side_values = Vec::new();
+        for side in [Side::Ours, Side::Theirs] {
+            match self.merge.find_side_row(side, version, row)?.flatten() {
+                Some(it) if it[index] != change.after => {
+                    side_values.push((side, it[index].clone()))
+                }
+                _ => return Ok(None),
+            }
+        }
+        let Some(restored) = self.sides.get_reader().find_commit_near(&id, u64::MAX)? else {
+            return Ok(None);
+        };
+        let cells = Cells { row: row.clone(), columns: Some(vec![change.column]) };
+        for (side, value) in side_values {
+            let writes = self.sides.list_writes(side.to_opposite(), version, &cells)?;
+            if writes.iter().any(|write| {
+                write.undo == AmendmentKind::Restore
+                    && write.stamp.position > restored.position
+                    && matches!(&write.delta, RowDelta::Update(cells) if cells[0].after == value)
+            }) {
+                let (owner, option) =
+                    if side == Side::Ours { ("our", "--theirs") } else { ("their", "--ours") };
+                let message = format!(
+                    "row {} of {} would also lose {owner} update of {} through the choices so far, which {option} accepts; --sql can assign the column instead",
+                    table.format_key(&row.key),
+                    table.name,
+                    table.columns[index].name
+                );
+                return Ok(Some((create_conflict(version, vec![row.clone()], message), side)));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the `MERGE SUM` columns that each side may have updated.

@@ -192,8 +192,9 @@ impl Migrator<'_> {
         Ok(())
     }
 
-    /// Fails if another process has ended the migration while the clone was not locked.
+    /// Fails if another process has ended the migration or switched the branch while the clone was not locked.
     fn require_marker(&self, workspace: &Workspace) -> Result<()> {
+        require_branch(workspace, &self.start.state.branch_name)?;
         let is_same_schema =
             workspace.get_head().get_chain_hash() == self.plan.previous_schema().chain_hash;
         if !is_marked(&workspace.state, self.plan) || !is_same_schema {

@@ -536,6 +536,23 @@ fn branch_that_is_two_published_versions_behind_adds_only_its_own_local_writes()
 }
 
 #[test]
+fn switch_during_a_running_migration_leaves_the_other_branch_unmigrated() {
+    let remote = start_with_many_events(&TRACKER_MIGRATIONS);
+    let clone = remote.create_clone("clone");
+    clone.create_branch("draft", None, false).unwrap();
+    let (other, switch_once) = (clone.repository.clone(), std::sync::Once::new());
+    let progress: ProgressCallback =
+        Arc::new(move |_| switch_once.call_once(|| other.switch_branch("draft").unwrap()));
+    let migrator =
+        remote.open_clone("clone", Options { progress: Some(progress), ..remote.get_options() });
+    let source = MigrationSource::Files(&remote.migrations);
+    assert_fails(migrator.migrate(source, None), ErrorCode::Cancelled);
+    assert!(clone.list_branches().unwrap().iter().all(|branch| branch.schema_version.0 == 1));
+    clone.switch_branch("main").unwrap();
+    assert!(clone.migrate_to(2).is_resumed);
+}
+
+#[test]
 fn abort_stops_a_running_migration_and_leaves_the_clone_as_it_was() {
     let remote = start_with_many_events(&TRACKER_MIGRATIONS);
     let clone = remote.create_clone("clone");

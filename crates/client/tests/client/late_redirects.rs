@@ -370,30 +370,6 @@ fn format_event_replacement(migrations: &[&str], newer: Option<&str>, late: &str
 }
 
 #[test]
-fn delete_conflicts_with_identical_rows_that_replaced_its_row() {
-    let late = "INSERT INTO events VALUES ('e2', 'ping'), ('e3', 'ping')";
-    for migrations in [&[REKEY_EVENTS][..], &[REKEY_EVENTS, CREATE_UNRELATED]] {
-        for newer in [None, Some(INSERT_EVENT)] {
-            let setup = format_event_replacement(migrations, newer, late);
-            let newer_count = u32::from(newer.is_some());
-            for (first, second, row_count, side) in
-                [("a", "b", newer_count, "ours"), ("b", "a", 2, "theirs")]
-            {
-                let script = format!(
-                    "{setup}
-                    {first} sync
-                    {second} sync => conflict
-                    remote {COUNT_EVENTS} => {row_count}
-                    {second} choose {side}
-                    remote {COUNT_EVENTS} => 2"
-                );
-                run_scenario(EVENTS, INSERT_EVENT, &script);
-            }
-        }
-    }
-}
-
-#[test]
 fn reinserts_of_an_identical_row_at_two_versions_stay_two_rows() {
     let keyed_events = format!("{EVENTS}; {REKEY_EVENTS}");
     for (schema, migrations) in [

@@ -26,20 +26,14 @@ impl RowMerger<'_> {
         let mut moved_to: Option<Vec<RowId>> = None;
         for head in heads {
             let first_position = head.stamp.ancestors.get_prefix();
-            for origin in list_origins(head) {
-                let Origin { version, source, target, is_one_of_identical } = origin;
+            for Origin { version, source, target, is_one_of_identical } in list_origins(head) {
                 let Some(mut targets) = self.find_targets(*version, source, first_position)? else {
                     continue;
                 };
                 if targets.contains(target) {
                     continue;
                 }
-                // An update of a removed row has an existence conflict.
-                let is_checked = !head.is_update() && !head.write.kind.is_legacy();
-                if targets.is_empty()
-                    && !is_one_of_identical
-                    && !(is_checked && self.has_unseen_identical_rows(row, heads, origin)?)
-                {
+                if targets.is_empty() && !is_one_of_identical {
                     if head.is_bulk {
                         let (version, source, row) = (*version, source.clone(), row.clone());
                         self.observers.lock().insert(Observer { version, source, row });
@@ -106,24 +100,6 @@ impl RowMerger<'_> {
             }
         }
         Ok(false)
-    }
-
-    /// Returns whether identical rows that none of `heads` saw have taken the target of `origin`, which is
-    /// underneath `row`. Unlike a single row, they pass on no insert for `heads` to conflict with.
-    fn has_unseen_identical_rows(
-        &self,
-        row: &RowId,
-        heads: &[&DecodedWrite],
-        origin: &Origin,
-    ) -> Result<bool> {
-        let is_seen = heads.iter().flat_map(|head| list_origins(head)).any(|it| {
-            it.is_one_of_identical && it.version == origin.version && it.target == origin.target
-        });
-        if is_seen || self.history.get_base_row(self.branch, self.version, row)?.is_none() {
-            return Ok(false);
-        }
-        let sources = self.get_lineage().list_sources(origin.version, &origin.target)?;
-        Ok(sources.iter().any(|source| source.is_one_of_identical))
     }
 
     /// Returns whether the author of `head` saw the base row `target` of `version` migrated into

@@ -257,12 +257,9 @@ impl Oracle {
             if heads.iter().any(|head| head.observed_base.is_none()) {
                 state.independent_rows.insert(name.clone());
             }
-            let moves = heads.iter().flat_map(|head| {
-                let replaces_base = base.is_some() && head.write.kind != WriteKind::Update;
-                let authors =
-                    replaces_base.then(|| Vec::from_iter(heads.iter().map(|it| it.commit)));
-                self.list_moves(commits, &state, head.commit, authors.as_deref(), version, &name)
-            });
+            let moves = heads
+                .iter()
+                .flat_map(|head| self.list_moves(commits, &state, head.commit, version, &name));
             let moves: Vec<_> = moves.collect();
             let deletes = heads.iter().filter(|it| it.write.kind == WriteKind::Delete);
             let deletes = Vec::from_iter(deletes.filter(|_| base.is_some()).map(|it| it.commit));
@@ -453,13 +450,11 @@ impl Oracle {
 
     /// Traces `row` of `version`, as `author` saw it, back through the migrations. For each row on
     /// that path which now maps elsewhere, returns what it has become in the base of `state`.
-    /// If `author` deletes or replaces a base row, `head_authors` has the commits of all newest writes to it.
     fn list_moves(
         &self,
         commits: &CommitSet,
         state: &State,
         author: &Commit,
-        head_authors: Option<&[&Commit]>,
         version: u32,
         row: &RowName,
     ) -> Vec<Vec<RowName>> {
@@ -473,24 +468,9 @@ impl Oracle {
         }
         let observed = self.compute_observed_base(author, version);
         let older = self.compute_state(&author.list_seen(), version - 1);
-        let has_identical_rows = |state: &State| {
-            state.base.sources.get(row).into_iter().flatten().any(|it| it.is_one_of_identical)
-        };
-        let has_unseen_identical_rows = head_authors.is_some_and(|authors| {
-            let is_identical = match version == state.version {
-                true => has_identical_rows(state),
-                false => has_identical_rows(&self.compute_state(commits, version)),
-            };
-            is_identical
-                && !authors
-                    .iter()
-                    .any(|it| has_identical_rows(&self.compute_observed_base(it, version)))
-        });
         for source in observed.base.sources.get(row).into_iter().flatten() {
             let mut targets = list_targets(version, &source.row);
-            if !targets.contains(row)
-                && (!targets.is_empty() || source.is_one_of_identical || has_unseen_identical_rows)
-            {
+            if !targets.contains(row) && (!targets.is_empty() || source.is_one_of_identical) {
                 for later in version + 1..=state.version {
                     targets =
                         targets.iter().flat_map(|target| list_targets(later, target)).collect();
@@ -498,14 +478,7 @@ impl Oracle {
                 moves.push(targets);
             }
             if !older.independent_rows.contains(&source.row) {
-                moves.extend(self.list_moves(
-                    commits,
-                    state,
-                    author,
-                    head_authors,
-                    version - 1,
-                    &source.row,
-                ));
+                moves.extend(self.list_moves(commits, state, author, version - 1, &source.row));
             }
         }
         moves

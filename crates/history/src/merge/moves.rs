@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
+use super::amended::list_amended_writes;
 use super::cell::DecodedWrite;
 use super::row::RowMerger;
 use crate::effect::Observer;
@@ -91,15 +92,31 @@ impl RowMerger<'_> {
                 let seen = seen.map(|it| &it.source).filter(|it| identical_rows.contains(it));
                 let seen = BTreeSet::from_iter(seen);
                 if !seen.is_empty() && self.is_migrated_into(head, version, target, row)? {
-                    seen_sets.push(seen);
+                    seen_sets.push((&head.stamp, seen));
                 }
             }
-            seen_sets.sort_by_key(BTreeSet::len);
-            if seen_sets.windows(2).any(|pair| !pair[0].is_subset(&pair[1])) {
-                return Ok(true);
+            for ((left, left_rows), (right, right_rows)) in seen_sets.iter().tuple_combinations() {
+                if !left_rows.is_subset(right_rows)
+                    && !right_rows.is_subset(left_rows)
+                    && !self.are_accepted_deletes(row, left, right)?
+                {
+                    return Ok(true);
+                }
             }
         }
         Ok(false)
+    }
+
+    /// Returns whether a log has accepted the deletes `left` and `right` of `row` together, as earlier
+    /// releases did. In the branch's own log they count again once an incoming commit amends the row.
+    fn are_accepted_deletes(&self, row: &RowId, left: &Stamp, right: &Stamp) -> Result<bool> {
+        let position = self.entry.first_position;
+        if left.position.max(right.position) >= position {
+            return Ok(self.share_merged_log(left, right));
+        }
+        let schema = self.history.get_schema(self.branch, self.version)?;
+        let table = get_table(&schema, row.table)?;
+        Ok(list_amended_writes(self.reader, self.version, table, &row.key, position)?.is_empty())
     }
 
     /// Returns whether the author of `head` saw the base row `target` of `version` migrated into

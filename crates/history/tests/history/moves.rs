@@ -2,7 +2,8 @@
 
 use anabranch_history::ConflictKind::Moved;
 use anabranch_history::{
-    Commit, CommitContent, HistoryError, LogTimeline, MergeOutcome, MergeRequest, PushResult,
+    Commit, CommitContent, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Parent,
+    PushResult, SeparationOptions,
 };
 
 use anabranch_table::SchemaVersion;
@@ -123,6 +124,70 @@ fn delete_and_reinsert_that_a_lost_log_has_accepted_are_recovered() {
             MergeRequest { commits, checks_late_commits: true, ..MergeRequest::default() };
         let outcome =
             old.history.merge(&restored.branch, &LogTimeline::default(), request).unwrap();
+        assert_eq!(matches!(outcome, MergeOutcome::Merged(_)), expected);
+    }
+}
+
+const KEEP_EVENTS: &str = "ALTER TABLE events REKEY id ON DUPLICATE KEEP";
+const DELETE_EVENTS: &str = "DELETE FROM events";
+
+fn create_events() -> Database {
+    Database::new("CREATE TABLE events (id TEXT PRIMARY KEY DEFAULT 'e1', kind TEXT)")
+}
+
+/// Returns `commits` and the header of an entry in which an earlier release has accepted them.
+fn append_header(database: &Database, commits: &[Commit]) -> Vec<Commit> {
+    let entry =
+        crate::fixture::merge(&database.history, &database.branch, &commits[..1], &[]).entry;
+    let version = database.branch.get_version();
+    let mut content = CommitContent::clone(&entry.to_header(version, vec![version]));
+    content.parents.extend(commits[1..].iter().map(Commit::to_parent));
+    [commits, &[Commit::new(content)]].concat()
+}
+
+/// Returns `commit` with `parent` in place of its parents.
+fn replace_parent(commit: &Commit, parent: &Commit) -> Commit {
+    Commit::new(CommitContent { parents: vec![parent.to_parent()], ..CommitContent::clone(commit) })
+}
+
+#[test]
+fn deletes_of_different_identical_rows_that_a_log_has_accepted_do_not_conflict() {
+    let old = create_events();
+    let new = old.migrate(KEEP_EVENTS);
+    let format_insert = |id| format!("INSERT INTO events VALUES ('{id}', 'ping')");
+    let [left, right] = ["b", "c"].map(|id| {
+        let insert = old.commit(&format_insert(id));
+        let delete = new.merge(insert.clone()).commit(DELETE_EVENTS);
+        let parents = vec![Parent::Entry(new.branch.get_tip()), insert.to_parent()];
+        [insert, Commit::new(CommitContent { parents, ..CommitContent::clone(&delete) })]
+    });
+    let commits = [left, right].concat();
+    assert_eq!(new.list_conflict_kinds(&commits), [Moved]);
+    let accepted =
+        crate::fixture::merge(&new.history, &new.branch, &append_header(&new, &commits), &[]);
+    let timeline = LogTimeline::default();
+    let request =
+        MergeRequest { commits: &[old.commit(&format_insert("d"))], ..MergeRequest::default() };
+    let outcome = new.history.merge(&accepted.branch, &timeline, request).unwrap();
+    assert!(matches!(outcome, MergeOutcome::Merged(_)), "{outcome:?}");
+}
+
+#[test]
+fn reinserts_of_an_identical_row_that_a_log_has_accepted_do_not_conflict() {
+    let insert_sql = "INSERT INTO events (kind) VALUES ('ping')";
+    let old = create_events().execute(insert_sql);
+    let new = old.migrate(KEEP_EVENTS);
+    let [late, newer] = [&old, &new].map(|database| {
+        let delete = database.commit(DELETE_EVENTS);
+        let insert = replace_parent(&database.merge(delete.clone()).commit(insert_sql), &delete);
+        [delete, insert]
+    });
+    let commits = [newer, late].concat();
+    let separation = SeparationOptions::for_remote(&new.branch, false);
+    for (commits, expected) in [(&commits, false), (&append_header(&new, &commits), true)] {
+        let request =
+            MergeRequest { commits, separation: Some(&separation), ..MergeRequest::default() };
+        let outcome = new.history.merge(&new.branch, &LogTimeline::default(), request).unwrap();
         assert_eq!(matches!(outcome, MergeOutcome::Merged(_)), expected);
     }
 }

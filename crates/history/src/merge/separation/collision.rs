@@ -142,7 +142,8 @@ impl Collisions {
 }
 
 /// Under `ON DUPLICATE KEEP`, returns the older-version inserts that have replaced the base row which
-/// the author of an insert among `writes` had underneath `row`.
+/// the author of an insert among `writes` had underneath `row`. It omits those that a merged log has
+/// accepted with that insert, as earlier releases did.
 fn list_late_inserts(
     rows: &RowMerger,
     table: &TableSchema,
@@ -162,7 +163,8 @@ fn list_late_inserts(
             let prefix = insert.stamp.ancestors.get_prefix();
             let inherited = rows.list_inherited(row, column.id, prefix)?.candidates.into_iter();
             let inserts = inherited.filter(|it| !it.is_update && !it.is_resolution);
-            late_inserts.extend(inserts.filter_map(|it| it.stamp));
+            let stamps = inserts.filter_map(|it| it.stamp);
+            late_inserts.extend(stamps.filter(|it| !rows.share_merged_log(it, &insert.stamp)));
         }
     }
     Ok(late_inserts)

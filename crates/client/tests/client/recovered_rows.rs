@@ -391,3 +391,26 @@ fn recent_clone_supplies_a_lost_child_of_a_key_that_an_older_part_has_updated() 
     recover(&recent, Side::Ours);
     assert_eq!(remote.create_clone("new").query("SELECT * FROM children"), "1|2|new");
 }
+
+#[test]
+fn child_from_after_the_restore_does_not_overwrite_a_renumbered_row() {
+    let schema = MIGRATIONS[0].replace(" MERGE MAX", "").replace(" MERGE SUM", "");
+    let rows_sql = "INSERT INTO jobs (id, name) VALUES (1, 'first'), (2, 'second')";
+    let mut remote = Remote::start(&[&schema.replace(" UNIQUE", "")], rows_sql);
+    back_up(&remote);
+    let mut old = remote.create_clone("old");
+    old.commit_sql("UPDATE jobs SET id = 3 WHERE id = 1");
+    old.commit_sql("UPDATE jobs SET id = 1 WHERE id = 2");
+    push_long_history(&old, 1);
+    let mut recent = remote.create_clone("recent");
+    recent.commit_sql("INSERT INTO steps VALUES (1, 1)");
+    recent.sync();
+    restore_backup(&mut remote, &mut [&mut old, &mut recent]);
+    recover(&recent, Side::Ours);
+    let other = remote.create_clone("other");
+    other.commit_sql("INSERT INTO steps VALUES (2, 1)");
+    other.sync();
+    recover(&old, Side::Theirs);
+    assert_converged(&remote, &[&old, &recent, &other]);
+    assert_eq!(old.query("SELECT name FROM jobs ORDER BY name"), "first, second");
+}

@@ -112,8 +112,9 @@ impl Choice<'_> {
         let (loser, mut ambiguous, mut null_references) =
             (self.winner.to_opposite(), Vec::new(), Vec::new());
         let (mut counter_conflicts, mut repeated_inserts) = (Vec::new(), Vec::new());
+        let accepts_references = self.precedes_all_references(conflicts)?;
         for conflict in conflicts {
-            if self.write_recovered_rows(resolution, conflict)? {
+            if self.write_recovered_rows(resolution, conflict, accepts_references)? {
                 continue;
             }
             match self.decide_conflict(conflict, &mut byte_budget)? {

@@ -28,11 +28,13 @@ struct ReplayedRow {
 
 impl Choice<'_> {
     /// Writes the rows of `conflict` as the lost history had them, if the winner's writes succeed the
-    /// loser's in it. Returns whether that changed `resolution`.
+    /// loser's in it. Returns whether that changed `resolution`. `accepts_references` is the result of
+    /// [`Self::precedes_all_references`].
     pub fn write_recovered_rows(
         &self,
         resolution: &mut Resolution,
         conflict: &Conflict,
+        accepts_references: bool,
     ) -> Result<bool> {
         if self.sides.get_reader().recovery_grafts.is_empty() || !conflict.consequences.is_empty() {
             return Ok(false);
@@ -65,7 +67,7 @@ impl Choice<'_> {
         if rows.is_empty() && self.lacks_lost_reinsert(conflict)? {
             rows = self.list_side_rows(self.winner, conflict)?;
         }
-        if rows.is_empty() && self.precedes_reference(conflict)? {
+        if rows.is_empty() && accepts_references && conflict.kind == ConflictKind::ReusedKey {
             // A write of the parent accepts the reference, whose author had that row.
             let (ConflictedMerge { history, merged, .. }, parent) =
                 (*self.merge, &conflict.rows[1]);
@@ -261,6 +263,20 @@ impl Choice<'_> {
         Ok(incoming.iter().all(|it| (it.version, &it.row) == (delete.version, &delete.row))
             && opposing.iter().any(|write| follows_delete(write, WriteKind::Edit))
             && opposing.iter().all(|write| follows_delete(write, write.kind)))
+    }
+
+    /// Returns whether [`Self::precedes_reference`] holds for every reused key among `conflicts`. Any other
+    /// reference can retract key updates, and a written parent would then duplicate or replace a row.
+    pub fn precedes_all_references(&self, conflicts: &[Conflict]) -> Result<bool> {
+        if self.sides.get_reader().recovery_grafts.is_empty() {
+            return Ok(false);
+        }
+        for conflict in conflicts.iter().filter(|it| it.kind == ConflictKind::ReusedKey) {
+            if !self.precedes_reference(conflict)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns whether `conflict` is between the log's reference to a key, and incoming writes to that

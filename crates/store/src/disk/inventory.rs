@@ -111,7 +111,7 @@ impl DiskStore {
     fn find_unlinked_open_segment(&self) -> Result<Option<std::sync::Arc<Segment>>> {
         for segment in self.view.get_segments()?.iter() {
             if segment.file.get_metadata().with_path("stat", &segment.path)?.link_count == 0
-                && segment.read_state()? == Some(SegmentState::Open)
+                && segment.is_open_unless_unlinked()?
             {
                 return Ok(Some(segment.clone()));
             }

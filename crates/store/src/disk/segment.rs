@@ -99,6 +99,8 @@ pub struct Segment {
     pub file: Arc<dyn File>,
     /// Set after a failed sync, in case the header cannot be updated either.
     has_failed: AtomicBool,
+    /// Set with `has_failed` if the cause is that the file has left the store.
+    is_unlinked: AtomicBool,
     sync_flags: SyncFlags,
     /// Orders the syncs of threads, because the kernel reports a failure to only one of them.
     sync_mutex: Mutex<()>,
@@ -124,6 +126,7 @@ impl Segment {
             sync_mutex: Mutex::default(),
             file,
             has_failed,
+            is_unlinked: AtomicBool::new(false),
             probe_count,
             unsynced_write_count,
             mapping,
@@ -182,6 +185,19 @@ impl Segment {
         if self.has_failed.load(Ordering::Relaxed) {
             return Ok(Some(SegmentState::Failed));
         }
+        self.read_stored_state()
+    }
+
+    /// Returns whether the segment is open, or would be without [`Segment::fail_if_unlinked`].
+    pub fn is_open_unless_unlinked(&self) -> Result<bool> {
+        let state = match self.is_unlinked.load(Ordering::Relaxed) {
+            true => self.read_stored_state()?,
+            false => self.read_state()?,
+        };
+        Ok(state == Some(SegmentState::Open))
+    }
+
+    fn read_stored_state(&self) -> Result<Option<SegmentState>> {
         let mut header = [0; envelope::HEADER_LENGTH + 1];
         self.file.read_at(&mut header, 0).with_path("read", &self.path)?;
         let body = envelope::decode(MAGIC, &header, &self.path)?;
@@ -235,6 +251,7 @@ impl Segment {
             Some(is_same) => !is_same,
             None => self.read_state()? == Some(SegmentState::Open),
         };
+        self.is_unlinked.fetch_or(is_unlinked, Ordering::Relaxed);
         self.has_failed.fetch_or(is_unlinked, Ordering::Relaxed);
         Ok(is_unlinked)
     }

@@ -99,3 +99,20 @@ fn sync_does_not_confirm_chunks_that_only_an_unlinked_segment_has() {
         assert_eq!(store.is_stale().unwrap(), is_replaced);
     }
 }
+
+#[test]
+fn deleted_segment_that_the_inventory_lacks_is_reported_after_a_later_sync() {
+    let process = SimulatedFileSystem::new(0);
+    let store = create_store(&process);
+    store.create_inventory().unwrap();
+    put_tree(&store, create_leaves(0..8, 100));
+    store.sync().unwrap();
+    let (path, _) = list_segments(&process).remove(0);
+    process.remove_file(&path).unwrap();
+    put_tree(&store, create_leaves(8..16, 100));
+    store.sync().unwrap();
+    assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Incomplete(path));
+    store.remove_inventory().unwrap();
+    store.create_inventory().unwrap();
+    assert_eq!(store.check_inventory().unwrap(), InventoryStatus::Complete);
+}

@@ -33,4 +33,4 @@ None.
 
 ## Tests
 
-`commands_that_met_fixed_bugs_pass` runs a seed of each kind.
+`commands_that_need_a_hint_or_met_a_fixed_bug_pass` runs a seed of each kind.

@@ -87,7 +87,7 @@ fn random_commands_never_lose_repeat_or_strand_a_write() {
 }
 
 #[test]
-fn commands_that_met_fixed_bugs_pass() {
+fn commands_that_need_a_hint_or_met_a_fixed_bug_pass() {
     run_seeds(vec![1324, 1392, 1726, 1834, 2051], |seed| run_plans(&create_plans(seed)));
 }
 

@@ -255,8 +255,10 @@ impl User<'_> {
                 }
                 // The other side can lead back to the conflict of an earlier round.
                 refusal_count += 1;
-                let is_exhausted = refusal_count >= MAX_ATTEMPT_COUNT / 3
-                    || result.as_ref().is_err_and(|it| it.to_string().contains("write none"));
+                let is_exhausted = match &result {
+                    Ok(_) => refusal_count >= MAX_ATTEMPT_COUNT / 3,
+                    Err(error) => error.to_string().contains("write none"),
+                };
                 if needs_other_choices || is_exhausted && is_abort_hinted {
                     self.record.add_event("merge --abort", "");
                     *self.record.abort_counts.entry(self.record.action_number).or_default() += 1;

@@ -19,7 +19,8 @@ time for the whole statement. So do `CURRENT_DATE` and `CURRENT_TIME`. `now()` c
 
 ## Attempts that failed
 
-None.
+None. A model tester found that the refusal of such a migration now names `anabranch_clock()` instead of the user's call.
+`migration/migration_error_names_internal_clock_function` is an expected failure.
 
 ## Cost
 

@@ -160,7 +160,7 @@ fn depends_on_parameter(inference: &Inference, value: &Expression) -> bool {
 /// Returns a literal that is an invalid time and that `value` can yield, or one with the hour 24
 /// from which `value` is computed.
 fn find_invalid_time(value: &Expression) -> Option<&str> {
-    let has_hour_24 = |text: &&str| text.contains(" 24:00") || text.starts_with("24:00");
+    let has_hour_24 = |text: &&str| text.contains(" 24:00") || text.starts_with("24:00:");
     let is_formatted = match &value.kind {
         ExpressionKind::Call(call) => {
             matches!(call.name.as_str(), "concat" | "concat_ws" | "format" | "printf" | "strftime")

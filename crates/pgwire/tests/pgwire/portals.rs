@@ -465,3 +465,14 @@ async fn indirect_numeric_parameter_keeps_its_spelling_or_is_refused() {
     let query = "SELECT id FROM issues WHERE id LIKE '1%'";
     assert_eq!(query_text(&server.connect().await, query).await, "1.2, 1.30");
 }
+
+#[tokio::test]
+async fn only_the_hour_24_is_respelled_or_refused() {
+    let server = TestServer::start();
+    let client = server.connect().await;
+    let sql = "SELECT nullif($1 || ' closed', '2027-01-01 20:00'::TIMESTAMP)";
+    let row = client.query_one(sql, &[&"2027-01-01"]).await.unwrap();
+    assert_eq!(row.get::<_, &str>(0), "2027-01-01 closed");
+    let sql = "SELECT '2027-01-01 10:00'::TIMESTAMP <= date('2027-01-01') || ' 10:' || '24:00'";
+    assert!(client.query_one(sql, &[]).await.unwrap().get::<_, bool>(0));
+}

@@ -7,32 +7,38 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 ## Open
 
 - [`--as-of` fails for some commits after an irreproducible migration](bug-open-as-of-after-irreproducible-migration.md)
+- [The children of two equal rows end up on one](bug-open-children-of-equal-rows.md)
 - [Choices over key updates that the check of a resolution misses](bug-open-choices-over-key-updates.md)
+- [Some commits in doubt still count as shared](bug-open-commits-in-doubt-count-as-shared.md)
 - [A child stays deleted if its two parents return concurrently](bug-open-concurrent-return-of-parents.md)
 - [A conflict that a much later commit has removed is reported](bug-open-conflict-of-first-request.md)
+- [A delete removes one of the identical rows that have replaced its row](bug-open-delete-takes-late-identical-insert.md)
 - [A copy of a disk image replaces its original's record](bug-open-disk-image-replaces-clone-record.md)
-- [`ours` never ends after a late cascade and a reinsert](bug-open-endless-automatic-resolution.md)
 - [After `theirs` on equal inserts, the winner's next update conflicts](bug-open-equal-insert-conflicts-with-winner.md)
 - [Two equal resolutions insert their row twice under `KEEP`](bug-open-equal-resolutions-insert-twice.md)
-- [A child passes to another row of a table without a primary key](bug-open-keyless-parent-is-replaced.md)
+- [An insert conflicts with a late insert and delete of an identical row](bug-open-keep-insert-conflicts-with-late-deleted-insert.md)
+- [Two reinserts of an identical row become one if each has a child](bug-open-keep-reinserts-with-children-fuse.md)
 - [A late delete cannot win against a reinsert across a REKEY](bug-open-late-delete-cannot-win-against-reinsert.md)
 - [The switch to a migration that fills a local table holds the pushes of its branch](bug-open-local-step-holds-pushes.md)
 - [The memory of a pull grows with the unpushed commits](bug-open-long-backlog-memory.md)
-- [A merge after a reset brings a claim without its local writes](bug-open-merge-after-reset-applies-part-of-claim.md)
+- [A repeated sync does not list the rows that `COLLAPSE` dropped](bug-open-lost-reply-hides-collapsed-row.md)
 - [Open failures of the model tests](bug-open-model-failures.md)
 - [A late move conflicts with a copy that keeps its key](bug-open-move-conflicts-with-unmoved-copy.md)
-- [One choice restores a parent but leaves its reference NULL](bug-open-null-before-return-of-parent.md)
+- [`ours` against an opposite resolution restores a parent without its child](bug-open-opposite-resolutions-of-cascade.md)
 - [`ours` is refused for a winning `ON UPDATE CASCADE`](bug-open-ours-refused-for-repeated-cascade.md)
 - [`ours` cannot delete a row whose grandchild a resolution has restored](bug-open-ours-refused-for-restored-grandchild.md)
+- [A recovery can misidentify a branch](bug-open-recovery-misidentifies-branch.md)
 - [A repeated migration conflicts with a local edit from before its abort](bug-open-repeated-migration-conflicts-with-local-edit.md)
 - [Open failures of the history simulation](bug-open-resolutions.md)
 - [The revert of an edit is lost after a concurrent separation](bug-open-revert-after-separation.md)
-- [A hint of `revert` fails on a branch that was never pushed](bug-open-revert-hint-on-unpushed-branch.md)
-- [A row that wins against a retired write leaves other rows wrong](bug-open-rewritten-retired-rows.md)
-- [A resolving update of both keys takes another row's child](bug-open-sql-rekey-of-duplicate-takes-child.md)
+- [A row that `resolve --sql` inserts against a delete lacks its children](bug-open-sql-insert-of-deleted-row-drops-children.md)
 - [`theirs` restores the deleted child of our retracted insert](bug-open-theirs-restores-deleted-child.md)
+- [An unpushed key update of an earlier release redirects a write](bug-open-unpushed-key-update-of-earlier-release.md)
 - [A leader that its followers cannot connect to blocks bulk pushes](bug-open-unreachable-leader-blocks-bulk-push.md)
+- [An upgraded node rebuilds its index at every start](bug-open-upgraded-node-rebuilds-index.md)
+- [A winning delete retracts all identical late inserts](bug-open-winning-delete-retracts-identical-inserts.md)
 - [A write discards the resolutions of an unfinished merge](bug-open-write-discards-partial-resolution.md)
+- [Updates of and references to two identical late inserts go to one row](bug-open-writes-to-identical-late-inserts-share-row.md)
 
 ## Fixed in part
 
@@ -40,19 +46,20 @@ Each of these names a script that is still expected to fail.
 
 - [`migrate abort` delivered a row that no user had written](bug-abort-keeps-provisional-write.md)
 - [A branch accepted a revert that `main` could not merge](bug-branch-reverts-retired-commit.md)
+- [A computed bound of `24:00:00` precedes its day](bug-computed-end-of-day.md)
 - [A violation that a newer version has corrected is a conflict (open)](bug-corrected-violation.md)
 - [A download shortened the log of every clone of its store](bug-download-shortens-log.md)
 - [The first push conflicted with its author's own `DROP TABLE`](bug-first-push-conflicts-with-own-migration.md)
 - [Two appends became one if a separate query had computed their key](bug-key-from-query-fuses.md)
-- [A branch computed an irreproducible migration from a local source](bug-local-source-recomputes-irreproducible-migration.md)
+- [`serve` loses commits after only `segments` was moved](bug-moved-segments-directory.md)
+- [A branch kept its own result of a migration after merging main](bug-offline-branch-keeps-other-migration-result.md)
+- [Opposite resolutions discarded the writes of both sides](bug-opposite-resolutions.md)
 - [`ours` could not delete a row whose children a migration had rekeyed](bug-provisional-delete-leaves-rekeyed-children.md)
 - [A newer write passed to another row of a ranked copy](bug-ranked-copy-passes-to-other-row.md)
-- [A recovery in three parts gave wrong values](bug-recovery-in-three-parts.md)
 - [A recovery merged a branch with a deleted one of the same name](bug-recovery-merges-deleted-branch.md)
-- [`ours` dropped a new child after its parent was reloaded and renamed](bug-rename-after-reload-drops-child.md)
 - [Commits on a renumbered migration cannot be merged (open)](bug-renumbered-migration-strands-commits.md)
 - [`ours` gave a child to the row that replaced its parent at a retired version](bug-retired-cascade-gives-child-to-new-parent.md)
-- [A migration that rewrote a UNIQUE value hid its reuse](bug-rewritten-value-hides-reuse.md)
+- [`RETURNING` reads `'now'` in a common table again](bug-returning-reads-clock-again.md)
 - [The child of a concurrent transaction passed to a row that reused its parent's key](bug-uncommitted-reinsert.md)
 - [The upgrade from 0.1.0 waits for a voter that is down](bug-upgrade-from-first-release-needs-all-voters.md)
 - [A settlement or a migration blocked its clone while it waited for the remote (open for claims)](bug-waiting-for-remote-blocks-commits.md)
@@ -66,10 +73,12 @@ These are fixed, unless their file says otherwise.
 - [A lost migration could not be aborted on an unpushed branch](bug-abort-of-lost-migration-on-unpushed-branch.md)
 - [`migrate abort` replayed a write on another row](bug-abort-replays-write-on-other-row.md)
 - [The fallback of `migrate abort` left out older commits and reverts](bug-abort-rewind-drops-commits.md)
+- [Acknowledged writes to identical rows conflicted after an upgrade](bug-acknowledged-identical-rows-conflict.md)
 - [A foreign key action outlived the delete that caused it](bug-actions-without-cause.md)
 - [`add-node` accepted another spelling of a member's address](bug-add-node-accepts-alias.md)
 - [Deletes conflicted across a migration although no side had the row](bug-agreeing-deletes-conflict-across-migration.md)
 - [The version control tables ignored `--as-of`](bug-as-of-system-tables.md)
+- [A backfilled count omitted a row that won against a retired delete](bug-backfill-omits-row-after-retirement.md)
 - [A backup changed its hard-linked copy](bug-backup-changes-hard-linked-copy.md)
 - [A parameter was appended to a BLOB as text](bug-blob-concatenation-appends-text.md)
 - [A cursor saw the writes after it was opened](bug-bound-portal.md)
@@ -82,6 +91,7 @@ These are fixed, unless their file says otherwise.
 - [A branch computed an irreproducible migration](bug-branch-recomputes-irreproducible-migration.md)
 - [A branch that kept receiving pushes could not be deleted](bug-busy-branch-cannot-be-deleted.md)
 - [A cancellation did not end a wait for the lock](bug-cancelled-lock-wait.md)
+- [A cascade that won against a retired write outlived its delete](bug-cascade-outlives-delete-after-retirement.md)
 - [A CHECK conflict retracted every increment of a counter](bug-check-conflict-retracts-all-increments.md)
 - [A slow `CHECK` on a merged row stalled the pushes of all databases](bug-check-stalls-all-databases.md)
 - [A child that followed `anabranch_commit` took another parent](bug-child-after-commit-function.md)
@@ -96,6 +106,7 @@ These are fixed, unless their file says otherwise.
 - [A choice deleted a child that `resolve --sql` had moved](bug-choice-deletes-moved-child.md)
 - [`ours` subtracted a deleted child twice from a migrated count](bug-choice-subtracts-deleted-orphan-twice.md)
 - [A choice undid an independent write to the same key](bug-choice-undoes-independent-write-to-key.md)
+- [A choice undid late updates that had not moved the row](bug-choice-undoes-updates-that-moved-no-row.md)
 - [A library claim was acknowledged with an outdated read](bug-claim-after-function-accepts-stale-read.md)
 - [A claim that assigned a constant to a counter was not guarded](bug-claim-assigns-counter.md)
 - [A claim in doubt won without its writes to local tables](bug-claim-loses-local-writes.md)
@@ -107,8 +118,11 @@ These are fixed, unless their file says otherwise.
 - [A collection freed the commits of a clone whose store was moved](bug-collection-of-moved-store.md)
 - [Rows that collide in one key exceeded the memory limit](bug-colliding-rows-exceed-memory.md)
 - [The command model reported correct histories as failures](bug-command-model-confuses-rows.md)
+- [The command model did not follow some hints](bug-command-model-ignores-hints.md)
 - [A commit applied twice after `reset`](bug-commit-applies-twice-after-reset.md)
 - [`anabranch_commit` replaced the snapshot of its transaction](bug-commit-function-snapshot.md)
+- [A commit in doubt changed the result of a resolution](bug-commit-in-doubt-changes-resolution.md)
+- [A commit of f550863 that listed a dropped column could not be delivered](bug-commit-lists-dropped-column.md)
 - [A commit of many tables blocked every sync](bug-commit-of-many-tables-blocks-sync.md)
 - [`COMMIT` succeeded for a transaction that was gone](bug-commit-without-effect.md)
 - [Commits and claims went to a remote that the user had not meant](bug-commits-reach-wrong-remote.md)
@@ -128,9 +142,11 @@ These are fixed, unless their file says otherwise.
 - [A date parameter with an offset became another day](bug-date-parameter-becomes-previous-day.md)
 - [A delayed request acted after its command had ended](bug-delayed-changes.md)
 - [A row returned to its former key without its children](bug-delete-after-retracted-key-update.md)
+- [The winning delete of a split-off row retracted updates of other tables](bug-delete-of-split-row-retracts-other-updates.md)
 - [A delete under a row's new key was lost when the key update was undone](bug-delete-under-undone-key.md)
 - [A deleted child was subtracted twice from a migrated count](bug-deleted-orphan-subtracted-twice.md)
 - [A deleted upstream branch gave an error without a hint](bug-deleted-upstream-has-no-hint.md)
+- [Two deletes of different identical rows counted once](bug-deletes-of-identical-late-inserts-count-once.md)
 - [Deletes at two versions hid a reinsert across a REKEY](bug-deletes-of-two-versions-miss-reinsert.md)
 - [A prepared statement changed its result type without saying so](bug-described-result-types.md)
 - [A paused reader of a diff blocked garbage collection](bug-diff-reader-guard.md)
@@ -139,6 +155,8 @@ These are fixed, unless their file says otherwise.
 - [A discarded commit was accepted after its doubt was forgotten](bug-discarded-push-is-accepted.md)
 - [An earlier release replaced a newer backup](bug-earlier-release-replaces-backup.md)
 - [psql could not connect to a server with an Ed25519 certificate](bug-edwards-certificate.md)
+- [A bound of `24:00:00` preceded its day beside a parameter](bug-end-of-day-beside-parameter.md)
+- [`ours` never ends after a late cascade and a reinsert](bug-endless-automatic-resolution.md)
 - [A cell conflict discarded the other cells of an equal insert](bug-equal-insert-loses-other-cells.md)
 - [Equal writes to a local table at two versions counted once](bug-equal-local-writes-fuse.md)
 - [`--ours` for a moved row discarded the other side's insert](bug-equal-moves-discard-insert.md)
@@ -169,12 +187,14 @@ These are fixed, unless their file says otherwise.
 - [An import dropped a table that was named like the storage of an index](bug-import-drops-table-named-like-index-storage.md)
 - [An import stored equal content twice under `ON DUPLICATE FAIL`](bug-import-duplicates-content.md)
 - [An imported row took the identity of a deleted row](bug-imported-row-inherits-origin.md)
+- [A parameter from a subquery was sorted as text among numbers](bug-indirect-parameter-sorts-as-text.md)
 - [A parameter in `coalesce` or a subquery had another type than a direct one](bug-indirect-parameter-types.md)
 - [Two appends to a ledger became one](bug-insert-from-own-table-fuses.md)
 - [An underflow was stored as the smallest integer](bug-integer-underflow.md)
 - [Two transactions committed a mixture of their assignments](bug-interleaved-transactions.md)
 - [A child passed to an identical row after its parent had moved](bug-keep-child-after-push.md)
 - [An insert of `resolve --sql` fused with an identical row](bug-keep-insert-of-resolution-fuses.md)
+- [Two reinserts of an identical row became one across a migration](bug-keep-reinserts-fuse-across-migration.md)
 - [A key that passed to a row with equal cells often had no write](bug-key-passes-to-equal-row.md)
 - [A key update hid a change that reached its row from underneath](bug-key-update-hides-older-change.md)
 - [A key update in `resolve --sql` merged as plain writes](bug-key-update-in-sql-resolution.md)
@@ -182,6 +202,8 @@ These are fixed, unless their file says otherwise.
 - [A late key update was missed for a row that a migration copies without lineage](bug-key-update-of-untraced-source.md)
 - [A key update and the other cells of its row lost together](bug-key-update-takes-other-cells.md)
 - [Key updates inside a bulk write merged as plain writes](bug-key-updates-in-bulk-write.md)
+- [The check of a parent without a primary key compared unrelated rows](bug-keyless-parent-check-reads-unrelated-deletes.md)
+- [A child passes to another row of a table without a primary key](bug-keyless-parent-is-replaced.md)
 - [A migration's join had no limit on a node](bug-large-join-has-no-limit.md)
 - [A late commit evaluated a step once for each of its rows](bug-late-commit-evaluates-step-for-each-row.md)
 - [A late commit gave a key to another row](bug-late-commit-redirects-key.md)
@@ -195,9 +217,11 @@ These are fixed, unless their file says otherwise.
 - [The library stored another value than its parameter](bug-library-parameters.md)
 - [A quoted number or time was compared as text](bug-literal-compared-by-spelling.md)
 - [Local rows vanished with a switch or a deleted branch](bug-local-rows-lost-with-branches.md)
+- [A branch computed an irreproducible migration from a local source](bug-local-source-recomputes-irreproducible-migration.md)
 - [A local table read as empty at a revision](bug-local-table-of-revision.md)
 - [A parent in the log was not accepted as a revision](bug-log-parent-is-no-revision.md)
 - [The messages around a single write kept or missed the lock](bug-lone-write-messages.md)
+- [A commit with a very long message could not be pushed](bug-long-commit-message.md)
 - [An index entry over the size limit blocked a clone](bug-long-index-entry-blocks-clone.md)
 - [A late write to a lookup table replaced the winner of a deduplication](bug-lookup-selects-another-winner.md)
 - [A losing cascade stood if the winner had deleted the same child](bug-losing-cascade-outlives-revert.md)
@@ -208,25 +232,32 @@ These are fixed, unless their file says otherwise.
 - [The loss of the segment with the last entry was not reported as damage](bug-lost-segment-with-last-entry.md)
 - [The manual omitted files that adding a node needs](bug-manual-omits-files-for-new-node.md)
 - [Failed syncs of 0.1.0 kept a clone from being converted](bug-marks-of-released-clone-block-conversion.md)
+- [A merge after a reset brought a claim without its local writes](bug-merge-after-reset-applies-part-of-claim.md)
 - [`merge before-recovery` succeeded without the lost rows](bug-merge-of-recovery-branch.md)
 - [A branch of the remote stayed at a retired version](bug-merged-branch-outlives-retirement.md)
+- [`migrate` continued on the branch to which another process had switched](bug-migrate-continues-on-other-branch.md)
 - [A migration's ON UPDATE CASCADE moved a row twice](bug-migration-cascade-applies-twice.md)
 - [A `migration` conflict retracted all of the losing side's writes to its row](bug-migration-conflict-retracts-row.md)
 - [A migration's DELETE ignored ON DELETE RESTRICT](bug-migration-ignores-restrict.md)
 - [A migration's insert took an edited row for its duplicate](bug-migration-insert-meets-edited-row.md)
 - [A pull took the rows of another database with the same ID](bug-mirror-of-other-database.md)
 - [A moved row gained the counter of the insert that it defeated](bug-moved-row-gains-counter.md)
+- [`serve` confirmed commits that it wrote to a deleted store](bug-moved-store-loses-commits.md)
 - [A new clone lacked the rows of local statements](bug-new-clone-lacks-local-rows.md)
 - [A new clone skipped the local statements of migrations](bug-new-clone-skips-local-statements.md)
 - [A new leader accepted a push that broke the staged migration](bug-new-leader-skips-staged-check.md)
+- [One choice restores a parent but leaves its reference NULL](bug-null-before-return-of-parent.md)
 - [Offline, `origin/main` lacked the clone's own acknowledged push](bug-offline-remote-revision-is-stale.md)
 - [A local table read as empty on a branch of an older version](bug-older-branch-lacks-local-rows.md)
-- [Opposite resolutions discarded the writes of both sides](bug-opposite-resolutions.md)
 - [A commit did not tell which row a key update had moved](bug-origin-of-moved-row.md)
 - [`--on-conflict ours` stopped at the second update of a deleted and rekeyed row](bug-ours-delete-stops-after-rekey.md)
+- [`ours` deleted their new row after an uncommitted move from a converted key](bug-ours-deletes-insert-after-uncommitted-move-of-converted-key.md)
+- [`ours` deleted their new row under a key that our row left after a conversion](bug-ours-deletes-insert-at-converted-key.md)
 - [`ours` deletes another clone's row under a key that our row had left](bug-ours-deletes-insert-at-vacated-key.md)
 - [`ours` discarded some cells of a key update](bug-ours-drops-cells-of-key-update.md)
 - [`ours` discarded a new child that a foreign key action would have kept](bug-ours-drops-child-with-action.md)
+- [`ours` was refused although our row had returned to its converted key](bug-ours-is-refused-after-return-to-converted-key.md)
+- [`ours` was refused for a retired delete that followed a backfill](bug-ours-is-refused-for-delete-after-backfill.md)
 - [A cascade along two foreign keys into a primary key was refused](bug-overlapping-cascade-refused.md)
 - [A migration file of 1 GiB was read before it was refused](bug-oversized-migration-is-read.md)
 - [The shell committed half of a transaction](bug-parse-error-in-transaction.md)
@@ -243,6 +274,7 @@ These are fixed, unless their file says otherwise.
 - [A stopped sync outlived the push of its commits](bug-push-keeps-stopped-merge.md)
 - [A push left a clone with only the local rows of a claim](bug-push-settles-part-of-claim.md)
 - [The shape of a query hid the source of a copy](bug-query-shape-hides-untraced-copy.md)
+- [A `RANGE` frame ignored its offset over times](bug-range-frame-over-times.md)
 - [A read of a dropped column broke later writes](bug-read-of-dropped-column.md)
 - [Reads were lost when a row was replaced or changed its key](bug-reads-of-moved-rows.md)
 - [A record whose sync had failed counted as durable after a kill](bug-record-trusted-after-failed-sync.md)
@@ -255,11 +287,19 @@ These are fixed, unless their file says otherwise.
 - [A recovered late commit dropped a row without a conflict](bug-recovered-late-commit-drops-row.md)
 - [A recovered maximum hid a later write](bug-recovered-maximum.md)
 - [A recovered migration changed acknowledged rows silently](bug-recovered-migration-changes-rows.md)
+- [A recovery across a migration counted a counter's initial value twice](bug-recovery-counts-insert-twice.md)
+- [A recovery in three parts lost the child of a moved parent](bug-recovery-in-three-parts-loses-child.md)
+- [A recovery in three parts gave wrong values](bug-recovery-in-three-parts.md)
+- [A key update that was recovered last left its former key](bug-recovery-keeps-former-key-below-migration.md)
+- [A recovery took a copied commit for evidence of the same branch](bug-recovery-merges-branch-of-deleted-source.md)
 - [`cluster recover` on a diverged node took over a healthy cluster](bug-recovery-on-diverged-node.md)
 - [`ours` was refused for a lost child of a parent with a new key](bug-recovery-refuses-child-of-updated-key.md)
 - [A recent clone could not deliver commits that depend on lost rows](bug-recovery-refuses-ours.md)
+- [A recovery across a migration restored a deleted child](bug-recovery-restores-deleted-child.md)
 - [A recovery in two parts brought back deleted rows and values](bug-recovery-resurrects-deleted-rows.md)
+- [A recovery retracted a key update for the sake of a later child](bug-recovery-retracts-key-update-for-child.md)
 - [`push --recover` overwrote a newer write when a clock was behind](bug-recovery-trusts-clocks.md)
+- [A recovery overwrote a renumbered row for the sake of a child](bug-recovery-with-newer-child-overwrites-row.md)
 - [`push --recover` failed forever after a bulk commit, or without a log](bug-recovery-without-bulk-trees.md)
 - [A recursive migration ran for ever on a cycle, or filled the disk](bug-recursion-on-a-cycle.md)
 - [A child referred to whichever row had its key in the end](bug-reference-to-reused-key.md)
@@ -276,8 +316,11 @@ These are fixed, unless their file says otherwise.
 - [Two inserts of release 0.1.0 fused although it had never merged them](bug-released-keep-inserts-fuse.md)
 - [`remove-node` removed a voter that the quorum needed](bug-removal-of-needed-voter.md)
 - [`remove-node` reported the removal of an address that was no member](bug-removal-of-unknown-node.md)
+- [`ours` dropped a new child after its parent was reloaded and renamed](bug-rename-after-reload-drops-child.md)
+- [`ours` dropped a new child after a rename beside thousands of replacements](bug-rename-beside-replacements-drops-child.md)
 - [A transaction reported a missing chunk after a `chmod` of its clone](bug-reopened-store-fails-transaction.md)
 - [One child of a reordered parent took quadratic time and memory on the node](bug-reordered-parent-exhausts-memory.md)
+- [A repair by root left a store that the clone's owner could not use](bug-repair-by-root-locks-out-owner.md)
 - [A repair could not read the clone's own commits](bug-repair-loses-own-work.md)
 - [A NULL that had won a conflict outlived its delete](bug-repeated-action.md)
 - [A rebooted voter that accepted no connections deposed every leader](bug-repeated-fence.md)
@@ -289,6 +332,7 @@ These are fixed, unless their file says otherwise.
 - [A choice undid key updates, inserts and deletes that no conflict had named](bug-resolution-undoes-unnamed-writes.md)
 - [`resolve` decided conflicts that another conflict had hidden](bug-resolve-decides-hidden-conflicts.md)
 - [`resolve` decided conflicts that it had not listed](bug-resolve-decides-unlisted-conflicts.md)
+- [A restored cascade replaced a later assignment](bug-restored-cascade-replaces-assignment.md)
 - [Across a rekey, a restored child brought back a deleted parent](bug-restored-child-across-rekey.md)
 - [A restored reference brought back a parent that no conflict named](bug-restored-child-restores-deleted-parent.md)
 - [A restored key update took the new child of the row that had its key](bug-restored-key-update-takes-new-child.md)
@@ -300,10 +344,13 @@ These are fixed, unless their file says otherwise.
 - [A retirement changed how a live write merged](bug-retirement-hides-concurrent-write.md)
 - [A retirement ignored a commit that only a second remote had](bug-retirement-ignores-commit-of-second-remote.md)
 - [A retirement ignored a late commit that a restore had lost](bug-retirement-ignores-lost-late-commit.md)
+- [A directly deleted child returned with its parent after a retirement](bug-retraction-of-repeated-cascade-restores-deleted-child.md)
 - [An error advised to repeat statements that had taken effect](bug-retry-after-partial-effect.md)
+- [`RETURNING` computed a random common table again](bug-returning-recomputes-common-table.md)
 - [A reused UNIQUE value redirected a concurrent child](bug-reused-unique-value-redirected-child.md)
 - [After `ours`, a child referred to the row that reused its UNIQUE value](bug-reused-value-after-ours.md)
 - [A revert restored a reference to another row, or left values that a key update had copied](bug-revert-after-key-update.md)
+- [A hint of `revert` fails on a branch that was never pushed](bug-revert-hint-on-unpushed-branch.md)
 - [A revert restored a parent without the children that a resolution had detached](bug-revert-lacks-child-of-resolution.md)
 - [`revert` decided by rows, and not by the status of writes](bug-revert-of-hidden-writes.md)
 - [A write returned although it had been reverted](bug-revert-of-losing-write.md)
@@ -312,11 +359,13 @@ These are fixed, unless their file says otherwise.
 - [A revert brought back a write that had been reverted](bug-revert-restores-reverted-loser.md)
 - [Reverts succeeded without effect, or redirected a child](bug-reverts-with-wrong-results.md)
 - [A revision before a separating commit had one row for two inserts](bug-revision-before-separation-fuses-rows.md)
+- [A migration that rewrote a UNIQUE value hid its reuse](bug-rewritten-value-hides-reuse.md)
 - [Root left files in a user's clone that the user could not read](bug-root-creates-files-in-clone.md)
 - [A long history of one row blocked a small commit](bug-row-history-blocks-commit.md)
 - [A query with a row limit returned a row of a later snapshot](bug-row-limit-skips-isolation-check.md)
 - [A new clone trusted a store that `rsync` had restored over newer files](bug-rsync-restore-blocks-new-clone.md)
 - [A script's savepoint outlived COMMIT](bug-script-savepoint-outlives-commit.md)
+- [`sql --commit --sync` could sync another branch](bug-script-syncs-other-branch.md)
 - [A script ignored `READ ONLY`, and counted rows that it rolled back](bug-script-transactions.md)
 - [A script wrote to the branch that another process had switched to](bug-script-writes-to-other-branch.md)
 - [A second BEGIN in a script kept the writes before it](bug-second-begin-moves-rollback-point.md)
@@ -333,11 +382,14 @@ These are fixed, unless their file says otherwise.
 - [A copy of a node overwrote the node's witness](bug-shared-default-witness.md)
 - [`show` did not print the rows of a commit after a retirement](bug-show-after-retirement.md)
 - [`show origin/main` failed before a pull](bug-show-of-remote-branch.md)
+- [A node that always answers after 400 ms is never reached](bug-slow-node-is-never-reached.md)
 - [`resolve --sql` assigned a wrong count after a migration that scales it](bug-sql-assignment-after-scaling.md)
 - [`resolve --sql` could not confirm a delete under an undone key](bug-sql-cannot-resolve-delete-of-undone-key.md)
 - [`resolve --sql` cascaded through a reference that was in conflict](bug-sql-cascades-through-conflict.md)
 - [`sql` failed if a migration ended at its start](bug-sql-command-races-migration.md)
+- [`resolve --sql` deleted the other row's child after updating its key](bug-sql-delete-of-duplicate-takes-rekeyed-child.md)
 - [`resolve --sql` could not resolve two updates of one key](bug-sql-delete-of-updated-key.md)
+- [A resolving update of both keys takes another row's child](bug-sql-rekey-of-duplicate-takes-child.md)
 - [A losing `REPLACE` of `resolve --sql` left its children deleted](bug-sql-replace-keeps-children-deleted.md)
 - [`resolve --sql` cascaded to the children of another row with the same value](bug-sql-resolution-cascades-to-duplicate.md)
 - [`resolve --sql` wrote cells that it did not assign, and ignored local tables](bug-sql-resolution-scope.md)
@@ -356,9 +408,13 @@ These are fixed, unless their file says otherwise.
 - [Stashed changes conflicted although later edits had removed the cause](bug-stashed-changes-merge-alone.md)
 - [A migration kept a SQLite connection for each statement](bug-statement-count-exhausts-memory.md)
 - [A stopped sync left a clone with only the local rows of a claim](bug-stopped-sync-applies-part-of-claim.md)
+- [A store deletes a user's files in `pins`](bug-store-deletes-files-in-pins.md)
+- [A store deleted a user's file in its directory](bug-store-deletes-unrelated-files.md)
 - [`backup`, `clone --store` and `gc` destroyed another kind of store](bug-store-of-another-kind.md)
 - [A sum overflowed in some clones only](bug-sum-overflow-depends-on-plan.md)
 - [The remote published a migration on rows that its author's clone would reject](bug-switch-accepts-rejected-rows.md)
+- [A switch during the bulk work of `migrate` migrated the other branch](bug-switch-during-bulk-work-migrates-other-branch.md)
+- [The hint of `switch origin/main` named a command that is refused](bug-switch-hint-names-refused-branch.md)
 - [A switch failed on the rows of the branch that it left](bug-switch-migrates-other-branch.md)
 - [A migration recomputed a step under the clone's lock](bug-switch-recomputes-under-lock.md)
 - [A recomputed switch never happened under load](bug-switch-starves-at-push-limit.md)
@@ -390,6 +446,7 @@ These are fixed, unless their file says otherwise.
 - [An untyped parameter was compared as the wrong type](bug-untyped-parameters.md)
 - [An update of an undone reinsert changed the restored row across a REKEY](bug-update-of-undone-reinsert-across-rekey.md)
 - [An upgrade was published on a remote with another history](bug-upgrade-ignores-history.md)
+- [An upgraded node missed the reinsert of a parent](bug-upgraded-index-lacks-deletes.md)
 - [An upload that only the leader had room for stopped all databases](bug-upload-larger-than-followers.md)
 - [A claim did not guard the keys that its upsert found absent](bug-upsert-absent-keys.md)
 - [A UTF-16 file was imported with NUL bytes](bug-utf16-without-byte-order-mark.md)

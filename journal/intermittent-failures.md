@@ -31,7 +31,7 @@ minute, and four with large requests failed because their node [did not respond]
 each case of their matrices. While they ran for 9 minutes on another machine, beside builds and testers, its disk received 145 GB, 1.1 million flushes and
 750,000 discards. So a slow disk is the likely cause, though the disk of that run was not observed.
 
-`Remote` now keeps its node and its clones in `/dev/shm`. The tests then wrote 2.4 GB to the disk. No timeout, workload or assertion changed. None of these
+`Remote` now keeps its node and its clones in `/dev/shm`. In its first version the tests then wrote 2.4 GB to the disk. No timeout, workload or assertion changed. None of these
 tests depends on a real sync: those of power losses and full disks inject them through the `FileSystem` trait. A model tester found
 that a tmpfs never reuses an inode number, which weakened the tests that replace a clone's files, so those clones and all of the tracker's schema are on the disk again. The tests of the other crates, the
 scripts and `fleet` still use the disk.

@@ -693,23 +693,6 @@ fn ours_keeps_their_insert_at_a_key_that_our_row_left_after_its_conversion() {
 }
 
 #[test]
-fn ours_wins_if_our_row_has_returned_to_its_converted_key_at_a_later_version() {
-    let script = "a push INSERT INTO items VALUES (7, 'bolt')
-        b commit INSERT INTO items VALUES (7, 'nut')
-        a publish UPDATE items SET id = id + 100
-        b migrate
-        b commit UPDATE items SET id = 108 WHERE id = 107
-        a publish CREATE TABLE labels (id INTEGER PRIMARY KEY)
-        b migrate
-        b pull ours => conflict
-        b commit UPDATE items SET id = 107 WHERE id = 108
-        b choose ours
-        remote SELECT * FROM items => 101|pin, 107|nut";
-    let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY, title TEXT)";
-    run_scenario(schema, "INSERT INTO items VALUES (1, 'pin')", script);
-}
-
-#[test]
 fn ours_keeps_their_insert_at_a_converted_key_that_an_uncommitted_update_has_vacated() {
     let script = "a push INSERT INTO items VALUES (7, 'bolt')
         b commit INSERT INTO items VALUES (7, 'nut')

@@ -192,27 +192,6 @@ fn row_is_not_written_again_if_a_backfill_has_counted_its_retired_delete() {
 }
 
 #[test]
-fn row_is_written_again_if_its_retired_delete_followed_the_backfill() {
-    let schema = "CREATE TABLE issues (id INTEGER PRIMARY KEY);
-        CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues, body TEXT)";
-    let rows = "INSERT INTO issues VALUES (1); INSERT INTO comments VALUES (1, 1, NULL)";
-    let script =
-        "a publish ALTER TABLE issues ADD COLUMN total INTEGER NOT NULL DEFAULT 0 MERGE SUM; \
-            UPDATE issues SET total = (SELECT count(*) FROM comments WHERE issue = issues.id)
-        b migrate
-        b commit DELETE FROM comments
-        a publish CREATE TABLE labels (id INTEGER PRIMARY KEY)
-        b migrate
-        a sync
-        b sync
-        a retire 2
-        a commit UPDATE comments SET body = 'edited'
-        a choose ours
-        remote SELECT total, (SELECT body FROM comments) FROM issues => 1|edited";
-    run_scenario(schema, rows, script);
-}
-
-#[test]
 fn child_is_not_written_again_for_a_row_that_replaced_its_parent() {
     let schema = "CREATE TABLE users (id TEXT PRIMARY KEY, name TEXT); CREATE TABLE grants
         (id INTEGER PRIMARY KEY, holder TEXT REFERENCES users ON DELETE CASCADE, role TEXT)";

@@ -15,7 +15,7 @@ use super::sides::{Cells, SideWrite};
 use super::uncaused_actions::compute_assigned_value;
 use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
-use crate::merge::{WriteReader, WriteStatus};
+use crate::merge::WriteStatus;
 use crate::stamp::find_heads;
 use crate::{AmendmentKind, Branch, HistoryError, Result, RowDelta, WriteKind};
 
@@ -345,8 +345,6 @@ impl Choice<'_> {
             return Ok(());
         }
         let table = get_table(schema, row.table)?;
-        let delete_version = self.find_delete_version(row)?.unwrap_or(SchemaVersion(1));
-        let versions = (delete_version.0 + 1..=self.version.0).map(SchemaVersion);
         for key in &table.foreign_keys {
             let (parent, values) =
                 (get_table(schema, key.parent_table)?, select_values(table, &key.columns, &cells));
@@ -360,7 +358,7 @@ impl Choice<'_> {
                 continue;
             }
             let counters = parent.columns.iter().filter(|it| it.merge_rule == Some(MergeRule::Sum));
-            for (counter, version) in iproduct!(counters, versions.clone()) {
+            for (counter, version) in iproduct!(counters, (2..=self.version.0).map(SchemaVersion)) {
                 if history
                     .get_record(merged, version)?
                     .lineage_map
@@ -379,31 +377,6 @@ impl Choice<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Returns the oldest version at which the loser has deleted `row`. There is none if a migration has
-    /// changed the keys of its table since.
-    fn find_delete_version(&self, row: &RowId) -> Result<Option<SchemaVersion>> {
-        let (ConflictedMerge { history, merged, .. }, loser) =
-            (*self.merge, self.winner.to_opposite());
-        let writes = WriteReader { history, branch: merged, reader: self.sides.get_reader() };
-        let (position, mut found) = (self.sides.get_first_position(loser), None);
-        for version in (1..=self.version.0).rev().map(SchemaVersion) {
-            let record = history.get_record(merged, version)?;
-            let Some(table) = record.schema.get_table(row.table) else { break };
-            let (live, _) =
-                writes.list_live_with_newest_values(version, table, &row.key, position)?;
-            if live
-                .iter()
-                .any(|it| it.is_delete() && self.sides.find_side(&it.stamp) == Some(loser))
-            {
-                found = Some(version);
-            }
-            if !record.lineage_map.is_identity(row.table) {
-                break;
-            }
-        }
-        Ok(found)
     }
 
     fn has_winning_base_row(&self, row: &RowId) -> Result<bool> {

@@ -291,7 +291,6 @@ fn has_left_converted_key(
 ) -> Result<bool> {
     let WriteReader { history, branch, reader } = writes;
     let (nodes, mut row, mut is_converted) = (history.get_nodes(), row.clone(), false);
-    let mut has_left = false;
     for version in (version.0 + 1..=branch.get_version().0).map(SchemaVersion) {
         let record = history.get_record(branch, version)?;
         if !record.lineage_map.is_identity(row.table) {
@@ -302,18 +301,16 @@ fn has_left_converted_key(
             (row, is_converted) = (target, true);
         }
         let Some(table) = record.schema.get_table(row.table) else { break };
-        if !is_converted
-            || history.get_head_at(branch, version)?.get_row(nodes, row.table, &row.key)?.is_some()
+        if is_converted
+            && history.get_head_at(branch, version)?.get_row(nodes, row.table, &row.key)?.is_none()
         {
-            has_left = false;
-            continue;
+            let Some(insert) = reader.find_commit_near(&insert, u64::MAX)? else { break };
+            let (live, _) =
+                writes.list_live_with_newest_values(version, table, &row.key, insert.position)?;
+            return Ok(live.last().is_some_and(|it| it.is_former_key()));
         }
-        let Some(insert) = reader.find_commit_near(&insert, u64::MAX)? else { break };
-        let (live, _) =
-            writes.list_live_with_newest_values(version, table, &row.key, insert.position)?;
-        has_left = live.last().map_or(has_left, |it| it.is_former_key());
     }
-    Ok(has_left)
+    Ok(false)
 }
 
 fn is_own_insert(write: &SideWrite) -> bool {

@@ -67,10 +67,10 @@ pub fn is_time_bound(text: &str) -> bool {
 
 /// Returns whether `text` is a date, a space and no valid time of day, such as `2026-03-01 24:00:00`.
 pub fn is_invalid_time(text: &str) -> bool {
-    let starts_with_hour = |time: &str| {
-        matches!(time.as_bytes(), [b'0'..=b'9', b':', ..] | [b'0'..=b'9', b'0'..=b'9', ..])
+    let has_time_shape = |time: &str| {
+        time.contains(':') && time.chars().all(|it| it.is_ascii_digit() || ":.+-Z".contains(it))
     };
-    text.split_once(' ').is_some_and(|(date, time)| {
-        date.len() == 10 && is_time_bound(date) && starts_with_hour(time)
-    }) && !is_time_bound(text)
+    text.split_once(' ')
+        .is_some_and(|(date, time)| date.len() == 10 && is_time_bound(date) && has_time_shape(time))
+        && !is_time_bound(text)
 }

@@ -160,16 +160,30 @@ fn depends_on_parameter(inference: &Inference, value: &Expression) -> bool {
 /// Returns a literal that is an invalid time and that `value` can yield, or one with the hour 24
 /// from which `value` is computed.
 fn find_invalid_time(value: &Expression) -> Option<&str> {
-    let has_hour_24 = |text: &&str| text.contains(" 24:00") || text.starts_with("24:00:");
+    let get_text_with_hour_24 = |index: usize| {
+        let starts_with_hour = !value.operands[..index].last().is_some_and(ends_with_colon);
+        (value.operands[index].get_text())
+            .filter(|text| text.contains(" 24:00") || starts_with_hour && text.starts_with("24:00"))
+    };
     let is_formatted = match &value.kind {
         ExpressionKind::Call(call) => {
             matches!(call.name.as_str(), "concat" | "concat_ws" | "format" | "printf" | "strftime")
         }
         kind => *kind == ExpressionKind::Operation(Operator::Concatenate),
     };
-    let mut texts = value.operands.iter().filter_map(Expression::get_text);
-    find_literal(value, &is_invalid_time)
-        .or_else(|| texts.find(has_hour_24).filter(|_| is_formatted))
+    find_literal(value, &is_invalid_time).or_else(|| {
+        (0..value.operands.len()).find_map(get_text_with_hour_24).filter(|_| is_formatted)
+    })
+}
+
+/// Returns whether `value` is a literal that ends with a colon, or a concatenation that ends with one.
+fn ends_with_colon(value: &Expression) -> bool {
+    match value.kind {
+        ExpressionKind::Operation(Operator::Concatenate) => {
+            value.operands.last().is_some_and(ends_with_colon)
+        }
+        _ => value.get_text().is_some_and(|text| text.ends_with(':')),
+    }
 }
 
 /// Infers the type of `left` from `right`, and refuses a TIMESTAMP `left` if `right` is no time.

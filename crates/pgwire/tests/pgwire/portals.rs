@@ -470,9 +470,14 @@ async fn indirect_numeric_parameter_keeps_its_spelling_or_is_refused() {
 async fn only_the_hour_24_is_respelled_or_refused() {
     let server = TestServer::start();
     let client = server.connect().await;
-    let sql = "SELECT nullif($1 || ' closed', '2027-01-01 20:00'::TIMESTAMP)";
-    let row = client.query_one(sql, &[&"2027-01-01"]).await.unwrap();
-    assert_eq!(row.get::<_, &str>(0), "2027-01-01 closed");
+    for text in ["closed", "12:00 lunch", "10 items"] {
+        let sql = format!("SELECT nullif($1 || ' {text}', '2027-01-01 20:00'::TIMESTAMP)");
+        let row = client.query_one(&sql, &[&"2027-01-01"]).await.unwrap();
+        assert_eq!(row.get::<_, &str>(0), format!("2027-01-01 {text}"));
+    }
+    let sql = "SELECT '2027-01-01 10:00'::TIMESTAMP <= date('2027-01-01') || ' ' || '24:00'";
+    let error = client.query_one(sql, &[]).await.unwrap_err();
+    assert!(error.as_db_error().unwrap().message().contains("cannot compare"), "{error:?}");
     let sql = "SELECT '2027-01-01 10:00'::TIMESTAMP <= date('2027-01-01') || ' 10:' || '24:00'";
     assert!(client.query_one(sql, &[]).await.unwrap().get::<_, bool>(0));
 }

@@ -415,3 +415,59 @@ fn parent_without_a_primary_key_is_followed_through_a_bulk_delete() {
         run_scenario(KEYLESS_SCHEMA, KEYLESS_ROWS, &script);
     }
 }
+
+/// Returns histories in which `b` has an unpushed child of Alice, and the remote has retracted her
+/// insert or her delete and given her login to a row with `name`.
+fn list_keyless_retractions(name: &str) -> [String; 4] {
+    let insert = format!("INSERT INTO users VALUES ('al', '{name}')");
+    let child = format!("a push {KEYLESS_ROWS}\nb pull\nb commit {KEYLESS_GRANT}");
+    [
+        format!("{child}\na revert HEAD\na push {insert}"),
+        format!("a push INSERT INTO users VALUES ('al', 'Alma')\na push DELETE FROM users WHERE login = 'al'
+                 {child}\na revert HEAD\na push {insert}"),
+        format!("c commit {insert}\n{child}\nc pull ours\nc sync"),
+        format!(
+            "{child}\nc pull\nc commit UPDATE users SET login = 'alice' WHERE login = 'al'
+             a commit DELETE FROM users WHERE login = 'al'\na push {insert}\nc pull ours\nc sync"
+        ),
+    ]
+}
+
+#[test]
+fn child_conflicts_with_another_row_after_a_retraction_without_a_primary_key() {
+    for (writes, replace, script) in iproduct!(
+        list_keyless_retractions("Albert"),
+        ["", "a pull\na push REPLACE INTO users VALUES ('al', 'Albert')\n"],
+        [
+            format!("b choose theirs\n{KEYLESS_HOLDERS}"),
+            format!(
+                "b resolve UPDATE grants SET login = 'al'\nb sync\n{KEYLESS_HOLDERS} => Albert"
+            ),
+        ]
+    ) {
+        let script = format!("{writes}\n{replace}b sync => conflict\n{script}");
+        run_scenario(KEYLESS_SCHEMA, "INSERT INTO users VALUES (NULL, 'Bob')", &script);
+    }
+}
+
+#[test]
+fn child_merges_with_its_row_after_a_retraction_without_a_primary_key() {
+    let replace = |name| format!("REPLACE INTO users VALUES ('al', '{name}')");
+    let child = format!("b pull\nb commit {KEYLESS_GRANT}");
+    let [reverted, _, replaced, _] = list_keyless_retractions("Alice");
+    for writes in [
+        reverted,
+        replaced,
+        // The child's author had the retraction.
+        format!("a commit {}\na revert HEAD\na push {KEYLESS_ROWS}\n{child}", replace("Alma")),
+        // The retracted writes belong to the same row.
+        format!("a push {KEYLESS_ROWS}\na push {}\n{child}\na revert HEAD\na sync", replace("Al")),
+        format!("a push {KEYLESS_ROWS}\n{child}\na revert HEAD\na revert HEAD\na sync"),
+    ] {
+        let script = format!(
+            "{writes}\na pull\na push {}\nb sync\n{KEYLESS_HOLDERS} => Ali",
+            replace("Ali")
+        );
+        run_scenario(KEYLESS_SCHEMA, "INSERT INTO users VALUES (NULL, 'Bob')", &script);
+    }
+}

@@ -4,7 +4,7 @@
 //! of a primary key: a delete and an insert are one row if one commit makes both, or if they are equal.
 //! The timeline has no lookup by value, so this reads the writes of the unseen log entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use anabranch_base::{HASH_LENGTH, compute_hash, encode};
@@ -12,11 +12,14 @@ use anabranch_table::{Key, Row, RowId, SchemaVersion, TableSchema, Value};
 
 use super::ReferenceCheck;
 use super::reinserts::may_differ;
+use crate::history::get_table;
+use crate::merge::amended::{AmendedWrite, WriteStatus, list_amended_writes};
 use crate::merge::cell::DecodedWrite;
 use crate::merge::key_writes::{KeyWrites, VersionedWrite};
 use crate::merge::visit_entries;
 use crate::stamp::Stamp;
-use crate::{Entry, Result, RowDelta, TableWrites, WriteKind};
+use crate::timeline::WriteFilter;
+use crate::{AmendmentKind, Entry, Result, RowDelta, TableWrites, WriteKind};
 
 /// The number of listed writes, and that of bulk changes, above which [`FormerHolders`] lacks the older ones.
 const MAX_FORMER_HOLDER_COUNT: usize = 1 << 17;
@@ -28,6 +31,9 @@ struct FormerHolders {
     by_digest: BTreeMap<[u8; HASH_LENGTH], Vec<(u64, Key)>>,
     listed_write_count: usize,
     bulk_change_count: usize,
+    /// The rows whose insert or delete a commit retracts, by the digest of the value.
+    retracted_rows: BTreeMap<[u8; HASH_LENGTH], BTreeSet<(SchemaVersion, Key)>>,
+    retracted_write_count: usize,
 }
 
 /// A part of the history in which a row lacked the referenced value that it has now.
@@ -38,12 +44,43 @@ struct ValueGap {
     end: Stamp,
 }
 
+/// A retracted insert or delete of a row with the referenced value.
+struct RetractedWrite {
+    write: AmendedWrite,
+    is_delete: bool,
+    /// Whether the row that has the value now does not continue the written one.
+    is_other_row: bool,
+}
+
+/// How a row came to have its referenced value.
+#[derive(Default)]
+struct ValueHistory {
+    gaps: Vec<ValueGap>,
+    /// The row's first insert, if that is known and continues no live delete.
+    first_insert: Option<VersionedWrite>,
+    /// The retracted writes to the rows that `first_insert` may have displaced, in position order.
+    retracted_writes: Vec<RetractedWrite>,
+}
+
+impl ValueHistory {
+    /// Returns whether another row had the value with only the commits that `has_met` accepts.
+    fn has_other_holder(&self, has_met: &dyn Fn(&Stamp) -> bool) -> bool {
+        let mut writes = (self.retracted_writes.iter())
+            .filter(|it| !it.write.list_retractions().into_iter().any(has_met));
+        let holder = (writes.clone().rfind(|it| !it.is_delete && has_met(&it.write.target)))
+            .or_else(|| writes.find(|it| it.is_delete && !has_met(&it.write.target)));
+        self.gaps.iter().any(|gap| gap.start.as_ref().is_none_or(has_met) && !has_met(&gap.end))
+            || (self.first_insert.as_ref().is_some_and(|it| !has_met(&it.1.stamp))
+                && holder.is_some_and(|it| it.is_other_row))
+    }
+}
+
 /// What one check has read about the parents without a primary key. None of it depends on a child.
 #[derive(Default)]
 pub(super) struct KeylessParents {
     holders: Option<Rc<FormerHolders>>,
     /// By the position and the key of an insert.
-    gaps: BTreeMap<(u64, Key), Vec<ValueGap>>,
+    histories: BTreeMap<(u64, Key), ValueHistory>,
 }
 
 fn compute_digest(values: &[Value]) -> [u8; HASH_LENGTH] {
@@ -63,22 +100,23 @@ impl ReferenceCheck<'_> {
             return Ok(false);
         }
         let cache_key = (insert.stamp.position, insert.write.key.clone());
-        if !self.keyless_parents.borrow().gaps.contains_key(&cache_key) {
-            let gaps = self.list_value_gaps(version, insert)?;
-            self.keyless_parents.borrow_mut().gaps.insert(cache_key.clone(), gaps);
+        if !self.keyless_parents.borrow().histories.contains_key(&cache_key) {
+            let history = self.read_value_history(version, insert)?;
+            self.keyless_parents.borrow_mut().histories.insert(cache_key.clone(), history);
         }
-        let gaps = &self.keyless_parents.borrow().gaps[&cache_key];
-        Ok(gaps.iter().any(|gap| gap.start.as_ref().is_none_or(has_met) && !has_met(&gap.end)))
+        Ok(self.keyless_parents.borrow().histories[&cache_key].has_other_holder(has_met))
     }
 
     /// Follows the row of `insert` back through the deletes and inserts that continue it.
-    fn list_value_gaps(
+    fn read_value_history(
         &self,
         version: SchemaVersion,
         insert: &DecodedWrite,
-    ) -> Result<Vec<ValueGap>> {
+    ) -> Result<ValueHistory> {
         let (mut gaps, mut current) = (Vec::new(), (version, insert.clone()));
-        let Some(values) = self.select_written_values(version, insert)? else { return Ok(gaps) };
+        let Some(values) = self.select_written_values(version, insert)? else {
+            return Ok(ValueHistory::default());
+        };
         while let Some(mut writes) = self.find_former_holder(version, &values, &current.1.stamp)?
             && let Some(release) = writes.pop()
         {
@@ -106,14 +144,61 @@ impl ReferenceCheck<'_> {
             }
             if let Some(end) = arrival {
                 gaps.push(ValueGap { start: None, end });
-                break;
+                return Ok(ValueHistory { gaps, ..ValueHistory::default() });
             }
             match first_write.filter(|(_, it)| !it.is_delete() && !it.write.kind.is_legacy()) {
                 Some(insert) => current = insert,
-                None => break,
+                None => return Ok(ValueHistory { gaps, ..ValueHistory::default() }),
             }
         }
-        Ok(gaps)
+        let retracted_writes = match current.1.write.kind {
+            WriteKind::Edit => self.list_retracted_writes(&values, &current)?,
+            _ => Vec::new(),
+        };
+        Ok(ValueHistory { gaps, first_insert: Some(current), retracted_writes })
+    }
+
+    /// Returns the retracted inserts of `values`, and their retracted deletes that `insert` includes.
+    fn list_retracted_writes(
+        &self,
+        values: &[Value],
+        insert: &VersionedWrite,
+    ) -> Result<Vec<RetractedWrite>> {
+        let (rows, holders, mut found) = (self.check.rows, self.load_former_holders()?, Vec::new());
+        for (version, key) in
+            holders.retracted_rows.get(&compute_digest(values)).into_iter().flatten()
+        {
+            let schema = rows.history.get_schema(rows.branch, *version)?;
+            let table = get_table(&schema, self.parent.id)?;
+            for write in
+                list_amended_writes(rows.reader, *version, table, key, self.first_position)?
+            {
+                if write.column.is_some() || write.get_status() != WriteStatus::Retracted {
+                    continue;
+                }
+                let filter = WriteFilter {
+                    includes_overwrites: false,
+                    is_included: &|position, _| position == write.target.position,
+                    ..WriteFilter::from_position(write.target.position)
+                };
+                let target = rows.get_writes().select_all(*version, table, key, filter)?.pop();
+                let Some(target) = target else { continue };
+                let is_delete = target.is_delete();
+                if target.write.kind != WriteKind::Edit
+                    || (is_delete && !insert.1.stamp.includes(&target.stamp))
+                    || self.select_written_values(*version, &target)?.as_deref() != Some(values)
+                {
+                    continue;
+                }
+                let is_other_row = match is_delete {
+                    true => !self.is_continued_by(&(*version, target), insert)?,
+                    false => self.may_rows_differ(&(*version, target), insert)?,
+                };
+                found.push(RetractedWrite { write, is_delete, is_other_row });
+            }
+        }
+        found.sort_by_key(|it| it.write.target.position);
+        Ok(found)
     }
 
     /// Returns whether `release` deletes the row that `insert` then inserts again.
@@ -121,15 +206,18 @@ impl ReferenceCheck<'_> {
         if !release.1.is_delete() || release.1.stamp.id == insert.1.stamp.id {
             return Ok(release.1.is_delete());
         }
-        let mut rows = [
-            self.list_plain_cells(release.0, &release.1)?,
-            self.list_plain_cells(insert.0, &insert.1)?,
-        ];
+        Ok(!self.may_rows_differ(release, insert)?
+            || self.are_parts_of_one_commit(&release.1.stamp, &insert.1.stamp)?)
+    }
+
+    /// Like [`may_differ`] for the rows that two writes insert or delete, without their hidden keys.
+    fn may_rows_differ(&self, left: &VersionedWrite, right: &VersionedWrite) -> Result<bool> {
+        let mut rows =
+            [self.list_plain_cells(left.0, &left.1)?, self.list_plain_cells(right.0, &right.1)?];
         for cells in &mut rows {
             cells.retain(|(column, _)| !self.parent.primary_key.contains(column));
         }
-        Ok(!may_differ(&rows[0], &rows[1])
-            || self.are_parts_of_one_commit(&release.1.stamp, &insert.1.stamp)?)
+        Ok(may_differ(&rows[0], &rows[1]))
     }
 
     /// Finds the last row that lost `values` in the commit `insert` of `version` or in an ancestor. Returns
@@ -226,7 +314,9 @@ impl ReferenceCheck<'_> {
         let (mut holders, mut result) = (FormerHolders::default(), Ok(()));
         let mut add_entry = |entry: &Entry| {
             if result.is_ok() && holders.listed_write_count < MAX_FORMER_HOLDER_COUNT {
-                result = self.add_former_holders(entry, &mut holders);
+                result = self
+                    .add_former_holders(entry, &mut holders)
+                    .and_then(|()| self.add_retracted_rows(entry, &mut holders));
             }
         };
         add_entry(self.check.entry);
@@ -235,6 +325,44 @@ impl ReferenceCheck<'_> {
         result?;
         holders.by_digest.values_mut().for_each(|writes| writes.sort());
         Ok(Rc::clone(self.keyless_parents.borrow_mut().holders.insert(Rc::new(holders))))
+    }
+
+    /// Adds the inserts and deletes that `entry` retracts to `holders`.
+    fn add_retracted_rows(&self, entry: &Entry, holders: &mut FormerHolders) -> Result<()> {
+        let rows = self.check.rows;
+        let amendments = entry.commits.iter().flat_map(|it| &it.commit.amendments);
+        let changesets =
+            amendments.filter(|it| it.kind == AmendmentKind::Retract).map(|it| &it.writes);
+        for changeset in changesets.filter(|it| it.version <= rows.version) {
+            let found = changeset.tables.iter().find(|(id, _)| *id == self.parent.id);
+            let Some((_, writes)) = found else { continue };
+            let schema = rows.history.get_schema(rows.branch, changeset.version)?;
+            let Some(table) = schema.get_table(self.parent.id) else { continue };
+            let remaining_count = MAX_FORMER_HOLDER_COUNT - holders.retracted_write_count;
+            let mut add_row = |key: &Key, row: Option<Row>| {
+                holders.retracted_write_count += 1;
+                if let Some(values) = row.and_then(|row| self.select_values(table, &row)) {
+                    let keys = holders.retracted_rows.entry(compute_digest(&values)).or_default();
+                    keys.insert((changeset.version, key.clone()));
+                }
+            };
+            match writes {
+                TableWrites::Rows(writes) => {
+                    for write in writes.iter().take(remaining_count) {
+                        if let RowDelta::Insert(row) | RowDelta::Delete(row) = &write.delta {
+                            add_row(&write.key, Some(table.decode_row(&write.key, row)?));
+                        }
+                    }
+                }
+                TableWrites::Bulk(write) => {
+                    for change in write.diff_rows(rows.reader.nodes, table).take(remaining_count) {
+                        let change = change?;
+                        add_row(&change.key, change.before.xor(change.after));
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Adds the writes of `entry` to `holders`. An update counts only if it is listed and the reference has

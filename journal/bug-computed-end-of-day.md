@@ -22,6 +22,7 @@ Text that is computed from a parameter gets the `T`, as the parameter itself doe
 A model tester found two regressions of the first version. `nullif($1 || ' closed', ts)` returned its text with a `T`, and a valid time that
 ended in the literal `'24:00'` was refused. Requiring two digits after the date and seconds after a leading `24:00` was not enough: another tester showed
 `' 12:00 lunch'` respelled and `day || ' ' || '24:00'` misordered. Now only text with the shape of a time is respelled, and `24:00` is an hour unless a colon precedes it.
+A third tester showed that this shape omitted `24:00:00 UTC`, so it may end in `UTC` or `GMT`. A valid `printf('%s 23:%s', day, '24:00')` is still refused.
 The same tester showed that a bound inside `coalesce` is still missed. `sql/end_of_day_in_coalesce_precedes_its_day` is an expected failure, and no fix was tried.
 
 ## Cost

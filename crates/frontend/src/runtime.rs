@@ -68,6 +68,7 @@ pub fn is_time_bound(text: &str) -> bool {
 /// Returns whether `text` is a date, a space and no valid time of day, such as `2026-03-01 24:00:00`.
 pub fn is_invalid_time(text: &str) -> bool {
     let has_time_shape = |time: &str| {
+        let time = time.trim_end_matches(" UTC").trim_end_matches(" GMT");
         time.contains(':') && time.chars().all(|it| it.is_ascii_digit() || ":.+-Z".contains(it))
     };
     text.split_once(' ')

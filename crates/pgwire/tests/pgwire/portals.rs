@@ -380,6 +380,7 @@ async fn computed_end_of_day_follows_the_times_of_that_day() {
         WHERE column2::TIMESTAMP";
     for condition in [
         "<= $1 || ' 24:00:00'",
+        "<= $1 || ' 24:00:00 UTC'",
         "<= $1 || ' 23:59:59'",
         "<= strftime('%F 24:00', $1)",
         "BETWEEN $1::TEXT AND date('2027-01-01') || ' 24:00:00'",

@@ -25,14 +25,19 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [Open failures of the model tests](bug-open-model-failures.md)
 - [A late move conflicts with a copy that keeps its key](bug-open-move-conflicts-with-unmoved-copy.md)
 - [`ours` against an opposite resolution restores a parent without its child](bug-open-opposite-resolutions-of-cascade.md)
+- [`ours` is refused although our row had returned to its converted key](bug-open-ours-is-refused-after-return-to-converted-key.md)
+- [`ours` is refused for a retired delete that followed a backfill](bug-open-ours-is-refused-for-delete-after-backfill.md)
 - [`ours` is refused for a winning `ON UPDATE CASCADE`](bug-open-ours-refused-for-repeated-cascade.md)
 - [`ours` cannot delete a row whose grandchild a resolution has restored](bug-open-ours-refused-for-restored-grandchild.md)
+- [Opposite resolutions in a clone and its copy lose both writes](bug-open-pull-of-copy-settles-inherited-commits.md)
 - [A recovery can misidentify a branch](bug-open-recovery-misidentifies-branch.md)
 - [A repeated migration conflicts with a local edit from before its abort](bug-open-repeated-migration-conflicts-with-local-edit.md)
 - [Open failures of the history simulation](bug-open-resolutions.md)
 - [The revert of an edit is lost after a concurrent separation](bug-open-revert-after-separation.md)
 - [A row that `resolve --sql` inserts against a delete lacks its children](bug-open-sql-insert-of-deleted-row-drops-children.md)
 - [`theirs` restores the deleted child of our retracted insert](bug-open-theirs-restores-deleted-child.md)
+- [Two reverted deletes leave a child deleted after a retirement](bug-open-two-reverts-lose-child-after-retirement.md)
+- [`ours` deletes an insert after an uncommitted move between two key conversions](bug-open-uncommitted-move-between-conversions.md)
 - [An unpushed key update of an earlier release redirects a write](bug-open-unpushed-key-update-of-earlier-release.md)
 - [A leader that its followers cannot connect to blocks bulk pushes](bug-open-unreachable-leader-blocks-bulk-push.md)
 - [An upgraded node rebuilds its index at every start](bug-open-upgraded-node-rebuilds-index.md)
@@ -51,6 +56,7 @@ Each of these names a script that is still expected to fail.
 - [A download shortened the log of every clone of its store](bug-download-shortens-log.md)
 - [The first push conflicted with its author's own `DROP TABLE`](bug-first-push-conflicts-with-own-migration.md)
 - [Two appends became one if a separate query had computed their key](bug-key-from-query-fuses.md)
+- [A child passes to another row without a primary key after a retraction](bug-keyless-parent-is-replaced-after-retraction.md)
 - [`serve` loses commits after only `segments` was moved](bug-moved-segments-directory.md)
 - [A branch kept its own result of a migration after merging main](bug-offline-branch-keeps-other-migration-result.md)
 - [Opposite resolutions discarded the writes of both sides](bug-opposite-resolutions.md)
@@ -256,8 +262,6 @@ These are fixed, unless their file says otherwise.
 - [`ours` deletes another clone's row under a key that our row had left](bug-ours-deletes-insert-at-vacated-key.md)
 - [`ours` discarded some cells of a key update](bug-ours-drops-cells-of-key-update.md)
 - [`ours` discarded a new child that a foreign key action would have kept](bug-ours-drops-child-with-action.md)
-- [`ours` was refused although our row had returned to its converted key](bug-ours-is-refused-after-return-to-converted-key.md)
-- [`ours` was refused for a retired delete that followed a backfill](bug-ours-is-refused-for-delete-after-backfill.md)
 - [A cascade along two foreign keys into a primary key was refused](bug-overlapping-cascade-refused.md)
 - [A migration file of 1 GiB was read before it was refused](bug-oversized-migration-is-read.md)
 - [The shell committed half of a transaction](bug-parse-error-in-transaction.md)

@@ -36,3 +36,5 @@ of the two rows needs. No fix was tried; `merge/child_passes_to_keyless_parent_a
 `child_conflicts_with_another_row_after_a_retraction_without_a_primary_key` and `child_merges_with_its_row_after_a_retraction_without_a_primary_key` in
 crates/client/tests/client/reinserted_parents.rs, `merge/child_passes_to_keyless_parent_after_retracted_insert` and
 `merge/child_passes_to_keyless_parent_after_retracted_delete`.
+A model tester confirmed the false conflict of a row that equals only a later state of the parent. It stays, because the old bug was silent.
+`merge/child_conflicts_with_equal_keyless_parent_after_update` is an expected failure.

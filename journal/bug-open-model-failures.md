@@ -32,8 +32,8 @@ histories of the token model and grouped them. The list is not complete, and the
 | 2571 | A note that has lost to a delete and a reinsert is visible after `theirs` in a later conflict of its issue. The cause is unknown |
 | 3179 | A choice restores a row with the content key of another, and their UNIQUE conflict refuses both sides and `--sql`. The hint asks for a commit, which the model cannot make |
 
-Of seeds `1400..3400`, 31 failed in release candidate e41e0361, and 15 fail now. The fixes were derived from that range. Of seeds `0..13334`, 164 failed before them:
-41 lost a write or a delete, 63 showed a losing write, 6 updated a deleted row, 27 depended on an unrelated migration and 27 stranded a clone. That run was not repeated.
+Of seeds `1400..3400`, 31 failed in release candidate e41e0361, and 15 after the fixes that were derived from that range, with a model that was then too lenient. Of seeds `0..13334`, 164 failed before them:
+41 lost a write or a delete, 63 showed a losing write, 6 updated a deleted row, 27 depended on an unrelated migration and 27 stranded a clone. At e745c485, 121 of them fail, with 24, 60, 6, 30 and 1 of those kinds.
 [Split rows](bug-delete-of-split-row-retracts-other-updates.md) and
 [updates that moved no row](bug-choice-undoes-updates-that-moved-no-row.md) were bugs of the product. Most stranded clones were
 [errors of the model](bug-command-model-ignores-hints.md). The seeds in which an unrelated migration has an effect were not minimized.

@@ -30,3 +30,15 @@ In those 128 histories, no restored comment lacked its increment. The count diff
 - [The issue can return without its comment](bug-open-opposite-resolutions-of-cascade.md), which is a bug.
 
 Deletes of a comment with a decrement, and histories of three clones, were not tried.
+
+## Leads that nobody followed
+
+Model testers noted these in the last tests of the release. None was minimized or confirmed.
+
+- `resolve --sql` at an old version that assigns a `MERGE MAX` cell lost silently to the clone's own newer write.
+- A claim with `UPDATE OR IGNORE` appears not to guard the cells that its `CHECK` reads.
+- With a grandchild, `ours` after a retirement restored a child that `resolve --sql` had deleted.
+- In one random history, a child passed to another row with its parent's UNIQUE value across two migrations.
+- In 2 of 365 random histories of branches, both sides of a conflict were refused.
+- `sync --on-conflict ours` once stopped at a plain cell after killed pushes.
+- A move of a store's `segments` that overlaps a write can still lose that write, judging by the code.

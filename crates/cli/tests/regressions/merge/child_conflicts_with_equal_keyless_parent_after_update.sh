@@ -1,0 +1,18 @@
+#!/usr/bin/env bash
+# Promise (merging.md#rules): without a primary key, equal rows are one row, so a new child merges.
+# It conflicts if its parent was inserted and then updated, and lost against an insert of the updated row.
+# Cause: list_retracted_writes compares the rows as they were inserted. CONTROL=1 leaves out the update.
+. "$(dirname "$0")/../common.sh"
+create_database "CREATE TABLE users (login TEXT UNIQUE, name TEXT);
+  CREATE TABLE grants (id INTEGER PRIMARY KEY, holder TEXT REFERENCES users (login))" "" a b c
+if [ -n "${CONTROL:-}" ]; then
+  push_sql a "INSERT INTO users VALUES ('al', 'Alice')"
+else
+  push_sql a "INSERT INTO users VALUES ('al', 'Alcie')"
+  push_sql a "UPDATE users SET name = 'Alice'"
+fi
+sync_clones b
+commit_sql b "INSERT INTO grants VALUES (1, 'al')"
+commit_sql c "INSERT INTO users VALUES ('al', 'Alice')"
+run_command c sync --on-conflict ours
+assert_one_of "$(get_outcome b sync): $(query_rows b "SELECT name FROM grants JOIN users ON holder = login")" "ok: Alice"

@@ -35,3 +35,14 @@ each case of their matrices. While they ran for 9 minutes on another machine, be
 tests depends on a real sync: those of power losses and full disks inject them through the `FileSystem` trait. A model tester found
 that a tmpfs never reuses an inode number, which weakened the tests that replace a clone's files, so those clones and all of the tracker's schema are on the disk again. The tests of the other crates, the
 scripts and `fleet` still use the disk.
+
+## Two tests of the remote on a busy host
+
+Both failed once, in one run whose tests of `crates/server` took twice their usual time. The host withheld about 10% of the processor time just afterwards.
+
+| Test | Failure | Change |
+|---|---|---|
+| `mutated_requests_neither_stop_nor_damage_any_node` | Its setup asked a former leader for a fence after an election | `renew_fence` follows the leader. The seed and the mutations are the same |
+| `follower_catches_up_from_a_leader_with_corrupt_or_missing_chunks` | The follower had the whole head, but the damaged leader had repaired no chunk | The test now also downloads the head from the damaged node. If that needs no repair either, the damage has missed the head, and another cluster is tried |
+
+The second failure did not repeat in 313 runs, so its cause is not known. If the head was damaged and the follower caused no repair, the test fails as before.

@@ -40,7 +40,7 @@ fn mutated_requests_neither_stop_nor_damage_any_node() {
     for (role, mut request) in list_requests(&clone) {
         let is_push = role == Role::Write && matches!(request, Request::Sync(..));
         for _ in 0..if is_push { 4000 } else { 100 } {
-            renew_fence(&mut connection, &mut request);
+            renew_fence(&cluster, &token, &mut connection, &mut request);
             let request = mutate(&mut random, &request.to_record());
             let is_waiting = |request| match request {
                 Request::Sync(_, request) => request.pull.is_some_and(|pull| pull.should_wait),

@@ -40,9 +40,8 @@ scripts and `fleet` still use the disk.
 
 Both failed once, in one run whose tests of `crates/server` took twice their usual time. The host withheld about 10% of the processor time just afterwards.
 
-| Test | Failure | Change |
-|---|---|---|
-| `mutated_requests_neither_stop_nor_damage_any_node` | Its setup asked a former leader for a fence after an election | `renew_fence` follows the leader. The seed and the mutations are the same |
-| `follower_catches_up_from_a_leader_with_corrupt_or_missing_chunks` | The follower had the whole head, but the damaged leader had repaired no chunk | The test now also downloads the head from the damaged node. If that needs no repair either, the damage has missed the head, and another cluster is tried |
+`mutated_requests_neither_stop_nor_damage_any_node` asked a former leader for a fence after an election. It now starts again on a new cluster if the term has
+risen, and fails after five. Its seed is fixed, so a mutation that deposes the leader still fails it. Following the new leader instead was judged weaker by a model tester.
 
-The second failure did not repeat in 313 runs, so its cause is not known. If the head was damaged and the follower caused no repair, the test fails as before.
+In `follower_catches_up_from_a_leader_with_corrupt_or_missing_chunks`, the follower had the whole head, but the damaged leader had repaired no chunk. That did
+not repeat in 313 runs, and its cause is not known. Trying another cluster if the damaged node served its head without a repair was judged weaker, so the test is unchanged.

@@ -121,27 +121,17 @@ pub fn send(
     Ok(result.err().map(|failure| failure.get_code()))
 }
 
-/// Gives `request` a current fence if it is a change. After an election, it replaces `connection` by
-/// one to the new leader of `cluster`, with `token`.
+/// Gives `request` a current fence if it is a change.
 pub fn renew_fence(
-    cluster: &TestCluster,
-    token: &str,
     connection: &mut BlockingConnection,
     request: &mut Request,
-) {
+) -> Result<(), Failure> {
     if let Request::Change(fence, change) = request {
         let request = Request::GetFence { deleted_branch: change.get_deleted_branch().cloned() };
-        wait_until("the leader returns a fence", || {
-            let response = connection.call(&request.to_record(), Instant::now() + TIMEOUT).unwrap();
-            let result = decode_prefix::<Result<_, Failure>>("response", &response).unwrap();
-            if matches!(result, Err(Failure::NotLeader { .. } | Failure::Unavailable(_))) {
-                *connection = connect(cluster, cluster.wait_until_serving(), token);
-                return false;
-            }
-            *fence = result.unwrap();
-            true
-        });
+        let response = connection.call(&request.to_record(), Instant::now() + TIMEOUT).unwrap();
+        *fence = decode_prefix::<Result<_, Failure>>("response", &response).unwrap()?;
     }
+    Ok(())
 }
 
 #[test]

@@ -20,12 +20,7 @@ const DELETION: &str = "DELETE FROM issues;";
 fn create_attempt(cluster: &TestCluster, change: Change) -> Vec<u8> {
     let mut request = Request::Change(Fence::default(), change);
     let token = cluster.get_credentials().token;
-    renew_fence(
-        cluster,
-        &token,
-        &mut connect(cluster, cluster.wait_until_serving(), &token),
-        &mut request,
-    );
+    renew_fence(&mut connect(cluster, cluster.wait_until_serving(), &token), &mut request).unwrap();
     request.to_record()
 }
 

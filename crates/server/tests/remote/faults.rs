@@ -104,7 +104,6 @@ fn assert_follower_catches_up_from_a_damaged_leader(damage_segments: impl Fn(&Pa
 /// No client reads from the leader after `damage_segments`, so only the follower meets the damage.
 /// Returns how many chunks the damaged node repaired, unless the follower avoided the damage: after an
 /// election, or by replaying a log that was not purged yet, for which it computes the indexes itself.
-/// It also returns nothing if the damage has affected no chunk of the head.
 fn catch_up_from_a_damaged_node(damage_segments: impl Fn(&Path)) -> Option<u64> {
     let mut cluster = start_with_frequent_checkpoints();
     let mut clone = create_tracker(&cluster);
@@ -138,11 +137,7 @@ fn catch_up_from_a_damaged_node(damage_segments: impl Fn(&Path)) -> Option<u64> 
     let has_led = before.role == NodeRole::Leader
         && cluster.get_node(lagging).get_status().term == before.term;
     let has_installed = cluster.get_node(lagging).count_installed_checkpoints().unwrap() > 0;
-    let count_repairs = || read_metric(&cluster, damaged, "repaired_chunks_total");
-    let repair_count = (has_led && has_installed).then(count_repairs)?;
-    // If the damaged node then serves its whole head without a repair, the damage has missed that.
-    assert_node_has_head(&cluster, damaged, &clone);
-    (count_repairs() > 0).then_some(repair_count)
+    (has_led && has_installed).then(|| read_metric(&cluster, damaged, "repaired_chunks_total"))
 }
 
 fn edit_largest_file(directory: &Path, edit: impl Fn(&Path)) {

@@ -31,16 +31,28 @@ fn mutate(random: &mut StdRng, original: &[u8]) -> Vec<u8> {
 
 #[test]
 fn mutated_requests_neither_stop_nor_damage_any_node() {
+    // The mutations are the same each time, so one that deposes the leader does so in every cluster.
+    assert!((0..5).any(|_| send_mutated_requests()), "every cluster had an election");
+}
+
+/// Returns false if an election has ended the run early.
+fn send_mutated_requests() -> bool {
     let cluster = TestCluster::start(3);
     let mut clone = create_tracker(&cluster);
     clone.write("INSERT INTO issues (id, title) VALUES (1, 'a'), (2, 'b')");
     let (token, _) = clone.client.create_token(Role::Write, "faulty", None).unwrap();
-    let mut connection = connect(&cluster, cluster.wait_until_serving(), &token);
+    let leader = cluster.wait_until_serving();
+    let initial_term = cluster.get_node(leader).get_status().term;
+    let mut connection = connect(&cluster, leader, &token);
     let mut random = StdRng::seed_from_u64(1);
     for (role, mut request) in list_requests(&clone) {
         let is_push = role == Role::Write && matches!(request, Request::Sync(..));
         for _ in 0..if is_push { 4000 } else { 100 } {
-            renew_fence(&cluster, &token, &mut connection, &mut request);
+            if let Err(failure) = renew_fence(&mut connection, &mut request) {
+                let term = cluster.get_node(cluster.wait_until_serving()).get_status().term;
+                assert!(term > initial_term, "{failure}");
+                return false;
+            }
             let request = mutate(&mut random, &request.to_record());
             let is_waiting = |request| match request {
                 Request::Sync(_, request) => request.pull.is_some_and(|pull| pull.should_wait),
@@ -58,6 +70,7 @@ fn mutated_requests_neither_stop_nor_damage_any_node() {
         let copy = TestClone::download(create_node_client(&cluster, index), None);
         assert_eq!(copy.compute_root_hash(), clone.compute_root_hash());
     }
+    true
 }
 
 #[test]

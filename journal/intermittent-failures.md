@@ -41,7 +41,7 @@ scripts and `fleet` still use the disk.
 Both failed once, in one run whose tests of `crates/server` took twice their usual time. The host withheld about 10% of the processor time just afterwards.
 
 `mutated_requests_neither_stop_nor_damage_any_node` asked a former leader for a fence after an election. It now starts again on a new cluster if the term has
-risen, and fails after five. Its seed is fixed, so a mutation that deposes the leader still fails it. Following the new leader instead was judged weaker by a model tester.
+risen, and fails after five. Its seed is fixed, so a mutation that always deposes the leader still fails it; one that does so only sometimes can pass. Following the new leader instead was judged weaker by a model tester.
 
 In `follower_catches_up_from_a_leader_with_corrupt_or_missing_chunks`, the follower had the whole head, but the damaged leader had repaired no chunk. That did
 not repeat in 313 runs, and its cause is not known. Trying another cluster if the damaged node served its head without a repair was judged weaker, so the test is unchanged.

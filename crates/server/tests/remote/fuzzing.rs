@@ -35,7 +35,7 @@ fn mutated_requests_neither_stop_nor_damage_any_node() {
     assert!((0..5).any(|_| send_mutated_requests()), "every cluster had an election");
 }
 
-/// Returns false if an election has ended the run early.
+/// Returns false if an election has ended the mutations early. The nodes are checked in either case.
 fn send_mutated_requests() -> bool {
     let cluster = TestCluster::start(3);
     let mut clone = create_tracker(&cluster);
@@ -45,13 +45,16 @@ fn send_mutated_requests() -> bool {
     let initial_term = cluster.get_node(leader).get_status().term;
     let mut connection = connect(&cluster, leader, &token);
     let mut random = StdRng::seed_from_u64(1);
-    for (role, mut request) in list_requests(&clone) {
+    let mut is_complete = true;
+    'requests: for (role, mut request) in list_requests(&clone) {
         let is_push = role == Role::Write && matches!(request, Request::Sync(..));
         for _ in 0..if is_push { 4000 } else { 100 } {
             if let Err(failure) = renew_fence(&mut connection, &mut request) {
                 let term = cluster.get_node(cluster.wait_until_serving()).get_status().term;
                 assert!(term > initial_term, "{failure}");
-                return false;
+                assert_eq!(failure.get_code(), ErrorCode::Unavailable, "{failure}");
+                is_complete = false;
+                break 'requests;
             }
             let request = mutate(&mut random, &request.to_record());
             let is_waiting = |request| match request {
@@ -70,7 +73,7 @@ fn send_mutated_requests() -> bool {
         let copy = TestClone::download(create_node_client(&cluster, index), None);
         assert_eq!(copy.compute_root_hash(), clone.compute_root_hash());
     }
-    true
+    is_complete
 }
 
 #[test]

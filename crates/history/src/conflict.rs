@@ -4,6 +4,8 @@ use anabranch_migrate::RowFailure;
 use anabranch_table::{RowId, SchemaVersion, Violation, ViolationKind};
 use serde::{Deserialize, Serialize};
 
+use crate::WriteTarget;
+
 /// Why rows conflict. The variant order is part of the protocol: append only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ConflictKind {
@@ -76,6 +78,10 @@ pub struct Conflict {
     /// The rows that a migration would drop or rekey because of a late write to the first of `rows`.
     /// A commit accepts that with [`crate::CommitContent::accepted_consequences`].
     pub consequences: Vec<(SchemaVersion, RowId)>,
+    /// The keys and cells whose writes cause the conflict, the most direct first. A choice discards the
+    /// losing writes of the first that has any. Only the merge that found the conflict knows them.
+    #[serde(skip)]
+    pub causes: Vec<WriteTarget>,
 }
 
 impl Conflict {
@@ -86,7 +92,7 @@ impl Conflict {
             _ => ConflictKind::Check,
         };
         let Violation { rows, columns, message, .. } = violation;
-        Self { version, kind, rows, columns, message, consequences: Vec::new() }
+        Self { version, kind, rows, columns, message, consequences: Vec::new(), causes: Vec::new() }
     }
 
     /// Converts a failure of the migration that follows `version`.
@@ -100,6 +106,7 @@ impl Conflict {
             columns,
             message,
             consequences: Vec::new(),
+            causes: Vec::new(),
         }
     }
 }

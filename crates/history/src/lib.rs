@@ -35,6 +35,7 @@ mod reproduction;
 mod resolution;
 mod revert;
 mod stamp;
+mod target;
 mod timeline;
 
 pub use amendment::{Amendment, AmendmentKind};
@@ -62,6 +63,7 @@ pub use resolution::{
     ConflictOrigin, ConflictedMerge, Resolution, ResolvingWrites, Side, Version2Resolution,
 };
 pub use stamp::Ancestors;
+pub use target::{WriteId, WriteTarget};
 pub use timeline::{
     IndexPartition, LogTimeline, Lookup, RecordVisitor, StoredWriteIndex, Timeline, WriteIndex,
 };

@@ -220,7 +220,15 @@ fn create_move_conflict(version: SchemaVersion, table: &TableSchema, key: Key) -
         table.name
     );
     let (kind, rows) = (ConflictKind::Moved, vec![RowId { table: table.id, key }]);
-    Conflict { version, kind, rows, columns: Vec::new(), message, consequences: Vec::new() }
+    Conflict {
+        version,
+        kind,
+        rows,
+        columns: Vec::new(),
+        message,
+        consequences: Vec::new(),
+        causes: Vec::new(),
+    }
 }
 
 /// Returns the amendments with which a descendant undoes everything that `commits` did.

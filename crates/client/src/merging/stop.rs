@@ -117,6 +117,7 @@ impl Record for StoppedMerge {
             columns,
             message,
             consequences: Vec::new(),
+            causes: Vec::new(),
         };
         let source = match source {
             Version1Source::Remote(mirror, refusals) => {

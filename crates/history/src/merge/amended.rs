@@ -108,6 +108,17 @@ impl AmendedWrite {
             .any(|(stamp, kind)| stamp == commit && *kind == AmendmentKind::Confirm)
     }
 
+    /// Returns the column of the [`crate::WriteTarget`] of this write.
+    pub fn get_target_column(&self) -> Option<ColumnId> {
+        self.column.filter(|_| !self.is_key_reuse)
+    }
+
+    /// Returns the amending commits with their decisions, in position order.
+    #[allow(dead_code, reason = "resolutions will use it")]
+    pub fn get_amendments(&self) -> &[(Stamp, AmendmentKind)] {
+        &self.amendments
+    }
+
     /// Returns whether the amendments of this write have moved a row to or from its key.
     pub fn has_moved_row(&self) -> bool {
         self.is_key_reuse || self.is_undone_move

@@ -54,6 +54,24 @@ impl DecodedWrite {
         matches!(self.write.delta, RowDelta::Update(_))
     }
 
+    /// Returns whether this is an insert, a delete, a reinsert or a part of a key change.
+    pub fn is_structural(&self) -> bool {
+        !self.is_update() || self.is_former_key()
+    }
+
+    /// Returns whether the write addresses `column`, or the key for `None`.
+    pub fn has_target(&self, column: Option<ColumnId>) -> bool {
+        match column {
+            Some(column) => !self.is_structural() && self.find_cell_change(column).is_some(),
+            None => self.is_structural(),
+        }
+    }
+
+    /// Returns the columns that [`Self::has_target`] accepts.
+    pub fn list_target_columns(&self) -> Vec<Option<ColumnId>> {
+        if self.is_structural() { vec![None] } else { self.write.delta.list_amendable_parts() }
+    }
+
     pub fn get_inserted_row(&self) -> Option<&Row> {
         self.row.as_ref().filter(|_| !self.is_delete())
     }

@@ -14,6 +14,7 @@ mod constraints;
 mod counter;
 mod existence;
 mod former_keys;
+mod guard;
 mod head;
 mod inheritance;
 mod key_writes;
@@ -48,6 +49,8 @@ pub(crate) use self::amended::{AmendedWrite, WriteStatus, list_amended_writes};
 pub(crate) use self::cell::DecodedWrite;
 use self::consequence::{ConsequenceCheck, RedirectFinder, RedirectedRows, limit_redirects};
 pub(crate) use self::counter::add_difference;
+#[allow(unused_imports)]
+pub(crate) use self::guard::{KeyHistory, TargetHistory};
 use self::head::HeadMerger;
 pub(crate) use self::key_writes::{KeyWrites, VersionedWrite};
 pub use self::pool::run_both;
@@ -515,6 +518,7 @@ impl Merger<'_> {
                 columns: Vec::new(),
                 message,
                 consequences: Vec::new(),
+                causes: Vec::new(),
             }]));
         }
         // A row that has another conflict is reported once that is resolved.
@@ -524,7 +528,10 @@ impl Merger<'_> {
         let HeadMerger { ref rows, entry, max_conflict_count, .. } = merger;
         let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok()
-            && let conflicts = check.find_reused_key_conflicts(unchecked_rows)?
+            && let conflicts = match self.history.uses_guard() {
+                true => check.find_guard_conflicts(unchecked_rows)?,
+                false => check.find_reused_key_conflicts(unchecked_rows)?,
+            }
             && !conflicts.is_empty()
         {
             effects = Err(conflicts);

@@ -169,6 +169,7 @@ impl WriteCheck<'_> {
                 columns: Vec::new(),
                 message,
                 consequences: Vec::new(),
+                causes: Vec::new(),
             }));
         }
         Ok(None)
@@ -344,6 +345,14 @@ impl WriteCheck<'_> {
             table.name
         );
         let (version, kind) = (self.rows.version, ConflictKind::UntracedMove);
-        Ok(Conflict { version, kind, rows, columns, message, consequences: Vec::new() })
+        Ok(Conflict {
+            version,
+            kind,
+            rows,
+            columns,
+            message,
+            consequences: Vec::new(),
+            causes: Vec::new(),
+        })
     }
 }

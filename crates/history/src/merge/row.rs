@@ -356,7 +356,15 @@ impl RowMerger<'_> {
         reason: &str,
     ) -> Conflict {
         let message = format!("row {} of {} {reason}", table.format_key(&rows[0].key), table.name);
-        Conflict { version: self.version, kind, rows, columns, message, consequences: Vec::new() }
+        Conflict {
+            version: self.version,
+            kind,
+            rows,
+            columns,
+            message,
+            consequences: Vec::new(),
+            causes: Vec::new(),
+        }
     }
 
     /// Returns the writes to one row that are not retracted, bulk writes included, oldest first.

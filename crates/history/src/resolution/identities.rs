@@ -167,7 +167,7 @@ impl ReferenceCheck<'_> {
                                 ),
                                 rows: vec![child, parent.clone()],
                                 columns: child_table.get_column_names(columns),
-                                consequences: Vec::new(),
+                                consequences: Vec::new(), causes: Vec::new(),
                             });
                         }
                     }

@@ -491,7 +491,7 @@ impl SideEffectSearch<'_> {
 
 fn create_conflict(version: SchemaVersion, rows: Vec<RowId>, message: String) -> Conflict {
     let (kind, columns, consequences) = (ConflictKind::Undone, Vec::new(), Vec::new());
-    Conflict { version, kind, rows, columns, message, consequences }
+    Conflict { version, kind, rows, columns, message, consequences, causes: Vec::new() }
 }
 
 fn connect_rows(dependents: &mut Dependents, left: &RowId, right: &RowId) {

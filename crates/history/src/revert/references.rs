@@ -118,7 +118,7 @@ fn create_conflict(
     let rows =
         vec![RowId { table: table.id, key }, RowId { table: parent_table.id, key: parent_key }];
     let (kind, columns) = (ConflictKind::ReusedKey, table.get_column_names(&reference.columns));
-    Conflict { version, kind, rows, columns, message, consequences: Vec::new() }
+    Conflict { version, kind, rows, columns, message, consequences: Vec::new(), causes: Vec::new() }
 }
 
 struct ParentSearch<'a> {

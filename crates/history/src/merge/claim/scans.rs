@@ -40,6 +40,7 @@ pub(super) fn find_stale_scan(
             columns: Vec::new(),
             message,
             consequences: Vec::new(),
+            causes: Vec::new(),
         }))
     };
     let (prefix, mut position) = (claim.ancestors.get_prefix(), branch.end_position);

@@ -196,6 +196,7 @@ impl<'a> ConsequenceCheck<'a> {
             columns: Vec::new(),
             message,
             consequences: Vec::from_iter(rows),
+            causes: Vec::new(),
         })
     }
 }

@@ -1,0 +1,26 @@
+//! The guard: the rules that admit or refuse commits. It changes no row.
+//!
+//! A *view* is the set of writes in effect for an author, and every rule compares views. The authors
+//! of the incoming commits had every commit below the least prefix of their ancestors. An earlier write
+//! therefore has one status in all of their views and in the result, unless a later amendment names it,
+//! and the guard does not read it.
+
+#![allow(dead_code, reason = "the rules that use these lookups are not complete")]
+
+mod target_history;
+
+pub(crate) use self::target_history::KeyHistory;
+#[allow(unused_imports)]
+pub(crate) use self::target_history::TargetHistory;
+use anabranch_table::RowId;
+
+use super::write_check::WriteCheck;
+use crate::{Conflict, Result};
+
+impl WriteCheck<'_> {
+    /// Returns the conflicts of the rules that involve several rows. If an earlier merge has accepted
+    /// the same commits, `unchecked_rows` has the rows that were written since.
+    pub fn find_guard_conflicts(&self, unchecked_rows: Option<&[RowId]>) -> Result<Vec<Conflict>> {
+        self.find_reused_key_conflicts(unchecked_rows)
+    }
+}

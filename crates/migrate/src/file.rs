@@ -4,6 +4,7 @@
 //! only what the compiler ignores too: the file name, comments, whitespace, line endings, empty
 //! statements and the case of unquoted words.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anabranch_base::Hasher;
@@ -11,6 +12,7 @@ use anabranch_sql::{TokenKind, split_statements, tokenize};
 use anabranch_table::{ChainHash, SchemaVersion};
 use serde::{Deserialize, Serialize};
 
+use crate::undo_sections::is_undo_name;
 use crate::{MigrateError, Result};
 
 /// The largest length of the name and the text of a migration together.
@@ -77,8 +79,8 @@ pub fn compute_chain_hash(previous: &ChainHash, file: &MigrationFile) -> Result<
 
 /// Returns the `NNNN_name.sql` files of `directory` in version order.
 ///
-/// The versions must be consecutive, but need not start at 1. Hidden files and files with another
-/// extension are ignored.
+/// The versions must be consecutive, but need not start at 1. Hidden files, files with another
+/// extension and the undo file of another file, such as `0001_a.down.sql`, are ignored.
 pub fn read_migration_directory(directory: &Path) -> Result<Vec<MigrationFile>> {
     let create_io_error = |path: &Path, source| MigrateError::Io { path: path.to_owned(), source };
     let create_error = |reason| MigrateError::InvalidFile { path: directory.to_owned(), reason };
@@ -105,6 +107,9 @@ pub fn read_migration_directory(directory: &Path) -> Result<Vec<MigrationFile>> 
         let text = String::from_utf8(bytes).map_err(|_| create_error("the text is not UTF-8"))?;
         files.push(MigrationFile { version, name: name.to_owned(), text });
     }
+    let forward_files = files.iter().filter(|file| !is_undo_name(&file.name));
+    let forward_versions: BTreeSet<_> = forward_files.map(|file| file.version).collect();
+    files.retain(|file| !is_undo_name(&file.name) || !forward_versions.contains(&file.version));
     files.sort_by(|left, right| (left.version, &left.name).cmp(&(right.version, &right.name)));
     for (left, right) in files.iter().zip(files.iter().skip(1)) {
         let names = format!("{} and {}", left.get_file_name(), right.get_file_name());

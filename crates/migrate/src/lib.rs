@@ -7,7 +7,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `file`, `ddl` | Files, the chain hash and DDL syntax |
+//! | `file`, `undo_sections`, `ddl` | Files, the chain hash and DDL syntax |
 //! | `analysis`, `rules` | Determinism of a resolved query, and the rows that it depends on |
 //! | `compile`, `step` | From statements to steps |
 //! | `execute` | One step, in bulk or by propagation |
@@ -29,6 +29,7 @@ mod retained_cells;
 mod rules;
 mod run;
 mod step;
+mod undo_sections;
 
 pub use data_flow::{DataFlow, PositionalKey};
 pub use ddl::format_identifier;

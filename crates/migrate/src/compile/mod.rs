@@ -45,6 +45,7 @@ use crate::rules::Rules;
 use crate::step::{
     Cell, CollisionRule, IdleEngines, Operation, Origin, Producer, Regroup, Statement, Step,
 };
+use crate::undo_sections::refuse_undo_statements;
 use crate::{LineageMap, MigrateError, MigrationFile, Result, compute_chain_hash};
 
 /// The IDs from here on belong to tables and indexes that exist only inside a migration, so that
@@ -106,10 +107,14 @@ pub(crate) fn compile_migration(
     let mut compiler =
         Compiler::new(previous, compute_chain_hash(&previous.chain_hash, file)?, rules);
     let text = file.normalize_text();
+    let tokens = tokenize(&text)?;
+    if compiler.rules.is_new {
+        refuse_undo_statements(file, &text, &tokens)?;
+    }
     let (mut line, mut counted_offset) = (1, 0);
     // The line on which each column first got a value that depends on other rows.
     let mut dependence_lines = BTreeMap::new();
-    for tokens in split_statements(&tokenize(&text)?) {
+    for tokens in split_statements(&tokens) {
         line += text[counted_offset..tokens[0].offset].matches('\n').count();
         counted_offset = tokens[0].offset;
         compiler.location = format!("{}:{line}", file.get_file_name());

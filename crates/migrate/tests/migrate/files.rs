@@ -1,7 +1,7 @@
 //! Migration directories and chain hashes.
 
 use anabranch_base::ErrorCode;
-use anabranch_migrate::{MigrationFile, compute_chain_hash, read_migration_directory};
+use anabranch_migrate::{MigrationFile, Plan, compute_chain_hash, read_migration_directory};
 use anabranch_table::{ChainHash, SchemaVersion};
 
 use crate::fixture::Database;
@@ -120,4 +120,85 @@ fn a_huge_file_is_refused_before_it_is_read() {
     file.set_len(1 << 30).unwrap();
     let error = anabranch_migrate::read_migration_directory(directory.path()).unwrap_err();
     assert!(error.to_string().contains("0001_dump.sql has 1073741824 bytes"), "{error}");
+}
+
+const STATES: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, state TEXT)";
+const UP: &str = "UPDATE t SET state = 'done' WHERE state = 'closed';";
+const DOWN: &str = "UPDATE t SET state = 'closed' WHERE state = 'done';";
+
+#[test]
+fn down_section_is_refused_unless_it_is_published() {
+    let database = Database::new(STATES, "INSERT INTO t VALUES (1, 'closed'), (2, 'done')");
+    for (up_marker, down_marker) in [
+        ("-- +goose Up", "-- +goose Down"),
+        ("-- +goose up", "  --+goose DOWN  "),
+        ("-- migrate:up", "--migrate:down transaction:false"),
+        ("-- +migrate Up", "-- +migrate Down notransaction"),
+        ("", "---- create above / drop below ----"),
+        ("", "-- //@UNDO"),
+        ("-- !Ups", "-- !Downs"),
+        ("-- Up Migration", "-- Down Migration"),
+        ("-- Up", "-- Down"),
+        ("", "/* Rollback: */"),
+    ] {
+        for line_ending in ["\n", "\r\n"] {
+            let text = [up_marker, UP, down_marker, "-- A note", DOWN].join(line_ending);
+            let error = database.get_compile_error(&text);
+            let expected = format!("0002_test.sql:5: a statement after `{}`", down_marker.trim());
+            assert!(error.to_string().starts_with(&expected), "{error}");
+            assert!(error.get_hint().unwrap().starts_with("delete that section"));
+            let applied = database.migrate_applied(&text);
+            assert!(!applied.plan.is_refused());
+            assert_eq!(applied.query("SELECT count(*) FROM t WHERE state = 'closed'"), "2");
+        }
+    }
+}
+
+#[test]
+fn statements_that_another_tool_would_skip_or_expand_are_refused() {
+    let database = Database::new(STATES, "");
+    for (text, cause) in [
+        (format!("-- +migrate Down\n{DOWN}\n-- +migrate Up\n{UP}"), ":2: a statement after"),
+        (format!("{DOWN}\n-- +migrate Up\n{UP}"), ":1: a statement before `-- +migrate Up`"),
+        (format!("-- +goose Up\n-- +goose ENVSUB ON\n{UP}"), "`-- +goose ENVSUB ON`"),
+    ] {
+        let error = database.get_compile_error(&text);
+        assert!(error.to_string().contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn file_without_undo_statements_is_applied() {
+    let database = Database::new(STATES, "INSERT INTO t VALUES (1, 'closed'), (2, 'done')");
+    for text in [
+        format!("-- +goose Up\n-- +goose StatementBegin\n{UP}\n-- +goose StatementEnd"),
+        format!("-- migrate:up\n{UP}\n-- migrate:down\n-- {DOWN}\n;"),
+        format!("-- migrate:up\n{UP}\n-- migrate:down\n-- migrate:up\n{UP}"),
+        format!("-- Rollback:\n-- {DOWN}\n{UP}"),
+        format!("{UP}\n--rollback {DOWN}\n-- Round down\n{UP}"),
+        format!("DELETE FROM t WHERE state = '\n-- +goose Down\n';\n{UP}"),
+    ] {
+        let migrated = database.migrate(&text);
+        assert_eq!(migrated.query("SELECT count(*) FROM t WHERE state = 'done'"), "2", "{text}");
+    }
+}
+
+#[test]
+fn undo_file_is_never_applied() {
+    let files = read_files(&[
+        ("0001_a.up.sql", b""),
+        ("0001_a.down.sql", b""),
+        ("0002_scale_down.sql", b""),
+        ("0002_scale_down.ROLLBACK.sql", b""),
+        ("0003_c.down.sql", b""),
+    ])
+    .unwrap();
+    let mut schema = std::sync::Arc::default();
+    for (file, name) in files.iter().zip(["a.up", "scale_down"]) {
+        assert_eq!(file.name, name);
+        schema = Plan::compile(&schema, file).unwrap().schema().clone();
+    }
+    let error = Plan::compile(&schema, &files[2]).unwrap_err();
+    assert!(error.to_string().contains("0003_c.down.sql: a file whose name marks it"), "{error}");
+    assert!(!Plan::compile_applied(&schema, &files[2]).unwrap().is_refused());
 }

@@ -2,6 +2,7 @@
 
 mod equal_rows;
 mod key_updates;
+mod metadata;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
 
+pub use self::metadata::{BulkRowMetadata, ObservedParent, WriteMetadata};
 use crate::{HistoryError, Result};
 
 /// The writes of one commit at one schema version, ordered by table.
@@ -82,7 +84,7 @@ impl TableWrites {
     pub fn has_former_keys(&self) -> bool {
         match self {
             Self::Rows(writes) => writes.iter().any(|write| write.kind == WriteKind::FormerKey),
-            Self::Bulk(write) => write.has_only_key_updates() || !write.key_updates.is_empty(),
+            Self::Bulk(write) => write.has_only_key_updates() || write.has_listed_keys(),
         }
     }
 
@@ -123,16 +125,22 @@ impl TableWrites {
         nodes: &NodeStore,
         table: &'a TableSchema,
     ) -> impl Iterator<Item = Result<(Key, RowDelta)>> + use<'a> {
-        let compute_delta = |RowChange { key, before, after }| {
-            Some((key, RowDelta::compute(table, before.as_ref(), after.as_ref())?))
-        };
         match self {
             Self::Rows(writes) => Either::Left(
                 writes.iter().map(|write| Ok((write.key.clone(), write.delta.clone()))),
             ),
             Self::Bulk(write) => {
-                let changes = write.diff_rows(nodes, table);
-                let changes = changes.map(|change| Ok(change?)).filter_map_ok(compute_delta);
+                let (changes, store) = (write.diff_rows(nodes, table), nodes.clone());
+                let has_entries = write.metadata.as_ref().is_some_and(|tree| !tree.is_empty());
+                let compute_delta = move |change: anabranch_table::Result<RowChange>| {
+                    let RowChange { key, before, after } = change?;
+                    let delta = match before.is_some() && after.is_some() && has_entries {
+                        true => write.find_delta(&store, table, &key)?,
+                        false => RowDelta::compute(table, before.as_ref(), after.as_ref()),
+                    };
+                    Ok(delta.map(|delta| (key, delta)))
+                };
+                let changes = changes.map(compute_delta).filter_map(Result::transpose);
                 let is_first =
                     |left: &Result<(Key, _)>, right: &Result<(Key, _)>| match (left, right) {
                         (Ok(left), Ok(right)) => left.0 < right.0,
@@ -162,7 +170,11 @@ pub struct BulkWrite {
     /// The keys whose writes are parts of key updates, each with [`RowWrite::original_key`] or no bytes.
     /// It includes the keys that have passed to a row with equal cells. If `read_columns` has
     /// [`ReadColumns::FORMER_KEY`], the keys that differ between `before` and `after` count too.
+    /// It is empty if there is `metadata`.
     pub key_updates: Tree,
+    /// The [`BulkRowMetadata`] of each key that does not have the default. It is `None` if the
+    /// operations were not recorded.
+    pub metadata: Option<Tree>,
 }
 
 impl BulkWrite {
@@ -177,7 +189,8 @@ impl BulkWrite {
 
     pub(crate) fn list_trees(&self) -> impl Iterator<Item = &Tree> {
         let lineage_trees = self.lineage.values().flat_map(|lineage| lineage.values());
-        [&self.before, &self.after, &self.base, &self.key_updates].into_iter().chain(lineage_trees)
+        let row_trees = [&self.before, &self.after, &self.base].into_iter();
+        row_trees.chain(self.list_key_trees()).chain(lineage_trees)
     }
 }
 
@@ -206,9 +219,16 @@ pub enum WriteKind {
     /// The write to the former key of a row whose primary key a statement updated: a delete, or an
     /// update if another row has taken that key. It conflicts with every concurrent write to the key.
     FormerKey,
+    /// A delete and an insert of another row under the same key. The delta is their net update.
+    Reinsert,
 }
 
 impl WriteKind {
+    /// Returns whether an update of this kind gives its key to another row.
+    pub fn is_reusing_key(self) -> bool {
+        self.is_key_update() || self == Self::Reinsert
+    }
+
     /// Returns whether the write is a part of an update of a primary key.
     pub fn is_key_update(self) -> bool {
         matches!(self, Self::KeyUpdate | Self::FormerKey)
@@ -247,6 +267,8 @@ pub struct RowWrite {
     pub observed_base: Option<ObservedBase>,
     /// If a key update has brought a row to `key`, its key before the commit, where that is known.
     pub original_key: Option<Key>,
+    /// `None` if the operations of the commit were not recorded.
+    pub metadata: Option<WriteMetadata>,
 }
 
 impl RowWrite {
@@ -260,7 +282,19 @@ impl RowWrite {
             guarded_columns: Vec::new(),
             observed_base: None,
             original_key: None,
+            metadata: None,
         }
+    }
+
+    /// Returns those of `read_columns` to which this write gives a value, without the key columns.
+    pub(crate) fn select_relative_columns(
+        &self,
+        table: &TableSchema,
+        read_columns: &[ColumnId],
+    ) -> Vec<ColumnId> {
+        let mut columns = self.delta.select_written_columns(read_columns);
+        columns.retain(|column| !table.primary_key.contains(column));
+        columns
     }
 
     /// Returns whether this is an update of cells that all differed from the base for its author,
@@ -273,7 +307,7 @@ impl RowWrite {
             base.cells.iter().any(|(column, value)| *column == cell.column && *value != cell.before)
         };
         !self.kind.is_resolution()
-            && self.kind != WriteKind::FormerKey
+            && !matches!(self.kind, WriteKind::FormerKey | WriteKind::Reinsert)
             && cells.iter().all(differs_from_base)
     }
 }
@@ -366,18 +400,28 @@ impl RowDelta {
             (None, None) => None,
             (None, Some(row)) => Some(Self::Insert(table.encode_row(row))),
             (Some(row), None) => Some(Self::Delete(table.encode_row(row))),
-            (Some(before), Some(after)) => {
-                let cells: Vec<_> = itertools::izip!(&table.columns, before, after)
-                    .filter(|(_, before, after)| before != after)
-                    .map(|(column, before, after)| CellChange {
-                        column: column.id,
-                        before: before.clone(),
-                        after: after.clone(),
-                    })
-                    .collect();
-                (!cells.is_empty()).then_some(Self::Update(cells))
-            }
+            (Some(before), Some(after)) => Self::compute_update(table, before, after, &[]),
         }
+    }
+
+    /// Returns the update of the cells that differ and of those in `rewritten_columns`, if there is one.
+    fn compute_update(
+        table: &TableSchema,
+        before: &Row,
+        after: &Row,
+        rewritten_columns: &[ColumnId],
+    ) -> Option<Self> {
+        let cells: Vec<_> = itertools::izip!(&table.columns, before, after)
+            .filter(|(column, before, after)| {
+                before != after || rewritten_columns.contains(&column.id)
+            })
+            .map(|(column, before, after)| CellChange {
+                column: column.id,
+                before: before.clone(),
+                after: after.clone(),
+            })
+            .collect();
+        (!cells.is_empty()).then_some(Self::Update(cells))
     }
 
     /// Returns the delta of a key that has passed to a row with the cells of `row`. It gives the first

@@ -259,7 +259,7 @@ impl Deref for Commit {
 
 impl Record for Commit {
     const NAME: &'static str = "commit";
-    const FORMAT_VERSION: u8 = 3;
+    const FORMAT_VERSION: u8 = 4;
 
     fn decode_older_version(_version: u8, body: &[u8]) -> Result<Self, DecodeError> {
         decode(Self::NAME, body)

@@ -252,6 +252,7 @@ impl<'a> TableConverter<'a> {
         let [before, after] = trees.map(LayeredTree::from);
         let read_columns = self.select_kept_columns(&write.read_columns);
         let converted = record_bulk_write(&self.target, before, after, read_columns)?;
-        Ok(Some(BulkWrite { key_updates: write.key_updates.clone(), ..converted }))
+        let (key_updates, metadata) = (write.key_updates.clone(), write.metadata.clone());
+        Ok(Some(BulkWrite { key_updates, metadata, ..converted }))
     }
 }

@@ -203,7 +203,7 @@ impl Entry {
 
 impl Record for Entry {
     const NAME: &'static str = "log entry";
-    const FORMAT_VERSION: u8 = 3;
+    const FORMAT_VERSION: u8 = 4;
 
     fn decode_older_version(_version: u8, body: &[u8]) -> Result<Self, DecodeError> {
         anabranch_base::decode(Self::NAME, body)

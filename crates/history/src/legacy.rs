@@ -15,7 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
     BulkWrite, Changeset, Commit, CommitContent, CommitKind, OmittedWrite, Parent, ReplacedCommit,
-    RowWrite, WriteKind,
+    RowWrite, WriteKind, WriteMetadata,
 };
 
 /// The fields of a version 1 commit after its kind.
@@ -182,15 +182,21 @@ enum EncodedBulkWrite {
     FromRoot(([u8; HASH_LENGTH], u64), BulkWriteFields),
     Version2(Tree, BulkWriteFields),
     WithKeyUpdates(Tree, BulkWriteFields, Tree),
+    WithMetadata(Tree, BulkWriteFields, Tree),
 }
 
 const BULK_WRITE_VERSION_2_TAG: u8 = 2;
 const KEY_UPDATES_TAG: u8 = 3;
+const BULK_METADATA_TAG: u8 = 4;
 
 impl Serialize for BulkWrite {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { is_legacy, before, after, base, lineage, read_columns, key_updates } = self;
+        let Self { is_legacy, before, after, base, lineage, read_columns, key_updates, metadata } =
+            self;
         let fields = (before, after, base, lineage, read_columns);
+        if let Some(metadata) = metadata {
+            return (BULK_METADATA_TAG, fields, metadata).serialize(serializer);
+        }
         match is_legacy {
             true => fields.serialize(serializer),
             false if key_updates.is_empty() => {
@@ -203,7 +209,7 @@ impl Serialize for BulkWrite {
 
 impl<'de> Deserialize<'de> for BulkWrite {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut key_updates = Tree::default();
+        let (mut key_updates, mut metadata) = (Tree::default(), None);
         let (is_legacy, before, fields) = match EncodedBulkWrite::deserialize(deserializer)? {
             EncodedBulkWrite::FromEmptyTree(fields) => (true, Tree::default(), fields),
             EncodedBulkWrite::FromRoot(root, fields) => {
@@ -215,13 +221,17 @@ impl<'de> Deserialize<'de> for BulkWrite {
                 key_updates = keys;
                 (false, before, fields)
             }
+            EncodedBulkWrite::WithMetadata(before, fields, tree) => {
+                metadata = Some(tree);
+                (false, before, fields)
+            }
         };
         let (after, base, lineage, read_columns) = fields;
-        Ok(Self { is_legacy, before, after, base, lineage, read_columns, key_updates })
+        Ok(Self { is_legacy, before, after, base, lineage, read_columns, key_updates, metadata })
     }
 }
 
-/// The tags of [`WriteKind`], and one for a write that has an original key.
+/// The tags of [`WriteKind`] in format version 3, and those of writes that have further fields.
 #[derive(Deserialize)]
 enum EncodedWriteKind {
     LegacyEdit,
@@ -234,9 +244,14 @@ enum EncodedWriteKind {
     Replacement,
     FormerKey,
     WithOriginalKey(WriteKind, Key),
+    WithMetadata(WriteKind, Option<Key>, Option<WriteMetadata>),
+    /// An edit with the default metadata.
+    UnlinkedEdit,
 }
 
 const ORIGINAL_KEY_TAG: u8 = 9;
+const METADATA_TAG: u8 = 10;
+const UNLINKED_EDIT_TAG: u8 = 11;
 
 impl Serialize for RowWrite {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -248,11 +263,19 @@ impl Serialize for RowWrite {
             guarded_columns,
             observed_base,
             original_key,
+            metadata,
         } = self;
         let rest = (relative_columns, guarded_columns, observed_base);
-        match original_key {
-            None => (key, delta, kind, rest).serialize(serializer),
-            Some(original) => {
+        match (kind, original_key, metadata) {
+            (WriteKind::Edit, None, Some(metadata)) if *metadata == WriteMetadata::default() => {
+                (key, delta, UNLINKED_EDIT_TAG, rest).serialize(serializer)
+            }
+            (WriteKind::Reinsert, ..) | (.., Some(_)) => {
+                let fields = (METADATA_TAG, kind, original_key, metadata);
+                (key, delta, fields, rest).serialize(serializer)
+            }
+            (_, None, None) => (key, delta, kind, rest).serialize(serializer),
+            (_, Some(original), None) => {
                 (key, delta, (ORIGINAL_KEY_TAG, kind, original), rest).serialize(serializer)
             }
         }
@@ -263,6 +286,7 @@ impl<'de> Deserialize<'de> for RowWrite {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (key, delta, kind, relative_columns, guarded_columns, observed_base) =
             Deserialize::deserialize(deserializer)?;
+        let mut metadata = None;
         let (kind, original_key) = match kind {
             EncodedWriteKind::LegacyEdit => (WriteKind::LegacyEdit, None),
             EncodedWriteKind::LegacyResolution => (WriteKind::LegacyResolution, None),
@@ -274,6 +298,14 @@ impl<'de> Deserialize<'de> for RowWrite {
             EncodedWriteKind::Replacement => (WriteKind::Replacement, None),
             EncodedWriteKind::FormerKey => (WriteKind::FormerKey, None),
             EncodedWriteKind::WithOriginalKey(kind, original_key) => (kind, Some(original_key)),
+            EncodedWriteKind::WithMetadata(kind, original_key, fields) => {
+                metadata = fields;
+                (kind, original_key)
+            }
+            EncodedWriteKind::UnlinkedEdit => {
+                metadata = Some(WriteMetadata::default());
+                (WriteKind::Edit, None)
+            }
         };
         Ok(Self {
             key,
@@ -283,6 +315,7 @@ impl<'de> Deserialize<'de> for RowWrite {
             guarded_columns,
             observed_base,
             original_key,
+            metadata,
         })
     }
 }

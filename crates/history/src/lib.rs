@@ -41,8 +41,8 @@ mod timeline;
 pub use amendment::{Amendment, AmendmentKind};
 pub use branch::{Branch, VersionInfo};
 pub use changeset::{
-    BulkWrite, CellChange, Changeset, ObservedBase, Origin, RowDelta, RowWrite, TableWrites,
-    WriteKind,
+    BulkRowMetadata, BulkWrite, CellChange, Changeset, ObservedBase, ObservedParent, Origin,
+    RowDelta, RowWrite, TableWrites, WriteKind, WriteMetadata,
 };
 pub use claim_guard::{ClaimGuard, RowGuard};
 pub use commit::{Commit, CommitContent, CommitId, CommitKind, Parent, ReplacedCommit};

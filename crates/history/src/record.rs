@@ -29,7 +29,7 @@ pub(crate) const BULK_BYTE_COUNT: usize = 4 << 20;
 const MAX_LISTED_SIZE: usize = 32 << 20;
 
 /// The approximate memory of a decoded row write beyond its encoded length.
-pub const WRITE_OVERHEAD: usize = 256;
+pub const WRITE_OVERHEAD: usize = 320;
 
 /// Bounds the decoded size of the lists of writes in one commit.
 pub(crate) struct ListBudget {
@@ -96,10 +96,21 @@ pub(crate) fn record_delta(
     delta: RowDelta,
     read_columns: &[ColumnId],
 ) -> Result<RowWrite> {
+    let observed_base = base.observe(key, &delta)?;
+    Ok(RowWrite { observed_base, ..decode_pseudocolumns(base.table, key, delta, read_columns) })
+}
+
+/// Returns the write of `delta` to `key` with the kind that the pseudocolumns of `read_columns` give.
+pub(crate) fn decode_pseudocolumns(
+    table: &TableSchema,
+    key: &Key,
+    delta: RowDelta,
+    read_columns: &[ColumnId],
+) -> RowWrite {
     let is_logged = |column: &ColumnId| read_columns.contains(column);
-    let mut relative_columns = list_relative_columns(base.table, &delta, read_columns);
+    let mut relative_columns = list_relative_columns(table, &delta, read_columns);
     let kind = match delta {
-        RowDelta::Insert(_) if base.table.primary_key.iter().any(is_logged) => WriteKind::KeyUpdate,
+        RowDelta::Insert(_) if table.primary_key.iter().any(is_logged) => WriteKind::KeyUpdate,
         RowDelta::Insert(_) => WriteKind::Edit,
         _ if is_logged(&ReadColumns::FORMER_KEY) => WriteKind::FormerKey,
         _ if is_logged(&ReadColumns::LEGACY_FORMER_KEY) => WriteKind::KeyUpdate,
@@ -112,13 +123,7 @@ pub(crate) fn record_delta(
     {
         relative_columns.push(ReadColumns::FORMER_KEY);
     }
-    let observed_base = base.observe(key, &delta)?;
-    Ok(RowWrite {
-        kind,
-        relative_columns,
-        observed_base,
-        ..RowWrite::from_delta(key.clone(), delta)
-    })
+    RowWrite { kind, relative_columns, ..RowWrite::from_delta(key.clone(), delta) }
 }
 
 /// Returns [`RowWrite::relative_columns`] for `delta`, given the columns that its statements read.
@@ -161,6 +166,7 @@ impl RowWrite {
     /// Returns whether this is the insert of a key update. A commit of format version 2 does not tell.
     pub(crate) fn is_moved_insert(&self) -> bool {
         self.relative_columns.contains(&ReadColumns::FORMER_KEY)
+            || (self.kind == WriteKind::KeyUpdate && self.metadata.is_some())
     }
 
     /// Returns whether this is a delete that `ON DELETE CASCADE` made. A commit of format version 2
@@ -179,7 +185,7 @@ impl RowWrite {
 
     /// Returns whether this is an update whose `ON DELETE` actions ran, as those of a `REPLACE` do.
     pub(crate) fn is_replacement(&self) -> bool {
-        self.kind == WriteKind::Replacement
+        matches!(self.kind, WriteKind::Replacement | WriteKind::Reinsert)
             || self.relative_columns.contains(&ReadColumns::DELETED_PARENT)
     }
 }
@@ -215,6 +221,7 @@ pub(crate) fn record_bulk_write(
         lineage,
         read_columns,
         key_updates: Tree::default(),
+        metadata: None,
     };
     // The log stores only the root hashes of these trees.
     persist_trees(history.get_nodes(), write.list_trees())?;

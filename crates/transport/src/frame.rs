@@ -13,7 +13,7 @@ use bytes::Bytes;
 use crate::{Refusal, TransportError};
 
 /// The version of the framing and of the messages that it carries.
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 
 const MAGIC: [u8; 4] = *b"ANBR";
 pub(crate) const PREAMBLE_LENGTH: usize = 8;

@@ -231,7 +231,7 @@ fn other_protocol_version_is_refused() {
     let header = Header::decode(*header, 0).unwrap();
     let error = header.into_response(payload.to_vec().into()).unwrap_err();
     assert_eq!(error.get_code(), ErrorCode::UnsupportedFormat);
-    assert_eq!(error.to_string(), "the client uses protocol version 9, the server 3");
+    assert_eq!(error.to_string(), "the client uses protocol version 9, the server 4");
 }
 
 #[test]

@@ -98,9 +98,12 @@ enum Version1Source {
 
 impl Record for StoppedMerge {
     const NAME: &'static str = "stopped merge";
-    const FORMAT_VERSION: u8 = 3;
+    const FORMAT_VERSION: u8 = 4;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        if version == 3 {
+            return decode(Self::NAME, body);
+        }
         if version == 2 {
             let (source, resolutions, signature, resolved_objects, reports) =
                 decode(Self::NAME, body)?;

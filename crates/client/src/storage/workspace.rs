@@ -65,12 +65,15 @@ impl WorkingSet {
 
 impl Record for WorkingSet {
     const NAME: &'static str = "working set";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
 
-    fn decode_older_version(_version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+    fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
         #[derive(Deserialize)]
         struct Reads(#[serde(deserialize_with = "ReadLog::deserialize_version_1")] ReadLog);
 
+        if version == 2 {
+            return decode(Self::NAME, body);
+        }
         let (stashed, tables, Reads(reads), local_tables, local_bases) = decode(Self::NAME, body)?;
         Ok(Self { stashed, tables, reads, local_tables, local_bases, ..Self::default() })
     }

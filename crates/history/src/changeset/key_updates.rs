@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::read_row;
 use crate::base_view::BaseView;
-use crate::record::record_delta;
+use crate::record::decode_pseudocolumns;
 use crate::{BulkWrite, Result, RowDelta, RowWrite, WriteKind};
 
 impl BulkWrite {
@@ -18,18 +18,22 @@ impl BulkWrite {
 
     /// Returns whether a write to `key` is a part of a key update, as far as the format tells.
     pub fn is_key_update(&self, nodes: &NodeStore, key: &Key) -> Result<bool> {
-        Ok(self.has_only_key_updates() || self.key_updates.contains_key(nodes, key)?)
+        Ok(self.has_only_key_updates()
+            || self.key_updates.contains_key(nodes, key)?
+            || self.find_metadata(nodes, key)?.is_some_and(|entry| entry.kind.is_key_update()))
     }
 
-    /// Returns the entries of [`Self::key_updates`], in key order.
+    /// Returns the listed parts of key updates, each with [`RowWrite::original_key`], in key order.
     pub fn list_key_updates(
         &self,
         nodes: &NodeStore,
     ) -> impl Iterator<Item = Result<(Key, Option<Key>)>> + use<> {
-        Tree::default().diff(nodes, &self.key_updates).map(|entry| {
+        let unrecorded = Tree::default().diff(nodes, &self.key_updates).map(|entry| {
             let entry = entry?;
             Ok((Key(entry.key), entry.after.filter(|bytes| !bytes.is_empty()).map(Key)))
-        })
+        });
+        let recorded = self.list_metadata(nodes).filter_ok(|(_, entry)| entry.kind.is_key_update());
+        unrecorded.chain(recorded.map_ok(|(key, entry)| (key, entry.original_key)))
     }
 
     /// Adds those of `writes`, which are in key order, that are parts of key updates.
@@ -56,6 +60,9 @@ impl BulkWrite {
         table: &TableSchema,
         key: &Key,
     ) -> Result<Option<RowDelta>> {
+        if self.metadata.is_some() {
+            return Ok(self.find_row_write(nodes, table, key)?.map(|write| write.delta));
+        }
         let before = read_row(nodes, table, &self.before, key)?;
         let after = read_row(nodes, table, &self.after, key)?;
         Ok(match (RowDelta::compute(table, before.as_ref(), after.as_ref()), after) {
@@ -72,20 +79,32 @@ impl BulkWrite {
         nodes: &NodeStore,
         table: &'a TableSchema,
     ) -> impl Iterator<Item = Result<(Key, RowDelta)>> + use<'a> {
-        let (entries, nodes) = (self.list_key_updates(nodes), nodes.clone());
-        let find_equal_row = move |entry: Result<(Key, _)>| {
-            let (key, _) = entry?;
-            let before = read_row(&nodes, table, &self.before, &key)?;
-            let after = read_row(&nodes, table, &self.after, &key)?;
-            let row = before.filter(|row| after.as_ref() == Some(row));
-            Ok(row.map(|row| (key, RowDelta::from_equal_row(table, &row))))
+        let keys = self.metadata.as_ref().unwrap_or(&self.key_updates);
+        let (entries, nodes) = (Tree::default().diff(nodes, keys), nodes.clone());
+        let find_equal_row = move |key: Key| {
+            if self.before.get(&nodes, &key)? != self.after.get(&nodes, &key)? {
+                return Ok(None);
+            }
+            Ok(self.find_delta(&nodes, table, &key)?.map(|delta| (key, delta)))
         };
-        entries.map(find_equal_row).filter_map(Result::transpose)
+        entries.map(move |entry| find_equal_row(Key(entry?.key))).filter_map(Result::transpose)
     }
 
     /// Returns the write to `key` as a list of writes would have it. `base` is the author's.
     pub(crate) fn find_write(&self, base: &BaseView, key: &Key) -> Result<Option<RowWrite>> {
-        let (nodes, table) = (base.lineage.history.get_nodes(), base.table);
+        let nodes = base.lineage.history.get_nodes();
+        self.find_row_write(nodes, base.table, key)?
+            .map(|it| it.with_observed_base(base))
+            .transpose()
+    }
+
+    /// Implements [`Self::find_row_write`] for a write without [`Self::metadata`].
+    pub(super) fn find_unrecorded_write(
+        &self,
+        nodes: &NodeStore,
+        table: &TableSchema,
+        key: &Key,
+    ) -> Result<Option<RowWrite>> {
         let Some(delta) = self.find_delta(nodes, table, key)? else { return Ok(None) };
         let (entry, mut columns) = (self.key_updates.get(nodes, key)?, self.read_columns.clone());
         if entry.is_some() {
@@ -93,7 +112,7 @@ impl BulkWrite {
         } else if !self.key_updates.is_empty() && !self.has_only_key_updates() {
             columns.retain(|column| !table.primary_key.contains(column));
         }
-        let mut write = record_delta(base, key, delta, &columns)?;
+        let mut write = decode_pseudocolumns(table, key, delta, &columns);
         write.original_key = entry.filter(|bytes| !bytes.is_empty()).map(Key);
         if self.is_legacy {
             write.kind = WriteKind::LegacyEdit;

@@ -21,7 +21,7 @@ use crate::effect::{BaseEffect, ImpliedDeltas, TreeEffect, list_implied_deltas, 
 use crate::history::get_table;
 use crate::memory::{drain_and_map, list_batches};
 use crate::record::{compact_pair, list_row_changes};
-use crate::{BulkWrite, Conflict, Entry, Result, RowDelta, TableWrites};
+use crate::{Conflict, Entry, Result, RowDelta, TableWrites};
 
 /// The head changes of one version, as an entry records them.
 type HeadEffects = BTreeMap<TableId, TreeEffect<Option<RowDelta>>>;
@@ -213,12 +213,12 @@ impl HeadMerger<'_> {
                 return Ok(work);
             }
         }
-        for (table, BulkWrite { before, after, key_updates, .. }) in
-            differences.into_iter().chain(incoming.bulk_writes)
-        {
+        for (table, write) in differences.into_iter().chain(incoming.bulk_writes) {
             let work = work.entry(table).or_default();
-            work.add_difference(before, after);
-            work.add_difference(Tree::default(), key_updates);
+            work.add_difference(write.before.clone(), write.after.clone());
+            for keys in write.list_key_trees() {
+                work.add_difference(Tree::default(), keys.clone());
+            }
         }
         for (table, effect) in self.base.iter().flat_map(|base| &base.tables) {
             if let TreeEffect::Replace { before, after } = effect {

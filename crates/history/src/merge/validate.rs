@@ -18,7 +18,7 @@ use crate::stamp::Stamp;
 use crate::timeline::TimelineReader;
 use crate::{
     Amendment, Branch, BulkWrite, CellChange, Changeset, Commit, CommitKind, History, HistoryError,
-    Result, RowDelta, RowWrite, TableWrites,
+    Origin, Result, RowDelta, RowWrite, TableWrites, WriteMetadata,
 };
 
 /// The log's commits that write to an older version, from some position on and ordered by that
@@ -231,6 +231,9 @@ impl Validator<'_> {
             }
         }
         write.original_key.iter().try_for_each(|key| validate_key(table, key))?;
+        if let Some(metadata) = &write.metadata {
+            self.validate_metadata(version, table, &write.key, metadata)?;
+        }
         let is_mark = |id: ColumnId| match write.delta {
             RowDelta::Insert(_) => id == ReadColumns::FORMER_KEY || is_dropped_column(table, id),
             RowDelta::Update(_) => id == ReadColumns::DELETED_PARENT,
@@ -244,7 +247,34 @@ impl Validator<'_> {
         for (column, value) in &base.cells {
             validate_cell(table, *column, value)?;
         }
-        for origin in &base.origins {
+        self.validate_origins(version, &base.origins)
+    }
+
+    fn validate_metadata(
+        &self,
+        version: SchemaVersion,
+        table: &TableSchema,
+        key: &Key,
+        metadata: &WriteMetadata,
+    ) -> Validation {
+        if let Some(row) = &metadata.inserted_row {
+            validate_encoded_row(table, key, row, true)?;
+        }
+        for parent in &metadata.parents {
+            let index = parent.foreign_key_index;
+            let foreign_key = table.foreign_keys.get(index as usize).ok_or_else(|| {
+                reject(format!("a write names foreign key {index}, which {} lacks", table.name))
+            })?;
+            if let Some(key) = parent.key.clone() {
+                self.validate_origin_row(version, &RowId { table: foreign_key.parent_table, key })?;
+            }
+            self.validate_origins(version, &parent.origins)?;
+        }
+        Ok(())
+    }
+
+    fn validate_origins(&self, version: SchemaVersion, origins: &[Origin]) -> Validation {
+        for origin in origins {
             require((2..=version.0).contains(&origin.version.0), || {
                 format!("an origin names schema version {}", origin.version)
             })?;
@@ -295,7 +325,19 @@ impl Validator<'_> {
         self.validate_rows_tree(table, &write.after, &write.before)?;
         self.validate_rows_tree(table, &write.base, &state.get_base_tree(table.id))?;
         let nodes = self.history.get_nodes();
-        write.key_updates.validate(nodes, &Tree::default()).map_err(reject)?;
+        for tree in write.list_key_trees() {
+            tree.validate(nodes, &Tree::default()).map_err(reject)?;
+        }
+        for entry in write.list_metadata(nodes) {
+            let (key, entry) = entry.map_err(reject)?;
+            [key].iter().chain(&entry.original_key).try_for_each(|key| validate_key(table, key))?;
+            for &column in &entry.rewritten_columns {
+                let index = validate_cell(table, column, &Value::Null)?;
+                require(!table.is_key_column(index), || {
+                    format!("a bulk write rewrites a key column of {}", table.name)
+                })?;
+            }
+        }
         for entry in write.list_key_updates(nodes) {
             let (key, original_key) = entry?;
             [key].iter().chain(&original_key).try_for_each(|key| validate_key(table, key))?;

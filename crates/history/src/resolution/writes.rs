@@ -188,6 +188,7 @@ impl ResolvingWrites {
             ),
             guarded_columns: Vec::new(),
             original_key: None,
+            metadata: None,
             observed_base: base.observe(&row.key, &delta)?,
             delta,
         };

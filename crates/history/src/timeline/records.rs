@@ -230,7 +230,7 @@ pub(crate) fn list_commit_records(stamp: &Stamp, commit: &Commit, records: &mut 
                     encode_write_subject(version, table, &write.key, write.is_overwrite());
                 records.add_record(&subject, position, &(stamp, write));
                 if (matches!(write.delta, RowDelta::Delete(_)) && !write.kind.is_legacy())
-                    || write.kind == WriteKind::FormerKey
+                    || matches!(write.kind, WriteKind::FormerKey | WriteKind::Reinsert)
                 {
                     records.add_record(
                         &encode_delete_subject(version, table, &write.key),
@@ -288,7 +288,7 @@ fn list_amendment_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBl
                         listed.entry(encode_subject(Some(&write.key))).or_default().push(amendment);
                     }
                 }
-                TableWrites::Bulk(write) if !write.key_updates.is_empty() => {
+                TableWrites::Bulk(write) if write.has_listed_keys() => {
                     let subject = encode_key_update_amendment_subject(writes.version, *table);
                     with_key_updates.entry(subject).or_default().push((
                         target,

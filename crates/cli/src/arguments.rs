@@ -42,6 +42,10 @@ pub struct CommandLine {
     #[arg(long, global = true, value_name = "DURATION", value_parser = parse_duration)]
     #[arg(env = "ANABRANCH_RETRY_TIMEOUT", hide_env_values = true, help_heading = GLOBAL)]
     pub retry_timeout: Option<Duration>,
+    /// How long a node may send nothing before another one is tried
+    #[arg(long, global = true, value_name = "DURATION", value_parser = parse_duration)]
+    #[arg(env = "ANABRANCH_SILENCE_TIMEOUT", hide_env_values = true, help_heading = GLOBAL)]
+    pub silence_timeout: Option<Duration>,
     #[command(subcommand)]
     pub command: Command,
 }

@@ -17,6 +17,7 @@ use crate::output::Output;
 pub struct Context {
     directory: Option<PathBuf>,
     retry_timeout: Option<Duration>,
+    silence_timeout: Option<Duration>,
     /// The handles that the shell's subcommands open later are not kept, and so close their files.
     first_repository: OnceLock<Repository>,
     collections: Arc<BackgroundCollections>,
@@ -32,6 +33,7 @@ impl Context {
         Self {
             directory: command_line.clone_directory.clone(),
             retry_timeout: command_line.retry_timeout,
+            silence_timeout: command_line.silence_timeout,
             first_repository: OnceLock::new(),
             collections: Arc::default(),
             author: None,
@@ -52,6 +54,7 @@ impl Context {
             author: if self.author.is_some() { self.author.clone() } else { load_author()? },
             client_factory: self.client_factory.clone(),
             retry_timeout: self.retry_timeout,
+            silence_timeout: self.silence_timeout,
             warnings: Some(self.output.create_warning_callback()),
             progress: self.output.create_progress_callback(),
             garbage_collector: GarbageCollector::External(Arc::new(spawn_collector)),
@@ -89,6 +92,7 @@ impl Context {
         };
         let mut options = ClientOptions::default();
         options.retry_timeout = self.retry_timeout.unwrap_or(options.retry_timeout);
+        options.silence_timeout = self.silence_timeout.unwrap_or(options.silence_timeout);
         Ok(Arc::new(RemoteClient::open(url.parse()?, options)?))
     }
 }

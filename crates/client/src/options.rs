@@ -38,6 +38,9 @@ pub struct Options {
     /// How long a request is retried while the remote is unavailable. `None` is the protocol's
     /// default.
     pub retry_timeout: Option<Duration>,
+    /// How long a node may send nothing before another one is tried. `None` is the protocol's
+    /// default.
+    pub silence_timeout: Option<Duration>,
     /// How long a write waits for another writer of the same clone.
     pub lock_timeout: Duration,
     /// The memory that a migration or an import may use, in bytes, including the node cache.
@@ -69,6 +72,7 @@ impl Default for Options {
             credentials: None,
             client_factory: None,
             retry_timeout: None,
+            silence_timeout: None,
             lock_timeout: Duration::from_secs(60),
             memory_limit: None,
             thread_count: None,

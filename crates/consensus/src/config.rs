@@ -11,6 +11,8 @@ use openraft::SnapshotPolicy;
 
 use crate::ConsensusError;
 
+const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// The settings of a node.
 #[derive(Clone)]
 pub struct Config {
@@ -99,6 +101,11 @@ impl Timeouts {
     /// Returns the silence after which a connection is replaced. It exceeds a whole election.
     pub(crate) fn get_silence_timeout(&self) -> Duration {
         3 * self.election_timeout_max
+    }
+
+    /// Returns the time within which a healthy node answers a request from memory.
+    pub(crate) fn get_reply_timeout(&self) -> Duration {
+        self.election_timeout_max.max(MIN_REPLY_TIMEOUT)
     }
 }
 

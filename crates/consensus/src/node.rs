@@ -206,6 +206,12 @@ impl Node {
         membership::request_change(&*self.context.get_session()?, change, true).await.map(drop)
     }
 
+    /// Returns the time within which a healthy node answers a request from memory. It grows with
+    /// the election timeout.
+    pub fn get_reply_timeout(&self) -> Duration {
+        self.context.config.timeouts.get_reply_timeout()
+    }
+
     /// Returns this node's view of itself and the cluster.
     pub fn get_status(&self) -> Status {
         Status::collect(&self.context)

@@ -56,6 +56,8 @@ pub struct Status {
     pub applied_index: u64,
     /// The index of the last entry that the checkpoint covers.
     pub checkpoint_index: u64,
+    /// The index of the last purged entry. A follower that lacks it receives a checkpoint.
+    pub purged_index: u64,
     /// The members by address. An address has two while a new ID is replacing an old one.
     pub members: Vec<MemberStatus>,
     /// Totals since the process started.
@@ -141,8 +143,8 @@ impl Status {
             ServerState::Learner => Role::Learner,
             ServerState::Shutdown => Role::Recovering,
         };
-        [self.committed_index, self.applied_index, self.checkpoint_index] =
-            [metrics.local_committed, metrics.last_applied, metrics.snapshot]
+        [self.committed_index, self.applied_index, self.checkpoint_index, self.purged_index] =
+            [metrics.local_committed, metrics.last_applied, metrics.snapshot, metrics.purged]
                 .map(|log_id| log_id.map_or(0, |log_id| log_id.index));
         self.add_members(&metrics.membership_config, |id| session.get_matched_index(id));
     }

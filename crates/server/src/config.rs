@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anabranch_base::ErrorCode;
 use anabranch_store::IoResultExt;
@@ -17,6 +18,7 @@ const OBSOLETE_WITNESS_FILE: &str = "witness";
 const MIN_REQUEST_MEMORY_MIB: usize = 128;
 /// The transport counts its bytes in 32 bits.
 const MAX_REQUEST_MEMORY_MIB: usize = 4095;
+const MAX_ELECTION_TIMEOUT_MS: u64 = 60_000;
 
 /// The settings of one node. In a file, relative paths start at the file's directory.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +54,9 @@ pub struct Config {
     /// The bounds on memory and load.
     #[serde(default)]
     pub limits: Limits,
+    /// The timeouts of failure detection, which should be the same on every node.
+    #[serde(default, skip_serializing_if = "Timeouts::is_default")]
+    pub timeouts: Timeouts,
 }
 
 /// The PEM files of a node.
@@ -122,6 +127,56 @@ impl Limits {
     }
 }
 
+/// The timeouts of failure detection. They affect availability, never safety.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timeouts {
+    /// The time between the leader's heartbeats.
+    pub heartbeat_interval_ms: u64,
+    /// The lower bound of the random delay before a follower campaigns.
+    pub election_timeout_min_ms: u64,
+    /// The upper bound of that delay, which starts when the leader has been silent for this long.
+    pub election_timeout_max_ms: u64,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        let defaults = anabranch_consensus::Timeouts::default();
+        Self {
+            heartbeat_interval_ms: defaults.heartbeat_interval.as_millis() as u64,
+            election_timeout_min_ms: defaults.election_timeout_min.as_millis() as u64,
+            election_timeout_max_ms: defaults.election_timeout_max.as_millis() as u64,
+        }
+    }
+}
+
+impl Timeouts {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    fn to_consensus_timeouts(self) -> Result<anabranch_consensus::Timeouts> {
+        let (heartbeat, min, max) = (
+            self.heartbeat_interval_ms,
+            self.election_timeout_min_ms,
+            self.election_timeout_max_ms,
+        );
+        if !(0 < heartbeat && heartbeat < min && min < max && max <= MAX_ELECTION_TIMEOUT_MS) {
+            let message = format!(
+                "timeouts must satisfy 0 < heartbeat_interval_ms ({heartbeat}) < \
+                 election_timeout_min_ms ({min}) < election_timeout_max_ms ({max}) <= \
+                 {MAX_ELECTION_TIMEOUT_MS}"
+            );
+            return Err(ServerError::refuse(ErrorCode::InvalidInput, message));
+        }
+        Ok(anabranch_consensus::Timeouts {
+            heartbeat_interval: Duration::from_millis(heartbeat),
+            election_timeout_min: Duration::from_millis(min),
+            election_timeout_max: Duration::from_millis(max),
+        })
+    }
+}
+
 impl Config {
     /// Reads the file at `path` and makes its paths absolute.
     pub fn load(path: &Path) -> Result<Self> {
@@ -166,6 +221,7 @@ impl Config {
         }
         config.bootstrap_path = self.bootstrap_file.clone();
         config.checkpoint_entry_count = self.limits.checkpoint_entry_count;
+        config.timeouts = self.timeouts.to_consensus_timeouts()?;
         Ok(config)
     }
 }

@@ -56,7 +56,7 @@ mod upgrade;
 mod witness_file;
 
 pub use backup::{back_up_database, restore_database};
-pub use config::{Config, Limits, TlsFiles};
+pub use config::{Config, Limits, Timeouts, TlsFiles};
 pub use error::ServerError;
 pub use node::RunningNode;
 pub use process::run_server;

@@ -104,6 +104,11 @@ impl RunningNode {
         Ok(self.components.cluster.get_node()?.get_status().counters.installed_checkpoint_count)
     }
 
+    /// Returns the index of the last Raft entry that the node has purged from its log.
+    pub fn get_purged_index(&self) -> Result<u64> {
+        Ok(self.components.cluster.get_node()?.get_status().purged_index)
+    }
+
     /// Deletes all chunks that the node no longer needs, without waiting for the automatic
     /// collection, and closes the deleted files at once.
     pub fn collect_garbage(&self) -> Result<GcReport> {

@@ -14,8 +14,6 @@ use crate::error::{Result, ServerError};
 use crate::response::decode_response;
 use crate::state::UpgradeId;
 
-/// The limit of a call that the peer answers from memory.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Which of the chunks under its roots a copy looks at.
@@ -60,7 +58,7 @@ impl Record for PeerRequest {
 
 /// Sends a `request` that the peer answers from memory.
 pub(crate) async fn ask_peer<T: DeserializeOwned>(peer: &Peer, request: &PeerRequest) -> Result<T> {
-    decode_response(&peer.call(request.to_record().into(), STATUS_TIMEOUT).await?)
+    decode_response(&peer.call(request.to_record().into(), peer.get_reply_timeout()).await?)
 }
 
 /// Reads the chunks of one peer.

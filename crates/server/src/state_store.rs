@@ -10,7 +10,6 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anabranch_consensus::Leadership;
 use anabranch_history::Upgrade;
@@ -21,9 +20,6 @@ use tokio::sync::watch;
 use crate::cluster_handle::ClusterHandle;
 use crate::error::{Result, ServerError};
 use crate::state::{BranchLog, BranchLogId, State, Tokens, UpgradeId, Upgrades};
-
-/// A node that lags or is cut off gives up after this long, and its client tries another.
-const READ_BARRIER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The built upgrades, propagated to the head. A push must not make one of them fail.
 pub(crate) type StagedUpgrades = HashMap<UpgradeId, Upgrade>;
@@ -96,7 +92,8 @@ impl StateStore {
     pub async fn read_current(&self) -> Result<Arc<State>> {
         let node = self.cluster.get_node()?;
         let earlier = self.get_applied();
-        node.wait_for_read_barrier(READ_BARRIER_TIMEOUT).await?;
+        // A node that lags or is cut off gives up, and its client tries another.
+        node.wait_for_read_barrier(node.get_reply_timeout()).await?;
         self.get_successor(&earlier)
     }
 

@@ -13,8 +13,17 @@ use tokio::sync::{Mutex, OwnedMutexGuard, OwnedRwLockReadGuard};
 
 use crate::cluster::ports::Reservation;
 use crate::cluster::{ClusterReport, InitOptions, initialize_cluster};
-use crate::{Config, Limits, RunningNode, ServerError};
+use crate::{Config, Limits, RunningNode, ServerError, Timeouts};
 
+/// The silence timeout of clients in tests that are not about failover. It suits a loaded machine.
+pub const LONG_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// No follower of a running leader campaigns, even on a loaded machine. The low minimum keeps the
+/// first election short.
+pub const LONG_TIMEOUTS: Timeouts = Timeouts {
+    heartbeat_interval_ms: 50,
+    election_timeout_min_ms: 200,
+    election_timeout_max_ms: 5000,
+};
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -27,9 +36,20 @@ pub struct TestCluster {
 }
 
 impl TestCluster {
-    /// Starts `node_count` voters and waits until all serve.
+    /// Starts `node_count` voters and waits until all serve. Several voters have [`LONG_TIMEOUTS`].
     pub fn start(node_count: usize) -> Self {
-        Self::start_with(node_count, false, Limits { cache_mib: 64, ..Limits::default() })
+        Self::start_with(node_count, false, create_limits())
+    }
+
+    /// Starts three voters with the default timeouts, for a test that stops nodes.
+    pub fn start_for_failover() -> Self {
+        Self::start_for_failover_with(3, create_limits())
+    }
+
+    /// Like [`TestCluster::start_for_failover`], with `node_count` voters and `limits`.
+    pub fn start_for_failover_with(node_count: usize, limits: Limits) -> Self {
+        let directory = tempfile::tempdir().expect("cannot create a temporary directory");
+        Self::initialize(directory, node_count, InitOptions { limits, ..InitOptions::default() })
     }
 
     /// Like [`TestCluster::start`], with TLS if `uses_tls`, and with `limits`.
@@ -40,8 +60,15 @@ impl TestCluster {
 
     /// Like [`TestCluster::start_with`], with the files of the nodes in `directory`.
     pub fn start_in(directory: TempDir, node_count: usize, uses_tls: bool, limits: Limits) -> Self {
-        let addresses = create_addresses(node_count);
-        let options = InitOptions { addresses, is_tls_forced: uses_tls, limits };
+        // A sole voter holds no election, and long timeouts would only delay its restarts.
+        let timeouts = if node_count == 1 { Timeouts::default() } else { LONG_TIMEOUTS };
+        let options =
+            InitOptions { is_tls_forced: uses_tls, limits, timeouts, ..InitOptions::default() };
+        Self::initialize(directory, node_count, options)
+    }
+
+    fn initialize(directory: TempDir, node_count: usize, options: InitOptions) -> Self {
+        let options = InitOptions { addresses: create_addresses(node_count), ..options };
         let report = initialize_cluster(directory.path(), &options).expect("cannot initialize");
         let mut cluster = Self { nodes: Vec::new(), report, directory };
         cluster.nodes.resize_with(node_count, || None);
@@ -65,10 +92,9 @@ impl TestCluster {
         self.report.load_credentials().expect("cannot read the credentials")
     }
 
-    /// Returns an admin's client of `database`, whose retry timeout suits a loaded machine.
+    /// Returns an admin's client of `database`, with the options of [`create_client_options`].
     pub fn create_client(&self, database: &str) -> RemoteClient {
-        let options = ClientOptions { retry_timeout: WAIT_TIMEOUT, leader_hint: None };
-        RemoteClient::new(self.get_url(database), &self.get_credentials(), options)
+        RemoteClient::new(self.get_url(database), &self.get_credentials(), create_client_options())
             .expect("cannot create a client")
     }
 
@@ -151,7 +177,24 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
+        // The leader stops last, or it would wait for a successor that lacks a quorum.
+        self.nodes.sort_by_cached_key(|node| {
+            node.as_ref().is_some_and(|node| node.get_status().role == NodeRole::Leader)
+        });
         self.report.nodes.iter().for_each(|node| _ = std::fs::remove_file(&node.witness_file));
+    }
+}
+
+fn create_limits() -> Limits {
+    Limits { cache_mib: 64, ..Limits::default() }
+}
+
+/// Returns the options of a client whose timeouts suit a loaded machine.
+pub fn create_client_options() -> ClientOptions {
+    ClientOptions {
+        retry_timeout: WAIT_TIMEOUT,
+        silence_timeout: LONG_SILENCE_TIMEOUT,
+        leader_hint: None,
     }
 }
 

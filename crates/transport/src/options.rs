@@ -5,6 +5,7 @@ use std::io;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
+use crate::frame::KEEPALIVE_INTERVAL;
 use crate::{ClientTls, TransportError};
 
 /// The settings of an outgoing connection.
@@ -22,13 +23,18 @@ pub struct ConnectOptions {
 }
 
 impl ConnectOptions {
+    /// The default of `silence_timeout`.
+    pub const DEFAULT_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
+    /// With a shorter `silence_timeout`, a server that sends its keepalives on time counts as silent.
+    pub const MIN_SILENCE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(2);
+
     /// Returns the default settings, without TLS.
     pub fn new(credential: impl Into<String>) -> Self {
         Self {
             credential: credential.into(),
             tls: None,
             max_response_length: 1 << 30,
-            silence_timeout: Duration::from_millis(400),
+            silence_timeout: Self::DEFAULT_SILENCE_TIMEOUT,
         }
     }
 

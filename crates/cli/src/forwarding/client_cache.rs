@@ -52,6 +52,7 @@ impl ClientCache {
             *entry.client.get_url() == url
                 && entry.credentials == credentials
                 && entry.options.retry_timeout == options.retry_timeout
+                && entry.options.silence_timeout == options.silence_timeout
         });
         // Any other hint means that another process has seen a failover.
         let is_current = |entry: &Entry| {

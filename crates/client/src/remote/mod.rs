@@ -158,6 +158,8 @@ pub(crate) fn open_client(
 ) -> Result<Arc<RemoteClient>> {
     let mut client_options = ClientOptions { leader_hint, ..ClientOptions::default() };
     client_options.retry_timeout = options.retry_timeout.unwrap_or(client_options.retry_timeout);
+    client_options.silence_timeout =
+        options.silence_timeout.unwrap_or(client_options.silence_timeout);
     Ok(match (&options.client_factory, &options.credentials) {
         (Some(create_client), _) => create_client(url, client_options)?,
         (None, Some(credentials)) => RemoteClient::new(url, credentials, client_options)?.into(),

@@ -10,7 +10,7 @@ use anabranch_client::{
     SchemaVersion, ScriptOptions, ScriptReport, SyncReport, UpgradeMode,
 };
 use anabranch_server::Limits;
-use anabranch_server::testing::TestCluster;
+use anabranch_server::testing::{LONG_SILENCE_TIMEOUT, TestCluster};
 use tempfile::TempDir;
 
 /// Version 2 rekeys events and version 3 backfills a count.
@@ -143,6 +143,7 @@ impl Remote {
         Options {
             credentials: Some(self.cluster.get_credentials()),
             retry_timeout: Some(Duration::from_secs(60)),
+            silence_timeout: Some(LONG_SILENCE_TIMEOUT),
             garbage_collector: GarbageCollector::Manual,
             warnings: Some(std::sync::Arc::new(|warning| panic!("unexpected warning: {warning}"))),
             ..Options::default()

@@ -28,6 +28,7 @@ pub(crate) struct Links(Arc<LinkTable>);
 
 struct LinkTable {
     options: ConnectOptions,
+    reply_timeout: Duration,
     runtime: Handle,
     connections: Mutex<BTreeMap<(String, TrafficClass), MultiplexedConnection>>,
 }
@@ -39,7 +40,8 @@ impl Links {
             silence_timeout: config.timeouts.get_silence_timeout(),
             ..ConnectOptions::new(format_credential(config, &config.address))
         };
-        Self(Arc::new(LinkTable { options, runtime, connections: Mutex::default() }))
+        let reply_timeout = config.timeouts.get_reply_timeout();
+        Self(Arc::new(LinkTable { options, reply_timeout, runtime, connections: Mutex::default() }))
     }
 
     pub fn get_peer(&self, address: &str) -> Peer {
@@ -94,6 +96,11 @@ impl Peer {
     /// Returns the `HOST:PORT` of the node.
     pub fn get_address(&self) -> &str {
         &self.address
+    }
+
+    /// Returns the result of [`Node::get_reply_timeout`](crate::Node::get_reply_timeout).
+    pub fn get_reply_timeout(&self) -> Duration {
+        self.links.0.reply_timeout
     }
 
     /// Returns the response to `request`.

@@ -41,13 +41,20 @@ type Result<T> = std::result::Result<T, RemoteError>;
 pub struct ClientOptions {
     /// How long after its first failure a call is retried before it fails as `unavailable`.
     pub retry_timeout: Duration,
+    /// How long a node may send nothing before the client tries another one. It must exceed the
+    /// round-trip time, and it grows while a call keeps failing.
+    pub silence_timeout: Duration,
     /// An earlier result of [`RemoteClient::get_leader_hint`], which saves a redirect.
     pub leader_hint: Option<String>,
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { retry_timeout: Duration::from_secs(10), leader_hint: None }
+        Self {
+            retry_timeout: Duration::from_secs(10),
+            silence_timeout: ConnectOptions::DEFAULT_SILENCE_TIMEOUT,
+            leader_hint: None,
+        }
     }
 }
 
@@ -82,7 +89,16 @@ impl RemoteClient {
 
     /// Returns a client with the given credentials.
     pub fn new(url: RemoteUrl, credentials: &Credentials, options: ClientOptions) -> Result<Self> {
-        let mut connect_options = ConnectOptions::new(&credentials.token);
+        let (silence_timeout, minimum) =
+            (options.silence_timeout, ConnectOptions::MIN_SILENCE_TIMEOUT);
+        if silence_timeout < minimum {
+            let message = format!(
+                "the silence timeout is {silence_timeout:?}, but must be at least {minimum:?}"
+            );
+            return Err(RemoteError::new(ErrorCode::Usage, message));
+        }
+        let mut connect_options =
+            ConnectOptions { silence_timeout, ..ConnectOptions::new(&credentials.token) };
         let tls = credentials.ca_certificate.as_deref().map(ClientTls::from_pem).transpose();
         connect_options.tls =
             tls.map_err(|error| RemoteError::new(error.get_code(), error.to_string()))?;

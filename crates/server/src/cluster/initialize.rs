@@ -19,7 +19,7 @@ use super::{
 use crate::config::{read_text, read_toml};
 use crate::error::{Result, ServerError};
 use crate::witness_file::prepare_witness_file;
-use crate::{Config, Limits, TlsFiles};
+use crate::{Config, Limits, Timeouts, TlsFiles};
 
 const CA_KEY_FILE: &str = "ca.key";
 const CREDENTIAL_FILE: &str = "node.credential";
@@ -35,6 +35,8 @@ pub struct InitOptions {
     pub is_tls_forced: bool,
     /// The limits of each node.
     pub limits: Limits,
+    /// The timeouts of each node.
+    pub timeouts: Timeouts,
 }
 
 /// Writes the files of a cluster whose voters are `options.addresses` into `directory`.
@@ -115,6 +117,7 @@ fn create_template(
             key_file: "node.key".into(),
         }),
         limits: options.limits.clone(),
+        timeouts: options.timeouts,
     };
     Ok((config, format!("{}\n", generate_token())))
 }

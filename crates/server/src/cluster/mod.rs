@@ -112,7 +112,7 @@ pub fn get_cluster_status(directory: &Path) -> Result<ClusterReport> {
 
 fn fetch_node_status(address: &str, credentials: &Credentials) -> Result<NodeStatus> {
     let url = RemoteUrl::from_addresses(vec![address.to_owned()])?;
-    let options = ClientOptions { retry_timeout: Duration::ZERO, leader_hint: None };
+    let options = ClientOptions { retry_timeout: Duration::ZERO, ..ClientOptions::default() };
     let fetch_status = |credentials: &Credentials| {
         RemoteClient::new(url.clone(), credentials, options.clone())?.get_node_status()
     };

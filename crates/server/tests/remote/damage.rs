@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anabranch_base::compute_hash;
 use anabranch_protocol::{ClientOptions, NodeDamage, PushStatus, RemoteClient, UpgradeState};
-use anabranch_server::testing::TestCluster;
+use anabranch_server::testing::{TestCluster, create_client_options};
 use anabranch_server::{Limits, back_up_database, restore_database};
 use anabranch_store::{Chunk, ChunkHash, ChunkStore, DiskStore, OsFileSystem};
 
@@ -38,7 +38,7 @@ fn start_cluster(
         cache_mib: 0,
         ..Limits::default()
     };
-    let cluster = TestCluster::start_with(node_count, false, limits);
+    let cluster = TestCluster::start_for_failover_with(node_count, limits);
     let mut clone = create_tracker(&cluster);
     clone.write(&format_bulk_insert(1, 20_000));
     clone.write(&format!("UPDATE issues SET title = '{}' WHERE id = 7000", get_marker()));
@@ -131,7 +131,8 @@ fn damage_marked_chunks(cluster: &TestCluster, index: usize) -> Vec<StoredChunk>
 
 fn shorten_retry_timeout(cluster: &TestCluster, clone: &mut TestClone) {
     cluster.wait_until_serving();
-    let options = ClientOptions { retry_timeout: Duration::from_secs(2), leader_hint: None };
+    let options =
+        ClientOptions { retry_timeout: Duration::from_secs(2), ..create_client_options() };
     let client = RemoteClient::new(cluster.get_url(DATABASE), &cluster.get_credentials(), options);
     clone.client = client.unwrap().into();
 }

@@ -25,13 +25,17 @@ fn create_sync(request: SyncRequest) -> Vec<u8> {
 
 fn create_client_with_hint(url: RemoteUrl, credentials: &Credentials, hint: &str) -> RemoteClient {
     let retry_timeout = Duration::from_secs(60);
-    let options = ClientOptions { retry_timeout, leader_hint: Some(hint.to_owned()) };
+    let options = ClientOptions {
+        retry_timeout,
+        leader_hint: Some(hint.to_owned()),
+        ..ClientOptions::default()
+    };
     RemoteClient::new(url, credentials, options).unwrap()
 }
 
 #[test]
 fn node_without_a_leader_answers_no_waiting_pull() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let (mut writer, reader) = (create_tracker(&cluster), clone_tracker(&cluster));
     writer.write("INSERT INTO issues (id) VALUES (1)");
     let mut request = reader.create_request(&[]);
@@ -83,6 +87,24 @@ fn node_whose_every_answer_takes_longer_than_the_silence_timeout_is_usable() {
 }
 
 #[test]
+fn silence_timeout_decides_whether_a_slow_node_is_reached_without_retries() {
+    let cluster = TestCluster::start(1);
+    let node_address = cluster.get_report().nodes[0].address.clone();
+    let address = start_delaying_proxy(node_address, Duration::from_secs(2));
+    let get_error_code = |milliseconds| {
+        let url = RemoteUrl::from_addresses(vec![address.clone()]).unwrap();
+        let silence_timeout = Duration::from_millis(milliseconds);
+        let options =
+            ClientOptions { retry_timeout: Duration::ZERO, silence_timeout, leader_hint: None };
+        let client = RemoteClient::new(url, &cluster.get_credentials(), options);
+        client.and_then(|client| client.get_node_status()).err().map(|error| error.get_code())
+    };
+    assert_eq!(get_error_code(99), Some(ErrorCode::Usage));
+    assert_eq!(get_error_code(100), Some(ErrorCode::Unavailable));
+    assert_eq!(get_error_code(60_000), None);
+}
+
+#[test]
 fn node_that_rejects_the_connection_does_not_end_the_call() {
     for uses_tls in [true, false] {
         let [cluster, other] =
@@ -118,7 +140,7 @@ fn follower_relays_a_push_to_the_leader() {
 
 #[test]
 fn first_push_of_a_new_leader_is_checked_against_the_staged_migration() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let mut clone = create_tracker(&cluster);
     clone.write("INSERT INTO issues (id, title) VALUES (1, 'a')");
     let migration = "CREATE UNIQUE INDEX unique_titles ON issues (title);";
@@ -138,7 +160,7 @@ fn first_push_of_a_new_leader_is_checked_against_the_staged_migration() {
 
 #[test]
 fn diverged_node_cannot_take_over_a_cluster_that_has_a_leader() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let mut clone = create_tracker(&cluster);
     cluster.stop_node(2);
     clone.write("INSERT INTO issues (id) VALUES (1)");
@@ -158,7 +180,7 @@ fn diverged_node_cannot_take_over_a_cluster_that_has_a_leader() {
 #[test]
 fn recovery_is_refused_while_a_peer_has_another_protocol_version() {
     use std::io::{Read, Write};
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     (0..2).for_each(|index| cluster.stop_node(index));
     let nodes = &cluster.get_report().nodes;
     let (listener, survivor) =

@@ -13,12 +13,12 @@ use crate::{
     DATABASE, clone_tracker, create_node_client, create_tracker, format_bulk_insert, wait_until,
 };
 
+fn create_frequent_checkpoint_limits() -> Limits {
+    Limits { checkpoint_entry_count: 8, cache_mib: 0, ..Limits::default() }
+}
+
 fn start_with_frequent_checkpoints() -> TestCluster {
-    TestCluster::start_with(
-        3,
-        false,
-        Limits { checkpoint_entry_count: 8, cache_mib: 0, ..Limits::default() },
-    )
+    TestCluster::start_for_failover_with(3, create_frequent_checkpoint_limits())
 }
 
 fn write_issues(clone: &mut TestClone, ids: std::ops::Range<i64>) {
@@ -94,23 +94,16 @@ fn node_with_a_damaged_store_repairs_itself() {
     }
 }
 
+/// No client reads from the leader after `damage_segments`, so only the follower meets the damage. It
+/// would avoid the damage after an election, or by replaying the log, for which it computes the indexes.
 fn assert_follower_catches_up_from_a_damaged_leader(damage_segments: impl Fn(&Path)) {
-    let mut repair_counts = (0..15).filter_map(|_| catch_up_from_a_damaged_node(&damage_segments));
-    assert!(
-        repair_counts.next().expect("no follower installed a checkpoint of the damaged node") > 0
-    );
-}
-
-/// No client reads from the leader after `damage_segments`, so only the follower meets the damage.
-/// Returns how many chunks the damaged node repaired, unless the follower avoided the damage: after an
-/// election, or by replaying a log that was not purged yet, for which it computes the indexes itself.
-fn catch_up_from_a_damaged_node(damage_segments: impl Fn(&Path)) -> Option<u64> {
-    let mut cluster = start_with_frequent_checkpoints();
+    let mut cluster = TestCluster::start_with(3, false, create_frequent_checkpoint_limits());
     let mut clone = create_tracker(&cluster);
     let damaged = cluster.wait_until_serving();
     let (intact, lagging) = ((damaged + 1) % 3, (damaged + 2) % 3);
     cluster.stop_node(lagging);
     clone.write(&format_bulk_insert(1, 30_000));
+    let missed_index = cluster.get_node(damaged).get_status().applied_index;
     // The largest segment then has the rows, but not the newest checkpoint. Without that, the node
     // would rejoin at its start, which needs the lagging node.
     wait_until("a collection succeeds", || cluster.get_node(damaged).collect_garbage().is_ok());
@@ -124,6 +117,9 @@ fn catch_up_from_a_damaged_node(damage_segments: impl Fn(&Path)) -> Option<u64> 
         write_issues(&mut clone, id..id + 1);
         count_checkpoints() >= initial_count + 3
     });
+    wait_until("the log lacks an entry that the follower has missed", || {
+        cluster.get_node(damaged).get_purged_index().unwrap() >= missed_index
+    });
     cluster.stop_node(damaged);
     damage_segments(&cluster.get_report().nodes[damaged].data_directory.join("store/segments"));
     cluster.start_node(damaged);
@@ -134,10 +130,10 @@ fn catch_up_from_a_damaged_node(damage_segments: impl Fn(&Path)) -> Option<u64> 
     let before = cluster.get_node(damaged).get_status();
     cluster.start_node(lagging);
     assert_node_has_head(&cluster, lagging, &clone);
-    let has_led = before.role == NodeRole::Leader
-        && cluster.get_node(lagging).get_status().term == before.term;
-    let has_installed = cluster.get_node(lagging).count_installed_checkpoints().unwrap() > 0;
-    (has_led && has_installed).then(|| read_metric(&cluster, damaged, "repaired_chunks_total"))
+    assert_eq!(before.role, NodeRole::Leader);
+    assert_eq!(cluster.get_node(lagging).get_status().term, before.term);
+    assert!(cluster.get_node(lagging).count_installed_checkpoints().unwrap() > 0);
+    assert!(read_metric(&cluster, damaged, "repaired_chunks_total") > 0);
 }
 
 fn edit_largest_file(directory: &Path, edit: impl Fn(&Path)) {
@@ -191,11 +187,11 @@ fn garbage_collection_under_load_keeps_all_live_chunks() {
 
 #[test]
 fn node_without_a_quorum_answers_unavailable() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let mut clone = create_tracker(&cluster);
     let leader = cluster.wait_until_serving();
     (1..3).for_each(|offset| cluster.stop_node((leader + offset) % 3));
-    let options = ClientOptions { retry_timeout: Default::default(), leader_hint: None };
+    let options = ClientOptions { retry_timeout: Default::default(), ..ClientOptions::default() };
     let url = create_node_client(&cluster, leader).get_url().clone();
     clone.client = RemoteClient::new(url, &cluster.get_credentials(), options).unwrap().into();
     let commit = clone.commit("INSERT INTO issues (id) VALUES (1)");

@@ -31,12 +31,6 @@ fn mutate(random: &mut StdRng, original: &[u8]) -> Vec<u8> {
 
 #[test]
 fn mutated_requests_neither_stop_nor_damage_any_node() {
-    // The mutations are the same each time, so one that deposes the leader does so in every cluster.
-    assert!((0..5).any(|_| send_mutated_requests()), "every cluster had an election");
-}
-
-/// Returns false if an election has ended the mutations early. The nodes are checked in either case.
-fn send_mutated_requests() -> bool {
     let cluster = TestCluster::start(3);
     let mut clone = create_tracker(&cluster);
     clone.write("INSERT INTO issues (id, title) VALUES (1, 'a'), (2, 'b')");
@@ -45,17 +39,10 @@ fn send_mutated_requests() -> bool {
     let initial_term = cluster.get_node(leader).get_status().term;
     let mut connection = connect(&cluster, leader, &token);
     let mut random = StdRng::seed_from_u64(1);
-    let mut is_complete = true;
-    'requests: for (role, mut request) in list_requests(&clone) {
+    for (role, mut request) in list_requests(&clone) {
         let is_push = role == Role::Write && matches!(request, Request::Sync(..));
         for _ in 0..if is_push { 4000 } else { 100 } {
-            if let Err(failure) = renew_fence(&mut connection, &mut request) {
-                let term = cluster.get_node(cluster.wait_until_serving()).get_status().term;
-                assert!(term > initial_term, "{failure}");
-                assert_eq!(failure.get_code(), ErrorCode::Unavailable, "{failure}");
-                is_complete = false;
-                break 'requests;
-            }
+            renew_fence(&mut connection, &mut request).unwrap();
             let request = mutate(&mut random, &request.to_record());
             let is_waiting = |request| match request {
                 Request::Sync(_, request) => request.pull.is_some_and(|pull| pull.should_wait),
@@ -73,7 +60,7 @@ fn send_mutated_requests() -> bool {
         let copy = TestClone::download(create_node_client(&cluster, index), None);
         assert_eq!(copy.compute_root_hash(), clone.compute_root_hash());
     }
-    is_complete
+    assert_eq!(cluster.get_node(leader).get_status().term, initial_term);
 }
 
 #[test]

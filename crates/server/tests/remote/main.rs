@@ -16,8 +16,8 @@ mod upgrade;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anabranch_protocol::{ClientOptions, Credentials, RemoteClient, RemoteUrl};
-use anabranch_server::testing::TestCluster;
+use anabranch_protocol::{Credentials, RemoteClient, RemoteUrl};
+use anabranch_server::testing::{TestCluster, create_client_options};
 
 use crate::clone::TestClone;
 
@@ -48,8 +48,7 @@ fn create_node_client(cluster: &TestCluster, index: usize) -> Arc<RemoteClient> 
 }
 
 fn create_client(url: RemoteUrl, credentials: &Credentials) -> RemoteClient {
-    let options = ClientOptions { retry_timeout: Duration::from_secs(60), leader_hint: None };
-    RemoteClient::new(url, credentials, options).unwrap()
+    RemoteClient::new(url, credentials, create_client_options()).unwrap()
 }
 
 /// Returns a statement that inserts the issues `first..=last`.

@@ -8,8 +8,8 @@ use anabranch_protocol::{NodeRole, PushStatus};
 use anabranch_server::cluster::{
     InitOptions, get_cluster_status, initialize_cluster, recover_cluster,
 };
-use anabranch_server::testing::TestCluster;
-use anabranch_server::{Config, Limits};
+use anabranch_server::testing::{TestCluster, create_addresses};
+use anabranch_server::{Config, Limits, RunningNode};
 
 use crate::{create_tracker, wait_until};
 
@@ -48,7 +48,7 @@ fn initialization_off_loopback_writes_certificates_and_private_secrets() {
 
 #[test]
 fn status_reports_each_role() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let clone = create_tracker(&cluster);
     let stopped = cluster.wait_until_serving();
     cluster.stop_node(stopped);
@@ -79,7 +79,7 @@ fn node_is_not_added_under_a_second_spelling_of_its_address() {
 
 #[test]
 fn alias_that_was_added_while_its_node_was_stopped_is_reported_as_down() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let client = create_tracker(&cluster).client;
     let alias = cluster.get_report().nodes[2].address.replace(':', ":0");
     cluster.stop_node(2);
@@ -93,7 +93,7 @@ fn alias_that_was_added_while_its_node_was_stopped_is_reported_as_down() {
 
 #[test]
 fn voter_is_replaced_online() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let mut clone = create_tracker(&cluster);
     let added = cluster.create_node();
     cluster.start_node(added);
@@ -193,7 +193,7 @@ fn certificates_pass_strict_verification() {
 
 #[test]
 fn diverged_node_shows_its_alarm_in_the_metrics() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let mut clone = create_tracker(&cluster);
     cluster.stop_node(2);
     clone.write("INSERT INTO issues (id) VALUES (1)");
@@ -205,4 +205,23 @@ fn diverged_node_shows_its_alarm_in_the_metrics() {
     wait_until("the returning node raises the alarm", || has_alarm(0));
     assert!(!has_alarm(2));
     assert!(fetch_page(&cluster, 0, "/health").starts_with("HTTP/1.1 503"));
+}
+
+#[test]
+fn timeouts_in_the_configuration_are_checked() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = InitOptions { addresses: create_addresses(3), ..InitOptions::default() };
+    let path = initialize_cluster(directory.path(), &options).unwrap().nodes.remove(0).config_file;
+    let text = std::fs::read_to_string(&path).unwrap();
+    for setting in [
+        "heartbeat_interval_ms = 0",
+        "election_timeout_min_ms = 350",
+        "election_timeout_max_ms = 60001",
+    ] {
+        std::fs::write(&path, format!("{text}[timeouts]\n{setting}\n")).unwrap();
+        let error = RunningNode::start(Config::load(&path).unwrap()).err().unwrap();
+        assert_eq!(error.get_code(), ErrorCode::InvalidInput);
+        let expected = format!("{})", setting.replace("= ", "("));
+        assert!(error.to_string().contains(&expected), "{error}");
+    }
 }

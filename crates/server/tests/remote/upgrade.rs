@@ -171,7 +171,7 @@ fn staged_upgrade_refuses_pushes_that_break_it_until_it_is_cancelled() {
 
 #[test]
 fn staged_upgrade_survives_a_restart_of_all_nodes() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let mut admin = create_tracker(&cluster);
     admin.write(&format_bulk_insert(1, 30_000));
     assert_eq!(admin.request_upgrade(REKEY, false).unwrap(), UpgradeState::Staged);
@@ -184,7 +184,7 @@ fn staged_upgrade_survives_a_restart_of_all_nodes() {
 
 #[test]
 fn upgrade_under_load_survives_the_loss_of_the_leader() {
-    let mut cluster = TestCluster::start(3);
+    let mut cluster = TestCluster::start_for_failover();
     let mut admin = create_tracker(&cluster);
     admin.write(&format_bulk_insert(1, 100_000));
     let mut writer = clone_tracker(&cluster);

@@ -33,6 +33,7 @@ mod record;
 mod replay;
 mod reproduction;
 mod resolution;
+pub mod resolve;
 mod revert;
 mod stamp;
 mod target;

@@ -14,7 +14,7 @@ use crate::log_records::{
 };
 use crate::memory::list_batches;
 use crate::timeline::Excerpt;
-use crate::{Branch, Entry, EntryReference, HistoryError, Result};
+use crate::{Branch, Commit, Entry, EntryReference, HistoryError, Result};
 
 /// From this many entries on, the thread pool encodes, decodes and hashes them.
 pub const PARALLEL_ENTRY_COUNT: usize = 256;
@@ -43,6 +43,24 @@ impl Branch {
         let encoded =
             read_records(nodes, &self.log, index..=index, Direction::Forward, usize::MAX).next();
         Ok(Entry::from_record(&encoded.ok_or(HistoryError::EntryNotHeld(index))??)?)
+    }
+
+    /// Returns the commit at `position`, by a binary search of the held entries.
+    pub(crate) fn get_commit_at(&self, nodes: &NodeStore, position: u64) -> Result<Commit> {
+        let (mut low, mut high) = (self.find_first_held_index(nodes)? - 1, self.tip.index);
+        while low < high {
+            let index = low.midpoint(high);
+            match self.find_entry_end(nodes, index)?.is_some_and(|(_, end)| end <= position) {
+                true => low = index + 1,
+                false => high = index,
+            }
+        }
+        let entry = self.get_entry(nodes, low)?;
+        self.require_trees(&entry)?;
+        let found = entry.list_stamped_commits().find(|(stamp, _)| stamp.position == position);
+        found.map(|(_, commit)| commit.clone()).ok_or_else(|| {
+            HistoryError::Inconsistent(format!("the log has no commit at position {position}"))
+        })
     }
 
     /// Returns the ID of the entry with `index`, or `None` if the log is shorter.

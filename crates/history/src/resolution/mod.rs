@@ -9,12 +9,10 @@ mod cascades;
 mod causes;
 mod children;
 mod choice;
-mod compaction;
 mod dependents;
 mod effects;
 mod equal_inserts;
 mod equal_moves;
-mod flatten;
 mod former_keys;
 mod identities;
 mod increments;
@@ -44,34 +42,16 @@ use anabranch_table::{ColumnId, Row, RowId, SchemaVersion};
 use serde::{Deserialize, Serialize};
 
 use self::choice::Choice;
-pub use self::origins::ConflictOrigin;
 use self::postcondition::Scope;
 use self::sides::SideWrite;
 pub use self::writes::ResolvingWrites;
+use crate::resolve::compaction;
+pub use crate::resolve::{ConflictOrigin, Side};
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, Conflict,
     ConflictKind, Conflicted, History, MergeOutcome, MergeRequest, Result, RowDelta, RowWrite,
     Timeline,
 };
-
-/// One side of a conflict.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Side {
-    /// The clone's current branch and its uncommitted changes.
-    Ours,
-    /// The remote, or the branch that is being merged.
-    Theirs,
-}
-
-impl Side {
-    /// Returns the other side.
-    pub fn to_opposite(self) -> Self {
-        match self {
-            Self::Ours => Self::Theirs,
-            Self::Theirs => Self::Ours,
-        }
-    }
-}
 
 /// A call of [`History::merge`] that found conflicts.
 #[derive(Clone, Copy)]
@@ -161,6 +141,17 @@ impl History {
         header: &CommitContent,
         winner: Side,
     ) -> Result<MergeOutcome> {
+        if self.uses_guard() {
+            let options = crate::resolve::ResolveOptions {
+                header,
+                incoming_side: Side::Ours,
+                incoming_branch: None,
+                is_unattended: false,
+            };
+            let resolved =
+                self.resolve_conflicts(branch, timeline, request, &options, |_| Some(winner))?;
+            return Ok(resolved.outcome);
+        }
         let (mut resolution, mut commit) = (Resolution::default(), None);
         loop {
             let commits = &[request.commits, commit.as_slice()].concat();

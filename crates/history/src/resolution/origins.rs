@@ -9,21 +9,9 @@ use anabranch_table::{ColumnId, RowId};
 
 use super::choice::{Choice, Decision};
 use super::sides::{Cells, SideWrite};
-use super::{ConflictedMerge, Resolution, Side, parents};
+use super::{ConflictOrigin, ConflictedMerge, Resolution, Side, parents};
 use crate::history::get_table;
 use crate::{AmendmentKind, CommitId, Conflict, ConflictKind, Result, RowDelta, WriteKind};
-
-/// How a conflict relates to the resolution so far.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ConflictOrigin {
-    /// The writes of the two sides conflict by themselves, although an undone write may have hidden that.
-    Sides,
-    /// The same winner completes its choice: the losing writes build on an undone write, or belong
-    /// to its commit.
-    Dependency,
-    /// The resolution has caused the conflict, and the same winner would discard further values.
-    SideEffect,
-}
 
 impl Resolution {
     /// Returns the origin of each of `conflicts`, which `winner` is about to win.

@@ -6,7 +6,7 @@ use anabranch_sql::ReadColumns;
 use anabranch_table::{
     Column, ColumnType, MergeRule, Row, RowChange, Snapshot, TableSchema, Value,
 };
-use anabranch_tree::{Tree, persist_trees};
+use anabranch_tree::{Edit, Tree, persist_trees};
 use itertools::Itertools;
 
 use crate::base_view::BaseView;
@@ -14,8 +14,8 @@ use crate::changeset::{edit_rows, get_column_index};
 use crate::history::get_table;
 use crate::record::{BULK_BYTE_COUNT, record_bulk_write};
 use crate::{
-    Amendment, Branch, BulkWrite, Changeset, History, Result, RowDelta, RowWrite, TableWrites,
-    WriteKind,
+    Amendment, Branch, BulkRowMetadata, BulkWrite, Changeset, History, Result, RowDelta, RowWrite,
+    TableWrites, WriteKind,
 };
 
 impl History {
@@ -131,14 +131,28 @@ fn create_bulk_write(
     writes: &[RowWrite],
 ) -> Result<Option<BulkWrite>> {
     let mut edits = [Vec::new(), Vec::new()];
-    for RowWrite { key, delta, .. } in writes {
+    let mut entries = Vec::new();
+    for RowWrite { key, delta, kind, metadata, .. } in writes {
         let after = delta.apply(table, key, Some(create_placeholder_row(table, key)?))?;
         let before = delta.clone().invert().apply(table, key, after.clone())?;
-        let has_unchanged_cell = matches!(delta, RowDelta::Update(cells) if cells.iter().any(|it| it.before == it.after));
-        if has_unchanged_cell
+        let cells = if let RowDelta::Update(cells) = delta { &cells[..] } else { &[] };
+        let unchanged = cells.iter().filter(|it| it.before == it.after && !kind.is_reusing_key());
+        let rewritten_columns = unchanged.map(|cell| cell.column).collect_vec();
+        if (metadata.is_none() && !rewritten_columns.is_empty())
             || before.iter().chain(&after).any(|row| table.validate_row(row).is_err())
         {
             return Ok(None);
+        }
+        let operation_indexes =
+            metadata.iter().flat_map(|it| it.operation_indexes.clone()).collect();
+        let entry = BulkRowMetadata {
+            kind: *kind,
+            original_key: None,
+            operation_indexes,
+            rewritten_columns,
+        };
+        if metadata.is_some() && entry != BulkRowMetadata::default() {
+            entries.push(Edit { key: key.0.clone(), value: Some(entry.to_bytes()) });
         }
         for (edits, after) in edits.iter_mut().zip([before, after]) {
             edits.push(RowChange { key: key.clone(), before: None, after });
@@ -147,12 +161,15 @@ fn create_bulk_write(
     let [before, after] =
         edits.map(|it| edit_rows(history.get_nodes(), table, &Tree::default(), it));
     let (before, after) = (before?, after?);
-    persist_trees(history.get_nodes(), [&before, &after])?;
-    Ok(Some(BulkWrite { before, after, ..BulkWrite::default() }))
+    let is_recorded = writes.iter().any(|write| write.metadata.is_some());
+    let metadata = is_recorded.then(|| Tree::default().apply(history.get_nodes(), &entries));
+    let metadata = metadata.transpose()?;
+    persist_trees(history.get_nodes(), [&before, &after].into_iter().chain(&metadata))?;
+    Ok(Some(BulkWrite { before, after, metadata, ..BulkWrite::default() }))
 }
 
 /// Returns a row with `key` to which an update can be applied.
-pub(super) fn create_placeholder_row(table: &TableSchema, key: &[u8]) -> Result<Row> {
+pub(crate) fn create_placeholder_row(table: &TableSchema, key: &[u8]) -> Result<Row> {
     let mut row: Row = table.columns.iter().map(create_placeholder).collect();
     for (&column, value) in table.primary_key.iter().zip(table.decode_key(key)?) {
         row[get_column_index(table, column)?] = value;

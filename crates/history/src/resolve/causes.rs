@@ -1,0 +1,213 @@
+//! Finds the keys and cells in which the losing side has caused a conflict, without merging again.
+//!
+//! The merge names them for a conflict of writes. For a constraint they follow from its rows and
+//! columns, along each row's *path*: its key, and the keys of its sources at older versions.
+
+use std::collections::BTreeSet;
+
+use anabranch_table::{ColumnId, RowId, SchemaVersion, Snapshot};
+use itertools::Itertools;
+
+use super::choice::Choice;
+use crate::base_view::LineageView;
+use crate::history::get_table;
+use crate::{Conflict, ConflictKind, Result, WriteTarget};
+
+/// The keys and cells that a conflict names.
+#[derive(Default)]
+pub(super) struct Causes {
+    /// Those that the losing side must give up.
+    pub losing: Vec<WriteTarget>,
+    /// All of them, whichever side has written them.
+    pub targets: Vec<WriteTarget>,
+}
+
+impl Choice<'_> {
+    /// Returns the causes of `conflict`, which `rows` have.
+    pub fn find_causes(&self, conflict: &Conflict, rows: &Snapshot) -> Result<Causes> {
+        match conflict.kind {
+            // Only as many writes lose as the constraint requires.
+            ConflictKind::Check => Ok(Causes::default()),
+            _ if !conflict.causes.is_empty() => self.select_named_causes(conflict),
+            ConflictKind::Unique => self.find_unique_causes(conflict, rows),
+            ConflictKind::ForeignKey => self.find_reference_causes(conflict, rows),
+            _ => Ok(Causes::default()),
+        }
+    }
+
+    /// The first cause with losing writes loses. If that is a cell of a conflict of writes, the other
+    /// cells would follow one by one, so they lose with it.
+    fn select_named_causes(&self, conflict: &Conflict) -> Result<Causes> {
+        let mut losing = Vec::<WriteTarget>::new();
+        for target in &conflict.causes {
+            let is_selected = losing.first().is_none_or(|first| {
+                first.column.and(target.column).is_some()
+                    && (conflict.kind == ConflictKind::Existence
+                        || (conflict.kind == ConflictKind::Cell && first.version == target.version))
+            });
+            if is_selected && self.has_losing(target)? {
+                losing.push(target.clone());
+            }
+        }
+        Ok(Causes { losing, targets: conflict.causes.clone() })
+    }
+
+    /// One row keeps the value: a row that the losing side has not given it, or else the one that it
+    /// inserted with it.
+    fn find_unique_causes(&self, conflict: &Conflict, rows: &Snapshot) -> Result<Causes> {
+        let mut causes = Causes::default();
+        let columns = list_named_columns(conflict, rows)?;
+        for row in &conflict.rows {
+            self.add_cell_causes(conflict.version, row, &columns, &mut causes)?;
+        }
+        if causes.losing.len() == conflict.rows.len() {
+            causes.losing.sort_by_key(|target| target.column.is_none());
+            causes.losing.pop();
+        }
+        Ok(causes)
+    }
+
+    /// The references lose if the losing side has written all of them. Otherwise the parent returns.
+    fn find_reference_causes(&self, conflict: &Conflict, rows: &Snapshot) -> Result<Causes> {
+        let (nodes, version) = (self.sides.merge.history.get_nodes(), conflict.version);
+        let columns = list_named_columns(conflict, rows)?;
+        let (mut children, mut parents) = (&conflict.rows[..], BTreeSet::new());
+        if let [others @ .., last] = children
+            && rows.get_row(nodes, last.table, &last.key)?.is_none()
+        {
+            children = others;
+        }
+        let Some(child) = children.first() else { return Ok(Causes::default()) };
+        let Some(cells) = rows.get_row(nodes, child.table, &child.key)? else {
+            return Ok(Causes::default());
+        };
+        let table = get_table(&rows.schema, child.table)?;
+        for key in table.foreign_keys.iter().filter(|key| key.columns == columns) {
+            let parent = get_table(&rows.schema, key.parent_table)?;
+            let values =
+                table.get_column_indexes(&columns).map(|it| cells[it].clone()).collect_vec();
+            let is_named_parent = |row: &&RowId| row.table == parent.id;
+            let named = conflict.rows[children.len()..].iter().filter(is_named_parent);
+            parents.extend(named.map(|row| (row.clone(), &key.parent_columns)));
+            // The merged rows cannot tell which row has lost a referenced UNIQUE value.
+            for side_rows in self.list_side_rows(version)? {
+                let keys = side_rows.find_keys(nodes, parent, &key.parent_columns, &values, 1)?;
+                let found = keys.into_iter().map(|key| RowId { table: parent.id, key });
+                parents.extend(found.map(|row| (row, &key.parent_columns)));
+            }
+        }
+        // A row that has lost the value still exists, so the violation lists it like a child.
+        let is_child = |row: &&RowId| -> bool {
+            row.table == child.table && (*row == child || parents.iter().all(|it| it.0 != **row))
+        };
+        let (mut causes, mut parent_causes) = (Causes::default(), Causes::default());
+        let children = children.iter().filter(is_child).collect_vec();
+        for row in &children {
+            self.add_cell_causes(version, row, &columns, &mut causes)?;
+        }
+        for (row, columns) in &parents {
+            let (cells, keys) = self.list_path_targets(version, row, Some(columns))?;
+            self.add_first_cause(keys.into_iter().chain(cells), &mut parent_causes)?;
+        }
+        if causes.losing.len() < children.len() && !parent_causes.losing.is_empty() {
+            causes.losing = parent_causes.losing;
+        }
+        causes.targets.extend(parent_causes.targets);
+        Ok(causes)
+    }
+
+    fn list_side_rows(&self, version: SchemaVersion) -> Result<Vec<Snapshot>> {
+        let merge = self.sides.merge;
+        let sides = [merge.branch].into_iter().chain(merge.incoming_branch);
+        let sides =
+            sides.filter(|it| (it.get_oldest_held_version()..=it.get_version()).contains(&version));
+        sides.map(|branch| merge.history.get_head_at(branch, version)).collect()
+    }
+
+    /// Adds the targets that give `columns` of `row` their values: its cells, and then its keys.
+    fn add_cell_causes(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        columns: &[ColumnId],
+        causes: &mut Causes,
+    ) -> Result<()> {
+        let (cells, keys) = self.list_path_targets(version, row, Some(columns))?;
+        self.add_first_cause(cells.into_iter().chain(keys), causes)
+    }
+
+    /// Adds `targets` to `causes`, where the first with losing writes loses.
+    fn add_first_cause(
+        &self,
+        targets: impl Iterator<Item = WriteTarget>,
+        causes: &mut Causes,
+    ) -> Result<()> {
+        let losing_count = causes.losing.len();
+        for target in targets {
+            if causes.losing.len() == losing_count && self.has_losing(&target)? {
+                causes.losing.push(target.clone());
+            }
+            causes.targets.push(target);
+        }
+        Ok(())
+    }
+
+    /// Returns the cells and the keys on the path of `row` that one side has written, newest version
+    /// first. With `columns`, the cells are only those from which they are copied.
+    pub fn list_path_targets(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        columns: Option<&[ColumnId]>,
+    ) -> Result<(Vec<WriteTarget>, Vec<WriteTarget>)> {
+        let merge = self.sides.merge;
+        let (mut cells, mut keys, mut origins) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut version, mut pending) = (version, vec![(row.clone(), columns.map(Vec::from))]);
+        while self.sides.is_amendable(version) && !pending.is_empty() {
+            let mut sources = BTreeSet::new();
+            for (row, columns) in pending {
+                let history = self.sides.read_key(version, &row)?;
+                let key = WriteTarget::from_key(version, row.clone());
+                let mut written = history.list_updated_columns();
+                written.retain(|column| columns.as_ref().is_none_or(|it| it.contains(column)));
+                cells.extend(written.into_iter().map(|column| key.with_column(Some(column))));
+                keys.extend(history.writes.iter().any(|it| it.is_structural()).then_some(key));
+                let bases = history.writes.iter().filter_map(|it| it.write.observed_base.as_ref());
+                origins.extend(bases.flat_map(|base| &base.origins).dedup().cloned());
+
+                // The row can have had another source for one side than it has in the merge.
+                let branches =
+                    [merge.merged, merge.branch].into_iter().chain(merge.incoming_branch);
+                for branch in branches.filter(|branch| version <= branch.get_version()) {
+                    for source in
+                        LineageView::new(merge.history, branch).list_sources(version, &row)?
+                    {
+                        // A column that a migration computes in place usually depends on its old value.
+                        let find_column = |&column: &ColumnId| {
+                            let copy = source.copied_columns.iter().find(|it| it.0 == column);
+                            copy.map(|it| it.1)
+                                .or((source.row.table == row.table).then_some(column))
+                        };
+                        let columns = columns.as_ref().map(|it| it.iter().filter_map(find_column));
+                        sources.insert((source.row.clone(), columns.map(Vec::from_iter)));
+                    }
+                }
+                let observed =
+                    origins.iter().filter(|it| it.version == version && it.target == row);
+                sources.extend(
+                    observed.map(|it| (it.source.clone(), columns.as_ref().map(|_| Vec::new()))),
+                );
+            }
+            (version, pending) = (SchemaVersion(version.0 - 1), Vec::from_iter(sources));
+        }
+        Ok((cells.into_iter().unique().collect(), keys.into_iter().unique().collect()))
+    }
+}
+
+/// Returns the columns that `conflict` names in the table of its first row.
+pub(super) fn list_named_columns(conflict: &Conflict, rows: &Snapshot) -> Result<Vec<ColumnId>> {
+    let Some(row) = conflict.rows.first() else { return Ok(Vec::new()) };
+    let table = get_table(&rows.schema, row.table)?;
+    let find_column = |name: &String| table.columns.iter().find(|column| column.name == *name);
+    Ok(conflict.columns.iter().filter_map(find_column).map(|column| column.id).collect())
+}

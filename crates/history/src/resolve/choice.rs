@@ -1,0 +1,255 @@
+//! Makes one side win conflicts.
+//!
+//! The losing side gives up the keys and cells that a conflict names. If it has none of them, trial
+//! merges find the cause among its writes to the conflict's rows, and then among all of its writes.
+//! The writes that depended on the discarded ones conflict in the next round.
+
+use std::collections::HashSet;
+
+use anabranch_table::Snapshot;
+
+use super::causes::Causes;
+use super::restore::Discard;
+use super::sides::Sides;
+use super::{ConflictedMerge, Resolution, Side};
+use crate::{Conflict, ConflictKind, Result, WriteTarget};
+
+/// How a conflict relates to the resolution so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConflictOrigin {
+    /// The writes of the two sides conflict by themselves, although a discarded write may have hidden that.
+    Sides,
+    /// The same winner completes its choice: the losing writes build on a discarded write.
+    Dependency,
+    /// The winner would discard writes that no conflict between the sides names: the resolution has
+    /// caused the conflict, only a search finds its cause, or the cause has no recorded operation.
+    SideEffect,
+}
+
+/// Reads what `winner` must discard, given the choices so far.
+#[derive(Clone, Copy)]
+pub(super) struct Choice<'a> {
+    pub sides: &'a Sides<'a>,
+    pub resolution: &'a Resolution,
+    pub winner: Side,
+}
+
+/// How one conflict is decided.
+#[derive(Default)]
+pub(super) struct Decision {
+    /// What the losing side gives up.
+    pub discards: Vec<Discard>,
+    /// The keys and cells that the conflict names.
+    pub targets: Vec<WriteTarget>,
+    /// Whether a late write stands, with what a migration then does to other rows.
+    pub accepts_consequences: bool,
+    /// Whether the cause must be sought among all writes of the losing side.
+    pub needs_search: bool,
+}
+
+impl From<Causes> for Decision {
+    fn from(Causes { losing, targets }: Causes) -> Self {
+        Self {
+            discards: losing.into_iter().map(Discard::from).collect(),
+            targets,
+            ..Self::default()
+        }
+    }
+}
+
+impl Resolution {
+    /// Makes `winner` win those of `conflicts` that it can, which are some or all of those of `merge`.
+    /// Returns `false`, and changes nothing, if it can win none. Fails with
+    /// [`crate::HistoryError::RefusedChoice`] if an earlier choice has given a key or a cell of one of
+    /// them to the other side.
+    pub fn choose_side(
+        &mut self,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+        winner: Side,
+    ) -> Result<bool> {
+        Ok(self.decide_conflicts(merge, conflicts, winner, false)? > 0)
+    }
+
+    /// Like [`Self::choose_side`] for a choice that no user has seen the conflicts of, and returns the
+    /// number that it has decided. [`Side::Ours`] decides no [`ConflictOrigin::SideEffect`].
+    pub fn choose_unattended(
+        &mut self,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+        winner: Side,
+    ) -> Result<usize> {
+        self.decide_conflicts(merge, conflicts, winner, true)
+    }
+
+    /// Returns the origin of each of `conflicts`, which `winner` is about to win.
+    pub fn list_origins(
+        &self,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+        winner: Side,
+    ) -> Result<Vec<ConflictOrigin>> {
+        let Some(first) = conflicts.first() else { return Ok(Vec::new()) };
+        let rows = merge.history.get_head_at(merge.merged, first.version)?;
+        Sides::run(merge, |sides| {
+            let choice = Choice { sides, resolution: self, winner };
+            let decided = conflicts.iter().zip(choice.list_decisions(conflicts, &rows)?);
+            decided.map(|(conflict, decision)| choice.find_origin(conflict, &decision)).collect()
+        })
+    }
+
+    fn decide_conflicts(
+        &mut self,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+        winner: Side,
+        is_unattended: bool,
+    ) -> Result<usize> {
+        let Some(first) = conflicts.first() else { return Ok(0) };
+        let rows = merge.history.get_head_at(merge.merged, first.version)?;
+        let (mut next, mut decided_count) = (self.clone(), 0);
+        Sides::run(merge, |sides| {
+            let choice = Choice { sides, resolution: self, winner };
+            let mut decided =
+                Vec::from_iter(conflicts.iter().zip(choice.list_decisions(conflicts, &rows)?));
+            if is_unattended && winner == Side::Ours {
+                choice.retain_origins(&mut decided, |it| it != ConflictOrigin::SideEffect)?;
+            }
+            if decided.iter().all(|(_, it)| it.discards.is_empty() && !it.accepts_consequences) {
+                choice.search_all_writes(&mut decided)?;
+            }
+            decided.retain(|(_, it)| !it.discards.is_empty() || it.accepts_consequences);
+            decided_count = decided.len();
+            let discarded = next.apply_decisions(sides, winner, &decided)?;
+            if decided
+                .iter()
+                .any(|it| matches!(it.0.kind, ConflictKind::ForeignKey | ConflictKind::Unique))
+            {
+                let follows_side_effects = is_unattended && winner == Side::Theirs;
+                next.discard_dependents(sides, winner, rows, discarded, follows_side_effects)?;
+            }
+            Ok(())
+        })?;
+        if next.restores == self.restores
+            && next.accepted_consequences == self.accepted_consequences
+        {
+            return Ok(0);
+        }
+        *self = next;
+        Ok(decided_count)
+    }
+
+    /// Applies the decisions of one round, and returns the targets that have lost.
+    pub(super) fn apply_decisions(
+        &mut self,
+        sides: &Sides,
+        winner: Side,
+        decided: &[(&Conflict, Decision)],
+    ) -> Result<Vec<WriteTarget>> {
+        let (loser, mut discarded) = (winner.to_opposite(), HashSet::new());
+        for (conflict, decision) in decided {
+            self.decided_rows
+                .extend(conflict.rows.iter().map(|row| (conflict.version, row.clone())));
+            if decision.accepts_consequences {
+                self.accepted_consequences.extend(conflict.consequences.iter().cloned());
+            }
+            // Another conflict of this round has taken a different cause, which may have ended this one.
+            let own: HashSet<_> = decision.discards.iter().map(|it| &it.target).collect();
+            if decision.targets.iter().any(|it| discarded.contains(it) && !own.contains(it)) {
+                continue;
+            }
+            discarded.extend(self.discard_writes(sides, loser, &decision.discards)?);
+        }
+        for target in decided.iter().flat_map(|(_, decision)| &decision.targets) {
+            self.confirm_writes(sides, winner, target)?;
+        }
+        Ok(Vec::from_iter(discarded))
+    }
+}
+
+impl Choice<'_> {
+    pub fn get_loser(&self) -> Side {
+        self.winner.to_opposite()
+    }
+
+    pub fn has_losing(&self, target: &WriteTarget) -> Result<bool> {
+        self.resolution.has_losing(self.sides, self.get_loser(), target)
+    }
+
+    /// Returns the decision of each of `conflicts`, which `rows` have.
+    fn list_decisions(&self, conflicts: &[Conflict], rows: &Snapshot) -> Result<Vec<Decision>> {
+        let mut decisions = Vec::with_capacity(conflicts.len());
+        for conflict in conflicts {
+            let accepts_consequences =
+                !conflict.consequences.is_empty() && self.winner == self.sides.merge.incoming_side;
+            decisions.push(match accepts_consequences {
+                true => Decision { accepts_consequences, ..Decision::default() },
+                false => self.find_causes(conflict, rows)?.into(),
+            });
+        }
+        let open = conflicts.iter().zip(&mut decisions);
+        let open = open.filter(|(_, it)| it.discards.is_empty() && !it.accepts_consequences);
+        self.search_row_writes(open.collect(), rows)?;
+        Ok(decisions)
+    }
+
+    /// Keeps those of `decided` whose origins `is_kept` accepts.
+    pub fn retain_origins(
+        &self,
+        decided: &mut Vec<(&Conflict, Decision)>,
+        is_kept: impl Fn(ConflictOrigin) -> bool,
+    ) -> Result<()> {
+        for (conflict, decision) in std::mem::take(decided) {
+            if is_kept(self.find_origin(conflict, &decision)?) {
+                decided.push((conflict, decision));
+            }
+        }
+        Ok(())
+    }
+
+    fn find_origin(&self, conflict: &Conflict, decision: &Decision) -> Result<ConflictOrigin> {
+        let Self { sides, resolution, winner } = *self;
+        if decision.needs_search {
+            return Ok(ConflictOrigin::SideEffect);
+        }
+        let (mut discarded, mut has_winning_write) = (Vec::new(), false);
+        for target in &decision.targets {
+            let restore = resolution.restores.get(target);
+            if let Some(restore) = restore.filter(|it| it.loser == Some(self.get_loser())) {
+                let history = sides.read_target(target)?;
+                let stamps = sides.list_exclusive(self.get_loser(), &history).into_iter();
+                discarded.extend(stamps.filter(|stamp| restore.is_discarded(stamp)).cloned());
+            }
+        }
+        let mut is_dependent = false;
+        for discard in &decision.discards {
+            if resolution
+                .collect_operation(sides, self.get_loser(), &discard.target)?
+                .is_conservative
+            {
+                return Ok(ConflictOrigin::SideEffect);
+            }
+            let history = sides.read_target(&discard.target)?;
+            let losing = resolution.list_losing(sides, self.get_loser(), &discard.target, &history);
+            is_dependent |=
+                losing.iter().any(|it| discarded.iter().any(|other| it.includes(other)));
+        }
+        if discarded.is_empty() {
+            return Ok(ConflictOrigin::Sides);
+        }
+        for target in decision.targets.iter().filter(|it| sides.is_amendable(it.version)) {
+            has_winning_write |=
+                !sides.list_exclusive(winner, &sides.read_target(target)?).is_empty();
+        }
+        // A value that violates a constraint does not need the write that had replaced the other one.
+        let is_about_values = matches!(
+            conflict.kind,
+            ConflictKind::Unique | ConflictKind::Check | ConflictKind::Migration
+        );
+        Ok(match (is_dependent && !is_about_values, has_winning_write) {
+            (true, _) => ConflictOrigin::Dependency,
+            (false, true) => ConflictOrigin::Sides,
+            (false, false) => ConflictOrigin::SideEffect,
+        })
+    }
+}

@@ -1,0 +1,322 @@
+//! Restores: the amendments after which exactly the remaining commits decide a key or a cell.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+
+use anabranch_table::RowId;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use super::sides::Sides;
+use super::{Resolution, Side, WriteReport};
+use crate::merge::{AmendedWrite, DecodedWrite, TargetHistory, WriteStatus};
+use crate::stamp::{Stamp, find_heads};
+use crate::{
+    Amendment, AmendmentKind, Changeset, CommitId, HistoryError, Result, RowDelta, RowWrite,
+    WriteId, WriteKind, WriteMetadata, WriteTarget,
+};
+
+/// The decision on one key or cell.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Restore {
+    /// The side of `discarded_commits`.
+    pub loser: Option<Side>,
+    /// The commits whose write or amendment of the target has lost, in order.
+    pub discarded_commits: Vec<CommitId>,
+    /// The operation of the amendments, if it has further targets.
+    pub operation_index: Option<u32>,
+    pub writes: Vec<RestoredWrite>,
+}
+
+/// The amendment of one write to the target of a [`Restore`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct RestoredWrite {
+    commit: CommitId,
+    amendment: AmendmentKind,
+    /// Whether the write was in effect on only one side. Otherwise its amendment is repeated.
+    is_contested: bool,
+    kind: WriteKind,
+    delta: RowDelta,
+}
+
+impl RestoredWrite {
+    pub fn new(write: &DecodedWrite, target: &WriteTarget, amendment: AmendmentKind) -> Self {
+        let delta = match target.column.and_then(|column| write.find_cell_change(column)) {
+            Some(cell) => RowDelta::Update(vec![cell.clone()]),
+            None => write.write.delta.clone(),
+        };
+        // Only the kind tells that an update is a write to the key.
+        let is_reusing_key = target.column.is_none() && write.is_update();
+        let kind = if is_reusing_key { write.write.kind } else { WriteKind::Edit };
+        Self { commit: write.stamp.id, amendment, is_contested: true, kind, delta }
+    }
+}
+
+impl Restore {
+    pub fn is_discarded(&self, stamp: &Stamp) -> bool {
+        self.discarded_commits.binary_search(&stamp.id).is_ok()
+    }
+
+    pub fn add_to_report(&self, target: &WriteTarget, report: &mut WriteReport) {
+        for write in self.writes.iter().filter(|write| write.is_contested) {
+            let ids = match write.amendment {
+                AmendmentKind::Retract => &mut report.discarded,
+                AmendmentKind::Restore | AmendmentKind::Confirm => &mut report.kept,
+            };
+            ids.push(WriteId { commit: write.commit, target: target.clone() });
+        }
+    }
+
+    /// Sets [`Self::writes`] from [`Self::discarded_commits`]. `history` is that of `target`.
+    fn amend_writes(&mut self, sides: &Sides, target: &WriteTarget, history: &TargetHistory) {
+        let amended: HashMap<_, _> =
+            history.list_amended().map(|it| (it.target.position, it)).collect();
+        let is_merged = |stamp: &Stamp| !sides.is_resolving(stamp);
+        let remains = |stamp: &Stamp| is_merged(stamp) && !self.is_discarded(stamp);
+        let (mut writes, mut kept) = (Vec::new(), Vec::new());
+        for write in history.list_writes().filter(|write| is_merged(&write.stamp)) {
+            let amended = amended.get(&write.stamp.position).copied();
+            let is_effective = |has_seen: &dyn Fn(&Stamp) -> bool| {
+                has_seen(&write.stamp) && get_status(amended, has_seen) != WriteStatus::Retracted
+            };
+            let is_contested = is_effective(&|it| sides.has_commit(Side::Ours, it))
+                != is_effective(&|it| sides.has_commit(Side::Theirs, it));
+            match (is_effective(&remains), get_status(amended, is_merged)) {
+                (false, WriteStatus::Retracted) if !is_contested => {}
+                (false, _) => {
+                    writes.push(RestoredWrite::new(write, target, AmendmentKind::Retract))
+                }
+                (true, WriteStatus::Live) => kept.extend(is_contested.then_some(write)),
+                (true, _) => writes.push(RestoredWrite::new(write, target, AmendmentKind::Restore)),
+            }
+        }
+        // The commit of a write that is not an increment had all earlier writes in effect.
+        if !history.is_sum() {
+            kept = find_heads(kept.into_iter(), |write| &write.stamp);
+        }
+        writes.extend(kept.iter().map(|it| RestoredWrite::new(it, target, AmendmentKind::Confirm)));
+        if writes.is_empty() {
+            // The resolving commit must be a head of the target, to meet a concurrent amendment.
+            let amendments = history.list_writes().flat_map(|write| {
+                let amended = amended.get(&write.stamp.position).into_iter();
+                amended.flat_map(|it| it.get_amendments()).map(move |it| (write, it))
+            });
+            let newest = amendments.filter(|it| remains(&it.1.0)).max_by_key(|it| it.1.0.position);
+            writes.extend(newest.map(|(write, &(_, kind))| {
+                let is_retracted = kind == AmendmentKind::Retract;
+                let kind = if is_retracted { kind } else { AmendmentKind::Confirm };
+                RestoredWrite { is_contested: false, ..RestoredWrite::new(write, target, kind) }
+            }));
+        }
+        self.writes = writes;
+    }
+}
+
+fn get_status(amended: Option<&AmendedWrite>, has_seen: impl Fn(&Stamp) -> bool) -> WriteStatus {
+    amended.map_or(WriteStatus::Live, |it| it.get_status_in_view(has_seen))
+}
+
+/// What a choice discards from one key or cell.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct Discard {
+    pub target: WriteTarget,
+    /// The commit of the only increment to discard. Without it, all that the losing side did is lost.
+    pub increment: Option<CommitId>,
+}
+
+impl From<WriteTarget> for Discard {
+    fn from(target: WriteTarget) -> Self {
+        Self { target, increment: None }
+    }
+}
+
+/// Writes that cannot be discarded separately.
+#[derive(Default)]
+pub(super) struct DiscardedOperation {
+    /// The losing commits of each target.
+    pub targets: BTreeMap<WriteTarget, Vec<CommitId>>,
+    /// Whether a commit has recorded no operations, so that unrelated writes may be included.
+    pub is_conservative: bool,
+}
+
+impl Resolution {
+    /// Returns the commits of `loser` whose writes or amendments of `target` have not lost yet, oldest
+    /// first. `history` is that of `target`.
+    pub(super) fn list_losing<'h>(
+        &self,
+        sides: &Sides,
+        loser: Side,
+        target: &WriteTarget,
+        history: &'h TargetHistory,
+    ) -> Vec<&'h Stamp> {
+        let mut stamps = sides.list_exclusive(loser, history);
+        if let Some(restore) = self.restores.get(target) {
+            stamps.retain(|stamp| !restore.is_discarded(stamp));
+        }
+        stamps
+    }
+
+    /// Returns whether `target` has writes of `loser` that can still be discarded.
+    pub(super) fn has_losing(
+        &self,
+        sides: &Sides,
+        loser: Side,
+        target: &WriteTarget,
+    ) -> Result<bool> {
+        Ok(sides.is_amendable(target.version)
+            && !self.list_losing(sides, loser, target, &sides.read_target(target)?).is_empty())
+    }
+
+    /// Returns the writes of `loser` to `first` with the rest of their operations, and all its other
+    /// writes to their targets.
+    pub(super) fn collect_operation(
+        &self,
+        sides: &Sides,
+        loser: Side,
+        first: &WriteTarget,
+    ) -> Result<DiscardedOperation> {
+        let mut result = DiscardedOperation::default();
+        let (mut pending, mut visited) = (vec![first.clone()], HashSet::new());
+        while let Some(target) = pending.pop() {
+            if result.targets.contains_key(&target) {
+                continue;
+            }
+            let history = sides.read_target(&target)?;
+            let losing = self.list_losing(sides, loser, &target, &history);
+            let is_single = |write: &&DecodedWrite| {
+                let metadata = write.write.metadata.as_ref();
+                metadata.is_some_and(|it| it.get_operation_index(target.column).is_none())
+            };
+            let singles = history.list_writes().filter(is_single);
+            let singles: HashSet<_> = singles.map(|write| write.stamp.position).collect();
+            for stamp in losing.iter().filter(|stamp| !singles.contains(&stamp.position)) {
+                if let Some(operation) = sides.find_operation(stamp, &target)?
+                    && visited.insert((stamp.id, operation.targets[0].clone()))
+                {
+                    result.is_conservative |= !operation.is_recorded;
+                    pending.extend(operation.targets.iter().cloned());
+                }
+            }
+            result.targets.insert(target, losing.iter().map(|stamp| stamp.id).collect());
+        }
+        result.targets.retain(|_, commits| !commits.is_empty());
+        Ok(result)
+    }
+
+    /// Applies `discards` to the writes of `loser`, and returns the targets that have lost. Fails if an
+    /// earlier choice has given one of them to `loser`.
+    pub(super) fn discard_writes(
+        &mut self,
+        sides: &Sides,
+        loser: Side,
+        discards: &[Discard],
+    ) -> Result<Vec<WriteTarget>> {
+        let mut targets = Vec::new();
+        let mut increments = BTreeMap::<_, Vec<_>>::new();
+        for discard in discards {
+            match discard.increment {
+                Some(commit) => increments.entry(&discard.target).or_default().push(commit),
+                None => {
+                    let operation = self.collect_operation(sides, loser, &discard.target)?;
+                    targets.extend(operation.targets.keys().cloned());
+                    self.discard_operation(sides, loser, operation.targets)?;
+                }
+            }
+        }
+        for (target, commits) in increments {
+            targets.push(target.clone());
+            self.discard_operation(sides, loser, BTreeMap::from([(target.clone(), commits)]))?;
+        }
+        Ok(targets)
+    }
+
+    fn discard_operation(
+        &mut self,
+        sides: &Sides,
+        loser: Side,
+        targets: BTreeMap<WriteTarget, Vec<CommitId>>,
+    ) -> Result<()> {
+        let operation_index = (targets.len() > 1).then_some(self.operation_count);
+        self.operation_count += u32::from(operation_index.is_some());
+        for (target, commits) in targets {
+            let history = sides.read_target(&target)?;
+            let restore = self.restores.entry(target.clone()).or_default();
+            if restore.loser.replace(loser) == Some(loser.to_opposite())
+                || (loser == Side::Theirs && has_lost_in_part(sides, &history))
+            {
+                let schema = sides.merge.history.get_schema(sides.merge.merged, target.version)?;
+                let table = schema.require_table(target.row.table)?;
+                return Err(HistoryError::RefusedChoice(format!(
+                    "an earlier choice has given row {} of {} to the other side",
+                    table.format_key(&target.row.key),
+                    table.name
+                )));
+            }
+            restore.discarded_commits.extend(commits);
+            restore.discarded_commits.sort_unstable();
+            restore.discarded_commits.dedup();
+            restore.operation_index = operation_index;
+            restore.amend_writes(sides, &target, &history);
+        }
+        Ok(())
+    }
+
+    /// Repeats what `winner` has done to `target`, so that an opposite choice elsewhere is a conflict.
+    pub(super) fn confirm_writes(
+        &mut self,
+        sides: &Sides,
+        winner: Side,
+        target: &WriteTarget,
+    ) -> Result<()> {
+        // No amendment may pass through an irreproducible migration.
+        let barrier = sides.merge.merged.list_irreproducible_versions().max();
+        if self.restores.contains_key(target)
+            || !sides.is_amendable(target.version)
+            || Some(target.version) < barrier
+        {
+            return Ok(());
+        }
+        let history = sides.read_target(target)?;
+        // A restore would hide a disagreement about `target`, which needs a choice of its own.
+        if !sides.list_exclusive(winner, &history).is_empty() && !history.is_disputed() {
+            self.restores.entry(target.clone()).or_default().amend_writes(sides, target, &history);
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether one of the merge's parts has changed the status of a write that our side has.
+fn has_lost_in_part(sides: &Sides, history: &TargetHistory) -> bool {
+    let is_ours = |stamp: &Stamp| sides.has_commit(Side::Ours, stamp);
+    history.list_amended().filter(|it| is_ours(&it.target)).any(|write| {
+        write.get_status_in_view(is_ours)
+            != write.get_status_in_view(|it| is_ours(it) && !sides.is_part(it))
+    })
+}
+
+/// Returns the amendments of `restores`, with one for each version, commit and kind.
+pub(super) fn list_amendments(restores: &BTreeMap<WriteTarget, Restore>) -> Vec<Amendment> {
+    let mut groups = BTreeMap::<_, BTreeMap<RowId, RowWrite>>::new();
+    for (WriteTarget { version, row, column }, restore) in restores {
+        for RestoredWrite { commit, amendment, kind, delta, .. } in &restore.writes {
+            let writes = groups.entry((*version, *commit, *amendment)).or_default();
+            let write = writes.entry(row.clone()).and_modify(|write| {
+                if let (RowDelta::Update(cells), RowDelta::Update(more)) = (&mut write.delta, delta)
+                {
+                    cells.extend_from_slice(more);
+                }
+            });
+            let write = write.or_insert_with(|| RowWrite {
+                kind: *kind,
+                ..RowWrite::from_delta(row.key.clone(), delta.clone())
+            });
+            let metadata = write.metadata.get_or_insert_with(WriteMetadata::default);
+            metadata.operation_indexes.extend(restore.operation_index.map(|it| (*column, it)));
+        }
+    }
+    let create_amendment = |((version, target, kind), writes)| Amendment {
+        target,
+        kind,
+        writes: Changeset::from_rows(version, &writes),
+    };
+    groups.into_iter().map(create_amendment).collect_vec()
+}

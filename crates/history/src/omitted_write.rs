@@ -28,6 +28,14 @@ pub(crate) enum WriteSummary {
 }
 
 impl WriteSummary {
+    /// Returns whether the write may insert or remove its row, or update one of `columns`.
+    pub fn may_write(&self, columns: &[ColumnId]) -> bool {
+        match self {
+            Self::Update(updated) => updated.iter().any(|column| columns.contains(column)),
+            Self::Insert | Self::Other => true,
+        }
+    }
+
     pub fn from_delta(delta: &RowDelta) -> Self {
         match delta {
             RowDelta::Insert(_) => Self::Insert,

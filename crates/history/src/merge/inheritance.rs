@@ -122,7 +122,7 @@ impl RowMerger<'_> {
 
     /// Returns whether the base of `version` has `row`, one of whose sources was affected by a
     /// commit at `first_position` or later. The log usually answers for a version that is not held.
-    fn has_base_row(
+    pub(super) fn has_base_row(
         &self,
         version: SchemaVersion,
         row: &RowId,

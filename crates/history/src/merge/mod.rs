@@ -49,6 +49,7 @@ pub(crate) use self::amended::{AmendedWrite, WriteStatus, list_amended_writes};
 pub(crate) use self::cell::DecodedWrite;
 use self::consequence::{ConsequenceCheck, RedirectFinder, RedirectedRows, limit_redirects};
 pub(crate) use self::counter::add_difference;
+use self::guard::AffectedKeys;
 #[allow(unused_imports)]
 pub(crate) use self::guard::{KeyHistory, TargetHistory};
 use self::head::HeadMerger;
@@ -496,6 +497,7 @@ impl Merger<'_> {
             keeps_conflicted_rows,
             max_conflict_count: self.request.get_max_conflict_count(),
         };
+        let migrated = base.as_ref().map(|_| rebased.select_version(version));
         let (mut head, mut effects) = merger.merge(rebased, prepared_head)?;
         let colliding_rows = collisions.as_ref().map(Collisions::take_rows).unwrap_or_default();
         let (moves, unmovable) = match self.request.separation {
@@ -529,7 +531,11 @@ impl Merger<'_> {
         let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok()
             && let conflicts = match self.history.uses_guard() {
-                true => check.find_guard_conflicts(unchecked_rows)?,
+                true => check.find_guard_conflicts(AffectedKeys {
+                    rows,
+                    migrated: migrated.as_ref(),
+                    unchecked_rows,
+                })?,
                 false => check.find_reused_key_conflicts(unchecked_rows)?,
             }
             && !conflicts.is_empty()

@@ -38,6 +38,17 @@ impl RebasedRows {
         self.rows.remove(&version).unwrap_or_default()
     }
 
+    /// Returns a copy without the rows of other versions than `version`.
+    pub fn select_version(&self, version: SchemaVersion) -> Self {
+        let rows =
+            self.rows.get_key_value(&version).map(|(&version, rows)| (version, rows.clone()));
+        Self { rows: rows.into_iter().collect(), is_unbounded: self.is_unbounded }
+    }
+
+    pub fn list_rows(&self) -> impl Iterator<Item = &RowId> {
+        self.rows.values().flatten()
+    }
+
     fn add_row(&mut self, version: SchemaVersion, row: RowId) {
         self.rows.entry(version).or_default().insert(row);
     }

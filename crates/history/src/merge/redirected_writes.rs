@@ -45,7 +45,9 @@ impl WriteCheck<'_> {
                     self.check_redirect(PlacedRedirect { redirect, positions }, &mut conflicts)?;
                 }
             }
-            self.check_incoming_references(prefix, &mut conflicts)?;
+            if !self.rows.history.uses_guard() {
+                self.check_incoming_references(prefix, &mut conflicts)?;
+            }
         }
         let oldest_version = conflicts.iter().map(|conflict| conflict.version).min();
         conflicts.retain(|conflict| Some(conflict.version) == oldest_version);

@@ -7,20 +7,23 @@
 
 #![allow(dead_code, reason = "the rules that use these lookups are not complete")]
 
+mod affected_keys;
+mod path;
+mod references;
+mod retired_sources;
+mod sources;
 mod target_history;
 
+pub(super) use self::affected_keys::AffectedKeys;
 pub(crate) use self::target_history::KeyHistory;
 #[allow(unused_imports)]
 pub(crate) use self::target_history::TargetHistory;
-use anabranch_table::RowId;
-
 use super::write_check::WriteCheck;
 use crate::{Conflict, Result};
 
 impl WriteCheck<'_> {
-    /// Returns the conflicts of the rules that involve several rows. If an earlier merge has accepted
-    /// the same commits, `unchecked_rows` has the rows that were written since.
-    pub fn find_guard_conflicts(&self, unchecked_rows: Option<&[RowId]>) -> Result<Vec<Conflict>> {
-        self.find_reused_key_conflicts(unchecked_rows)
+    /// Returns the conflicts of the rules that involve several rows.
+    pub fn find_guard_conflicts(&self, keys: AffectedKeys) -> Result<Vec<Conflict>> {
+        self.find_reference_conflicts(keys)
     }
 }

@@ -1,0 +1,123 @@
+//! The keys of one version whose rows the incoming commits may have changed.
+
+use std::collections::BTreeSet;
+
+use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId, TableSchema};
+use anabranch_tree::Tree;
+
+use crate::merge::rebase::RebasedRows;
+use crate::merge::row::RowMerger;
+use crate::omitted_write::WriteSummary;
+use crate::{Result, TableWrites};
+
+type KeyVisitor<'a> = &'a mut dyn FnMut(&Key) -> Result<()>;
+
+/// Lists the keys in bounded memory, some of them more than once.
+#[derive(Clone, Copy)]
+pub(in crate::merge) struct AffectedKeys<'a> {
+    pub rows: &'a RowMerger<'a>,
+    /// Present if the merge creates or changes the version's base.
+    pub migrated: Option<&'a RebasedRows>,
+    /// If an earlier merge has accepted the same commits, the rows that were written since. No other key
+    /// is then listed.
+    pub unchecked_rows: Option<&'a [RowId]>,
+}
+
+impl<'a> AffectedKeys<'a> {
+    fn list_table_writes(self) -> impl Iterator<Item = (SchemaVersion, TableId, &'a TableWrites)> {
+        let commits = self.rows.entry.commits.iter();
+        let changesets = commits.flat_map(|accepted| accepted.commit.list_affected_changesets());
+        changesets
+            .flat_map(|it| it.tables.iter().map(|(table, writes)| (it.version, *table, writes)))
+    }
+
+    /// Returns whether keys of `table` may be listed.
+    pub fn has_table(self, table: TableId) -> bool {
+        match (self.unchecked_rows, self.migrated) {
+            (Some(rows), _) => rows.iter().any(|row| row.table == table),
+            (None, Some(rows))
+                if rows.is_unbounded || rows.list_rows().any(|row| row.table == table) =>
+            {
+                true
+            }
+            (None, _) => {
+                self.list_table_writes().any(|it| (it.0, it.1) == (self.rows.version, table))
+            }
+        }
+    }
+
+    /// Visits the keys of `table` whose structural writes or updates of `columns` at this version are
+    /// made or amended.
+    pub fn visit_written(
+        self,
+        table: &TableSchema,
+        columns: &[ColumnId],
+        visit: KeyVisitor,
+    ) -> Result<()> {
+        let (nodes, mut listed) = (self.rows.reader.nodes, BTreeSet::new());
+        if let Some(rows) = self.unchecked_rows {
+            listed.extend(rows.iter().filter(|row| row.table == table.id).map(|row| &row.key));
+            return listed.into_iter().try_for_each(visit);
+        }
+        let is_affecting = |delta: &_| WriteSummary::from_delta(delta).may_write(columns);
+        for (.., writes) in
+            self.list_table_writes().filter(|it| (it.0, it.1) == (self.rows.version, table.id))
+        {
+            match writes {
+                TableWrites::Rows(writes) => {
+                    let writes =
+                        writes.iter().filter(|it| it.is_structural() || is_affecting(&it.delta));
+                    listed.extend(writes.map(|write| &write.key));
+                }
+                TableWrites::Bulk(write) => {
+                    for change in write.diff_rows(nodes, table) {
+                        let change = change?;
+                        if write.has_only_key_updates() || change.affects_columns(table, columns) {
+                            visit(&change.key)?;
+                        }
+                    }
+                    for keys in write.list_key_trees() {
+                        self.visit_difference(&Tree::default(), keys, visit)?;
+                    }
+                }
+            }
+        }
+        listed.into_iter().try_for_each(visit)
+    }
+
+    /// Visits the keys of `table` whose sources the incoming commits affect.
+    pub fn visit_migrated(self, table: TableId, visit: KeyVisitor) -> Result<()> {
+        let Some(migrated) = self.migrated.filter(|_| self.unchecked_rows.is_none()) else {
+            return Ok(());
+        };
+        let RowMerger { branch, reader, version, .. } = *self.rows;
+        let previous = reader.branch.versions.get(&version).filter(|_| migrated.is_unbounded);
+        if let Some(previous) = previous {
+            self.visit_difference(
+                &previous.get_base_tree(table),
+                &branch.get_state(version)?.get_base_tree(table),
+                visit,
+            )?;
+            // A key that has passed to an equal row is in no difference.
+            for (.., writes) in
+                self.list_table_writes().filter(|it| it.0 < version && it.1 == table)
+            {
+                match writes {
+                    TableWrites::Rows(writes) => {
+                        writes.iter().try_for_each(|write| visit(&write.key))?
+                    }
+                    TableWrites::Bulk(write) => write.list_key_trees().try_for_each(|keys| {
+                        self.visit_difference(&Tree::default(), keys, visit)
+                    })?,
+                }
+            }
+        }
+        migrated.list_rows().filter(|row| row.table == table).try_for_each(|row| visit(&row.key))
+    }
+
+    fn visit_difference(self, before: &Tree, after: &Tree, visit: KeyVisitor) -> Result<()> {
+        before
+            .diff(self.rows.reader.nodes, after)
+            .try_for_each(|difference| visit(&Key(difference?.key)))
+    }
+}

@@ -1,0 +1,352 @@
+//! Follows a row back through key changes and migrations.
+//!
+//! A row's *path* is its key and those of its sources at older versions. No row stores an identity: two
+//! views mean one row if its paths in both lead to the same insert, or to the same key from before
+//! the writes that are read.
+
+use std::collections::BTreeSet;
+
+use anabranch_migrate::Source;
+use anabranch_table::{ColumnId, RowId, SchemaVersion, TableSchema};
+
+use super::retired_sources::RetiredSources;
+use crate::history::get_table;
+use crate::merge::amended::{AmendedWrite, WriteStatus};
+use crate::merge::cell::DecodedWrite;
+use crate::merge::row::RowMerger;
+use crate::stamp::{Stamp, find_heads};
+use crate::{Origin, Result, WriteTarget};
+
+/// Accepts the commits that an author had.
+pub(super) type View<'a> = &'a dyn Fn(&Stamp) -> bool;
+
+/// Some cells of one row.
+#[derive(Clone)]
+pub(super) struct Cells {
+    pub version: SchemaVersion,
+    pub row: RowId,
+    pub columns: Vec<ColumnId>,
+}
+
+/// A write to a key or cell on a path.
+pub(super) struct PathWrite {
+    pub target: WriteTarget,
+    pub stamp: Stamp,
+    pub amended: Option<AmendedWrite>,
+    /// Whether the commit may have given children another parent without writing their references.
+    pub has_unlisted_children: bool,
+}
+
+impl PathWrite {
+    /// Returns whether the write is in effect for an author with `view`.
+    pub fn is_effective(&self, view: View) -> bool {
+        let is_retracted =
+            |it: &AmendedWrite| it.get_status_in_view(view) == WriteStatus::Retracted;
+        view(&self.stamp) && !self.amended.as_ref().is_some_and(is_retracted)
+    }
+
+    /// Returns whether the write is in effect either in `view` or in the merged rows, but not in both.
+    pub fn differs_in(&self, view: View) -> bool {
+        self.is_effective(view) != self.is_effective(&|_| true)
+    }
+
+    /// Returns the commit that made the write, and those that amend it.
+    pub fn list_commits(&self) -> impl Iterator<Item = &Stamp> {
+        [&self.stamp].into_iter().chain(self.amended.iter().flat_map(AmendedWrite::list_commits))
+    }
+}
+
+/// Where the row under some key came from, within one version.
+pub(super) struct RowStart {
+    /// The row's key before its key changes.
+    pub row: RowId,
+    /// The positions of the equal inserts that made the row.
+    pub inserts: BTreeSet<u64>,
+    /// Whether the row that had that key before the writes that were read has left it.
+    pub is_replaced: bool,
+    /// If the row has changed its key, the origins that the author of the first change saw.
+    origins: Option<Vec<Origin>>,
+}
+
+/// Reads the writes at `first_position` or later. Every view must have all earlier commits.
+#[derive(Clone, Copy)]
+pub(super) struct PathReader<'a> {
+    pub rows: &'a RowMerger<'a>,
+    pub retired_sources: &'a RetiredSources,
+    pub first_position: u64,
+}
+
+impl PathReader<'_> {
+    /// Returns whether a view may lack a write to a version before the merged one.
+    pub fn may_lack_older_writes(self) -> bool {
+        self.rows.version.0 > 1 && self.first_position < self.rows.older_write_end_position
+    }
+
+    /// Follows the row that has the key of `row` in `view` back through its key changes.
+    pub fn find_start(self, version: SchemaVersion, row: &RowId, view: View) -> Result<RowStart> {
+        let (mut target, mut key_change) = (WriteTarget::from_key(version, row.clone()), None);
+        loop {
+            let history = self.rows.get_writes().read_target(&target, self.first_position)?;
+            let mut writes = history.list_effective(|stamp| match &key_change {
+                Some(key_change) => Stamp::descends_from(key_change, stamp),
+                None => view(stamp),
+            });
+            writes.retain(|write| !write.is_provisional());
+            let heads = find_heads(writes.iter().copied(), |write| &write.stamp);
+            if let Some((head, key)) =
+                heads.iter().find_map(|it| Some((it, it.write.original_key.clone()?)))
+            {
+                (target.row.key, key_change) = (key, Some(head.stamp.clone()));
+                continue;
+            }
+            let departure = history.list_writes().find(|it| Some(&it.stamp) == key_change.as_ref());
+            let inserts = heads.iter().filter(|head| !head.is_delete());
+            let is_replacing = |it: &&DecodedWrite| {
+                it.is_delete() || it.is_update() || it.write.kind.is_resolution()
+            };
+            return Ok(RowStart {
+                inserts: inserts.map(|head| head.stamp.position).collect(),
+                is_replaced: writes.iter().any(is_replacing),
+                origins: departure.map(|it| it.list_origins().cloned().collect()),
+                row: target.row,
+            });
+        }
+    }
+
+    /// Returns whether the merged row `merged` of `version` is the one that had the key of `seen` in
+    /// `view`, where it had `origins`. Equal inserts may have joined it since.
+    pub fn is_same_row(
+        self,
+        version: SchemaVersion,
+        [seen, merged]: [&RowId; 2],
+        origins: &[Origin],
+        view: View,
+    ) -> Result<bool> {
+        let find_starts = |paths: Self| -> Result<_> {
+            Ok([
+                paths.find_start(version, seen, view)?,
+                paths.find_start(version, merged, &|_| true)?,
+            ])
+        };
+        let has_same_inserts = |[seen, merged]: &[RowStart; 2]| {
+            seen.row == merged.row
+                && !seen.inserts.is_empty()
+                && seen.inserts.is_subset(&merged.inserts)
+        };
+        let starts = find_starts(self)?;
+        let [seen, merged] = &starts;
+        if !seen.inserts.is_empty() || seen.is_replaced || merged.is_replaced {
+            return Ok(has_same_inserts(&starts));
+        }
+        if version.0 <= 1 || !self.may_lack_older_writes() {
+            return Ok(seen.row == merged.row);
+        }
+        let origins = seen.origins.as_deref().unwrap_or(origins);
+        if (merged.inserts.is_empty()
+            || self.rows.has_base_row(version, &merged.row, self.first_position)?)
+            && self.have_same_source(version, [&seen.row, &merged.row], origins, view)?
+        {
+            return Ok(true);
+        }
+        // The row has no source if it was inserted at this version, before `first_position`.
+        let first_position = self.rows.branch.get_first_position(version);
+        Ok(first_position < self.first_position
+            && has_same_inserts(&find_starts(Self { first_position, ..self })?))
+    }
+
+    /// Like [`Self::is_same_row`], for rows of the base of `version`.
+    fn have_same_source(
+        self,
+        version: SchemaVersion,
+        [seen, merged]: [&RowId; 2],
+        origins: &[Origin],
+        view: View,
+    ) -> Result<bool> {
+        let RowMerger { history, branch, .. } = *self.rows;
+        let previous = SchemaVersion(version.0 - 1);
+        if seen.table == merged.table
+            && history.get_record(branch, version)?.lineage_map.is_identity(seen.table)
+        {
+            return match history.get_schema(branch, previous)?.get_table(seen.table) {
+                Some(_) => self.is_same_row(previous, [seen, merged], origins, view),
+                None => Ok(seen == merged),
+            };
+        }
+        let key = Cells { version, row: merged.clone(), columns: Vec::new() };
+        let seen_sources = origins.iter().filter(|it| it.version == version && it.target == *seen);
+        let seen_sources = Vec::from_iter(seen_sources.map(|origin| &origin.source));
+        if seen_sources.is_empty() {
+            return Ok(seen == merged && self.has_unchanged_source(&key, view)?);
+        }
+        if self.is_lineage_released(&key)? {
+            for source in seen_sources.into_iter().filter(|_| seen == merged) {
+                if self.is_unchanged(self.find_source_cells(&key, source)?, view)? {
+                    return Ok(true);
+                }
+            }
+            return Ok(false);
+        }
+        let sources = self.rows.get_lineage().list_sources(version, merged)?;
+        if sources.iter().any(|source| source.is_one_of_identical)
+            || origins.iter().any(|it| it.is_one_of_identical && it.version == version)
+        {
+            return match self.rows.find_source_of_equal_rank(version, merged, &seen_sources)? {
+                Some(source) => self.is_same_row(previous, [&source, &source], origins, view),
+                None => Ok(false),
+            };
+        }
+        // A row that collapses several is the same while one of its author's sources remains.
+        for Source { row, .. } in &sources {
+            let is_seen = seen_sources.contains(&row);
+            for &seen in seen_sources.iter().filter(|&&it| !is_seen || it == row) {
+                if self.is_same_row(previous, [seen, row], origins, view)? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether `view` had the merged row of `cells`, and no other writes to those cells. This is
+    /// the conservative test for an author who recorded neither the row's key nor its origins.
+    pub fn is_unchanged(self, mut cells: Cells, view: View) -> Result<bool> {
+        let mut key_change: Option<DecodedWrite> = None;
+        loop {
+            let history =
+                self.rows.get_writes().read_key(cells.version, &cells.row, self.first_position)?;
+            let schema = self.rows.history.get_schema(self.rows.branch, cells.version)?;
+            let table = get_table(&schema, cells.row.table)?;
+            let is_merged =
+                |it: &Stamp| key_change.as_ref().is_none_or(|write| write.stamp.descends_from(it));
+            if let Some(arrival) = &key_change {
+                let departure = history.writes.iter().find(|it| it.stamp == arrival.stamp);
+                if !departure.is_some_and(|it| has_equal_cells(table, it, arrival, &cells.columns))
+                {
+                    return Ok(false);
+                }
+            }
+            for &column in &cells.columns {
+                let cell = history.select_target(table, Some(column));
+                let differs = |it| cell.is_effective(it, view) != cell.is_effective(it, is_merged);
+                if cell.list_writes().any(differs) {
+                    return Ok(false);
+                }
+            }
+            let key = history.select_target(table, None);
+            let (seen, merged) = (key.list_newest(view), key.list_newest(is_merged));
+            if !seen.is_empty()
+                && seen.iter().all(|it| merged.iter().any(|head| head.stamp == it.stamp))
+            {
+                return Ok(!seen[0].is_delete());
+            }
+            match merged[..] {
+                [] if seen.is_empty() => {
+                    return Ok(!self.has_omitted_write(&cells, view)?
+                        && self.has_unchanged_source(&cells, view)?);
+                }
+                [head] if let Some(original_key) = &head.write.original_key => {
+                    (cells.row.key, key_change) = (original_key.clone(), Some(head.clone()));
+                }
+                _ => return Ok(false),
+            }
+        }
+    }
+
+    /// Like [`Self::is_unchanged`], for a row of the base and the inputs of its key.
+    fn has_unchanged_source(self, cells: &Cells, view: View) -> Result<bool> {
+        if cells.version.0 <= 1 || !self.may_lack_older_writes() {
+            return Ok(true);
+        }
+        if self.is_lineage_released(cells)? {
+            return Ok(!self.retired_sources.may_differ(self, cells, view)?);
+        }
+        let mut sources = self.rows.get_lineage().list_sources(cells.version, &cells.row)?;
+        // Each of the identical rows up to its own source decides the ordinal of a row.
+        let needs_all = sources.iter().all(|source| source.is_one_of_identical);
+        if needs_all
+            && let Some(last) = self.rows.list_exact_sources(cells.version, &cells.row)?.pop()
+        {
+            sources.retain(|source| source.row <= last);
+        }
+        for Source { row, .. } in &sources {
+            if self.is_unchanged(self.find_source_cells(cells, row)?, view)? != needs_all {
+                return Ok(!needs_all);
+            }
+        }
+        Ok(needs_all)
+    }
+
+    /// Returns whether `view` had an undeliverable commit that inserted the row of `cells` or wrote them.
+    fn has_omitted_write(self, cells: &Cells, view: View) -> Result<bool> {
+        if cells.version >= self.rows.branch.first_live_version {
+            return Ok(false);
+        }
+        let grafts =
+            self.rows.reader.list_omitted_writes(cells.version, &cells.row, self.first_position)?;
+        let mut writes =
+            grafts.iter().filter(|(graft, _)| view(graft)).flat_map(|(_, writes)| writes);
+        Ok(writes.any(|write| write.may_write(&cells.columns)))
+    }
+
+    /// Returns the writes to the key of `cells` and to those cells, and then the same for its sources.
+    pub fn list_writes(self, cells: &Cells) -> Result<Vec<PathWrite>> {
+        let history =
+            self.rows.get_writes().read_key(cells.version, &cells.row, self.first_position)?;
+        let schema = self.rows.history.get_schema(self.rows.branch, cells.version)?;
+        let (table, mut writes) = (get_table(&schema, cells.row.table)?, Vec::new());
+        for column in [None].into_iter().chain(cells.columns.iter().copied().map(Some)) {
+            let target = history.select_target(table, column);
+            writes.extend(target.list_writes().map(|write| PathWrite {
+                target: WriteTarget { version: cells.version, row: cells.row.clone(), column },
+                stamp: write.stamp.clone(),
+                amended: target.find_amended(write).map(|it| it.select_amendments(|_| true)),
+                has_unlisted_children: write.write.metadata.is_none()
+                    || write.write.kind.is_resolution(),
+            }));
+        }
+        writes.extend(self.list_source_writes(cells)?);
+        Ok(writes)
+    }
+
+    /// Returns the part of [`Self::list_writes`] that belongs to older versions.
+    pub fn list_source_writes(self, cells: &Cells) -> Result<Vec<PathWrite>> {
+        let mut writes = Vec::new();
+        if self.may_lack_older_writes() {
+            for source in self.rows.list_exact_sources(cells.version, &cells.row)? {
+                writes.extend(self.list_writes(&self.find_source_cells(cells, &source)?)?);
+            }
+        }
+        Ok(writes)
+    }
+
+    fn is_lineage_released(self, cells: &Cells) -> Result<bool> {
+        let RowMerger { history, branch, .. } = *self.rows;
+        Ok(cells.version <= branch.first_live_version
+            && !history.get_record(branch, cells.version)?.lineage_map.is_identity(cells.row.table))
+    }
+
+    /// Returns the cells of `source` from which the migration derives `cells` and their row's key.
+    pub fn find_source_cells(self, cells: &Cells, source: &RowId) -> Result<Cells> {
+        let tables = [cells.row.table, source.table];
+        let columns = self.rows.list_input_columns(cells.version, tables, &cells.columns)?;
+        Ok(Cells { version: SchemaVersion(cells.version.0 - 1), row: source.clone(), columns })
+    }
+}
+
+/// Returns whether the key change with the writes `departure` and `arrival` has kept `columns`.
+fn has_equal_cells(
+    table: &TableSchema,
+    departure: &DecodedWrite,
+    arrival: &DecodedWrite,
+    columns: &[ColumnId],
+) -> bool {
+    let decode_row = |write: &DecodedWrite| {
+        table.decode_row(&write.write.key, write.write.get_inserted_bytes()?).ok()
+    };
+    let before = departure.get_deleted_row().cloned().or_else(|| decode_row(departure));
+    let Some((before, after)) = before.zip(decode_row(arrival)) else { return false };
+    table.get_column_indexes(columns).all(|index| {
+        let change = departure.find_cell_change(table.columns[index].id);
+        *change.map_or(&before[index], |cell| &cell.before) == after[index]
+    })
+}

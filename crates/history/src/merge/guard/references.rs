@@ -1,0 +1,528 @@
+//! Rule 5: every reference must lead to the row that its author meant.
+//!
+//! The check of constraints finds a reference whose value no row has. This finds one whose value has
+//! passed to another row. A reference that a migration produced means the base row with its value, since
+//! the version before has passed the same check.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use anabranch_table::{
+    ColumnId, ForeignKey, Key, Row, RowId, SchemaVersion, TableId, TableSchema, Value,
+};
+use itertools::Itertools;
+
+use super::affected_keys::AffectedKeys;
+use super::path::{Cells, PathReader, PathWrite, View};
+use super::retired_sources::RetiredSources;
+use crate::merge::cell::{ColumnReference, DecodedWrite};
+use crate::merge::consequence::is_same_key;
+use crate::merge::write_check::WriteCheck;
+use crate::stamp::{Stamp, find_heads};
+use crate::timeline::SkippedCopies;
+use crate::{AmendmentKind, Conflict, ConflictKind, Result, WriteTarget};
+
+/// The number of parents whose results are kept for their further children.
+const MAX_CACHED_PARENT_COUNT: usize = 4096;
+
+/// A merged row and the merged row that it refers to.
+struct Reference {
+    child: Cells,
+    parent: Cells,
+    values: Vec<Value>,
+}
+
+/// Which writes to a parent table the window has. Without any, no primary key has passed to another row.
+#[derive(Clone, Copy)]
+struct TableChanges {
+    has_deletes: bool,
+    has_key_changes_or_amendments: bool,
+}
+
+/// Checks one foreign key.
+struct ReferenceCheck<'a> {
+    check: &'a WriteCheck<'a>,
+    keys: AffectedKeys<'a>,
+    paths: PathReader<'a>,
+    child: &'a TableSchema,
+    parent: &'a TableSchema,
+    foreign_key: &'a ForeignKey,
+    foreign_key_index: usize,
+    /// Present if the filters of the write index decide, as they do for most primary keys.
+    table_changes: Option<TableChanges>,
+    /// By the child's key.
+    conflicts: BTreeMap<Key, Conflict>,
+    max_conflict_count: usize,
+}
+
+impl WriteCheck<'_> {
+    /// Returns the conflicts of the references and parents among `keys`.
+    pub(super) fn find_reference_conflicts(&self, keys: AffectedKeys) -> Result<Vec<Conflict>> {
+        let (reader, schema, mut conflicts) = (self.rows.reader, &self.head.schema, Vec::new());
+        let foreign_keys = schema.tables.values().flat_map(|child| {
+            child.foreign_keys.iter().enumerate().map(move |(index, key)| (child, index, key))
+        });
+        let foreign_keys = foreign_keys
+            .filter(|(child, _, key)| keys.has_table(child.id) || keys.has_table(key.parent_table))
+            .collect_vec();
+        if foreign_keys.is_empty() || (keys.migrated.is_none() && self.is_serial()) {
+            return Ok(conflicts);
+        }
+        let (first_position, skipped) = self.find_window(keys)?;
+        let changed_tables = reader.list_key_change_tables(first_position, &skipped)?;
+        let (retired_sources, mut deleting_tables) = (&RetiredSources::default(), BTreeMap::new());
+        for (child, foreign_key_index, foreign_key) in foreign_keys {
+            let Some(parent) = schema.get_table(foreign_key.parent_table) else { continue };
+            let mut table_changes = None;
+            if is_same_key(&foreign_key.parent_columns, &parent.primary_key) {
+                if let Entry::Vacant(entry) = deleting_tables.entry(parent.id) {
+                    let position = reader.find_first_delete(parent.id, first_position, &skipped)?;
+                    entry.insert(position.is_some());
+                }
+                table_changes = Some(TableChanges {
+                    has_deletes: deleting_tables[&parent.id],
+                    has_key_changes_or_amendments: changed_tables.contains(&parent.id),
+                });
+            }
+            let mut check = ReferenceCheck {
+                check: self,
+                keys,
+                paths: PathReader { rows: self.rows, retired_sources, first_position },
+                child,
+                parent,
+                foreign_key,
+                foreign_key_index,
+                table_changes,
+                conflicts: BTreeMap::new(),
+                max_conflict_count: self.max_conflict_count - conflicts.len(),
+            };
+            check.check_written_children()?;
+            check.check_migrated_children()?;
+            check.check_parents()?;
+            conflicts.extend(check.conflicts.into_values());
+        }
+        Ok(conflicts)
+    }
+
+    /// Returns whether each incoming commit descends from all earlier ones, and amends none.
+    fn is_serial(&self) -> bool {
+        let mut stamps = self.entry.list_stamped_commits().map(|(stamp, _)| stamp).peekable();
+        stamps.peek().is_none_or(|first| first.ancestors.get_prefix() >= first.position)
+            && stamps.tuple_windows().all(|(earlier, later)| later.descends_from(&earlier))
+            && self.entry.commits.iter().all(|it| it.commit.amendments.is_empty())
+    }
+
+    /// Returns a position below which the incoming writers had every commit, as did the authors of the
+    /// writes that they retract or restore, and later commits for which the same holds.
+    fn find_window(&self, keys: AffectedKeys) -> Result<(u64, SkippedCopies)> {
+        let reader = self.rows.reader;
+        let commits = self.entry.commits.iter();
+        let writers = commits.filter(|it| it.commit.list_affected_changesets().next().is_some());
+        let prefixes = writers.clone().map(|it| it.ancestors.get_prefix());
+        let mut position = prefixes.fold(self.entry.first_position, u64::min);
+        let mut skipped = reader.find_seen_copies(writers.clone().map(|it| &it.ancestors))?;
+        let amendments = writers.flat_map(|it| &it.commit.amendments);
+        for target in
+            amendments.filter(|it| it.kind != AmendmentKind::Confirm).map(|it| it.target).unique()
+        {
+            if let Some(target) = reader.find_commit_near(&target, u64::MAX)? {
+                (position, skipped) =
+                    (position.min(target.ancestors.get_prefix()), SkippedCopies::None);
+            }
+        }
+        // A migrated reference meets every write of this version.
+        if keys.migrated.is_some() {
+            position = position.min(self.rows.branch.get_first_position(self.rows.version));
+            skipped = SkippedCopies::None;
+        }
+        Ok((position, skipped))
+    }
+}
+
+/// The results of one test, by the parent's key.
+#[derive(Default)]
+struct ParentCache(BTreeMap<Key, bool>);
+
+impl ParentCache {
+    fn get_or_compute(
+        &mut self,
+        parent: &Cells,
+        compute: impl FnOnce() -> Result<bool>,
+    ) -> Result<bool> {
+        if let Some(&result) = self.0.get(&parent.row.key) {
+            return Ok(result);
+        }
+        if self.0.len() == MAX_CACHED_PARENT_COUNT {
+            self.0.clear();
+        }
+        Ok(*self.0.entry(parent.row.key.clone()).or_insert(compute()?))
+    }
+}
+
+impl ReferenceCheck<'_> {
+    fn check_written_children(&mut self) -> Result<()> {
+        let (keys, mut cache) = (self.keys, ParentCache::default());
+        if !self.may_table_have_changed()? {
+            return Ok(());
+        }
+        keys.visit_written(self.child, &self.foreign_key.columns, &mut |key| {
+            if let Some(reference) = self.find_reference(key)?
+                && cache.get_or_compute(&reference.parent, || {
+                    self.may_have_changed(&reference.parent)
+                })?
+            {
+                self.check_reference(&reference)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn check_migrated_children(&mut self) -> Result<()> {
+        let (keys, mut cache) = (self.keys, ParentCache::default());
+        if self.table_changes.is_some_and(|it| !it.has_deletes && !it.has_key_changes_or_amendments)
+        {
+            return Ok(());
+        }
+        keys.visit_migrated(self.child.id, &mut |key| {
+            if let Some(reference) = self.find_reference(key)?
+                && !cache.get_or_compute(&reference.parent, || self.is_base_parent(&reference))?
+                && self
+                    .has_incoming_change(self.read_incoming().list_source_writes(&reference.child)?)
+            {
+                self.check_reference(&reference)?;
+            }
+            Ok(())
+        })
+    }
+
+    fn check_parents(&mut self) -> Result<()> {
+        let Self { check, keys, child, parent, foreign_key, .. } = *self;
+        if !self.may_table_have_changed()? {
+            return Ok(());
+        }
+        let nodes = check.rows.reader.nodes;
+        let mut check_parent = |key: &Key| {
+            let Some(row) = check.head.get_row(nodes, parent.id, key)? else { return Ok(()) };
+            let Some(values) = select_values(parent, &row, &foreign_key.parent_columns) else {
+                return Ok(());
+            };
+            let find_children =
+                |limit| check.head.find_keys(nodes, child, &foreign_key.columns, &values, limit);
+            let cells = self.create_cells(parent.id, key, &foreign_key.parent_columns);
+            if find_children(1)?.is_empty()
+                || !self.has_incoming_change(self.read_incoming().list_writes(&cells)?)
+                || !self.may_have_changed(&cells)?
+            {
+                return Ok(());
+            }
+            for key in find_children(usize::MAX)? {
+                let child = self.create_cells(child.id, &key, &foreign_key.columns);
+                self.check_reference(&Reference {
+                    child,
+                    parent: cells.clone(),
+                    values: values.clone(),
+                })?;
+            }
+            Ok(())
+        };
+        keys.visit_written(parent, &foreign_key.parent_columns, &mut check_parent)?;
+        keys.visit_migrated(parent.id, &mut check_parent)
+    }
+
+    fn create_cells(&self, table: TableId, key: &Key, columns: &[ColumnId]) -> Cells {
+        let row = RowId { table, key: key.clone() };
+        Cells { version: self.check.rows.version, row, columns: columns.to_vec() }
+    }
+
+    fn find_reference(&self, child_key: &Key) -> Result<Option<Reference>> {
+        let Self { check, child, parent, foreign_key, .. } = *self;
+        let nodes = check.rows.reader.nodes;
+        let row = check.head.get_row(nodes, child.id, child_key)?;
+        let Some(values) = row.and_then(|row| select_values(child, &row, &foreign_key.columns))
+        else {
+            return Ok(None);
+        };
+        let key =
+            check.head.find_keys(nodes, parent, &foreign_key.parent_columns, &values, 1)?.pop();
+        Ok(key.map(|key| Reference {
+            child: self.create_cells(child.id, child_key, &foreign_key.columns),
+            parent: self.create_cells(parent.id, &key, &foreign_key.parent_columns),
+            values,
+        }))
+    }
+
+    /// Returns a reader of the writes that no earlier merge has checked.
+    fn read_incoming(&self) -> PathReader<'_> {
+        match self.keys.unchecked_rows {
+            Some(_) => self.paths,
+            None => PathReader { first_position: self.check.entry.first_position, ..self.paths },
+        }
+    }
+
+    /// A write that the incoming commits both make and retract is no change.
+    fn has_incoming_change(&self, writes: Vec<PathWrite>) -> bool {
+        let is_logged = |stamp: &Stamp| stamp.position < self.check.entry.first_position;
+        writes
+            .iter()
+            .any(|write| self.keys.unchecked_rows.is_some() || write.differs_in(&is_logged))
+    }
+
+    /// Returns whether a late commit may have changed which source a parent's key has.
+    fn may_have_other_sources(&self) -> Result<bool> {
+        let rows = self.check.rows;
+        Ok(self.paths.may_lack_older_writes()
+            && rows
+                .history
+                .get_record(rows.branch, rows.version)?
+                .traced_tables
+                .contains(&self.parent.id))
+    }
+
+    fn may_table_have_changed(&self) -> Result<bool> {
+        Ok(self.table_changes.is_none_or(|it| it.has_deletes || it.has_key_changes_or_amendments)
+            || self.may_have_other_sources()?)
+    }
+
+    /// Returns whether another row may have had the value of `parent` within the window.
+    fn may_have_changed(&self, parent: &Cells) -> Result<bool> {
+        if self.may_have_other_sources()? {
+            return Ok(true);
+        }
+        if self.table_changes.is_none() {
+            return Ok(!self.paths.list_writes(parent)?.is_empty());
+        }
+        let oldest = if self.paths.may_lack_older_writes() { 1 } else { parent.version.0 };
+        for version in (oldest..=parent.version.0).map(SchemaVersion) {
+            if self.may_have_left_key(version, &parent.row)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns whether a row may have left the key of the parent `row` at `version`. It reads no update.
+    fn may_have_left_key(&self, version: SchemaVersion, row: &RowId) -> Result<bool> {
+        let (reader, position, skipped) =
+            (self.check.rows.reader, self.paths.first_position, &SkippedCopies::None);
+        Ok(reader.may_have_delete(version, row, position, skipped)?
+            || (self.table_changes.is_none_or(|it| it.has_key_changes_or_amendments)
+                && (!reader
+                    .list_row_amendments(version, row.table, &row.key, position, skipped)?
+                    .is_empty()
+                    || !reader
+                        .list_bulk_amendments(version, row.table, position, skipped)?
+                        .is_empty())))
+    }
+
+    /// Returns whether the parent is the row that the migration gave the values of `reference`.
+    fn is_base_parent(&self, Reference { parent, values, .. }: &Reference) -> Result<bool> {
+        let (rows, version) = (self.check.rows, parent.version);
+        let mut row = parent.row.clone();
+        if self.table_changes.is_none() || self.may_have_left_key(version, &row)? {
+            let paths = PathReader {
+                first_position: rows.branch.get_first_position(version),
+                ..self.paths
+            };
+            let start = paths.find_start(version, &row, &|_| true)?;
+            if start.is_replaced {
+                return Ok(false);
+            }
+            row = start.row;
+        }
+        self.has_base_values(self.parent, parent, &row, values)
+    }
+
+    /// Returns whether the base has `row` of `table`, with `values` in the columns of `cells`.
+    fn has_base_values(
+        &self,
+        table: &TableSchema,
+        cells: &Cells,
+        row: &RowId,
+        values: &[Value],
+    ) -> Result<bool> {
+        let rows = self.check.rows;
+        let row = rows.history.get_base_row(rows.branch, cells.version, row)?;
+        Ok(row.and_then(|row| select_values(table, &row, &cells.columns)).as_deref()
+            == Some(values))
+    }
+
+    fn check_reference(&mut self, reference: &Reference) -> Result<()> {
+        let Reference { child, parent, .. } = reference;
+        if self.conflicts.len() >= self.max_conflict_count
+            || self.conflicts.contains_key(&child.row.key)
+        {
+            return Ok(());
+        }
+        let Some(causes) = self.find_causes(reference)? else { return Ok(()) };
+        let columns = self.child.get_column_names(&child.columns);
+        let (name, key) = (&self.parent.name, self.parent.format_key(&parent.row.key));
+        let reason = match self.table_changes {
+            Some(_) => {
+                format!("refers to the key {key} of {name}, which now belongs to another row")
+            }
+            None => format!(
+                "refers by {} to a value that has passed to row {key} of {name}",
+                columns.join(", ")
+            ),
+        };
+        let (kind, rows) = (ConflictKind::ReusedKey, vec![child.row.clone(), parent.row.clone()]);
+        let conflict = self.check.rows.create_conflict(self.child, kind, rows, columns, &reason);
+        self.conflicts.insert(child.row.key.clone(), Conflict { causes, ..conflict });
+        Ok(())
+    }
+
+    /// If an author of `reference` meant another parent, returns [`Conflict::causes`].
+    fn find_causes(&self, reference: &Reference) -> Result<Option<Vec<WriteTarget>>> {
+        let (Reference { child, parent, .. }, mut paths) = (reference, self.paths);
+        let version_position = paths.rows.branch.get_first_position(child.version);
+        let (mut authors, mut older_writes) =
+            (self.list_authors(paths, reference)?, paths.list_source_writes(child)?);
+        // An earlier reference was valid at the start of the window, so its author is rarely needed.
+        if authors.is_empty() && version_position < paths.first_position {
+            let view = |stamp: &Stamp| stamp.position < self.paths.first_position;
+            if (!older_writes.iter().any(|write| write.differs_in(&view))
+                && paths.is_unchanged(parent.clone(), &view)?)
+                || is_settled(paths, reference)?
+            {
+                return Ok(None);
+            }
+            paths.first_position = version_position;
+            (authors, older_writes) =
+                (self.list_authors(paths, reference)?, paths.list_source_writes(child)?);
+        }
+        for author in &authors {
+            let Some(changes) = self.find_parent_changes(reference, author)? else { continue };
+            if !self.is_accepted(&[&author.stamp], &changes) && !is_settled(paths, reference)? {
+                let key = WriteTarget::from_key(child.version, child.row.clone());
+                let columns = [None].into_iter().chain(child.columns.iter().copied().map(Some));
+                let written =
+                    columns.filter(|&it| author.has_target(it)).map(|it| key.with_column(it));
+                return Ok(Some(
+                    written.chain(changes.into_iter().map(|it| it.target)).unique().collect(),
+                ));
+            }
+        }
+
+        let is_superseded =
+            |write: &PathWrite| authors.iter().any(|it| it.stamp.includes(&write.stamp));
+        older_writes.retain(|write| write.is_effective(&|_| true) && !is_superseded(write));
+        if (!authors.is_empty() && older_writes.is_empty())
+            || !self.has_base_values(self.child, child, &child.row, &reference.values)?
+            || self.is_base_parent(reference)?
+        {
+            return Ok(None);
+        }
+        paths.first_position = paths.first_position.min(version_position);
+        let mut changes = paths.list_writes(parent)?;
+        changes.retain(|it| it.target.version == parent.version && it.is_effective(&|_| true));
+        if self.is_accepted(&older_writes.iter().map(|it| &it.stamp).collect_vec(), &changes)
+            || is_settled(paths, reference)?
+        {
+            return Ok(None);
+        }
+        older_writes.sort_by_key(|write| std::cmp::Reverse(write.stamp.position));
+        Ok(Some(
+            older_writes.into_iter().chain(changes).map(|write| write.target).unique().collect(),
+        ))
+    }
+
+    /// Returns the newest writes of this version that give the child the values of `reference`.
+    fn list_authors(&self, paths: PathReader, reference: &Reference) -> Result<Vec<DecodedWrite>> {
+        let Reference { child, values, .. } = reference;
+        let history =
+            paths.rows.get_writes().read_key(child.version, &child.row, paths.first_position)?;
+        let columns = [None].into_iter().chain(child.columns.iter().copied().map(Some));
+        let targets = columns.map(|column| history.select_target(self.child, column)).collect_vec();
+        let mut writes = targets.iter().flat_map(|it| it.list_effective(|_| true)).collect_vec();
+        writes.sort_by_key(|write| write.stamp.position);
+        writes.dedup_by_key(|write| write.stamp.position);
+        writes.retain(|write| !write.is_provisional());
+        let has_values = |write: &&DecodedWrite| {
+            self.child.get_column_indexes(&child.columns).zip(values).all(|(index, value)| {
+                let at = ColumnReference { column: &self.child.columns[index], index };
+                write.get_written_value(at).is_none_or(|written| written == value)
+            })
+        };
+        let heads = find_heads(writes.into_iter(), |write| &write.stamp).into_iter();
+        Ok(heads.filter(|write| !write.is_delete()).filter(has_values).cloned().collect())
+    }
+
+    /// If `author` meant another parent, returns the writes that differ in its view of the two rows.
+    fn find_parent_changes(
+        &self,
+        reference: &Reference,
+        author: &DecodedWrite,
+    ) -> Result<Option<Vec<PathWrite>>> {
+        let (parent, view) = (&reference.parent, |stamp: &Stamp| author.stamp.includes(stamp));
+        let paths =
+            PathReader { first_position: author.stamp.ancestors.get_prefix(), ..self.paths };
+        let metadata = author.write.metadata.as_ref().filter(|it| !it.lacks_parents);
+        let mut parents = metadata.into_iter().flat_map(|it| &it.parents);
+        let observed = parents.find(|it| it.foreign_key_index as usize == self.foreign_key_index);
+        let origins = observed.map_or(&[][..], |it| &it.origins);
+        let key = (observed.and_then(|it| it.key.clone()))
+            .or_else(|| self.table_changes.map(|_| parent.row.key.clone()))
+            .or_else(|| metadata.map(|_| Key::from_values(&reference.values)));
+        let seen = key.map(|key| self.create_cells(parent.row.table, &key, &parent.columns));
+        let is_same = match &seen {
+            Some(seen) => {
+                paths.is_same_row(parent.version, [&seen.row, &parent.row], origins, &view)?
+            }
+            None => paths.is_unchanged(parent.clone(), &view)?,
+        };
+        if is_same {
+            return Ok(None);
+        }
+        let mut changes = Vec::new();
+        if let Some(seen) = seen.filter(|seen| seen.row != parent.row) {
+            changes = paths.list_writes(&seen)?;
+        }
+        for origin in origins.iter().rev() {
+            let target =
+                Cells { version: origin.version, row: origin.target.clone(), columns: Vec::new() };
+            changes.extend(paths.list_writes(&paths.find_source_cells(&target, &origin.source)?)?);
+        }
+        changes.extend(paths.list_writes(parent)?);
+        changes.retain(|write| write.differs_in(&view));
+        changes.sort_by_key(|write| {
+            (write.target.column.is_some(), std::cmp::Reverse(write.target.version))
+        });
+        Ok(Some(changes))
+    }
+
+    /// Returns whether a log that is being merged has accepted `authors` together with `changes`, as
+    /// an earlier release may have done.
+    fn is_accepted(&self, authors: &[&Stamp], changes: &[PathWrite]) -> bool {
+        let mut pairs = changes
+            .iter()
+            .flat_map(PathWrite::list_commits)
+            .flat_map(|change| authors.iter().map(move |it| (change, it)))
+            .peekable();
+        pairs.peek().is_some()
+            && pairs.all(|(change, author)| self.check.rows.share_merged_log(change, author))
+    }
+}
+
+/// Returns whether a commit has given the child to its present parent without writing the reference.
+fn is_settled(paths: PathReader, Reference { child, parent, .. }: &Reference) -> Result<bool> {
+    for write in paths.list_writes(parent)?.iter().rev() {
+        let view: View = &|stamp| write.stamp.includes(stamp);
+        let paths = PathReader { first_position: write.stamp.ancestors.get_prefix(), ..paths };
+        if write.has_unlisted_children
+            && write.is_effective(&|_| true)
+            && paths.is_unchanged(child.clone(), view)?
+            && paths.is_unchanged(parent.clone(), view)?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns the values of `columns` in `row`, unless one is NULL.
+fn select_values(table: &TableSchema, row: &Row, columns: &[ColumnId]) -> Option<Vec<Value>> {
+    table
+        .get_column_indexes(columns)
+        .map(|index| Some(row[index].clone()).filter(|it| !it.is_null()))
+        .collect()
+}

@@ -1,0 +1,89 @@
+//! What the lineage of the merged branch tells about the sources of a base row.
+
+use anabranch_table::{ColumnId, RowId, SchemaVersion, TableId};
+use itertools::Itertools;
+
+use crate::history::get_table;
+use crate::merge::cell::DecodedWrite;
+use crate::merge::row::RowMerger;
+use crate::{Origin, Result};
+
+impl DecodedWrite {
+    /// Returns the origins of the base row that the author had under the written key.
+    pub(in crate::merge) fn list_origins(&self) -> impl Iterator<Item = &Origin> {
+        self.write.observed_base.iter().flat_map(|base| &base.origins)
+    }
+}
+
+impl RowMerger<'_> {
+    /// Returns the rows that the base row `row` of `version` is a copy of, and not its identical rows.
+    pub(in crate::merge) fn list_exact_sources(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+    ) -> Result<Vec<RowId>> {
+        let sources = self.get_lineage().list_sources(version, row)?;
+        if !sources.iter().any(|source| source.is_one_of_identical) {
+            return Ok(sources.into_iter().map(|source| source.row).collect());
+        }
+        let lineage = self.branch.lineage.get(&version).cloned().unwrap_or_default();
+        let lineage_map = &self.history.get_record(self.branch, version)?.lineage_map;
+        Ok(lineage_map.get_exact_sources(self.reader.nodes, &lineage, row)?)
+    }
+
+    /// Returns the exact source of the base row `row` of `version`, if an author who had the identical
+    /// rows `seen_sources` had it under the same key. Ordinals follow the order of the sources' keys.
+    pub(in crate::merge) fn find_source_of_equal_rank(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        seen_sources: &[&RowId],
+    ) -> Result<Option<RowId>> {
+        let sources = self.get_lineage().list_sources(version, row)?;
+        Ok(self.list_exact_sources(version, row)?.into_iter().find(|source| {
+            seen_sources.contains(&source)
+                && seen_sources.iter().filter(|&&it| it < source).count()
+                    == sources.iter().filter(|it| it.row < *source).count()
+        }))
+    }
+
+    /// Returns the columns of `source` from which the migration to `version` derives `columns` and the
+    /// key of a row of `table`.
+    pub(in crate::merge) fn list_input_columns(
+        &self,
+        version: SchemaVersion,
+        [table, source]: [TableId; 2],
+        columns: &[ColumnId],
+    ) -> Result<Vec<ColumnId>> {
+        let Self { history, branch, .. } = *self;
+        let (record, previous) = (
+            history.get_record(branch, version)?,
+            history.get_schema(branch, SchemaVersion(version.0 - 1))?,
+        );
+        let (table, lineage_map) = (get_table(&record.schema, table)?, &record.lineage_map);
+        let all =
+            get_table(&previous, source)?.columns.iter().map(|column| column.id).collect_vec();
+        let find_copied =
+            |columns: &[ColumnId]| lineage_map.find_source_columns(table.id, columns, source);
+        let mut inputs = Vec::new();
+        for column in columns.iter().filter(|it| !table.primary_key.contains(it)) {
+            let is_converted = table.id == source && all.contains(column);
+            inputs.extend(find_copied(&[*column]).unwrap_or_else(|| match is_converted {
+                true => vec![*column],
+                false => all.clone(),
+            }));
+        }
+        if lineage_map.is_identity(table.id) {
+            inputs.extend(columns.iter().filter(|it| table.primary_key.contains(it)));
+        } else if let Some(columns) = find_copied(&table.primary_key)
+            .or_else(|| find_copied(&table.content_key.as_ref()?.source_columns))
+        {
+            inputs.extend(columns);
+        } else {
+            let selecting =
+                history.get_plan(branch, version)?.get_data_flow().list_selecting_columns();
+            inputs.extend(selecting.into_iter().filter(|it| it.0 == source).map(|it| it.1));
+        }
+        Ok(all.into_iter().filter(|column| inputs.contains(column)).collect())
+    }
+}

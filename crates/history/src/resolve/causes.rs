@@ -35,18 +35,21 @@ impl Choice<'_> {
         }
     }
 
-    /// The first cause with losing writes loses. If that is a cell of a conflict of writes, the other
-    /// cells would follow one by one, so they lose with it.
+    /// The first cause with losing writes loses. If that is a cell, the row's other conflicting cells
+    /// would follow one by one, so they lose with it.
     fn select_named_causes(&self, conflict: &Conflict) -> Result<Causes> {
-        let mut losing = Vec::<WriteTarget>::new();
+        let (mut losing, mut is_column_decided) = (Vec::<WriteTarget>::new(), false);
         for target in &conflict.causes {
+            // Each column of a `cell` conflict starts with its cell at the conflict's version.
+            is_column_decided &= target.version < conflict.version;
             let is_selected = losing.first().is_none_or(|first| {
                 first.column.and(target.column).is_some()
                     && (conflict.kind == ConflictKind::Existence
-                        || (conflict.kind == ConflictKind::Cell && first.version == target.version))
+                        || (conflict.kind == ConflictKind::Cell && !is_column_decided))
             });
             if is_selected && self.has_losing(target)? {
                 losing.push(target.clone());
+                is_column_decided = true;
             }
         }
         Ok(Causes { losing, targets: conflict.causes.clone() })

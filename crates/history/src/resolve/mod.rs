@@ -13,6 +13,7 @@ mod duplicates;
 mod flatten;
 mod operations;
 mod restore;
+mod revert;
 mod rounds;
 mod sides;
 mod trials;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anabranch_table::RowId;
+use bytes::Bytes;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +35,9 @@ pub(super) struct RestoredWrite {
     amendment: AmendmentKind,
     /// Whether the write was in effect on only one side. Otherwise its amendment is repeated.
     is_contested: bool,
-    kind: WriteKind,
     delta: RowDelta,
+    /// For an update that is a write to the key, its kind and [`WriteMetadata::inserted_row`].
+    key_reuse: Option<Box<(WriteKind, Option<Bytes>)>>,
 }
 
 impl RestoredWrite {
@@ -44,10 +46,10 @@ impl RestoredWrite {
             Some(cell) => RowDelta::Update(vec![cell.clone()]),
             None => write.write.delta.clone(),
         };
-        // Only the kind tells that an update is a write to the key.
         let is_reusing_key = target.column.is_none() && write.is_update();
-        let kind = if is_reusing_key { write.write.kind } else { WriteKind::Edit };
-        Self { commit: write.stamp.id, amendment, is_contested: true, kind, delta }
+        let inserted_row = write.write.get_inserted_bytes();
+        let key_reuse = is_reusing_key.then(|| Box::new((write.write.kind, inserted_row.cloned())));
+        Self { commit: write.stamp.id, amendment, is_contested: true, delta, key_reuse }
     }
 }
 
@@ -297,7 +299,7 @@ fn has_lost_in_part(sides: &Sides, history: &TargetHistory) -> bool {
 pub(super) fn list_amendments(restores: &BTreeMap<WriteTarget, Restore>) -> Vec<Amendment> {
     let mut groups = BTreeMap::<_, BTreeMap<RowId, RowWrite>>::new();
     for (WriteTarget { version, row, column }, restore) in restores {
-        for RestoredWrite { commit, amendment, kind, delta, .. } in &restore.writes {
+        for RestoredWrite { commit, amendment, delta, key_reuse, .. } in &restore.writes {
             let writes = groups.entry((*version, *commit, *amendment)).or_default();
             let write = writes.entry(row.clone()).and_modify(|write| {
                 if let (RowDelta::Update(cells), RowDelta::Update(more)) = (&mut write.delta, delta)
@@ -305,11 +307,12 @@ pub(super) fn list_amendments(restores: &BTreeMap<WriteTarget, Restore>) -> Vec<
                     cells.extend_from_slice(more);
                 }
             });
-            let write = write.or_insert_with(|| RowWrite {
-                kind: *kind,
-                ..RowWrite::from_delta(row.key.clone(), delta.clone())
-            });
+            let write =
+                write.or_insert_with(|| RowWrite::from_delta(row.key.clone(), delta.clone()));
             let metadata = write.metadata.get_or_insert_with(WriteMetadata::default);
+            if let Some(key_reuse) = key_reuse {
+                (write.kind, metadata.inserted_row) = *key_reuse.clone();
+            }
             metadata.operation_indexes.extend(restore.operation_index.map(|it| (*column, it)));
         }
     }

@@ -1,0 +1,274 @@
+//! Finds the amendments that revert a commit.
+//!
+//! They invert the commit whole, so a bulk write stays a pair of trees. A write that is no longer in
+//! effect is then left out, and one that a later write has overwritten refuses the revert. The merge of
+//! the result finds the writes of other keys and versions that depend on the commit.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use anabranch_table::{Key, RowChange, RowId, SchemaVersion, TableSchema};
+use anabranch_tree::{Edit, persist_trees};
+
+use super::WriteReport;
+use super::operations::list_targets;
+use crate::changeset::{edit_rows, read_row};
+use crate::history::get_table;
+use crate::merge::{DecodedWrite, WriteReader, compute_copy_identity, visit_entries};
+use crate::stamp::Stamp;
+use crate::timeline::TimelineReader;
+use crate::{
+    Amendment, AmendmentKind, Branch, BulkWrite, Changeset, Commit, CommitId, Conflict,
+    ConflictKind, History, Result, RowDelta, RowWrite, TableWrites, Timeline, WriteId, WriteKind,
+    WriteTarget,
+};
+
+impl Commit {
+    /// Returns whether the commit decides conflicts, as far as its content tells. The revert of any
+    /// other resolution is refused because its conflicts return.
+    pub fn is_resolution(&self) -> bool {
+        let mut writes = self.changesets.iter().flat_map(Changeset::list_row_writes);
+        self.amendments.iter().any(|amendment| amendment.kind == AmendmentKind::Confirm)
+            || !self.accepted_consequences.is_empty()
+            || writes
+                .any(|(_, it)| it.kind.is_resolution() || matches!(it.kind, WriteKind::Copy(_)))
+    }
+}
+
+impl History {
+    /// Returns the amendments with which a commit that descends from all of `branch` undoes `parts`:
+    /// one user's commit, after its stashed changes. The report has only [`WriteReport::skipped`],
+    /// because the amendments name the other writes.
+    pub fn create_revert(
+        &self,
+        branch: &Branch,
+        timeline: &dyn Timeline,
+        parts: &[Commit],
+    ) -> Result<Result<(Vec<Amendment>, WriteReport), Conflict>> {
+        if let Some(commit) = parts.last().filter(|commit| commit.is_resolution()) {
+            let message = "it resolves a conflict, which would return".to_owned();
+            return Ok(Err(create_conflict(commit.schema_version, None, message)));
+        }
+        let reader = TimelineReader::new(self, branch, timeline);
+        let mut reverter = Reverter {
+            writes: WriteReader { history: self, branch, reader: &reader },
+            part_ids: parts.iter().map(Commit::id).collect(),
+            copies: Vec::new(),
+            skipped: Vec::new(),
+            conflict: None,
+        };
+        let mut amendments = Vec::new();
+        // A stashed move of another commit's row is not a write of this one.
+        for part in parts.iter().filter(|part| !part.moves_rows()) {
+            let Some(stamp) = reader.find_commit_near(&part.id(), u64::MAX)? else { continue };
+            for mut amendment in invert_commit(part) {
+                if part.id() == amendment.target || !reverter.part_ids.contains(&amendment.target) {
+                    reverter.remove_ineffective_writes(&stamp, &mut amendment)?;
+                    amendments.extend((!amendment.writes.tables.is_empty()).then_some(amendment));
+                }
+            }
+        }
+        let Reverter { copies, skipped, conflict, .. } = reverter;
+        amendments.extend(copies);
+        let report = WriteReport { skipped, ..WriteReport::default() };
+        Ok(conflict.map_or(Ok((amendments, report)), Err))
+    }
+}
+
+/// Returns the amendments that undo every write and amendment of `commit`.
+fn invert_commit(commit: &Commit) -> impl Iterator<Item = Amendment> {
+    let retract = |writes| Amendment::new(commit.id(), AmendmentKind::Retract, writes);
+    let invert = |amendment: &Amendment| {
+        let kind = match amendment.kind {
+            AmendmentKind::Retract => AmendmentKind::Restore,
+            AmendmentKind::Restore => AmendmentKind::Retract,
+            AmendmentKind::Confirm => return None,
+        };
+        Some(Amendment { kind, ..amendment.clone() })
+    };
+    commit.changesets.iter().map(retract).chain(commit.amendments.iter().filter_map(invert))
+}
+
+fn create_conflict(version: SchemaVersion, row: Option<RowId>, message: String) -> Conflict {
+    let (columns, consequences, causes) = Default::default();
+    let (kind, rows) = (ConflictKind::Undone, Vec::from_iter(row));
+    Conflict { version, kind, rows, columns, message, consequences, causes }
+}
+
+struct Reverter<'a> {
+    writes: WriteReader<'a>,
+    part_ids: HashSet<CommitId>,
+    /// The retractions of the copies of inserts that have moved to other content keys.
+    copies: Vec<Amendment>,
+    skipped: Vec<WriteId>,
+    /// The first reason to refuse the revert.
+    conflict: Option<Conflict>,
+}
+
+/// The writes of the commit `target` to one table, whose status the reverted commit `part` has set.
+struct RevertedWrites<'a> {
+    part: &'a Stamp,
+    target: &'a Stamp,
+    /// What the revert does to them.
+    kind: AmendmentKind,
+    version: SchemaVersion,
+    table: &'a TableSchema,
+}
+
+impl Reverter<'_> {
+    /// Removes the writes from `amendment` whose status is no longer the one that `part` gave them.
+    fn remove_ineffective_writes(&mut self, part: &Stamp, amendment: &mut Amendment) -> Result<()> {
+        let WriteReader { history, branch, reader } = self.writes;
+        let Amendment { target, kind, writes: Changeset { version, tables } } = amendment;
+        let Some(target) = reader.find_commit_near(target, part.position)? else { return Ok(()) };
+        let schema = history.get_schema(branch, *version)?;
+        for (table, writes) in tables.iter_mut() {
+            let table = get_table(&schema, *table)?;
+            let reverted =
+                RevertedWrites { part, target: &target, kind: *kind, version: *version, table };
+            match writes {
+                TableWrites::Rows(writes) => {
+                    for write in std::mem::take(writes) {
+                        writes.extend(self.select_effective_write(&reverted, write)?);
+                    }
+                }
+                TableWrites::Bulk(write) => self.edit_bulk_write(&reverted, write)?,
+            }
+        }
+        tables.retain(|(_, writes)| match writes {
+            TableWrites::Rows(writes) => !writes.is_empty(),
+            TableWrites::Bulk(it) => {
+                it.before.root_hash() != it.after.root_hash() || it.has_listed_keys()
+            }
+        });
+        Ok(())
+    }
+
+    /// Applies [`Self::select_effective_write`] to the keys that other commits have written or amended.
+    fn edit_bulk_write(&mut self, reverted: &RevertedWrites, bulk: &mut BulkWrite) -> Result<()> {
+        let (nodes, table) = (self.writes.reader.nodes, reverted.table);
+        let mut others = Vec::new();
+        visit_entries(nodes, self.writes.branch, reverted.target.position, |entry| {
+            for (stamp, commit) in entry.list_stamped_commits() {
+                if stamp.descends_from(reverted.target) && stamp.id != reverted.part.id {
+                    let changesets = commit.list_affected_changesets();
+                    let tables = changesets
+                        .filter(|it| it.version == reverted.version)
+                        .flat_map(|it| &it.tables);
+                    others.extend(tables.filter(|it| it.0 == table.id).map(|it| it.1.clone()));
+                }
+            }
+        })?;
+        let keys = others.iter().flat_map(|writes| writes.list_deltas(nodes, table));
+        let keys = keys.map(|item| Ok(item?.0)).collect::<Result<BTreeSet<Key>>>()?;
+        let (mut changes, mut entries) = (Vec::new(), Vec::new());
+        for key in keys {
+            let Some(write) = bulk.find_row_write(nodes, table, &key)? else { continue };
+            let before = read_row(nodes, table, &bulk.before, &key)?;
+            let (after, entry) = match self.select_effective_write(reverted, write.clone())? {
+                Some(selected) if selected == write => continue,
+                Some(RowWrite { delta, .. }) => {
+                    let mut entry = bulk.find_metadata(nodes, &key)?;
+                    if let Some(entry) = &mut entry {
+                        entry.rewritten_columns =
+                            delta.select_written_columns(&entry.rewritten_columns);
+                    }
+                    (delta.apply(table, &key, before)?, entry)
+                }
+                None => (before, None),
+            };
+            entries.push(Edit { key: key.0.clone(), value: entry.map(|it| it.to_bytes()) });
+            changes.push(RowChange { key, before: None, after });
+        }
+        bulk.after = edit_rows(nodes, table, &bulk.after, changes)?;
+        let keys = bulk.metadata.as_mut().unwrap_or(&mut bulk.key_updates);
+        *keys = keys.apply(nodes, &entries)?;
+        Ok(persist_trees(nodes, [&bulk.after].into_iter().chain(bulk.list_key_trees()))?)
+    }
+
+    /// Returns the part of `write` that the revert amends.
+    fn select_effective_write(
+        &mut self,
+        reverted: &RevertedWrites,
+        mut write: RowWrite,
+    ) -> Result<Option<RowWrite>> {
+        let RevertedWrites { part, target: commit, kind, version, table } = *reverted;
+        let row = RowId { table: table.id, key: write.key.clone() };
+        let key = self.writes.read_key(version, &row, commit.position)?;
+        let mut columns = Vec::new();
+        for target in list_targets(version, table.id, &write) {
+            let history = key.select_target(table, target.column);
+            let Some(original) = history.list_writes().find(|it| it.stamp == *commit) else {
+                continue;
+            };
+            // Whether the write has the status that the revert takes from it.
+            let has_status = |has_seen: &dyn Fn(&Stamp) -> bool| {
+                history.is_effective(original, has_seen) == (kind == AmendmentKind::Retract)
+            };
+            let is_part = |stamp: &Stamp| self.part_ids.contains(&stamp.id);
+            if has_status(&|it| part.descends_from(it) && !is_part(it))
+                || !has_status(&|it| part.includes(it) || is_part(it))
+            {
+                continue;
+            }
+            if !has_status(&|_| true) {
+                if !self.retract_copy(original, &target)? {
+                    self.skipped.push(WriteId { commit: commit.id, target });
+                }
+                continue;
+            }
+            let column = target.column.and_then(|id| table.get_column(id));
+            let is_later = |it: &&DecodedWrite| it.stamp.descends_from(part) && !is_part(&it.stamp);
+            if column.is_none_or(|column| column.merge_rule.is_none())
+                && let Some(later) = history.list_effective(|_| true).into_iter().rfind(is_later)
+            {
+                let subject = column.map_or("the key", |column| &column.name);
+                let message = format!(
+                    "commit {:.12} has since written {subject} of row {} of {}",
+                    later.stamp.id,
+                    table.format_key(&row.key),
+                    table.name
+                );
+                self.conflict.get_or_insert(create_conflict(version, Some(row.clone()), message));
+            }
+            columns.push(target.column);
+        }
+        if let (false, RowDelta::Update(cells)) = (columns.contains(&None), &mut write.delta) {
+            cells.retain(|cell| columns.contains(&Some(cell.column)));
+        }
+        if let Some(metadata) = &mut write.metadata {
+            metadata.parents.clear();
+            metadata
+                .operation_indexes
+                .retain(|(column, _)| column.is_none() || columns.contains(column));
+        }
+        Ok((!columns.is_empty()).then_some(write))
+    }
+
+    /// If `insert` has moved to another content key, retracts its copy there and returns `true`.
+    fn retract_copy(&mut self, insert: &DecodedWrite, target: &WriteTarget) -> Result<bool> {
+        if target.column.is_some() || insert.get_inserted_row().is_none() {
+            return Ok(false);
+        }
+        let (version, position) = (target.version, insert.stamp.position);
+        let identity = compute_copy_identity(&target.row, insert.stamp.id);
+        let copy_count = self.copies.len();
+        for (stamp, row) in self.writes.reader.list_copies(version, &identity, position)? {
+            let key = WriteTarget::from_key(version, row.clone());
+            let history = self.writes.read_target(&key, stamp.position)?;
+            let effective = history.list_effective(|_| true);
+            let is_copy = |it: &&DecodedWrite| {
+                it.stamp == stamp && it.write.kind == WriteKind::Copy(identity)
+            };
+            let Some(copy) = effective.iter().copied().find(is_copy) else { continue };
+            if let Some(later) = effective.iter().find(|it| it.stamp.descends_from(&stamp)) {
+                let message =
+                    format!("commit {:.12} has since written its moved row", later.stamp.id);
+                self.conflict.get_or_insert(create_conflict(version, Some(key.row), message));
+            }
+            let writes =
+                Changeset::from_rows(version, &BTreeMap::from([(row, copy.write.clone())]));
+            self.copies.push(Amendment::new(stamp.id, AmendmentKind::Retract, &writes));
+        }
+        Ok(self.copies.len() > copy_count)
+    }
+}

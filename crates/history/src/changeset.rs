@@ -297,6 +297,14 @@ impl RowWrite {
         columns
     }
 
+    /// Returns what can be amended separately: each column of an update, or `None` for the whole write.
+    pub fn list_amendable_parts(&self) -> Vec<Option<ColumnId>> {
+        match self.get_inserted_bytes() {
+            Some(_) => vec![None],
+            None => self.delta.list_amendable_parts(),
+        }
+    }
+
     /// Returns whether this is an update of cells that all differed from the base for its author,
     /// so that an ancestor has written each of them at the same version.
     pub(crate) fn is_overwrite(&self) -> bool {

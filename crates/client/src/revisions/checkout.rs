@@ -378,7 +378,7 @@ impl<'a> RevisionReader<'a> {
                     &start,
                     &source.branch,
                     &commits,
-                    separation.as_ref(),
+                    (separation.as_ref(), separation.is_none()),
                     selection.version,
                 )?;
                 state.pins.extend(pins);
@@ -452,17 +452,18 @@ pub(crate) fn merge_selection(
     commits: &[Commit],
     version: SchemaVersion,
 ) -> Result<(Branch, Vec<ChunkHash>)> {
-    merge_and_separate_selection(factory, workspace, start, source, commits, None, version)
+    merge_and_separate_selection(factory, workspace, start, source, commits, (None, false), version)
 }
 
-/// Like [`merge_selection`], with the separating commits that `separation` asks for.
+/// Like [`merge_selection`], with the separating commits that `separation` asks for, and with
+/// [`MergeRequest::skips_guard`].
 fn merge_and_separate_selection(
     factory: &CommitFactory,
     workspace: &Workspace,
     start: &Branch,
     source: &Branch,
     commits: &[Commit],
-    separation: Option<&SeparationOptions>,
+    (separation, skips_guard): (Option<&SeparationOptions>, bool),
     version: SchemaVersion,
 ) -> Result<(Branch, Vec<ChunkHash>)> {
     let (upgrades, pins) = find_upgrades(
@@ -474,7 +475,14 @@ fn merge_and_separate_selection(
     )?;
     let history = workspace.get_history().allow_repetitions();
     let (upgrades, time) = (&upgrades[..], factory.get_time());
-    let request = MergeRequest { commits, upgrades, time, separation, ..MergeRequest::default() };
+    let request = MergeRequest {
+        commits,
+        upgrades,
+        time,
+        separation,
+        skips_guard,
+        ..MergeRequest::default()
+    };
     let merged = run_merge(&history, start, request)?;
     let branch = merged.map_err(|conflict| {
         let message = format!(

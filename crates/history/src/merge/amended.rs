@@ -146,6 +146,15 @@ impl AmendedWrite {
         self.amendments.last().is_some_and(|(stamp, _)| stamp.position >= position)
     }
 
+    /// Returns whether this write precedes `position`, and later commits have discarded or restored it.
+    pub fn has_changed_since(&self, position: u64) -> bool {
+        let was_retracted =
+            || self.get_status_in_view(|it| it.position < position) == WriteStatus::Retracted;
+        self.target.position < position
+            && self.is_amended_since(position)
+            && was_retracted() != (self.get_status() == WriteStatus::Retracted)
+    }
+
     /// Returns whether the key identifies another row, or none, without this write.
     pub fn is_replacing_row(&self) -> bool {
         self.column.is_none() || self.is_key_reuse
@@ -230,6 +239,7 @@ impl AmendmentReader<'_> {
                 debug_assert!(!write.amendments.is_empty(), "a longer scan lost an amendment");
             }
         }
+        writes.sort_by_key(|write| (write.target.position, write.column));
         self.mark_key_updates(&mut writes)?;
         Ok(writes)
     }
@@ -289,9 +299,9 @@ impl AmendmentReader<'_> {
             reader.list_bulk_amendments(version, table.id, first_position, skipped)?
         {
             for (target, kind, write) in amendments {
-                if let Some(delta) = write.find_delta(reader.nodes, table, key)? {
+                if let Some(write) = write.find_row_write(reader.nodes, table, key)? {
                     records
-                        .push((stamp.clone(), vec![(target, kind, delta.list_amendable_parts())]));
+                        .push((stamp.clone(), vec![(target, kind, write.list_amendable_parts())]));
                 }
             }
         }

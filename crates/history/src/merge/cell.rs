@@ -27,12 +27,11 @@ pub(crate) struct ColumnReference<'a> {
 
 impl DecodedWrite {
     pub fn new(table: &TableSchema, stamp: Stamp, write: RowWrite, is_bulk: bool) -> Result<Self> {
-        let row = match &write.delta {
-            RowDelta::Insert(row) | RowDelta::Delete(row) => {
-                Some(table.decode_row(&write.key, row)?)
-            }
-            RowDelta::Update(_) => None,
+        let encoded_row = match &write.delta {
+            RowDelta::Delete(row) => Some(row),
+            _ => write.get_inserted_bytes(),
         };
+        let row = encoded_row.map(|row| table.decode_row(&write.key, row)).transpose()?;
         Ok(Self { stamp, write, is_bulk, row })
     }
 
@@ -50,8 +49,30 @@ impl DecodedWrite {
         self.write.kind == WriteKind::Provisional
     }
 
+    /// Returns whether the write changes cells. One that replaces the whole row counts as an insert.
     pub fn is_update(&self) -> bool {
-        matches!(self.write.delta, RowDelta::Update(_))
+        self.row.is_none()
+    }
+
+    pub fn is_former_key(&self) -> bool {
+        self.write.kind == WriteKind::FormerKey
+    }
+
+    /// Returns whether the write takes a row from its key, or brings it to another one.
+    pub fn is_key_change(&self) -> bool {
+        self.write.kind.is_key_update()
+    }
+
+    /// Returns whether the row that had this key was deleted or has got another key.
+    pub fn is_row_removal(&self) -> bool {
+        self.is_counted_delete()
+            || self.is_former_key()
+            || (!self.is_update() && matches!(self.write.delta, RowDelta::Update(_)))
+    }
+
+    /// Returns whether the author had a migrated row underneath the key.
+    pub fn has_base_row(&self) -> bool {
+        self.write.observed_base.is_some()
     }
 
     /// Returns whether this is an insert, a delete, a reinsert or a part of a key change.
@@ -82,7 +103,7 @@ impl DecodedWrite {
 
     pub fn find_cell_change(&self, column: ColumnId) -> Option<&CellChange> {
         let RowDelta::Update(cells) = &self.write.delta else { return None };
-        cells.iter().find(|cell| cell.column == column)
+        cells.iter().find(|cell| cell.column == column && self.is_update())
     }
 
     /// Returns whether the write sets the cell or deletes it with its row.
@@ -91,11 +112,8 @@ impl DecodedWrite {
     }
 
     pub fn get_written_value(&self, at: ColumnReference) -> Option<&Value> {
-        match &self.write.delta {
-            RowDelta::Insert(_) => self.row.as_ref().map(|row| &row[at.index]),
-            RowDelta::Update(_) => self.find_cell_change(at.column.id).map(|cell| &cell.after),
-            RowDelta::Delete(_) => None,
-        }
+        let inserted = self.get_inserted_row().map(|row| &row[at.index]);
+        inserted.or_else(|| self.find_cell_change(at.column.id).map(|cell| &cell.after))
     }
 
     /// Returns the base cell that the author saw, for a column that it wrote or guarded.
@@ -118,12 +136,21 @@ pub(crate) struct Candidate {
     pub is_resolution: bool,
     pub value: Value,
     is_relative: bool,
+    /// Whether an insert wrote the value that is equal to each concurrent one, if the guard admits both.
+    is_plain_insert: bool,
 }
 
 impl Candidate {
     /// Returns the candidate for a base cell that no known write has set.
     pub fn from_computed_value(value: Value) -> Self {
-        Self { stamp: None, is_update: false, is_resolution: false, value, is_relative: true }
+        Self {
+            stamp: None,
+            is_update: false,
+            is_resolution: false,
+            value,
+            is_relative: true,
+            is_plain_insert: false,
+        }
     }
 
     /// Returns whether the value comes from a descendant of the newer `write`: from a resolution.
@@ -151,7 +178,7 @@ impl Inherited {
 
 /// The writes to one cell at one version that no other write at that version supersedes.
 pub(crate) struct CellHeads<'a> {
-    at: ColumnReference<'a>,
+    pub at: ColumnReference<'a>,
     pub heads: Vec<&'a DecodedWrite>,
 }
 
@@ -179,6 +206,9 @@ impl<'a> CellHeads<'a> {
                 is_update: head.is_update(),
                 is_resolution: head.write.kind.is_resolution(),
                 is_relative: head.write.relative_columns.contains(&self.at.column.id),
+                is_plain_insert: !head.is_update()
+                    && !head.write.kind.is_resolution()
+                    && !head.write.kind.is_legacy(),
             })
         };
         (self.heads.iter().filter_map(create_candidate).collect(), inherited)
@@ -209,6 +239,27 @@ impl<'a> CellHeads<'a> {
 
     pub fn find_greatest_value(&self) -> Option<Value> {
         self.heads.iter().filter_map(|head| head.get_written_value(self.at)).max().cloned()
+    }
+
+    /// Merges the heads, which the guard has admitted, with the base cell and the older-version writes
+    /// that produced it. Returns `None` for a conflict.
+    pub fn merge_admitted(&self, base: Option<&Value>, inherited: Inherited) -> Option<Value> {
+        if self.heads.is_empty() {
+            return base.cloned();
+        }
+        let (mut candidates, unseen) = self.list_candidates(inherited.candidates);
+        // An update supersedes the cell of an equal insert too, and of the base row that it becomes.
+        let supersedes_inserts =
+            self.at.column.merge_rule.is_none() && self.heads.iter().any(|head| head.is_update());
+        let is_explained = !unseen.is_empty()
+            || inherited.amended.iter().any(|it| it.is_stale_in_view(|it| self.has_seen(it)))
+            || (supersedes_inserts && !self.has_observed_row());
+        if let Some(base) = base.filter(|base| !is_explained && !self.has_observed(base)) {
+            candidates.push(Candidate::from_computed_value(base.clone()));
+        }
+        candidates.extend(unseen);
+        candidates.retain(|candidate| !(supersedes_inserts && candidate.is_plain_insert));
+        select_value(&candidates, self.at.column.merge_rule)
     }
 
     /// Merges the heads with the base cell and the older-version writes that produced it.
@@ -248,6 +299,7 @@ pub(super) fn select_untimed_value(values: [&Value; 2], rule: Option<MergeRule>)
         is_resolution: false,
         value: value.clone(),
         is_relative: false,
+        is_plain_insert: false,
     };
     select_value(&values.map(create_candidate), rule)
 }

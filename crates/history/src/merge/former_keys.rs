@@ -11,18 +11,7 @@ use super::existence::RowHeads;
 use super::key_writes::KeyWrites;
 use super::reinsert::has_unseen_removal_of_sources;
 use super::row::RowMerger;
-use crate::{Result, WriteKind};
-
-impl DecodedWrite {
-    pub(crate) fn is_former_key(&self) -> bool {
-        self.write.kind == WriteKind::FormerKey
-    }
-
-    /// Returns whether the row that had this key was deleted or has got another key.
-    pub(super) fn is_row_removal(&self) -> bool {
-        self.is_counted_delete() || self.is_former_key()
-    }
-}
+use crate::Result;
 
 /// Returns whether a key update is concurrent with another write to `row`, and no resolution has
 /// superseded both. `heads` are the newest of `writes`; one of the two may be at an older version.

@@ -15,6 +15,7 @@ mod counter;
 mod existence;
 mod former_keys;
 mod guard;
+mod guarded_row;
 mod head;
 mod inheritance;
 mod key_writes;
@@ -70,6 +71,7 @@ use self::write_check::WriteCheck;
 pub(crate) use self::writes::WriteReader;
 use crate::base_view::LineageView;
 use crate::effect::{BaseEffect, VersionEffect};
+use crate::stamp::find_heads;
 use crate::timeline::{
     Layer, RecordBlock, TimelineReader, list_commit_records, list_effect_records,
     list_entry_records,
@@ -120,6 +122,9 @@ pub struct MergeRequest<'a> {
     /// Whether a row that a late commit loses in a migration is a conflict; see
     /// [`Conflict::consequences`]. Unset, the commits count as accepted already.
     pub checks_late_commits: bool,
+    /// Whether the merge only repeats one that was accepted, perhaps by the rules of an earlier release.
+    /// It then reports a conflict only where the rows have no value.
+    pub skips_guard: bool,
     /// Whether to build [`Conflicted::branch`].
     pub keeps_conflicted_rows: bool,
     /// Whether to report more than [`MAX_CONFLICT_COUNT`] conflicts, to resolve all in one round.
@@ -227,6 +232,9 @@ impl History {
             map_batch(&stamped, stamped.len(), PARALLEL_ROW_COUNT, index_commit);
         let records = RecordBlock::concatenate(&records?);
         reader.incoming = Layer::new(records, entry.get_end_position());
+        let headers = stamped.iter().filter(|(_, commit)| commit.is_header()).map(|it| &it.0);
+        reader.incoming_headers = find_heads(headers, |stamp| stamp).into_iter().cloned().collect();
+        reader.skips_guard = request.skips_guard;
         reader.load_recovery_grafts(&entry)?;
         validate::validate_amendment_targets(&reader, &stamped)?;
 
@@ -465,8 +473,8 @@ impl Merger<'_> {
             true => RewoundRows::compute(self.history, self.reader, self.entry, version)?,
             false => None,
         };
-        let collisions =
-            self.request.separation.map(|it| Collisions::new(it.max_collision_count, self.entry));
+        let separation = self.request.separation.filter(|_| !self.history.uses_guard());
+        let collisions = separation.map(|it| Collisions::new(it.max_collision_count, self.entry));
         let rows = RowMerger {
             collisions: collisions.as_ref(),
             rewound: rewound.as_ref(),
@@ -500,13 +508,13 @@ impl Merger<'_> {
         let migrated = base.as_ref().map(|_| rebased.select_version(version));
         let (mut head, mut effects) = merger.merge(rebased, prepared_head)?;
         let colliding_rows = collisions.as_ref().map(Collisions::take_rows).unwrap_or_default();
-        let (moves, unmovable) = match self.request.separation {
+        let (moves, unmovable) = match separation {
             Some(options) => {
                 separation::plan_moves(&merger.rows, self.entry, &head, options, &colliding_rows)?
             }
             None => Default::default(),
         };
-        if let Some(options) = self.request.separation.filter(|_| !moves.is_empty()) {
+        if let Some(options) = separation.filter(|_| !moves.is_empty()) {
             if colliding_rows.len() <= options.max_collision_count {
                 self.separating_commits =
                     separation::create_commits(&merger.rows, self.entry, options, moves);
@@ -531,6 +539,7 @@ impl Merger<'_> {
         let check = WriteCheck { rows, entry, head: &head, max_conflict_count };
         if effects.is_ok()
             && let conflicts = match self.history.uses_guard() {
+                true if self.request.skips_guard => Vec::new(),
                 true => check.find_guard_conflicts(AffectedKeys {
                     rows,
                     migrated: migrated.as_ref(),
@@ -543,6 +552,7 @@ impl Merger<'_> {
             effects = Err(conflicts);
         }
         if effects.is_ok()
+            && !self.history.uses_guard()
             && let conflicts = check.find_repeated_increments()?
             && !conflicts.is_empty()
         {

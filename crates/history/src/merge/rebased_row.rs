@@ -34,7 +34,7 @@ impl RowMerger<'_> {
         let initial_writes =
             self.get_writes().select_all(self.version, table, &row_id.key, filter)?;
         if initial_writes.iter().any(|write| write.is_bulk || !write.is_update())
-            || initial_writes.iter().chain(incoming).any(DecodedWrite::is_former_key)
+            || initial_writes.iter().chain(incoming).any(DecodedWrite::is_structural)
         {
             return Ok(None);
         }
@@ -124,7 +124,10 @@ impl RowMerger<'_> {
             let seen_prefix = heads.get_seen_prefix();
             if first_position <= seen_prefix.max(version_position) {
                 let inherited = self.list_inherited(row, at.column.id, seen_prefix)?;
-                return Ok(heads.merge(Some(base), inherited));
+                return Ok(match self.history.uses_guard() {
+                    true => heads.merge_admitted(Some(base), inherited),
+                    false => heads.merge(Some(base), inherited),
+                });
             }
             let window_length = end_position - first_position;
             first_position = first_position.saturating_sub(window_length).max(seen_prefix);

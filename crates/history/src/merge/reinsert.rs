@@ -18,7 +18,7 @@ use crate::{Result, WriteKind};
 
 pub(super) fn is_reinsert(write: &DecodedWrite) -> bool {
     write.get_inserted_row().is_some()
-        && matches!(write.write.kind, WriteKind::Edit | WriteKind::KeyUpdate)
+        && (write.write.kind == WriteKind::Edit || write.write.kind.is_reusing_key())
         && write.write.observed_base.is_some()
 }
 
@@ -38,7 +38,8 @@ pub(super) fn find_concurrent_counters(
     let prefix = resets.iter().map(|it| it.stamp.ancestors.get_prefix()).min().unwrap_or(0);
     let Inherited { mut candidates, amended } = rows.list_inherited(row, at.column.id, prefix)?;
     candidates.retain(|candidate| !resets.iter().all(|it| candidate.is_seen_by(it)));
-    let is_explained = !candidates.is_empty()
+    let is_explained = rows.history.uses_guard()
+        || !candidates.is_empty()
         || amended.iter().any(|write| resets.iter().any(|it| write.is_stale_for(it)));
     candidates.retain(|candidate| !resets.iter().any(|it| candidate.is_seen_by(it)));
     let is_concurrent =
@@ -270,7 +271,7 @@ fn find_removal_of_sources(
 }
 
 /// Returns the rows of the previous version that the author of `write` saw underneath `row`.
-pub(super) fn list_observed_sources(
+pub(in crate::merge) fn list_observed_sources(
     rows: &RowMerger,
     write: &DecodedWrite,
     version: SchemaVersion,

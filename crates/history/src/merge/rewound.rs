@@ -16,7 +16,7 @@ use crate::changeset::read_row;
 use crate::effect::TreeEffect;
 use crate::history::get_table;
 use crate::timeline::TimelineReader;
-use crate::{Entry, History, Result, RowDelta, TableWrites};
+use crate::{AmendmentKind, Entry, History, Result, RowDelta, TableWrites};
 
 /// The amended rows of one version before the entry that starts at `position`.
 pub(crate) struct RewoundRows {
@@ -55,6 +55,8 @@ impl RewoundRows {
     ) -> Result<Option<Self>> {
         let branch = reader.branch;
         let amendments = incoming.commits.iter().flat_map(|accepted| &accepted.commit.amendments);
+        let amendments =
+            amendments.filter(|it| it.kind != AmendmentKind::Confirm || !history.uses_guard());
         let mut amendments = amendments.filter(|it| it.writes.version == version).peekable();
         if version > branch.get_version() || amendments.peek().is_none() {
             return Ok(None);

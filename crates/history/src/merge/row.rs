@@ -67,6 +67,9 @@ impl RowMerger<'_> {
         current: Option<&Row>,
         is_rebased: bool,
     ) -> Result<RowOutcome> {
+        if self.history.uses_guard() {
+            return self.merge_guarded_row(base, key, current, is_rebased);
+        }
         let (table, end_position) = (base.table, self.reader.branch.end_position);
         let row_id = RowId { table: table.id, key: key.clone() };
         let amendments = AmendmentReader { reader: self.reader, version: self.version, table, key };

@@ -10,7 +10,7 @@ use anabranch_table::{MergeRule, Row, TableSchema, Value};
 
 use super::cell::DecodedWrite;
 use super::counter::add_difference;
-use crate::{CellChange, RowDelta, WriteKind};
+use crate::{CellChange, RowDelta};
 
 /// Returns `current` with the `incoming` writes merged, or `None` if that depends on earlier writes.
 /// `base` is the row's base with its digest, which the merge has not changed.
@@ -21,12 +21,12 @@ pub(super) fn merge_updates(
     incoming: &[DecodedWrite],
 ) -> Option<Row> {
     let mut row = current.clone();
-    for DecodedWrite { stamp, write, is_bulk, .. } in incoming {
+    for decoded @ DecodedWrite { stamp, write, is_bulk, .. } in incoming {
         let RowDelta::Update(cells) = &write.delta else { return None };
         let observed_digest = write.observed_base.as_ref().map(|base| &base.digest);
         if *is_bulk
             || write.kind.is_resolution()
-            || write.kind == WriteKind::FormerKey
+            || decoded.is_structural()
             || observed_digest != base.map(|(_, digest)| digest)
         {
             return None;

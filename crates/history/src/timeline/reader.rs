@@ -72,6 +72,10 @@ pub(crate) struct TimelineReader<'a> {
     pub allows_repetitions: bool,
     /// The records of the incoming commits.
     pub incoming: Layer,
+    /// The newest of the incoming log entries. Their logs have merged all commits that they include.
+    pub incoming_headers: Vec<Stamp>,
+    /// See [`crate::MergeRequest::skips_guard`].
+    pub skips_guard: bool,
     /// The grafts of lost commits that one of the incoming commits may not have seen.
     pub recovery_grafts: Vec<RecoveryGraft>,
     /// The budget of the merge that the lookups belong to.
@@ -86,6 +90,8 @@ impl<'a> TimelineReader<'a> {
             branch,
             timeline,
             incoming: Layer::default(),
+            incoming_headers: Vec::new(),
+            skips_guard: false,
             recovery_grafts: Vec::new(),
             allows_repetitions: history.allows_repetitions,
             budget: MemoryBudget::new(history.max_merge_size),

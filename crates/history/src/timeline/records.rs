@@ -43,7 +43,7 @@ use crate::{
     TableWrites, WriteKind,
 };
 
-/// The target, the kind and [`crate::RowDelta::list_amendable_parts`] of an amendment of one row.
+/// The target, the kind and [`crate::RowWrite::list_amendable_parts`] of an amendment of one row.
 pub(super) type RowAmendment = (CommitId, AmendmentKind, Vec<Option<ColumnId>>);
 
 /// The target, the kind and the trees before and after an amended bulk write.
@@ -284,7 +284,7 @@ fn list_amendment_records(stamp: &Stamp, commit: &Commit, records: &mut RecordBl
             match table_writes {
                 TableWrites::Rows(row_writes) => {
                     for write in row_writes {
-                        let amendment = (target, kind, write.delta.list_amendable_parts());
+                        let amendment = (target, kind, write.list_amendable_parts());
                         listed.entry(encode_subject(Some(&write.key))).or_default().push(amendment);
                     }
                 }

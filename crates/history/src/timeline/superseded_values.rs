@@ -29,7 +29,9 @@ impl WriteList {
     /// Adds `write`, and returns the number of bytes that this frees.
     pub fn add_write(&mut self, stamp: Stamp, write: RowWrite) -> usize {
         let mut freed_size = 0;
-        if let RowDelta::Update(cells) = &write.delta {
+        if let RowDelta::Update(cells) = &write.delta
+            && write.get_inserted_bytes().is_none()
+        {
             let is_final =
                 write.kind != WriteKind::Provisional && !self.amended_commits.contains(&stamp.id);
             for cell in cells {

@@ -8,16 +8,23 @@
 #![allow(dead_code, reason = "the rules that use these lookups are not complete")]
 
 mod affected_keys;
+mod key_check;
+mod moved_inserts;
+mod older_versions;
 mod path;
 mod references;
 mod retired_sources;
 mod sources;
 mod target_history;
+mod violation;
+mod window;
 
 pub(super) use self::affected_keys::AffectedKeys;
+pub(super) use self::key_check::{DELETE_REASON, RowFindings};
 pub(crate) use self::target_history::KeyHistory;
 #[allow(unused_imports)]
 pub(crate) use self::target_history::TargetHistory;
+pub(super) use self::window::{ReadExtent, find_least_prefix};
 use super::write_check::WriteCheck;
 use crate::{Conflict, Result};
 

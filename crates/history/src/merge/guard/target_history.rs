@@ -18,8 +18,39 @@ use crate::{Result, WriteTarget};
 pub(crate) struct KeyHistory {
     /// In position order, in effect or not.
     pub writes: Vec<DecodedWrite>,
-    /// The amendments. A target can precede `writes`.
+    /// In the order of their positions and columns. A target can precede `writes`.
     pub amended: Vec<AmendedWrite>,
+}
+
+/// One commit's write to one key or cell.
+#[derive(Clone, Copy)]
+pub(crate) struct TargetWrite<'a> {
+    pub write: &'a DecodedWrite,
+    /// The updated column, or `None` for the key.
+    pub column: Option<ColumnId>,
+    pub amended: Option<&'a AmendedWrite>,
+}
+
+impl<'a> TargetWrite<'a> {
+    pub fn get_stamp(&self) -> &'a Stamp {
+        &self.write.stamp
+    }
+
+    /// Returns whether the write is in effect after the merge.
+    pub fn is_effective(&self) -> bool {
+        self.is_effective_in(|_| true)
+    }
+
+    /// Returns whether the write is in effect in the state that the commit `author` produced.
+    pub fn is_effective_for(&self, author: &Stamp) -> bool {
+        self.is_effective_in(|stamp| author.includes(stamp))
+    }
+
+    fn is_effective_in(&self, has_seen: impl Fn(&Stamp) -> bool) -> bool {
+        let is_retracted =
+            |it: &AmendedWrite| it.get_status_in_view(&has_seen) == WriteStatus::Retracted;
+        has_seen(self.get_stamp()) && !self.amended.is_some_and(is_retracted)
+    }
 }
 
 /// The writes to one key or cell, from some position on.
@@ -39,18 +70,43 @@ impl WriteReader<'_> {
         row: &RowId,
         first_position: u64,
     ) -> Result<Arc<KeyHistory>> {
+        let filter = WriteFilter::from_position(first_position);
+        self.select_key(version, row, filter).map(Arc::new)
+    }
+
+    /// Like [`Self::read_key`], but a large value that an update has superseded may read as NULL.
+    pub(super) fn read_key_for_guard(
+        &self,
+        key: &WriteTarget,
+        first_position: u64,
+    ) -> Result<KeyHistory> {
+        let filter = WriteFilter::from_position(first_position);
+        self.select_key(
+            key.version,
+            &key.row,
+            WriteFilter { drops_superseded_values: true, ..filter },
+        )
+    }
+
+    fn select_key(
+        &self,
+        version: SchemaVersion,
+        row: &RowId,
+        filter: WriteFilter,
+    ) -> Result<KeyHistory> {
         let schema = self.history.get_schema(self.branch, version)?;
         let table = get_table(&schema, row.table)?;
         let read_amended =
             |position| list_amended_writes(self.reader, version, table, &row.key, position);
-        let mut amended = read_amended(first_position)?;
-        let position = amended.iter().map(|it| it.target.position).fold(first_position, u64::min);
-        if position < first_position {
-            amended = read_amended(position)?;
+        let mut amended = read_amended(filter.first_position)?;
+        let targets = amended.iter().map(|it| it.target.position);
+        let first_position = targets.fold(filter.first_position, u64::min);
+        if first_position < filter.first_position {
+            amended = read_amended(first_position)?;
         }
-        let filter = WriteFilter::from_position(position);
-        let writes = self.select_all(version, table, &row.key, filter)?;
-        Ok(Arc::new(KeyHistory { writes, amended }))
+        let writes =
+            self.select_all(version, table, &row.key, WriteFilter { first_position, ..filter })?;
+        Ok(KeyHistory { writes, amended })
     }
 
     /// Like [`Self::read_key`], for one key or cell.
@@ -80,6 +136,74 @@ impl KeyHistory {
         let targets = self.writes.iter().flat_map(DecodedWrite::list_target_columns);
         targets.flatten().sorted().dedup().collect()
     }
+
+    /// Returns the inserts, deletes, reinserts and key changes, in effect or not.
+    pub fn list_key_writes(&self) -> impl Iterator<Item = TargetWrite<'_>> {
+        self.writes.iter().filter(|it| it.is_structural()).map(|it| self.get_write(it, None))
+    }
+
+    /// Returns each cell of each update, in effect or not.
+    pub fn list_cell_writes(&self) -> impl Iterator<Item = TargetWrite<'_>> {
+        self.writes.iter().filter(|it| !it.is_structural()).flat_map(|it| self.split_write(it))
+    }
+
+    /// Returns the parts of `write` that address one target each.
+    pub fn split_write<'a>(
+        &'a self,
+        write: &'a DecodedWrite,
+    ) -> impl Iterator<Item = TargetWrite<'a>> {
+        write.list_target_columns().into_iter().map(move |column| self.get_write(write, column))
+    }
+
+    fn get_write<'a>(
+        &'a self,
+        write: &'a DecodedWrite,
+        column: Option<ColumnId>,
+    ) -> TargetWrite<'a> {
+        TargetWrite { write, column, amended: self.find_amended(&write.stamp, column) }
+    }
+
+    fn find_amended(&self, commit: &Stamp, column: Option<ColumnId>) -> Option<&AmendedWrite> {
+        let start = self.amended.partition_point(|it| it.target.position < commit.position);
+        let mut own =
+            self.amended[start..].iter().take_while(|it| it.target.position == commit.position);
+        own.find(|it| it.get_target_column() == column)
+    }
+
+    fn list_amended(
+        &self,
+        column: Option<ColumnId>,
+    ) -> impl Iterator<Item = &AmendedWrite> + Clone {
+        self.amended.iter().filter(move |it| it.get_target_column() == column)
+    }
+
+    fn list_head_commits(&self, column: Option<ColumnId>) -> Vec<&Stamp> {
+        let writing = self.writes.iter().filter(|it| it.has_target(column)).map(|it| &it.stamp);
+        let amending = self.list_amended(column).flat_map(AmendedWrite::list_commits);
+        let mut stamps = Vec::from_iter(writing.chain(amending));
+        stamps.sort_by_key(|stamp| stamp.position);
+        stamps.dedup_by_key(|stamp| stamp.position);
+        find_heads(stamps.into_iter(), |stamp| stamp)
+    }
+
+    /// Returns the writes to one target on which authors disagree, each with one of those authors.
+    pub(super) fn list_disputes(
+        &self,
+        column: Option<ColumnId>,
+        is_sum: bool,
+    ) -> Vec<(&AmendedWrite, &Stamp)> {
+        let needs_heads = !is_sum && self.list_amended(column).next().is_some();
+        let heads = if needs_heads { self.list_head_commits(column) } else { Vec::new() };
+        let mut disputes = Vec::new();
+        for write in self.list_amended(column) {
+            if write.get_status() == WriteStatus::Disputed {
+                disputes.push((write, &write.target));
+            }
+            let stale = heads.iter().filter(|head| write.is_stale_in_view(|it| head.includes(it)));
+            disputes.extend(stale.map(|head| (write, *head)));
+        }
+        disputes
+    }
 }
 
 impl TargetHistory {
@@ -95,19 +219,17 @@ impl TargetHistory {
 
     /// Returns the amended writes, which can precede [`Self::list_writes`].
     pub fn list_amended(&self) -> impl Iterator<Item = &AmendedWrite> + Clone {
-        self.key.amended.iter().filter(|it| it.get_target_column() == self.column)
+        self.key.list_amended(self.column)
     }
 
     /// Returns the amendments of `write`, if it has any.
     pub fn find_amended(&self, write: &DecodedWrite) -> Option<&AmendedWrite> {
-        self.list_amended().find(|it| it.target.position == write.stamp.position)
+        self.key.find_amended(&write.stamp, self.column)
     }
 
     /// Returns whether `write` is in effect for an author who had the commits that `has_seen` accepts.
     pub fn is_effective(&self, write: &DecodedWrite, has_seen: impl Fn(&Stamp) -> bool) -> bool {
-        let is_retracted =
-            |it: &AmendedWrite| it.get_status_in_view(&has_seen) == WriteStatus::Retracted;
-        has_seen(&write.stamp) && !self.find_amended(write).is_some_and(is_retracted)
+        self.key.get_write(write, self.column).is_effective_in(has_seen)
     }
 
     /// Returns the writes that [`Self::is_effective`] accepts, superseded ones too, in position order.
@@ -122,23 +244,13 @@ impl TargetHistory {
 
     /// Returns the commits that write or amend the target, and that no other such commit descends from.
     pub fn list_head_commits(&self) -> Vec<&Stamp> {
-        let amending = self.list_amended().flat_map(AmendedWrite::list_commits);
-        let mut stamps = Vec::from_iter(self.list_writes().map(|it| &it.stamp).chain(amending));
-        stamps.sort_by_key(|stamp| stamp.position);
-        stamps.dedup_by_key(|stamp| stamp.position);
-        find_heads(stamps.into_iter(), |stamp| stamp)
+        self.key.list_head_commits(self.column)
     }
 
     /// Returns whether authors disagree on a write. That is so if concurrent amendments differ, or if
     /// one of [`Self::list_head_commits`] had the write with another status. The increments of a
     /// `MERGE SUM` cell do not build on each other, so only the former applies to them.
     pub fn is_disputed(&self) -> bool {
-        let mut amended = self.list_amended().peekable();
-        let needs_heads = amended.peek().is_some() && !self.is_sum;
-        let heads = if needs_heads { self.list_head_commits() } else { Vec::new() };
-        amended.any(|write| {
-            write.get_status() == WriteStatus::Disputed
-                || heads.iter().any(|head| write.is_stale_in_view(|it| head.includes(it)))
-        })
+        !self.key.list_disputes(self.column, self.is_sum).is_empty()
     }
 }

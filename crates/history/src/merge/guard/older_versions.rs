@@ -1,0 +1,421 @@
+//! Rules 3, 4 and 6 on the keys that a row had at older versions, and the rules on its base row.
+//!
+//! A migrated row is the same row as its source. So the writes to each key on its path count as if they
+//! were to its present key.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anabranch_table::{ColumnId, MergeRule, RowId, SchemaVersion};
+use itertools::Itertools;
+
+use super::key_check::{KeyCheck, list_removals};
+use super::target_history::{KeyHistory, TargetWrite};
+use super::violation::{Rule, Violation, Witness};
+use crate::merge::cell::{ColumnReference, DecodedWrite};
+use crate::merge::reinsert::list_observed_sources;
+use crate::merge::row::RowMerger;
+use crate::stamp::{Stamp, find_heads};
+use crate::{Result, WriteTarget};
+
+/// How the row under a key differs from the one that an author had, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RowChange {
+    None,
+    /// Only inserts were added. They are equal to the author's row, if there was one.
+    Inserted,
+    /// Only deletes were added.
+    Deleted,
+    Replaced,
+}
+
+impl RowChange {
+    fn combine(self, other: Self) -> Self {
+        if self == other || self.min(other) == Self::None {
+            self.max(other)
+        } else {
+            Self::Replaced
+        }
+    }
+}
+
+/// A key that a row had at an older version.
+#[derive(Clone)]
+struct OlderKey {
+    key: WriteTarget,
+    /// Pairs of a column of the present row and of the column of this key that it continues.
+    columns: Vec<(ColumnId, ColumnId)>,
+    history: Arc<KeyHistory>,
+}
+
+impl OlderKey {
+    /// Returns the column of the present row that the cell `write` reaches.
+    fn find_column(&self, write: &TargetWrite) -> Option<ColumnId> {
+        self.columns.iter().find(|it| Some(it.1) == write.column).map(|it| it.0)
+    }
+
+    /// Returns the writes to the key that are in effect either now or for the author `stamp`.
+    fn list_changed_key_writes(&self, stamp: &Stamp) -> Vec<TargetWrite<'_>> {
+        let writes = self.history.list_key_writes();
+        writes.filter(|it| it.is_effective() != it.is_effective_for(stamp)).collect()
+    }
+
+    /// Returns the updates of the last row that had the key, in effect or not.
+    fn list_updates(&self) -> impl Iterator<Item = TargetWrite<'_>> {
+        let key_writes = self.history.list_key_writes().filter(TargetWrite::is_effective);
+        let removals = list_removals(&key_writes.collect_vec());
+        let updates = self.history.list_cell_writes();
+        updates.filter(move |it| removals.iter().all(|by| by.is_effective_for(it.get_stamp())))
+    }
+
+    fn get_change(&self, stamp: &Stamp) -> RowChange {
+        let classify = |it: &TargetWrite| match it.write.is_delete() {
+            _ if !it.is_effective() || it.write.is_key_change() => RowChange::Replaced,
+            true => RowChange::Deleted,
+            false if it.write.is_row_removal() => RowChange::Replaced,
+            false => RowChange::Inserted,
+        };
+        let writes = self.list_changed_key_writes(stamp);
+        writes.iter().map(classify).fold(RowChange::None, RowChange::combine)
+    }
+}
+
+/// Reads the older keys of one row, each once.
+struct PathReader<'a> {
+    rows: &'a RowMerger<'a>,
+    first_position: u64,
+    histories: BTreeMap<WriteTarget, Arc<KeyHistory>>,
+}
+
+impl PathReader<'_> {
+    /// Returns the key `source` from which the migration to the version of `newer` has made that row.
+    fn read_source(&mut self, newer: &OlderKey, source: RowId) -> Result<OlderKey> {
+        let RowMerger { history, branch, .. } = *self.rows;
+        let (version, table) = (newer.key.version, newer.key.row.table);
+        let lineage_map = &history.get_record(branch, version)?.lineage_map;
+        let continue_column = |&(present, column): &(ColumnId, ColumnId)| {
+            let copied = lineage_map.find_copied_column(table, column, source.table);
+            Some((present, copied.or((source.table == table).then_some(column))?))
+        };
+        let columns = newer.columns.iter().filter_map(continue_column).collect();
+        let key = WriteTarget::from_key(SchemaVersion(version.0 - 1), source);
+        if !self.histories.contains_key(&key) {
+            let mut read = KeyHistory::default();
+            if self.first_position < self.rows.older_write_end_position {
+                read = self.rows.get_writes().read_key_for_guard(&key, self.first_position)?;
+                read.writes.retain(|write| !write.is_provisional());
+            }
+            self.histories.insert(key.clone(), Arc::new(read));
+        }
+        Ok(OlderKey { history: self.histories[&key].clone(), key, columns })
+    }
+
+    /// Adds to `path` the keys that the author of `write` had underneath `newer`, and returns how their
+    /// row has changed. A row with several sources is the same while one of them remains.
+    fn trace_seen_row(
+        &mut self,
+        write: &DecodedWrite,
+        newer: &OlderKey,
+        path: &mut Vec<OlderKey>,
+    ) -> Result<RowChange> {
+        let (WriteTarget { version, row, .. }, mut changes) = (&newer.key, Vec::new());
+        for source in list_observed_sources(self.rows, write, *version, row)? {
+            let source = self.read_source(newer, source)?;
+            path.push(source.clone());
+            let mut older = self.trace_seen_row(write, &source, path)?;
+            // A key can have had a row at an older version that the author's row does not come from.
+            if older > RowChange::Inserted
+                && self.rows.is_independent_row(write, source.key.version, &source.key.row)?
+            {
+                older = RowChange::None;
+            }
+            changes.push(source.get_change(&write.stamp).combine(older));
+        }
+        Ok(changes.into_iter().min().unwrap_or(RowChange::None))
+    }
+
+    /// Adds to `path` the keys from which the base row `newer` comes now.
+    fn trace_base_row(&mut self, newer: &OlderKey, path: &mut Vec<OlderKey>) -> Result<()> {
+        let WriteTarget { version, row, .. } = &newer.key;
+        if let Some(state) = self.rows.branch.versions.get(version)
+            && !state.get_base_tree(row.table).contains_key(self.rows.reader.nodes, &row.key)?
+        {
+            return Ok(());
+        }
+        let sources = self.rows.get_lineage().list_sources(*version, row)?;
+        for source in sources.into_iter().filter(|source| !source.is_one_of_identical) {
+            let source = self.read_source(newer, source.row)?;
+            path.push(source.clone());
+            self.trace_base_row(&source, path)?;
+        }
+        Ok(())
+    }
+}
+
+impl RowMerger<'_> {
+    /// Returns the cells of older versions that `column` of the base row `key` continues.
+    pub(in crate::merge) fn list_older_cells(
+        &self,
+        key: &WriteTarget,
+        column: ColumnId,
+    ) -> Result<Vec<WriteTarget>> {
+        let mut reader =
+            PathReader { rows: self, first_position: u64::MAX, histories: BTreeMap::new() };
+        let (columns, mut path) = (vec![(column, column)], Vec::new());
+        reader.trace_base_row(
+            &OlderKey { key: key.clone(), columns, history: Arc::default() },
+            &mut path,
+        )?;
+        Ok(path
+            .iter()
+            .filter_map(|it| Some(it.key.with_column(Some(it.columns.first()?.1))))
+            .collect())
+    }
+}
+
+impl<'a> KeyCheck<'a> {
+    /// Checks the writes at `first_position` or later against the older versions.
+    pub(super) fn check_older_versions(&mut self, first_position: u64) -> Result<()> {
+        if self.key.version.0 <= 1 {
+            return Ok(());
+        }
+        let is_unchecked = |write: &TargetWrite| {
+            let observed = write.write.write.observed_base.as_ref().map(|base| &base.digest);
+            let (stamp, digest) = (write.get_stamp(), self.base.map(|(_, digest)| digest));
+            stamp.position >= first_position
+                && (observed != digest
+                    || (digest.is_some()
+                        && stamp.ancestors.get_prefix() < self.rows.older_write_end_position))
+        };
+        let key_writes = self.key_writes.iter().copied().filter(is_unchecked).collect_vec();
+        let mut updates = self.list_newest_updates();
+        updates.retain(|it| is_unchecked(it) && it.write.has_base_row());
+        let prefixes =
+            key_writes.iter().chain(&updates).map(|it| it.get_stamp().ancestors.get_prefix());
+        let Some(first_position) = prefixes.min() else { return Ok(()) };
+
+        let mut reader = PathReader { rows: self.rows, first_position, histories: BTreeMap::new() };
+        let columns = self.table.columns.iter().map(|column| (column.id, column.id)).collect();
+        let present = OlderKey { key: self.key.clone(), columns, history: Arc::default() };
+        let mut base_path = Vec::new();
+        if !key_writes.is_empty() {
+            reader.trace_base_row(&present, &mut base_path)?;
+        }
+        for write in key_writes.iter().chain(&updates).copied() {
+            let mut path = Vec::new();
+            let change = reader.trace_seen_row(write.write, &present, &mut path)?;
+            match write.column {
+                Some(column) => self.check_update(write, column, change, &path)?,
+                None if write.write.has_base_row() => {
+                    self.check_key_write(write, change, &path, &base_path)?
+                }
+                None => self.check_late_insert(write, &base_path)?,
+            }
+        }
+        if key_writes.iter().any(|write| write.write.is_row_removal() || write.write.is_delete()) {
+            self.check_removed_base_row(&base_path)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the newest updates in effect of each cell of the row that has the key.
+    fn list_newest_updates(&self) -> Vec<TargetWrite<'a>> {
+        let updates = self.history.list_cell_writes().filter(TargetWrite::is_effective);
+        let updates = updates.filter(|it| self.list_later_removals(*it).is_empty());
+        let cells = updates.sorted_by_key(|it| it.column).collect_vec();
+        let cells = cells.chunk_by(|left, right| left.column == right.column);
+        cells.flat_map(|cell| find_heads(cell.iter(), |it| it.get_stamp())).copied().collect()
+    }
+
+    /// Reports that the base row is not the one that the author of `write` had, or lacked.
+    fn report_base_row<'b>(
+        &mut self,
+        rule: Rule,
+        write: TargetWrite<'b>,
+        path: impl IntoIterator<Item = &'b OlderKey>,
+    ) -> Result<()> {
+        let mut violation =
+            Violation::new(rule, [write.into()]).with_causes([self.key.with_column(write.column)]);
+        violation.depends_on_base = true;
+        for older in path {
+            let changed = older.list_changed_key_writes(write.get_stamp());
+            violation.causes.push(older.key.clone());
+            violation.witnesses.extend(changed.into_iter().map(Witness::from));
+        }
+        self.report(violation)
+    }
+
+    /// Rules 3 and 6: the updated row still exists, and the older writes that `update` overwrote have
+    /// the status that they had for its author.
+    fn check_update(
+        &mut self,
+        update: TargetWrite,
+        column: ColumnId,
+        change: RowChange,
+        path: &[OlderKey],
+    ) -> Result<()> {
+        if self.base.is_none() || change > RowChange::Inserted {
+            return self.report_base_row(Rule::Delete, update, path);
+        }
+        let rule = self.table.get_column(column).and_then(|column| column.merge_rule);
+        for older in path.iter().filter(|_| rule != Some(MergeRule::Sum)) {
+            let cell = older.columns.iter().find(|it| it.0 == column).map(|it| it.1);
+            for amended in
+                older.history.amended.iter().filter(|it| cell.is_some() && it.column == cell)
+            {
+                // Under a merge rule, a revert may retract a write that the update has superseded.
+                let is_superseded =
+                    |stamp: &Stamp| rule.is_some() && stamp.includes(update.get_stamp());
+                if amended.is_stale_for(update.write)
+                    && !amended.list_retractions().into_iter().any(is_superseded)
+                {
+                    let witnesses = [update.into(), Witness::from_amended(amended)];
+                    self.report(Violation::new(Rule::Cell(column), witnesses))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The base row is the one that the author of the insert, delete or key change `write` had, which
+    /// has `path`. Only a delete also merges with the removal of that row.
+    fn check_key_write(
+        &mut self,
+        write: TargetWrite,
+        change: RowChange,
+        path: &[OlderKey],
+        base_path: &[OlderKey],
+    ) -> Result<()> {
+        let stamp = write.get_stamp();
+        let is_plain_delete = write.write.is_delete() && !write.write.is_key_change();
+        let is_same_row = match self.base {
+            Some(_) => {
+                change == RowChange::None && base_path.iter().all(|it| !has_new_row(it, stamp))
+            }
+            None => is_plain_delete && matches!(change, RowChange::None | RowChange::Deleted),
+        };
+        if !is_same_row {
+            let rule =
+                if write.write.is_key_change() { Rule::KeyChange } else { Rule::DifferentRows };
+            return self.report_base_row(rule, write, base_path.iter().chain(path));
+        }
+        for older in if self.base.is_none() { path } else { &[] } {
+            let discarded = older.history.list_cell_writes().filter(|it| !it.is_effective());
+            for update in discarded.filter(|it| older.find_column(it).is_some()) {
+                self.check_removals_of(update, &older.key.with_column(update.column), &[write])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The author of `write` had no base row, so `write` must be an insert that can join it. That row must
+    /// come from unseen inserts into the same table, and have no update that a merge rule cannot combine.
+    fn check_late_insert(&mut self, write: TargetWrite, base_path: &[OlderKey]) -> Result<()> {
+        let Some((base_row, _)) = self.base else { return Ok(()) };
+        let (mut has_insert, mut can_join) = (false, !write.write.is_row_removal());
+        let mut updates = Vec::new();
+        for older in base_path {
+            let key_writes =
+                older.history.list_key_writes().filter(TargetWrite::is_effective).collect_vec();
+            for insert in find_heads(key_writes.iter(), |it| it.get_stamp()) {
+                has_insert = true;
+                can_join &= older.key.row.table == self.table.id
+                    && !insert.write.is_key_change()
+                    && !write.get_stamp().includes(insert.get_stamp());
+            }
+            let lacks_rule = |update: &TargetWrite| {
+                let column = older.find_column(update).and_then(|id| self.table.get_column(id));
+                update.is_effective() && column.is_some_and(|it| it.merge_rule.is_none())
+            };
+            updates.extend(older.list_updates().filter(lacks_rule));
+        }
+        if !(has_insert && can_join && self.is_equal_insert(write.write, base_row)) {
+            let rule =
+                if write.write.is_key_change() { Rule::KeyChange } else { Rule::DifferentRows };
+            return self.report_base_row(rule, write, base_path);
+        }
+        for update in updates {
+            let violation = Violation::new(Rule::DifferentRows, [write.into(), update.into()]);
+            self.report(violation.with_causes(base_path.iter().map(|it| it.key.clone())))?;
+        }
+        Ok(())
+    }
+
+    /// Rule 4: those who removed the base row must together have had its updates, and its computed cells.
+    fn check_removed_base_row(&mut self, base_path: &[OlderKey]) -> Result<()> {
+        let Some((base_row, digest)) = self.base else { return Ok(()) };
+        let removals =
+            self.removals.iter().copied().filter(|it| it.write.has_base_row()).collect_vec();
+        let has_digest = |removal: &TargetWrite| {
+            removal.write.write.observed_base.as_ref().is_some_and(|base| base.digest == *digest)
+        };
+        // The updates of columns that the row has lost, from which a migration may have computed a cell.
+        let mut inputs = Vec::new();
+        for older in base_path {
+            for update in older.list_updates() {
+                let target = older.key.with_column(update.column);
+                // A resolution at the older version may have repeated a value that was removed.
+                let is_repeated = |it: &TargetWrite| {
+                    update.get_stamp().includes(it.get_stamp()) && has_digest(it)
+                };
+                if removals.iter().any(is_repeated) {
+                    continue;
+                }
+                if older.find_column(&update).is_some() {
+                    self.check_removals_of(update, &target, &removals)?;
+                } else if removals
+                    .iter()
+                    .all(|it| update.is_effective_for(it.get_stamp()) != update.is_effective())
+                {
+                    inputs.push(target);
+                }
+            }
+        }
+        if removals.iter().any(has_digest) {
+            return Ok(());
+        }
+        // A count or a converted reference follows other rows, whose writes a delete does not lose.
+        let follows_other_rows = inputs.is_empty()
+            && !base_path.is_empty()
+            && !self.rows.get_lineage().has_retired_lineage(&self.key.row)?;
+        let has_unseen_value = self.table.columns.iter().enumerate().any(|(index, column)| {
+            let at = ColumnReference { column, index };
+            let is_derived = column.merge_rule == Some(MergeRule::Sum)
+                || self.table.foreign_keys.iter().any(|key| key.columns.contains(&column.id));
+            let is_seen = |it: &TargetWrite| {
+                it.write.get_observed_value(at).is_none_or(|value| *value == base_row[index])
+            };
+            !((follows_other_rows && is_derived) || removals.iter().any(is_seen))
+        });
+        let mut violating = Vec::from_iter(
+            removals.iter().filter(|_| has_unseen_value).map(|it| (Rule::Delete, *it)),
+        );
+        // A key change has copied every cell.
+        for write in self.key_writes.iter().filter(|it| it.write.is_former_key()) {
+            if write.write.has_base_row() && !has_digest(write) && self.is_first_removal(*write)? {
+                violating.push((Rule::KeyChange, *write));
+            }
+        }
+        for (rule, removal) in violating {
+            let violation = Violation::new(rule, [removal.into()]).with_causes(inputs.clone());
+            self.report(Violation { depends_on_base: true, ..violation })?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `removal` removes the base row, and not a row that has taken its key.
+    fn is_first_removal(&self, removal: TargetWrite) -> Result<bool> {
+        let (position, stamp) =
+            (self.rows.branch.get_first_position(self.key.version), removal.get_stamp());
+        let history = self.rows.get_writes().read_key_for_guard(&self.key, position)?;
+        let mut earlier = history.list_key_writes().filter(|it| it.get_stamp() != stamp);
+        Ok(!earlier.any(|it| it.write.is_row_removal() && it.is_effective_for(stamp)))
+    }
+}
+
+/// Returns whether `older` has a row from an insert that the author `stamp` did not have in effect.
+fn has_new_row(older: &OlderKey, stamp: &Stamp) -> bool {
+    let writes = older.history.list_key_writes().filter(TargetWrite::is_effective).collect_vec();
+    let newest = find_heads(writes.iter(), |it| it.get_stamp());
+    newest.iter().any(|it| !it.write.is_delete() && !it.is_effective_for(stamp))
+}

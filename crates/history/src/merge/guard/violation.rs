@@ -1,0 +1,124 @@
+//! Violations of the guard's rules, and whether a merge has already accepted them.
+//!
+//! The guard reads only the end of a key's history, and earlier releases had weaker rules. So it
+//! reports a violation only if it is new: if no merged state had all of its witnesses as they are now.
+
+use anabranch_table::ColumnId;
+
+use super::key_check::KeyCheck;
+use super::target_history::TargetWrite;
+use crate::base_view::BaseView;
+use crate::merge::amended::{AmendedWrite, WriteStatus};
+use crate::stamp::Stamp;
+use crate::{Result, WriteTarget};
+
+/// The rule that a row violates. A conflict reports the first one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rule {
+    /// Authors disagree on whether a write to the key is in effect.
+    DisputedKey,
+    /// Concurrent writes put different rows under the key, or removed different ones.
+    DifferentRows,
+    /// A write is concurrent with a change of its row's key.
+    KeyChange,
+    /// A write is concurrent with a delete of its row.
+    Delete,
+    /// A write depends on one that has been discarded.
+    DiscardedWrite,
+    /// The writes to this cell do not merge.
+    Cell(ColumnId),
+}
+
+/// A commit, or one of its writes, without which a violation would not exist.
+#[derive(Clone, Copy)]
+pub(super) struct Witness<'a> {
+    pub stamp: &'a Stamp,
+    pub amended: Option<&'a AmendedWrite>,
+}
+
+impl<'a> Witness<'a> {
+    pub fn from_commit(stamp: &'a Stamp) -> Self {
+        Self { stamp, amended: None }
+    }
+
+    pub fn from_amended(amended: &'a AmendedWrite) -> Self {
+        Self { stamp: &amended.target, amended: Some(amended) }
+    }
+
+    /// Returns the status in the view `has_seen`. An unseen write counts as retracted.
+    fn get_status(&self, has_seen: impl Fn(&Stamp) -> bool) -> WriteStatus {
+        match self.amended {
+            _ if !has_seen(self.stamp) => WriteStatus::Retracted,
+            Some(amended) => amended.get_status_in_view(has_seen),
+            None => WriteStatus::Live,
+        }
+    }
+}
+
+impl<'a> From<TargetWrite<'a>> for Witness<'a> {
+    fn from(write: TargetWrite<'a>) -> Self {
+        Self { stamp: write.get_stamp(), amended: write.amended }
+    }
+}
+
+/// One violation of one rule.
+pub(super) struct Violation<'a> {
+    pub rule: Rule,
+    pub witnesses: Vec<Witness<'a>>,
+    /// The targets that follow the violating key or cell in [`crate::Conflict::causes`].
+    pub causes: Vec<WriteTarget>,
+    /// Whether the base row is evidence too, in addition to the writes.
+    pub depends_on_base: bool,
+}
+
+impl<'a> Violation<'a> {
+    pub fn new(rule: Rule, witnesses: impl IntoIterator<Item = Witness<'a>>) -> Self {
+        let witnesses = witnesses.into_iter().collect();
+        Self { rule, witnesses, causes: Vec::new(), depends_on_base: false }
+    }
+
+    pub fn with_causes(self, causes: impl IntoIterator<Item = WriteTarget>) -> Self {
+        Self { causes: causes.into_iter().collect(), ..self }
+    }
+}
+
+impl KeyCheck<'_> {
+    /// Returns whether `violation` exists in the log, in a log that is being merged, or for a resolving
+    /// write that supersedes it.
+    pub(super) fn is_accepted(&self, violation: &Violation) -> Result<bool> {
+        // A retracted write to the key may have hidden the violation.
+        let retracted = self.retracted_key_writes.iter().copied().map(Witness::from);
+        let witnesses = violation.witnesses.iter().copied().chain(retracted);
+        let exists_in = |has_seen: &dyn Fn(&Stamp) -> bool| {
+            witnesses.clone().all(|witness| {
+                let status = witness.get_status(has_seen);
+                status != WriteStatus::Disputed && status == witness.get_status(|_| true)
+            })
+        };
+        let end_position = self.rows.reader.branch.end_position;
+        if exists_in(&|stamp| stamp.position < end_position)
+            && !(violation.depends_on_base && self.is_base_changed()?)
+        {
+            return Ok(true);
+        }
+        // The base row that another log had is unknown, so only writes can show that it was the same.
+        let has_older_witness = !violation.depends_on_base || violation.witnesses.len() > 1;
+        let headers = self.rows.reader.incoming_headers.iter().filter(|_| has_older_witness);
+        let resolutions = self.resolving_writes.iter().filter(|write| match violation.rule {
+            Rule::Cell(column) => write.is_writing(column),
+            _ => true,
+        });
+        let mut commits = headers.chain(resolutions.map(|write| &write.stamp));
+        Ok(commits.any(|commit| exists_in(&|stamp| commit.includes(stamp))))
+    }
+
+    /// Returns whether this merge has changed the base row.
+    fn is_base_changed(&self) -> Result<bool> {
+        let (rows, version) = (self.rows, self.key.version);
+        if !rows.reader.branch.versions.contains_key(&version) {
+            return Ok(true);
+        }
+        let base = BaseView::new(rows.history, rows.reader.branch, version, self.table)?;
+        Ok(base.get_row(&self.key.row.key)?.as_ref() != self.base)
+    }
+}

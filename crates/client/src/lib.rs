@@ -55,7 +55,10 @@ pub use anabranch_transfer::{DateOrder, Format, ImportOptions, ImportReport};
 
 pub use error::{Error, Result, VersionError};
 pub use maintenance::{GarbageReport, VerifyReport};
-pub use merging::{ConflictPolicy, ConflictReport, MergeReport, NamedRow, ResolveReport, Side};
+pub use merging::{
+    ConflictPolicy, ConflictReport, ListedWrite, MergeReport, NamedRow, ResolveReport, Side,
+    WriteListing,
+};
 pub use options::{ClientFactory, GarbageCollector, Options};
 pub use remote::DEFAULT_REMOTE;
 pub use repository::Repository;

@@ -3,7 +3,34 @@
 use itertools::Itertools;
 use serde_json::{Value, json};
 
-use crate::{MergeReport, MigrateReport, SyncReport};
+use crate::{
+    JsonRow, ListedWrite, MergeReport, MigrateReport, ResolveReport, SyncReport, WriteListing,
+};
+
+impl WriteListing {
+    /// Returns the object `report` with a field for each list that is not empty.
+    pub fn add_to_json(&self, mut report: Value) -> Value {
+        let convert_write = |write: &ListedWrite| {
+            json!({
+                "commit": write.commit.to_string(),
+                "schema_version": write.schema_version,
+                "table": write.table,
+                "key": JsonRow(&write.key),
+                "column": write.column,
+            })
+        };
+        for (name, writes) in [
+            ("discarded_writes", &self.discarded),
+            ("kept_writes", &self.kept),
+            ("skipped_writes", &self.skipped),
+        ] {
+            if !writes.is_empty() {
+                report[name] = writes.iter().map(convert_write).collect();
+            }
+        }
+        report
+    }
+}
 
 impl SyncReport {
     /// Returns the report with the field names of `anabranch sync --json`.
@@ -25,18 +52,28 @@ impl SyncReport {
         if let Some(branch) = &self.recovery_branch {
             report["recovery_branch"] = json!(branch);
         }
-        report
+        self.writes.add_to_json(report)
     }
 }
 
 impl MergeReport {
     /// Returns the report with the field names of `anabranch merge --json`.
     pub fn to_json(&self) -> Value {
-        json!({
+        self.writes.add_to_json(json!({
             "merged_commit_count": self.merged_commit_count,
             "resolved_conflict_count": self.resolved_conflict_count,
             "commit": self.commit.map(|id| id.to_string()),
-        })
+        }))
+    }
+}
+
+impl ResolveReport {
+    /// Returns the object `report` with the fields that only some resolutions have.
+    pub fn add_to_json(&self, mut report: Value) -> Value {
+        if self.has_discarded_choices {
+            report["discarded_earlier_choices"] = json!(true);
+        }
+        self.writes.add_to_json(report)
     }
 }
 

@@ -9,6 +9,7 @@
 //!   without evaluating anything, and verify the resulting hashes.
 
 mod amendment;
+mod assignment;
 mod base_view;
 mod branch;
 mod cascade_marks;
@@ -40,6 +41,7 @@ mod target;
 mod timeline;
 
 pub use amendment::{Amendment, AmendmentKind};
+pub use assignment::Assignment;
 pub use branch::{Branch, VersionInfo};
 pub use changeset::{
     BulkRowMetadata, BulkWrite, CellChange, Changeset, ObservedBase, ObservedParent, Origin,

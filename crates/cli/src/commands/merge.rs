@@ -3,6 +3,7 @@
 use anabranch_client::{ConflictPolicy, Side};
 use serde_json::json;
 
+use super::resolve::print_writes;
 use crate::context::Context;
 use crate::error::{CommandError, Result};
 use crate::quantity::format_count;
@@ -77,8 +78,9 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         None if report.merged_commit_count == 0 => output.print_line("Already up to date")?,
         None => output.print_line(format_args!("Merged {commits}"))?,
     }
-    match report.resolved_conflict_count {
-        0 => Ok(()),
-        count => output.print_line(format_args!("Resolved {}", format_count(count, "conflict"))),
+    if report.resolved_conflict_count > 0 {
+        let conflicts = format_count(report.resolved_conflict_count, "conflict");
+        output.print_line(format_args!("Resolved {conflicts}"))?;
     }
+    print_writes(&report.writes, output)
 }

@@ -1,10 +1,11 @@
 //! `resolve`: resolves conflicts, and completes the merge with the last one.
 
-use anabranch_client::Side;
+use anabranch_client::{Side, WriteListing};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::error::Result;
+use crate::output::Output;
 use crate::quantity::format_count;
 
 const EXAMPLES: &str = "\
@@ -40,14 +41,20 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
         Some(sql) => repository.resolve_with_sql(sql)?,
         None => repository.resolve(side, arguments.table.as_deref(), &arguments.keys)?,
     };
-    output.print_json(json!({
+    output.print_json(report.add_to_json(json!({
         "resolved_conflict_count": report.resolved_count,
         "conflict_count": report.remaining_count,
         "commit": report.commit.map(|id| id.to_string()),
-    }))?;
+    })))?;
+    if report.has_discarded_choices {
+        output.print_line(
+            "Earlier choices were discarded, because the clone has changed or an earlier release made them",
+        )?;
+    }
     let resolved = format_count(report.resolved_count, "conflict");
     if report.remaining_count == 0 {
-        return output.print_line(format_args!("Resolved {resolved}; the merge is complete"));
+        output.print_line(format_args!("Resolved {resolved}; the merge is complete"))?;
+        return print_writes(&report.writes, output);
     }
     output.print_line(format_args!("Resolved {resolved}; {} left", report.remaining_count))?;
     // The user has chosen for every listed conflict, so the others are new.
@@ -60,4 +67,14 @@ pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     output.print_hint(
         "run `anabranch conflicts` and resolve the rest; a pull or sync would restart the merge",
     )
+}
+
+/// Prints one line for each write that a resolution or a revert has decided on.
+pub fn print_writes(writes: &WriteListing, output: &mut Output) -> Result<()> {
+    let lists =
+        [("Discarded", &writes.discarded), ("Kept", &writes.kept), ("Skipped", &writes.skipped)];
+    for (label, writes) in lists {
+        writes.iter().try_for_each(|write| output.print_line(format_args!("{label} {write}")))?;
+    }
+    Ok(())
 }

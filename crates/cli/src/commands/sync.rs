@@ -3,6 +3,7 @@
 use anabranch_client::SyncReport;
 
 use super::merge::ConflictHandling;
+use super::resolve::print_writes;
 use crate::context::Context;
 use crate::error::Result;
 use crate::output::Output;
@@ -41,6 +42,7 @@ pub fn print_report(report: &SyncReport, summary: &str, output: &mut Output) -> 
         let conflicts = format_count(report.resolved_conflict_count, "conflict");
         output.print_line(format_args!("Resolved {conflicts}"))?;
     }
+    print_writes(&report.writes, output)?;
     for row in &report.dropped_rows {
         output.print_line(format_args!("ON DUPLICATE COLLAPSE dropped a late row: {row}"))?;
     }

@@ -7,11 +7,12 @@ use anabranch_base::ErrorCode;
 use anabranch_history::HistoryError;
 use anabranch_mirror::{Mirror, MissingHistory};
 use anabranch_protocol::DEFAULT_BRANCH;
+use anabranch_table::SchemaVersion;
 
 use super::stages::StageMerger;
 use super::stop::Stop;
 use super::widening::{convert_to_pull, widen_merge_target};
-use super::{ConflictPolicy, MergeReport, MergeSource, Merging, Side};
+use super::{ConflictPolicy, MergeReport, MergeSource, Merging};
 use crate::merging::undeliverable::{
     has_pulled_further, keep_undeliverable_commits, keep_undeliverable_source,
 };
@@ -46,6 +47,15 @@ impl Merging<'_> {
                 Err(Error::History(HistoryError::RetiredVersion(version)))
                     if self.resolutions[0].remove_retired_confirmations(version) =>
                 {
+                    continue;
+                }
+                Err(Error::History(HistoryError::RetiredVersion(version)))
+                    if version >= self.oldest_live_version
+                        && self.update.get_history().uses_guard() =>
+                {
+                    self.oldest_live_version = SchemaVersion(version.0 + 1);
+                    self.drafts.clone_from(&self.resumed_drafts);
+                    self.assigned_cells.clear();
                     continue;
                 }
                 Err(Error::History(HistoryError::IrreproducibleMigration { .. }))
@@ -113,6 +123,7 @@ impl Merging<'_> {
                 update: self.update,
                 connections: self.connections,
                 resolutions: &self.resolutions,
+                drafts: &self.drafts,
                 signature: &self.signature,
                 lists_all_conflicts: self.lists_all_conflicts,
                 checks_late_commits: !matches!(
@@ -148,14 +159,7 @@ impl Merging<'_> {
                 self.resolutions[stop.stage] = resolution;
             }
             self.remove_reproduced_refusals(&stop);
-            let merge = stop.to_merge(self.update.get_history());
-            let is_accepted =
-                |it: &&_| self.accepts_consequences && stop.accepts_consequences(it, Side::Ours);
-            let accepted = Vec::from_iter(stop.conflicts.iter().filter(is_accepted).cloned());
-            let resolution = &mut self.resolutions[stop.stage];
-            if !resolution.choose_side(&merge, &accepted, Side::Ours)?
-                && !resolution.resolve_obsolete_conflicts(&merge, &stop.conflicts)?
-            {
+            if !self.decide_automatically(&stop)? {
                 return Ok(Attempt::Stopped(stop));
             }
         }

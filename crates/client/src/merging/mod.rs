@@ -4,27 +4,32 @@
 //! to that record and repeats the merge, and the clone moves once the merge succeeds.
 
 mod attempt;
-mod duplicate_parents;
+mod choice;
+mod draft;
+mod legacy;
 mod repeated;
 mod report;
 mod resolve;
-mod separated_rows;
 mod stages;
 mod statements;
 mod stop;
 mod undeliverable;
 mod widening;
+mod write_listing;
 
+use std::cell::OnceCell;
 use std::collections::HashSet;
 
 pub(crate) use self::resolve::{resolve_conflicts, resolve_with_sql};
 use anabranch_base::{ErrorCode, HASH_LENGTH};
 pub use anabranch_history::Side;
-use anabranch_history::{CommitId, Conflict, ConflictOrigin, Resolution};
+use anabranch_history::{CommitId, Conflict, Resolution};
 use anabranch_store::ChunkHash;
+use anabranch_table::{RowId, SchemaVersion};
 use serde::{Deserialize, Serialize};
 
 use self::attempt::Attempt;
+use self::draft::Draft;
 pub(crate) use self::repeated::keep_repeated_commits;
 pub use self::report::{ConflictReport, NamedRow};
 pub(crate) use self::report::{name_key, name_row};
@@ -35,6 +40,7 @@ pub(crate) use self::undeliverable::{
     keep_undeliverable_commits, list_keeping_branches, list_kept_parts,
 };
 pub(crate) use self::widening::{merge_into_state, widen_branch};
+pub use self::write_listing::{ListedWrite, WriteListing};
 use crate::announcement::finish_merge;
 use crate::commit_factory::{CommitFactory, Signature};
 use crate::connections::ConnectionCache;
@@ -63,6 +69,8 @@ pub struct MergeReport {
     pub resolved_conflict_count: usize,
     /// The merge commit or the resolving commit, if one was needed.
     pub commit: Option<CommitId>,
+    /// The writes that the policy has discarded and kept.
+    pub writes: WriteListing,
 }
 
 /// What is merged with the current branch.
@@ -95,6 +103,17 @@ pub(crate) struct Merging<'a> {
     connections: &'a ConnectionCache,
     source: MergeSource,
     resolutions: [Resolution; STAGE_COUNT],
+    drafts: [Draft; STAGE_COUNT],
+    /// `drafts` before this command.
+    resumed_drafts: [Draft; STAGE_COUNT],
+    /// Whether choices of the stopped merge no longer applied when this command resumed it.
+    has_discarded_choices: bool,
+    /// This command has found that the versions below this one are retired.
+    oldest_live_version: SchemaVersion,
+    /// The oldest live version of the remote's default branch, once it was needed.
+    default_branch_version: OnceCell<SchemaVersion>,
+    /// The stage, the row and the column indexes of each assignment that a choice of this command has made.
+    assigned_cells: HashSet<(usize, SchemaVersion, RowId, Option<Vec<usize>>)>,
     signature: Signature,
     lists_all_conflicts: bool,
     fetches_history: bool,
@@ -115,6 +134,12 @@ impl<'a> Merging<'a> {
             connections,
             source,
             resolutions: Default::default(),
+            drafts: Default::default(),
+            resumed_drafts: Default::default(),
+            has_discarded_choices: false,
+            oldest_live_version: SchemaVersion(0),
+            default_branch_version: OnceCell::new(),
+            assigned_cells: HashSet::new(),
             signature,
             lists_all_conflicts: false,
             fetches_history: true,
@@ -135,8 +160,8 @@ impl<'a> Merging<'a> {
         Self { accepts_consequences, ..self }
     }
 
-    /// Continues the stopped merge, and returns the conflicts that it lists. Its resolutions are
-    /// discarded if the clone has changed since.
+    /// Continues the stopped merge, and returns the conflicts that it lists. The resolution of its commits
+    /// outlasts later writes and commits, but those of the uncommitted changes do not.
     fn resume(
         update: &'a mut Update,
         connections: &'a ConnectionCache,
@@ -146,7 +171,17 @@ impl<'a> Merging<'a> {
             .ok_or_else(|| Error::refuse(ErrorCode::Usage, "there is no conflict to resolve"))?;
         let is_current =
             stopped.resolved_objects == (update.state.branch.head, update.state.working_set);
+        let (head, nodes) = (update.get_head(), update.stores.get_nodes());
+        let has_commits = head.get_tip() == stopped.head_tip
+            || (head.get_tip().index > stopped.head_tip.index
+                && head.contains_entry(nodes, &stopped.head_tip).unwrap_or(false));
+        let kept_count = if is_current { STAGE_COUNT } else { has_commits.into() };
         let mut merging = Self::new(update, connections, stopped.source);
+        merging.drafts[..kept_count].clone_from_slice(&stopped.drafts[..kept_count]);
+        merging.resumed_drafts = merging.drafts.clone();
+        merging.has_discarded_choices = stopped.drafts[kept_count..].iter().any(Draft::has_choice)
+            || ((merging.update.get_history().uses_guard() || !is_current)
+                && !stopped.resolutions.iter().all(Resolution::is_empty));
         if is_current {
             merging.resolutions = stopped.resolutions;
             merging.signature = stopped.signature.unwrap_or(merging.signature);
@@ -187,52 +222,19 @@ impl<'a> Merging<'a> {
         result.map(|count| (attempt, count))
     }
 
-    /// Makes `side` win those conflicts of `stop` that need no user, and returns their number.
-    fn choose_unattended(&mut self, stop: &Stop, side: Side, is_first: bool) -> Result<usize> {
-        let origins = self.list_origins(stop, side)?;
-        let needs_user = |conflict: &Conflict, origin| {
-            // `theirs` gives the rows of a history without our writes, whatever depends on them.
-            (origin, side) == (ConflictOrigin::SideEffect, Side::Ours)
-                || stop.is_side_effect
-                || (!is_first && stop.accepts_consequences(conflict, side))
-        };
-        let conflicts = stop.conflicts.iter().zip(origins);
-        let conflicts = conflicts.filter(|&(conflict, origin)| !needs_user(conflict, origin));
-        let named = conflicts.clone().filter(|(_, origin)| *origin != ConflictOrigin::Dependency);
-        let named: Vec<_> = named.map(|(conflict, _)| conflict).collect();
-        let conflicts: Vec<_> = conflicts.map(|(conflict, _)| conflict.clone()).collect();
-        if conflicts.is_empty() {
-            let message = format!(
-                "the merge has {} further conflict(s), in which that side would discard more than \
-                 the earlier ones named; the first: {}",
-                stop.conflicts.len(),
-                stop.conflicts[0].message
-            );
-            let hint = "run `anabranch conflicts`, then `anabranch resolve` with --ours, --theirs or --sql";
-            return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
-        }
-        self.choose_side(stop, &conflicts, side)?;
-        self.record_named_conflicts(stop, named).map(|()| conflicts.len())
-    }
-
-    fn list_origins(&self, stop: &Stop, side: Side) -> Result<Vec<ConflictOrigin>> {
-        if stop.is_side_effect {
-            return Ok(vec![ConflictOrigin::SideEffect; stop.conflicts.len()]);
-        }
-        let merge = stop.to_merge(self.update.get_history());
-        Ok(self.resolutions[stop.stage].list_origins(&merge, &stop.conflicts, side)?)
-    }
-
     fn record_stop(&mut self, stop: &Stop) -> Result<()> {
         self.update.store_objects()?;
         let (references, pins) = match &self.source {
             MergeSource::Remote { mirror, .. } => (Vec::new(), vec![*mirror]),
             MergeSource::Branch { state, .. } => (vec![state.head], state.pins.clone()),
         };
-        let is_signature_used = !self.resolutions[1..].iter().all(Resolution::is_empty);
+        let is_signature_used = !self.resolutions[1..].iter().all(Resolution::is_empty)
+            || !self.drafts[1..].iter().all(Draft::is_empty);
         let stopped = StoppedMerge {
             source: self.source.clone(),
             resolutions: self.resolutions.clone(),
+            drafts: self.drafts.clone(),
+            head_tip: self.update.get_head().get_tip(),
             signature: is_signature_used.then(|| self.signature.clone()),
             resolved_objects: (self.update.state.branch.head, self.update.state.working_set),
             reports: stop.create_reports(self.update.get_history())?,

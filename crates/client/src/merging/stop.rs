@@ -1,15 +1,17 @@
 //! A merge that has stopped at conflicts, in memory and as the clone stores it.
 
 use anabranch_base::{DecodeError, Record, decode};
+use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{
-    Branch, Commit, CommitId, Conflict, ConflictKind, ConflictedMerge, History, LogTimeline,
-    MergeRequest, Resolution, ResolvingWrites, Upgrade, Version2Resolution,
+    Branch, Commit, CommitContent, CommitId, Conflict, ConflictKind, EntryReference, History,
+    LogTimeline, MergeRequest, Parent, Resolution, ResolvingWrites, Upgrade, Version2Resolution,
 };
 use anabranch_store::ChunkHash;
 use anabranch_table::{RowId, SchemaVersion};
 use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
+use super::draft::{Draft, DraftMerge};
 use super::stages::STAGE_COUNT;
 use super::{ConflictReport, MergeSource, Side};
 use crate::Result;
@@ -25,8 +27,15 @@ pub(super) struct Stop {
     /// Whether the merge has succeeded, and [`Resolution::check_result`] has found `conflicts`.
     pub is_side_effect: bool,
     pub start: Branch,
+    pub start_parents: Vec<Parent>,
     pub timeline: LogTimeline,
+    /// The incoming commits, followed by the parts of the resolution and by the resolving commit.
     pub commits: Vec<Commit>,
+    pub incoming_count: usize,
+    pub part_ids: Vec<CommitId>,
+    /// See [`DraftMerge::header`].
+    pub header: CommitContent,
+    pub checks_late_commits: bool,
     pub upgrades: Vec<Upgrade>,
     pub resolving_commit: Option<CommitId>,
     /// The content of that commit, if the merge has added to the resolution of the stage.
@@ -51,9 +60,49 @@ impl Stop {
         !conflict.consequences.is_empty() && side == self.incoming_side
     }
 
+    /// Returns the commits that the start lacks, without those of the resolution.
+    pub fn get_incoming_commits(&self) -> &[Commit] {
+        &self.commits[..self.incoming_count]
+    }
+
+    fn create_request<'a>(&'a self, commits: &'a [Commit]) -> MergeRequest<'a> {
+        let (upgrades, checks_late_commits) = (&self.upgrades, self.checks_late_commits);
+        MergeRequest { commits, upgrades, checks_late_commits, ..MergeRequest::default() }
+    }
+
     pub fn to_merge<'a>(&'a self, history: &'a History) -> ConflictedMerge<'a> {
-        let (commits, upgrades) = (&self.commits, &self.upgrades);
         ConflictedMerge {
+            history,
+            branch: &self.start,
+            timeline: &self.timeline,
+            request: self.create_request(&self.commits),
+            resolving_commit: self.resolving_commit,
+            parts: &self.part_ids,
+            oldest_live_version: self.start.get_first_live_version(),
+            merged: &self.conflicted,
+            incoming_side: self.incoming_side,
+            incoming_branch: Some(&self.incoming_branch),
+        }
+    }
+
+    pub fn to_draft_merge<'a>(&'a self, workspace: &'a Workspace) -> DraftMerge<'a> {
+        DraftMerge {
+            history: workspace.get_history(),
+            head: workspace.get_head(),
+            start: &self.start,
+            start_parents: &self.start_parents,
+            timeline: &self.timeline,
+            request: self.create_request(self.get_incoming_commits()),
+            header: &self.header,
+        }
+    }
+
+    pub fn to_legacy_merge<'a>(
+        &'a self,
+        history: &'a History,
+    ) -> anabranch_history::ConflictedMerge<'a> {
+        let (commits, upgrades) = (&self.commits, &self.upgrades);
+        anabranch_history::ConflictedMerge {
             history,
             branch: &self.start,
             timeline: &self.timeline,
@@ -74,6 +123,9 @@ impl Stop {
 pub(crate) struct StoppedMerge {
     pub(super) source: MergeSource,
     pub(super) resolutions: [Resolution; STAGE_COUNT],
+    pub(super) drafts: [Draft; STAGE_COUNT],
+    /// The last entry of the head in `resolved_objects`.
+    pub(super) head_tip: EntryReference,
     /// Present once `resolutions` depend on it.
     pub(super) signature: Option<Signature>,
     /// The head and the working set that `resolutions` were made for.
@@ -101,15 +153,34 @@ impl Record for StoppedMerge {
     const FORMAT_VERSION: u8 = 4;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
+        let (drafts, head_tip) = Default::default();
         if version == 3 {
-            return decode(Self::NAME, body);
+            let (source, resolutions, signature, resolved_objects, reports) =
+                decode(Self::NAME, body)?;
+            return Ok(Self {
+                source,
+                resolutions,
+                drafts,
+                head_tip,
+                signature,
+                resolved_objects,
+                reports,
+            });
         }
         if version == 2 {
             let (source, resolutions, signature, resolved_objects, reports) =
                 decode(Self::NAME, body)?;
             let resolutions =
                 <[Version2Resolution; STAGE_COUNT]>::map(resolutions, Resolution::from);
-            return Ok(Self { source, resolutions, signature, resolved_objects, reports });
+            return Ok(Self {
+                source,
+                resolutions,
+                drafts,
+                head_tip,
+                signature,
+                resolved_objects,
+                reports,
+            });
         }
         let (source, writes, resolved_objects, reports): (_, [ResolvingWrites; STAGE_COUNT], _, _) =
             decode(Self::NAME, body)?;
@@ -130,12 +201,23 @@ impl Record for StoppedMerge {
             Version1Source::Branch(name, state) => MergeSource::Branch { name, state },
         };
         let resolutions = writes.map(Resolution::from);
-        Ok(Self { source, resolutions, signature: None, resolved_objects, reports })
+        Ok(Self {
+            source,
+            resolutions,
+            drafts,
+            head_tip,
+            signature: None,
+            resolved_objects,
+            reports,
+        })
     }
 }
 
 impl VisitTrees for StoppedMerge {
-    fn visit_trees(&self, _visit: &mut dyn FnMut(&LayeredTree)) {}
+    fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
+        let parts = self.drafts.iter().flat_map(|draft| &draft.parts);
+        parts.flat_map(Commit::list_trees).for_each(|tree| visit(&tree.into()));
+    }
 }
 
 impl Workspace {

@@ -17,7 +17,7 @@ use anabranch_table::SchemaVersion;
 
 pub(crate) use self::leader_hint::read_leader_hint;
 use self::leader_hint::write_leader_hint;
-pub(crate) use self::work_versions::list_work_versions;
+pub(crate) use self::work_versions::{fetch_first_live_version, list_work_versions};
 use self::work_versions::{find_delivered_entry, list_reported_versions};
 use crate::storage::{
     CloneState, CloneStorage, RemoteConfig, Stores, Update, Upstream, Workspace, edit_configuration,

@@ -307,11 +307,11 @@ fn convert_sync_report(report: SyncReport) -> Value {
 }
 
 fn convert_resolve_report(report: ResolveReport) -> Value {
-    convert_json(json!({
+    convert_json(report.add_to_json(json!({
         "resolved_count": report.resolved_count,
         "remaining_count": report.remaining_count,
         "commit": report.commit.map(|id| id.to_string()),
-    }))
+    })))
 }
 
 fn sync_clone(

@@ -172,7 +172,11 @@ fn run_command(
         });
         result.map_err(|cause| match exchange.report.resolved_conflict_count {
             0 => cause,
-            count => Error::AfterResolution { resolved_conflict_count: count, cause: cause.into() },
+            count => Error::AfterResolution {
+                resolved_conflict_count: count,
+                discarded_writes: std::mem::take(&mut exchange.report.writes.discarded),
+                cause: cause.into(),
+            },
         })
     })
 }

@@ -196,6 +196,7 @@ fn merge_mirror(
         let merging = Merging::new(update, connections, source).without_fetching();
         let merged = merging.with_accepted_consequences(is_only_author).run(policy)?;
         report.resolved_conflict_count += merged.resolved_conflict_count;
+        report.writes.append_listing(merged.writes);
         // The commits that the merge found in the mirror were delivered by an unanswered push.
         let unpushed_count = pending.iter().filter(|commit| commit.is_visible()).count() as u64;
         known_count += unpushed_count.saturating_sub(merged.merged_commit_count);

@@ -6,6 +6,7 @@ use anabranch_history::CommitId;
 use anabranch_protocol::RemoteClient;
 use anabranch_table::SchemaVersion;
 
+use crate::WriteListing;
 use crate::remote::RemoteBranch;
 
 /// What a push, a pull, a sync or a fetch did.
@@ -17,6 +18,8 @@ pub struct SyncReport {
     pub pulled_commit_count: u64,
     /// The number of conflicts that the [`ConflictPolicy`] resolved.
     pub resolved_conflict_count: usize,
+    /// The writes that the policy has discarded and kept.
+    pub writes: WriteListing,
     /// Descriptions of the first rows that `ON DUPLICATE COLLAPSE` dropped while the remote accepted
     /// the clone's late commits.
     pub dropped_rows: Vec<String>,

@@ -12,6 +12,7 @@ mod dependents;
 mod duplicates;
 mod flatten;
 mod operations;
+mod recovery;
 mod restore;
 mod revert;
 mod rounds;

@@ -27,13 +27,13 @@ type OperationIndex = HashMap<WriteTarget, Arc<Operation>>;
 pub(super) struct Sides<'a> {
     pub merge: &'a ConflictedMerge<'a>,
     pub writes: WriteReader<'a>,
-    incoming: &'a Entry,
+    pub incoming: &'a Entry,
     /// The commits of the incoming side that have no descendant on that side.
     incoming_tips: Vec<Stamp>,
     /// The resolving commit, and the parts in which it is pushed.
     resolving_ids: BTreeSet<CommitId>,
     /// Both sides have every commit below this position.
-    first_position: u64,
+    pub first_position: u64,
     keys: RefCell<HashMap<(SchemaVersion, RowId), Arc<KeyHistory>>>,
     operations: RefCell<HashMap<CommitId, OperationIndex>>,
 }

@@ -3,37 +3,40 @@
 //! changes commits nothing.
 
 mod branch;
-mod partial_resolutions;
+mod legacy;
+mod legacy_parts;
+mod push_parts;
 mod remote;
 mod source_log;
 mod uncommitted;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    Branch, Commit, CommitContent, CommitKind, Conflict, ConflictedMerge, History, LogTimeline,
-    MergeOutcome, MergeRequest, Parent, Resolution, SeparationOptions, Upgrade,
+    Branch, Commit, CommitKind, Conflict, History, LogTimeline, MergeRequest, Parent, Resolution,
+    Upgrade,
 };
 use anabranch_table::SchemaVersion;
 
 use self::branch::merge_branch;
-use self::partial_resolutions::{
-    PartOptions, append_separating_commits, insert_partial_resolutions,
-};
+use self::push_parts::distribute_resolution;
 use self::remote::merge_into_mirror;
 use self::uncommitted::merge_uncommitted;
+use super::draft::{Draft, DraftMerge};
 use super::stop::Stop;
-use super::{MergeReport, MergeSource, Side};
+use super::{MergeReport, MergeSource, Side, WriteListing};
 use crate::commit_factory::CommitFactory;
 use crate::commit_factory::Signature;
 use crate::connections::ConnectionCache;
 use crate::merging::undeliverable::list_deliverable_commits;
-use crate::pending::{MAX_BATCH_SIZE, count_batch_commits, estimate_decoded_size, find_tips};
-use crate::revisions::list_shared_commits;
+use crate::pending::{MAX_BATCH_SIZE, estimate_decoded_size};
 use crate::storage::{Update, Workspace};
 use crate::uncommitted::drop_retracted_commits;
 use crate::{Error, Result};
 
 pub(super) const STAGE_COUNT: usize = 3;
+
+/// The message of a commit that resolves only collisions of content keys.
+const RENUMBERING_MESSAGE: &str = "Separate rows that have the same content key";
 
 /// The commits of one stage, and the branch that they are merged into.
 struct Stage<'a> {
@@ -73,6 +76,7 @@ pub(super) struct StageMerger<'a> {
     pub update: &'a Update,
     pub connections: &'a ConnectionCache,
     pub resolutions: &'a [Resolution; STAGE_COUNT],
+    pub drafts: &'a [Draft; STAGE_COUNT],
     pub signature: &'a Signature,
     pub lists_all_conflicts: bool,
     pub checks_late_commits: bool,
@@ -93,238 +97,115 @@ impl StageMerger<'_> {
             Ok(committed) => committed,
             Err(stop) => return Ok(Err(stop)),
         };
-        let report = MergeReport {
+        let mut report = MergeReport {
             merged_commit_count: committed.merged_commit_count,
             resolved_conflict_count: 0,
             commit: committed.own_commit.as_ref().map(Commit::id),
+            writes: WriteListing::default(),
         };
         new.settle_pulled_claim()?;
         let result = merge_uncommitted(self, &mut new)?;
         if result.is_ok() {
             drop_retracted_commits(&mut new)?;
+            for writes in self.drafts.iter().map(Draft::create_report) {
+                let listing =
+                    WriteListing::from_report(old.get_history(), new.get_head(), &writes)?;
+                report.writes.append_listing(listing);
+            }
         }
         Ok(result.map(|()| (new, report)))
     }
 
-    /// Adds to `commits` their descendant that holds the `resolution` of `stage`, and returns it.
-    /// With `merged`, the result of such a commit, its large writes are stored as trees.
-    fn add_own_commit(
-        &self,
-        stage: &Stage,
-        resolution: &Resolution,
-        commits: &mut Vec<Commit>,
-        merged: Option<&Branch>,
-    ) -> Result<Commit> {
-        let head = self.update.get_head();
-        let header = self.signature.describe_commit(head, stage.kind, &stage.message);
-        let mut content = resolution.to_commit_content(header);
-        self.update.get_history().compact_amendments(head, &mut content.amendments)?;
-        // A resolution below the clone's unpublished migrations must be pushable before them.
-        let written = content.list_affected_changesets().map(|changeset| changeset.version);
-        let versions = commits.iter().map(Commit::get_required_version).chain(written);
-        let schema_version = versions.fold(stage.start.get_version(), Ord::max);
-        let mut content = CommitContent {
-            parents: [stage.start_parents.clone(), find_tips(commits)].concat(),
-            schema_version,
-            chain_hash: head.get_version_info(schema_version).unwrap_or_default().chain_hash,
-            ..content
-        };
-        let history = self.update.get_history();
-        let compact_writes = |content: &mut CommitContent| match merged {
-            Some(merged) => {
-                let branches = [merged, stage.incoming.1];
-                Ok(history.compact_resolving_writes(branches, &mut content.changesets)?)
-            }
-            None => Ok(()),
-        };
-        if stage.kind == CommitKind::Regular {
-            let parts = PartOptions {
-                start_parents: &stage.start_parents,
-                decided_rows: resolution.list_decided_rows().collect(),
-                compact_writes: &compact_writes,
-            };
-            insert_partial_resolutions(history, head, commits, &mut content, &parts)?;
-        }
-        compact_writes(&mut content)?;
-        Ok(commits.push_mut(Commit::new(content)).clone())
+    /// Returns whether the stage with `index` has a resolution.
+    fn has_resolution(&self, index: usize) -> bool {
+        !self.drafts[index].is_empty() || !self.resolutions[index].is_empty()
     }
 
-    fn affects_content_keys(&self, resolution: &Resolution) -> Result<bool> {
-        for changeset in
-            resolution.to_commit_content(CommitContent::default()).list_affected_changesets()
-        {
-            let schema =
-                self.update.get_history().get_schema(self.update.get_head(), changeset.version)?;
-            let mut tables = changeset.tables.iter().filter_map(|(id, _)| schema.get_table(*id));
-            if tables.any(|table| table.content_key.is_some()) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Merges `stage`, and retracts the foreign key actions whose causes its resolution has undone.
     fn merge_stage(&self, stage: &Stage) -> Result<OrStop<StageResult>> {
-        let (history, mut extended) = (self.update.get_history(), None);
-        loop {
-            let resolution = extended.as_ref().unwrap_or(&self.resolutions[stage.index]);
-            match self.merge_with_resolution(stage, resolution)? {
-                Ok(result) if result.own_commit.is_none() => return Ok(Ok(result)),
-                Ok(result) => match resolution.retract_uncaused_actions(history, &result.branch)? {
-                    None => return Ok(Ok(result)),
-                    next => extended = next,
-                },
-                Err(stop) => {
-                    return Ok(Err(Box::new(Stop { extended_resolution: extended, ..*stop })));
-                }
-            }
+        let (history, head) = (self.update.get_history(), self.update.get_head());
+        if !history.uses_guard() {
+            return self.merge_legacy_stage(stage);
         }
-    }
-
-    fn merge_with_resolution(
-        &self,
-        stage: &Stage,
-        resolution: &Resolution,
-    ) -> Result<OrStop<StageResult>> {
-        let history = self.update.get_history();
         let timeline = LogTimeline::for_commits(stage.commits);
-        let mut commits = list_deliverable_commits(
+        let is_source_kept = stage.incoming.0 == Side::Theirs;
+        let incoming = list_deliverable_commits(
             self.update,
             stage.start,
             &timeline,
             stage.commits,
-            stage.incoming.0 == Side::Theirs,
+            is_source_kept,
         )?;
-        let merged_commit_count = commits.iter().filter(|it| it.is_visible()).count() as u64;
-        let has_input = !commits.is_empty() || !stage.upgrades.is_empty();
+        let merged_commit_count = incoming.iter().filter(|it| it.is_visible()).count() as u64;
+        let draft = &self.drafts[stage.index];
+        let has_resolution =
+            !draft.is_empty() && (!incoming.is_empty() || !stage.upgrades.is_empty());
         // Entries without commits, such as upgrades, are merged without a trace in the user's log.
-        let needs_merge_commit = stage.needs_commit && !commits.iter().all(Commit::is_header);
-        let needs_commit = needs_merge_commit || (has_input && !resolution.is_empty());
-        let separation = SeparationOptions {
-            branch_parents: stage.start_parents.clone(),
-            kind: stage.kind,
-            keeps_incoming_keys: stage.keeps_incoming_keys,
-            max_collision_count: usize::MAX,
-        };
-        let merge_commits = |commits: &[Commit]| {
-            let request = MergeRequest {
-                commits,
+        let needs_merge_commit = stage.needs_commit && !incoming.iter().all(Commit::is_header);
+        let is_described = needs_merge_commit || draft.has_choice() || stage.message.is_empty();
+        let message = if is_described { &stage.message } else { RENUMBERING_MESSAGE };
+        let header = self.signature.describe_commit(head, stage.kind, message);
+        let merge = DraftMerge {
+            history,
+            head,
+            start: stage.start,
+            start_parents: &stage.start_parents,
+            timeline: &timeline,
+            request: MergeRequest {
+                commits: &incoming,
                 upgrades: stage.upgrades,
                 time: CommitFactory::new(self.update.storage.get_options()).get_time(),
-                separation: Some(&separation),
                 checks_late_commits: self.checks_late_commits,
-                keeps_conflicted_rows: true,
                 lists_all_conflicts: self.lists_all_conflicts,
                 ..MergeRequest::default()
-            };
-            history.merge_and_separate(stage.start, &timeline, request)
+            },
+            header: &header,
         };
-        // Separating commits precede the stage's own commit, which can amend them. That takes
-        // another merge, so it is done only if there can be any.
-        let mut separates_first = self.affects_content_keys(resolution)?;
-        let mut separating_ids = Vec::new();
-        let (outcome, own_commit) = loop {
-            if separates_first {
-                let (head, added) = (self.update.get_head(), merge_commits(&commits)?.1);
-                let parents = &stage.start_parents;
-                separating_ids =
-                    append_separating_commits(history, head, &mut commits, &added, parents)?;
-            }
-            let mut extended = commits.clone();
-            let mut own_commit = needs_commit
-                .then(|| self.add_own_commit(stage, resolution, &mut extended, None))
-                .transpose()?;
-            let (mut outcome, mut added) = merge_commits(&extended)?;
-            let size = own_commit.as_ref().map_or(0, estimate_decoded_size);
-            if let (MergeOutcome::Merged(merged), true) = (&outcome, size > MAX_BATCH_SIZE) {
-                let mut compacted = commits.clone();
-                let commit =
-                    self.add_own_commit(stage, resolution, &mut compacted, Some(&merged.branch))?;
-                let (other_outcome, other_added) = merge_commits(&compacted)?;
-                let size = match &other_outcome {
-                    MergeOutcome::Merged(other)
-                        if has_equal_rows(history, &merged.branch, &other.branch)? =>
-                    {
-                        let size = estimate_decoded_size(&commit);
-                        (extended, own_commit) = (compacted, Some(commit));
-                        (outcome, added) = (other_outcome, other_added);
-                        size
-                    }
-                    _ => size,
-                };
-                require_deliverable_size(size)?;
-            }
-            let is_one_batch = || count_batch_commits(&commits) == commits.len();
-            if added.is_empty() || separates_first || (!needs_commit && is_one_batch()) {
-                separating_ids.extend(added.iter().map(Commit::id));
-                commits = [extended, added].concat();
-                break (outcome, own_commit);
-            }
-            separates_first = true;
-        };
-        let (branch, mut conflicts) = match outcome {
-            MergeOutcome::Merged(merged) => (Some(merged.branch), Vec::new()),
-            MergeOutcome::Unchanged => (None, Vec::new()),
-            MergeOutcome::Conflicted(conflicted) => (conflicted.branch, conflicted.conflicts),
-        };
-        let branch = branch.unwrap_or_else(|| stage.start.clone());
+        let parts = if has_resolution { &draft.parts[..] } else { &[] };
+        let needs_commit = has_resolution || needs_merge_commit;
+        let mut own_commit = needs_commit.then(|| merge.create_own_commit(draft)).transpose()?;
+        let mut commits = [&incoming, parts, own_commit.as_slice()].concat();
+        let (mut branch, mut conflicts) = merge.merge_commits(&commits)?;
         let is_refusal = conflicts.is_empty() && !commits.is_empty();
         if is_refusal {
-            let is_open =
-                |it: &&Conflict| !it.rows.iter().any(|row| resolution.contains(it.version, row));
-            conflicts.extend(stage.refusals.iter().filter(is_open).cloned());
+            conflicts.extend(stage.refusals.iter().filter(|it| !draft.is_decided(it)).cloned());
         }
-        let resolving_commit = own_commit.as_ref().map(Commit::id);
-        let is_side_effect = conflicts.is_empty() && resolving_commit.is_some();
-        if is_side_effect {
-            let (commits, upgrades) = (&commits, stage.upgrades);
-            // The branch of the last stage lacks the commit of the uncommitted changes.
-            let incoming_branch = match stage.commits {
-                [edits] if stage.index == STAGE_COUNT - 1 => &history.append_commit(
-                    stage.incoming.1,
-                    edits.clone(),
-                    &self.update.get_snapshot()?,
-                )?,
-                _ => stage.incoming.1,
-            };
-            conflicts = resolution.check_result(&ConflictedMerge {
-                history,
-                branch: stage.start,
-                timeline: &timeline,
-                request: MergeRequest { commits, upgrades, ..MergeRequest::default() },
-                resolving_commit,
-                separating_commits: &separating_ids,
-                merged: &branch,
+        if !conflicts.is_empty() {
+            return Ok(Err(Box::new(Stop {
+                stage: stage.index,
+                conflicts,
+                is_refusal,
+                start: stage.start.clone(),
+                start_parents: stage.start_parents.clone(),
+                timeline,
+                commits,
+                incoming_count: incoming.len(),
+                part_ids: parts.iter().map(Commit::id).collect(),
+                resolving_commit: own_commit.as_ref().map(Commit::id),
+                header,
+                upgrades: stage.upgrades.to_vec(),
+                checks_late_commits: self.checks_late_commits,
+                conflicted: branch,
                 incoming_side: stage.incoming.0,
-                incoming_branch: Some(incoming_branch),
+                incoming_branch: stage.incoming.1.clone(),
+                is_side_effect: false,
+                extended_resolution: None,
+                separating_commits: Vec::new(),
                 has_unmerged_writes: false,
                 has_shared_commits: false,
-            })?;
+            })));
         }
-        if conflicts.is_empty() {
-            return Ok(Ok(StageResult { branch, commits, merged_commit_count, own_commit }));
+        if has_resolution
+            && stage.kind == CommitKind::Regular
+            && let Some(distributed) = distribute_resolution(&merge, draft)?
+        {
+            // Otherwise the remote refuses the first batch, and its conflicts need a side.
+            let (other, conflicts) = merge.merge_commits(&distributed)?;
+            if conflicts.is_empty() && has_equal_rows(history, &branch, &other)? {
+                (branch, own_commit, commits) = (other, distributed.last().cloned(), distributed);
+            }
         }
-        Ok(Err(Box::new(Stop {
-            stage: stage.index,
-            conflicts,
-            is_refusal: is_refusal && !is_side_effect,
-            is_side_effect,
-            start: stage.start.clone(),
-            timeline,
-            separating_commits: separating_ids,
-            commits,
-            upgrades: stage.upgrades.to_vec(),
-            resolving_commit,
-            extended_resolution: None,
-            conflicted: branch,
-            incoming_side: stage.incoming.0,
-            incoming_branch: stage.incoming.1.clone(),
-            has_unmerged_writes: stage.index == 0
-                && (self.update.get_working_set().is_dirty()
-                    || !self.update.read_saved_branches()?.0.is_empty()),
-            has_shared_commits: (stage.index, stage.incoming.0) == (0, Side::Ours)
-                && !list_shared_commits(self.update, stage.commits, &[])?.is_empty(),
-        })))
+        require_deliverable_size(parts.iter().chain(&own_commit).map(estimate_decoded_size).sum())?;
+        Ok(Ok(StageResult { branch, commits, merged_commit_count, own_commit }))
     }
 }
 

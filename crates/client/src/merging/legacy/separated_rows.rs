@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_history::{CommitContent, History, HistoryError, Resolution};
 
-use super::stop::Stop;
+use crate::merging::stop::Stop;
 
 impl Stop {
     /// Calls `extend` with `resolution`, the one of this stop. Fails and restores `resolution` if that

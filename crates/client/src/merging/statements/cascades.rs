@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{Conflict, ConflictKind, ConflictedMerge, Side};
+use anabranch_history::resolve::ConflictedMerge;
+use anabranch_history::{Conflict, ConflictKind, Side};
 use anabranch_sql::{ReadColumns, ReadLog, RowOrigin};
 use anabranch_table::{ColumnId, ForeignKeyAction, Row, RowId, Snapshot, TableSchema, Value};
 use itertools::Itertools;
@@ -13,10 +14,10 @@ use itertools::Itertools;
 use crate::{Error, Result};
 
 /// The rows whose primary keys statements have updated, by their former keys.
-pub(super) type MovedRows = BTreeMap<RowId, RowId>;
+pub(in crate::merging) type MovedRows = BTreeMap<RowId, RowId>;
 
 /// Returns the rows that have another primary key after the statements with the log `reads`.
-pub(super) fn index_moved_rows(reads: &ReadLog) -> MovedRows {
+pub(in crate::merging) fn index_moved_rows(reads: &ReadLog) -> MovedRows {
     let find_move = |row: RowId| match reads.get_origin(&row)? {
         RowOrigin::Key(key) => Some((RowId { table: row.table, key: key.clone() }, row)),
         RowOrigin::Inserted => None,
@@ -26,7 +27,7 @@ pub(super) fn index_moved_rows(reads: &ReadLog) -> MovedRows {
 
 /// Fails if the statements that turned `merged` into `edited` took a duplicate value from one row, and
 /// its action has changed the child of another. `reads` is their log, and `moved_rows` its key updates.
-pub(super) fn check_children_of_duplicates(
+pub(in crate::merging) fn check_children_of_duplicates(
     merge: &ConflictedMerge,
     conflict: &Conflict,
     [merged, edited]: [&Snapshot; 2],

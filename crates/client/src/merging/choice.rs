@@ -1,0 +1,216 @@
+//! Makes one side win conflicts of a stopped merge.
+
+use anabranch_base::ErrorCode;
+use anabranch_history::resolve::ConflictedMerge;
+use anabranch_history::{Assignment, Conflict, ConflictKind, ConflictOrigin, HistoryError};
+use anabranch_protocol::DEFAULT_BRANCH;
+use anabranch_table::SchemaVersion;
+
+use super::draft::Draft;
+use super::stop::Stop;
+use super::{MergeSource, Merging, Side};
+use crate::remote::fetch_first_live_version;
+use crate::{Error, Result};
+
+impl Merging<'_> {
+    /// Decides the conflicts of `stop` that need no choice. Returns whether there were any.
+    pub(super) fn decide_automatically(&mut self, stop: &Stop) -> Result<bool> {
+        if !self.update.get_history().uses_guard() {
+            return self.decide_legacy_conflicts(stop);
+        }
+        let history = self.update.get_history().clone();
+        let merge = stop.to_merge(&history);
+        let is_accepted =
+            |it: &&_| self.accepts_consequences && stop.accepts_consequences(it, Side::Ours);
+        let accepted = Vec::from_iter(stop.conflicts.iter().filter(is_accepted).cloned());
+        // Most clones have the rows of the default branch, local or remote, so those keep their keys.
+        let moved_side = match &self.source {
+            MergeSource::Branch { name, .. } if name.rsplit('/').next() == Some(DEFAULT_BRANCH) => {
+                Side::Ours
+            }
+            _ => stop.incoming_side,
+        };
+        let resolution = &mut self.drafts[stop.stage].resolution;
+        Ok(resolution.choose_side(&merge, &accepted, Side::Ours)?
+            || resolution.renumber_inserts(&merge, &stop.conflicts, moved_side)?)
+    }
+
+    /// Returns the origin of each conflict of `stop`, which `winner` is about to win.
+    pub(super) fn list_origins(&self, stop: &Stop, winner: Side) -> Result<Vec<ConflictOrigin>> {
+        if !self.update.get_history().uses_guard() {
+            return self.list_legacy_origins(stop, winner);
+        }
+        let merge = stop.to_merge(self.update.get_history());
+        Ok(self.drafts[stop.stage].resolution.list_origins(&merge, &stop.conflicts, winner)?)
+    }
+
+    /// Makes `winner` win `conflicts`, which are some or all of those of `stop`. Fails if it can win
+    /// none of them. Those that remain are reported by the next attempt.
+    pub(super) fn choose_side(
+        &mut self,
+        stop: &Stop,
+        conflicts: &[Conflict],
+        winner: Side,
+    ) -> Result<()> {
+        if !self.update.get_history().uses_guard() {
+            return self.choose_legacy_side(stop, conflicts, winner);
+        }
+        match conflicts.first() {
+            Some(first) if self.add_choice(stop, conflicts, winner, false)? == 0 => {
+                Err(self.refuse_side(first))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes `winner` win those conflicts of `stop` that need no user, and returns their number.
+    pub(super) fn choose_unattended(
+        &mut self,
+        stop: &Stop,
+        winner: Side,
+        is_first: bool,
+    ) -> Result<usize> {
+        if !self.update.get_history().uses_guard() {
+            return self.choose_legacy_unattended(stop, winner, is_first);
+        }
+        // Another conflict had hidden that a migration would lose these rows.
+        let conflicts = stop.conflicts.iter();
+        let conflicts = conflicts.filter(|it| is_first || !stop.accepts_consequences(it, winner));
+        let conflicts = Vec::from_iter(conflicts.cloned());
+        let decided_count = self.add_choice(stop, &conflicts, winner, true)?;
+        if decided_count > 0 {
+            return Ok(decided_count);
+        }
+        let origins = self.list_origins(stop, winner)?;
+        if conflicts.len() == stop.conflicts.len()
+            && (winner == Side::Theirs || !origins.contains(&ConflictOrigin::SideEffect))
+        {
+            return Err(self.refuse_side(&stop.conflicts[0]));
+        }
+        let message = format!(
+            "the merge has {} further conflict(s), in which that side would discard more than \
+             the earlier ones named; the first: {}",
+            stop.conflicts.len(),
+            stop.conflicts[0].message
+        );
+        let hint =
+            "run `anabranch conflicts`, then `anabranch resolve` with --ours, --theirs or --sql";
+        Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint))
+    }
+
+    fn refuse_side(&self, Conflict { message, .. }: &Conflict) -> Error {
+        self.refuse_choice(format!("the rows of that side do not resolve the conflict: {message}"))
+    }
+
+    fn refuse_choice(&self, message: String) -> Error {
+        let mut hint =
+            "choose the other side, or correct the rows with `anabranch resolve --sql`".to_owned();
+        if self.drafts.iter().any(Draft::has_choice) {
+            hint += "; the earlier choices of this merge still apply, so to change them run \
+                `anabranch merge --abort` and repeat the merge or the sync";
+        }
+        Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
+    }
+
+    /// Adds to the draft of `stop` what makes `winner` win `conflicts`, and returns the number of those
+    /// that it can win.
+    fn add_choice(
+        &mut self,
+        stop: &Stop,
+        conflicts: &[Conflict],
+        winner: Side,
+        is_unattended: bool,
+    ) -> Result<usize> {
+        let history = self.update.get_history().clone();
+        let oldest_live_version = self.get_oldest_live_version(stop);
+        let merge = ConflictedMerge { oldest_live_version, ..stop.to_merge(&history) };
+        let mut decide_conflicts = || {
+            let recovered = merge.list_recovered_rows(conflicts, winner)?;
+            if let count @ 1.. = self.assign_rows(stop, recovered)? {
+                return Ok(count.min(conflicts.len()));
+            }
+            let resolution = &mut self.drafts[stop.stage].resolution;
+            let count = match is_unattended {
+                true => resolution.choose_unattended(&merge, conflicts, winner)?,
+                false => {
+                    conflicts.len()
+                        * usize::from(resolution.choose_side(&merge, conflicts, winner)?)
+                }
+            };
+            // A write at a retired version cannot be discarded, but a later write supersedes it.
+            if count == 0 && (SchemaVersion(2)..=stop.get_version()).contains(&oldest_live_version)
+            {
+                return self.assign_rows(stop, list_winning_cells(&merge, conflicts, winner)?);
+            }
+            Ok(count)
+        };
+        match decide_conflicts() {
+            Ok(count @ 1..) => {
+                self.drafts[stop.stage].record_decisions(conflicts);
+                Ok(count)
+            }
+            Err(Error::History(error @ HistoryError::RefusedChoice(_))) => {
+                Err(self.refuse_choice(error.to_string()))
+            }
+            result => result,
+        }
+    }
+
+    /// Adds a part that makes `assignments`, except for those that this command has made before, since
+    /// they did not end their conflicts. Returns the number of the others.
+    fn assign_rows(&mut self, stop: &Stop, mut assignments: Vec<Assignment>) -> Result<usize> {
+        let (history, version) = (self.update.get_history(), stop.get_version());
+        assignments.retain(|Assignment { row, column_indexes, .. }| {
+            self.assigned_cells.insert((stop.stage, version, row.clone(), column_indexes.clone()))
+        });
+        if assignments.is_empty() {
+            return Ok(0);
+        }
+        let changeset = history.record_assignments(&stop.conflicted, version, &assignments)?;
+        self.drafts[stop.stage].add_writes(&stop.to_draft_merge(self.update), changeset)?;
+        Ok(assignments.len())
+    }
+
+    /// Returns the oldest version that a resolution of `stop` may amend. The default branch could never
+    /// merge a commit that amends a version which it has retired.
+    pub(super) fn get_oldest_live_version(&self, stop: &Stop) -> SchemaVersion {
+        let own_version = stop.start.get_first_live_version().max(self.oldest_live_version);
+        let upstream = self.update.state.branch.upstream.as_ref();
+        let is_pull = matches!(self.source, MergeSource::Remote { .. });
+        if own_version >= self.update.get_version()
+            || upstream.is_none_or(|it| is_pull && it.branch == DEFAULT_BRANCH)
+        {
+            return own_version;
+        }
+        let version =
+            *self.default_branch_version.get_or_init(|| fetch_first_live_version(self.update));
+        // The default branch already refuses such a commit of ours, which must still be able to lose.
+        let ours = stop.get_incoming_commits().iter().filter(|_| stop.incoming_side == Side::Ours);
+        let written = ours.filter_map(|commit| commit.get_oldest_written_version());
+        written.fold(version, Ord::min).max(own_version)
+    }
+}
+
+/// Returns the values that `winner` has in the cells of the `cell` conflicts among `conflicts`.
+fn list_winning_cells(
+    merge: &ConflictedMerge,
+    conflicts: &[Conflict],
+    winner: Side,
+) -> Result<Vec<Assignment>> {
+    let mut assignments = Vec::new();
+    for conflict in conflicts.iter().filter(|conflict| is_cell_conflict(conflict)) {
+        let row = conflict.rows[0].clone();
+        if let Some(cells @ Some(_)) = merge.find_side_row(winner, conflict.version, &row)? {
+            let schema = merge.history.get_schema(merge.merged, conflict.version)?;
+            let table = schema.require_table(row.table)?;
+            let indexes = conflict.columns.iter().filter_map(|it| table.find_column_index(it));
+            assignments.push(Assignment { row, cells, column_indexes: Some(indexes.collect()) });
+        }
+    }
+    Ok(assignments)
+}
+
+/// Returns whether `conflict` is between writes to the cells of one row, and not between two rows.
+pub(super) fn is_cell_conflict(conflict: &Conflict) -> bool {
+    conflict.kind == ConflictKind::Cell && conflict.causes.iter().all(|it| it.column.is_some())
+}

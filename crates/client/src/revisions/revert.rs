@@ -146,6 +146,14 @@ fn merge_revert(
         let hint = "run `anabranch switch` to a branch that has it";
         return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
     }
+    if history.uses_guard() {
+        let (amendments, _) = match history.create_revert(head, &timeline, parts)? {
+            Ok(revert) => revert,
+            Err(conflict) => return Ok(Err(conflict)),
+        };
+        let content = CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
+        return merge_separated(update, vec![Commit::new(content)], CommitKind::Regular);
+    }
     let amendments = match history.list_reverting_amendments(head, &timeline, parts)? {
         Ok(amendments) => amendments,
         Err(conflict) => return Ok(Err(conflict)),

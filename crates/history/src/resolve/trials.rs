@@ -6,9 +6,9 @@
 //! logarithmic in the length of the longest list.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::HashSet;
 
-use anabranch_table::{RowId, Snapshot, Value};
+use anabranch_table::{SchemaVersion, Snapshot, Value};
 use itertools::Itertools;
 
 use super::causes::list_named_columns;
@@ -19,22 +19,13 @@ use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
 use crate::merge::DecodedWrite;
 use crate::{
-    Commit, CommitContent, Conflict, ConflictKind, MergeOutcome, MergeRequest, Parent, Result,
-    WriteTarget,
+    Commit, CommitContent, Conflict, ConflictKind, Conflicted, MergeOutcome, MergeRequest, Parent,
+    Result, WriteTarget,
 };
 
 /// Each number of increments up to this one is tried, because a sum can pass through the range that a
 /// constraint allows.
 const MAX_LINEAR_COUNT: usize = 8;
-
-/// What a trial tells about one conflict.
-#[derive(Clone, Copy, PartialEq)]
-enum Outcome {
-    Remains,
-    /// Another conflict has ended the merge before this one was checked.
-    Hidden,
-    Ended,
-}
 
 /// The search for the cause of one conflict.
 struct Search<'a> {
@@ -44,15 +35,13 @@ struct Search<'a> {
     min_count: usize,
     /// Discarding this many does.
     sufficient_count: Option<usize>,
-    /// The least number at which the conflict was hidden.
-    hiding_count: Option<usize>,
 }
 
 impl<'a> Search<'a> {
     fn new(conflict: &'a Conflict, candidates: &'a [Discard]) -> Self {
         // A trial without discards tells whether this merge has the conflict, or only the remote's.
         let min_count = usize::from(candidates.len() <= 1 || !conflict.causes.is_empty());
-        Self { conflict, candidates, min_count, sufficient_count: None, hiding_count: None }
+        Self { conflict, candidates, min_count, sufficient_count: None }
     }
 
     /// Returns the number of candidates to discard in the next trial, unless the search has ended.
@@ -67,26 +56,14 @@ impl<'a> Search<'a> {
         }
     }
 
-    fn record_outcome(&mut self, count: usize, outcome: Outcome) {
-        match outcome {
-            // The conflicts that the other searches leave do not hide one that no merge has.
-            Outcome::Ended => self.sufficient_count = Some(count),
-            Outcome::Remains | Outcome::Hidden => self.min_count = count + 1,
-        }
-        if outcome == Outcome::Hidden && self.hiding_count.is_none_or(|it| count < it) {
-            self.hiding_count = Some(count);
-        }
-    }
-
     /// Returns whether the conflict is absent without any discard.
     fn is_unreproduced(&self) -> bool {
-        self.sufficient_count.or(self.hiding_count) == Some(0)
+        self.sufficient_count == Some(0)
     }
 
     /// Returns the candidate that ends the conflict. An increment comes with the newer ones of its cell.
     fn list_causes(&self) -> Vec<Discard> {
-        let count = self.sufficient_count.or(self.hiding_count).unwrap_or(0);
-        let prefix = &self.candidates[..count];
+        let prefix = &self.candidates[..self.sufficient_count.unwrap_or(0)];
         let Some(last) = prefix.last() else { return Vec::new() };
         prefix.iter().filter(|it| it.target == last.target).cloned().collect()
     }
@@ -166,7 +143,12 @@ impl Choice<'_> {
     /// candidates one by one, if they have the sign of their side's net change.
     fn list_candidates(&self, targets: &[WriteTarget]) -> Result<Vec<Discard>> {
         let (sides, mut candidates) = (self.sides, Vec::new());
-        for target in targets.iter().filter(|it| sides.is_amendable(it.version)) {
+        let is_open = |target: &&WriteTarget| {
+            let restore = self.resolution.restores.get(target);
+            sides.is_amendable(target.version)
+                && restore.is_none_or(|it| it.loser != Some(self.winner))
+        };
+        for target in targets.iter().filter(is_open) {
             let history = sides.read_target(target)?;
             let losing = self.resolution.list_losing(sides, self.get_loser(), target, &history);
             let (Some(oldest), Some(newest)) = (losing.first(), losing.last()) else { continue };
@@ -226,13 +208,62 @@ impl Choice<'_> {
             let discards = open.iter().flat_map(|(count, search)| &search.candidates[..*count]);
             let mut trial = self.resolution.clone();
             trial.discard_writes(self.sides, self.get_loser(), &discards.cloned().collect_vec())?;
-            let conflicts = merge_trial(self.sides.merge, &trial)?;
-            let outcomes = TrialConflicts::new(&conflicts);
+            let conflicts = self.run_trial(trial, open[0].1.conflict)?;
+            let by_row = conflicts.iter().into_group_map_by(|it| it.rows.first());
             for (count, search) in open {
-                search.record_outcome(count, outcomes.get_outcome(search.conflict));
+                let Conflict { version, kind, rows, columns, .. } = search.conflict;
+                let rows = rows.iter().map(Some).chain(rows.is_empty().then_some(None));
+                let is_same = |other: &&Conflict| {
+                    (other.version, other.kind) == (*version, *kind)
+                        && (*kind != ConflictKind::Check || other.columns == *columns)
+                };
+                match rows.filter_map(|row| by_row.get(&row)).flatten().any(is_same) {
+                    true => search.min_count = count + 1,
+                    false => search.sufficient_count = Some(count),
+                }
             }
         }
     }
+
+    /// Returns the conflicts of the merge with `trial`. Those that end the merge before it reaches
+    /// `sought` are decided first, as far as they name their causes.
+    fn run_trial(&self, mut trial: Resolution, sought: &Conflict) -> Result<Vec<Conflict>> {
+        loop {
+            let Some(Conflicted { conflicts, branch: Some(branch), .. }) =
+                merge_trial(self.sides.merge, &trial)?
+            else {
+                return Ok(Vec::new());
+            };
+            if conflicts.iter().any(|conflict| get_merge_step(conflict) >= get_merge_step(sought)) {
+                return Ok(conflicts);
+            }
+            let rows = self.sides.merge.history.get_head_at(&branch, conflicts[0].version)?;
+            let choice = Choice { resolution: &trial, ..*self };
+            let decide = |conflict: &Conflict| match conflict.consequences.is_empty() {
+                true => choice.find_causes(conflict, &rows).map(Decision::from),
+                false => Ok(Decision { accepts_consequences: true, ..Decision::default() }),
+            };
+            let decided =
+                conflicts.iter().map(|it| Ok((it, decide(it)?))).collect::<Result<Vec<_>>>()?;
+            let accepted_count = trial.accepted_consequences.len();
+            if trial.apply_decisions(self.sides, self.winner, &decided)?.is_empty()
+                && trial.accepted_consequences.len() == accepted_count
+            {
+                return Ok(conflicts);
+            }
+        }
+    }
+}
+
+/// Orders conflicts as a merge finds them: it checks the writes of a version, then its constraints, and
+/// then the next migration.
+fn get_merge_step(conflict: &Conflict) -> (SchemaVersion, u8) {
+    let step = match conflict.kind {
+        ConflictKind::Unique | ConflictKind::ForeignKey | ConflictKind::Check => 1,
+        ConflictKind::Migration => 2,
+        _ => 0,
+    };
+    (conflict.version, step)
 }
 
 /// Returns what the increment `write` adds to the cell `target`.
@@ -243,47 +274,8 @@ fn get_difference(write: &DecodedWrite, target: &WriteTarget) -> i128 {
     cell.map_or(0, |cell| convert(&cell.after) - convert(&cell.before))
 }
 
-/// The conflicts of one trial, which all have one version.
-struct TrialConflicts<'a> {
-    conflicts: &'a [Conflict],
-    by_row: BTreeMap<Option<&'a RowId>, Vec<&'a Conflict>>,
-    kinds: BTreeSet<ConflictKind>,
-}
-
-impl<'a> TrialConflicts<'a> {
-    fn new(conflicts: &'a [Conflict]) -> Self {
-        let by_row = conflicts.iter().into_group_map_by(|it| it.rows.first()).into_iter().collect();
-        Self { conflicts, by_row, kinds: conflicts.iter().map(|it| it.kind).collect() }
-    }
-
-    fn get_outcome(&self, conflict: &Conflict) -> Outcome {
-        let Some(first) = self.conflicts.first().filter(|it| it.version <= conflict.version) else {
-            return Outcome::Ended;
-        };
-        let rows = conflict.rows.iter().map(Some).chain(conflict.rows.is_empty().then_some(None));
-        let is_same = |other: &&Conflict| {
-            (other.version, other.kind) == (conflict.version, conflict.kind)
-                && (other.kind != ConflictKind::Check || other.columns == conflict.columns)
-        };
-        if rows.filter_map(|row| self.by_row.get(&row)).flatten().any(is_same) {
-            return Outcome::Remains;
-        }
-        // A merge checks the writes of a version, then its constraints, and then the next migration.
-        let get_step = |kind: ConflictKind| match kind {
-            ConflictKind::Unique | ConflictKind::ForeignKey | ConflictKind::Check => 1,
-            ConflictKind::Migration => 2,
-            _ => 0,
-        };
-        let last_step = self.kinds.iter().copied().map(get_step).max();
-        match (first.version, last_step) < (conflict.version, Some(get_step(conflict.kind))) {
-            true => Outcome::Hidden,
-            false => Outcome::Ended,
-        }
-    }
-}
-
 /// Returns the conflicts of `merge` with a further commit that holds `trial`.
-fn merge_trial(merge: &ConflictedMerge, trial: &Resolution) -> Result<Vec<Conflict>> {
+fn merge_trial(merge: &ConflictedMerge, trial: &Resolution) -> Result<Option<Conflicted>> {
     let ConflictedMerge { history, branch, timeline, request, merged, .. } = *merge;
     let schemas = request.commits.iter().map(|it| (it.get_required_version(), it.chain_hash));
     let own_schema = (branch.get_version(), branch.get_chain_hash());
@@ -302,12 +294,12 @@ fn merge_trial(merge: &ConflictedMerge, trial: &Resolution) -> Result<Vec<Confli
     let request = MergeRequest {
         commits: &commits,
         checks_late_commits: true,
-        keeps_conflicted_rows: false,
+        keeps_conflicted_rows: true,
         lists_all_conflicts: true,
         ..request
     };
     Ok(match history.merge(branch, timeline, request)? {
-        MergeOutcome::Conflicted(conflicted) => conflicted.conflicts,
-        MergeOutcome::Merged(_) | MergeOutcome::Unchanged => Vec::new(),
+        MergeOutcome::Conflicted(conflicted) => Some(*conflicted),
+        MergeOutcome::Merged(_) | MergeOutcome::Unchanged => None,
     })
 }

@@ -62,7 +62,7 @@ pub use merging::{
 pub use options::{ClientFactory, GarbageCollector, Options};
 pub use remote::DEFAULT_REMOTE;
 pub use repository::Repository;
-pub use revisions::{BranchInfo, CommitInfo, ResetMode, RowDifference, RowRevision};
+pub use revisions::{BranchInfo, CommitInfo, ResetMode, RevertReport, RowDifference, RowRevision};
 pub use sql::{
     Connection, JsonCell, JsonRow, ScriptOptions, ScriptReport, TransactionStatus, has_side_effects,
 };

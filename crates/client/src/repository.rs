@@ -288,6 +288,11 @@ impl Repository {
     /// Makes a commit that undoes the last commit of `revision`. The rows become those of a
     /// history without that commit's writes. Returns `None` if all of them are retracted already.
     pub fn revert(&self, revision: &str) -> Result<Option<CommitId>> {
+        self.revert_with_report(revision).map(|report| report.commit)
+    }
+
+    /// Like [`Self::revert`], and also lists the writes that it skips because they are not in effect.
+    pub fn revert_with_report(&self, revision: &str) -> Result<revisions::RevertReport> {
         revisions::revert_commit(&self.storage, &self.connections, revision)
     }
 

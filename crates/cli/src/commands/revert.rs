@@ -1,8 +1,10 @@
 //! `revert`: undoes a commit with a new one.
 
+use anabranch_client::RevertReport;
 use serde_json::json;
 
 use super::commit::describe_commit;
+use super::resolve::print_writes;
 use crate::context::Context;
 use crate::error::Result;
 
@@ -19,7 +21,11 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
-    let id = context.open_repository()?.revert(&arguments.revision)?;
-    context.output.print_json(json!({ "commit": id.map(|id| id.to_string()) }))?;
-    context.output.print_line(describe_commit(id))
+    let RevertReport { commit, writes } =
+        context.open_repository()?.revert_with_report(&arguments.revision)?;
+    context
+        .output
+        .print_json(writes.add_to_json(json!({ "commit": commit.map(|id| id.to_string()) })))?;
+    context.output.print_line(describe_commit(commit))?;
+    print_writes(&writes, &mut context.output)
 }

@@ -35,6 +35,7 @@ pub(crate) use recovery::{has_recovery_branch, require_complete_merge};
 pub(crate) use related_databases::require_related_database;
 pub use reset::ResetMode;
 pub(crate) use reset::reset_branch;
+pub use revert::RevertReport;
 pub(crate) use revert::revert_commit;
 pub(crate) use rewrite::{CommitRewriter, record_reads, set_uncommitted_changes};
 pub use row_history::RowRevision;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use anabranch_base::ErrorCode;
+use anabranch_history::resolve::WriteReport;
 use anabranch_history::{
     Branch, Changeset, Commit, CommitContent, CommitId, CommitKind, Conflict, HistoryError,
     LogTimeline, RowDelta,
@@ -20,14 +21,23 @@ use crate::merging::widen_branch;
 use crate::pending::{find_tips, list_pending_commits};
 use crate::remote::list_work_versions;
 use crate::storage::{CloneStorage, Update};
-use crate::{Error, Result};
+use crate::{Error, Result, WriteListing};
 
-/// Implements [`crate::Repository::revert`].
+/// What a revert did.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RevertReport {
+    /// The new commit, unless no write of the reverted one was in effect.
+    pub commit: Option<CommitId>,
+    /// The writes that it has skipped.
+    pub writes: WriteListing,
+}
+
+/// Implements [`crate::Repository::revert_with_report`].
 pub(crate) fn revert_commit(
     storage: &CloneStorage,
     connections: &ConnectionCache,
     revision: &str,
-) -> Result<Option<CommitId>> {
+) -> Result<RevertReport> {
     let mut update = Update::begin(storage)?;
     update.require_clean("a revert")?;
     let work_versions = list_work_versions(&update)?;
@@ -48,7 +58,16 @@ pub(crate) fn revert_commit(
         let hint = "revert the merged commits, which `anabranch log` lists, newest first";
         return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
     }
-    require_pulled_inserts(&update, &parts)?;
+    if !update.get_history().uses_guard() {
+        require_pulled_inserts(&update, &parts)?;
+    } else if reverted.is_resolution() {
+        let message = format!(
+            "commit {:.12} cannot be reverted, because the conflicts that it resolves would return",
+            reverted.id()
+        );
+        let hint = "make the change with `anabranch sql`";
+        return Err(Error::refuse_with_hint(ErrorCode::Conflict, message, hint));
+    }
     let header = CommitFactory::new(storage.get_options()).describe_commit(
         update.get_head(),
         CommitKind::Regular,
@@ -62,7 +81,7 @@ pub(crate) fn revert_commit(
         }
         widen_branch(&mut update, connections, missing)?;
     };
-    let (commits, head) = merged.map_err(|conflict| {
+    let MergedRevert { commits, head, report } = merged.map_err(|conflict| {
         let message = format!(
             "commit {:.12} cannot be reverted, because other writes depend on it: {}",
             reverted.id(),
@@ -71,15 +90,17 @@ pub(crate) fn revert_commit(
         let hint = "revert those commits first, or make the change with `anabranch sql`";
         Error::refuse_with_hint(ErrorCode::Conflict, message, hint)
     })?;
-    let commit = &commits[0];
+    let (commit, writes) =
+        (&commits[0], WriteListing::from_report(update.get_history(), &head, &report)?);
     // A write that another one hides is retracted too, although no row changes.
     if commit.amendments.is_empty() {
-        return Ok(None);
+        return Ok(RevertReport { commit: None, writes });
     }
     require_live_version(&update, commit)?;
     update.set_head(head);
     update.state.branch.tips = find_tips(&commits);
-    finish_merge(update, &work_versions).map(|()| Some(commit.id()))
+    finish_merge(update, &work_versions)
+        .map(|()| RevertReport { commit: Some(commit.id()), writes })
 }
 
 /// Fails if `parts` update or delete a row with a content key whose insert was pushed but not pulled. The
@@ -128,13 +149,20 @@ fn require_pulled_inserts(update: &Update, parts: &[Commit]) -> Result<()> {
     Ok(())
 }
 
-/// Returns the commit that reverts `parts`, followed by the separating commits that the restored
-/// rows need, and the head with those commits merged.
+/// A revert that has no conflict.
+struct MergedRevert {
+    /// The reverting commit, and then any that moves a restored row to another content key.
+    commits: Vec<Commit>,
+    /// The head with `commits` merged.
+    head: Branch,
+    report: WriteReport,
+}
+
 fn merge_revert(
     update: &Update,
     parts: &[Commit],
     header: &CommitContent,
-) -> Result<Result<(Vec<Commit>, Branch), Conflict>> {
+) -> Result<Result<MergedRevert, Conflict>> {
     let (history, head) = (update.get_history(), update.get_head());
     let timeline = LogTimeline::default();
     let is_present = match history.list_missing_commits(head, &timeline, parts) {
@@ -147,12 +175,14 @@ fn merge_revert(
         return Err(Error::refuse_with_hint(ErrorCode::Usage, message, hint));
     }
     if history.uses_guard() {
-        let (amendments, _) = match history.create_revert(head, &timeline, parts)? {
+        let (amendments, report) = match history.create_revert(head, &timeline, parts)? {
             Ok(revert) => revert,
             Err(conflict) => return Ok(Err(conflict)),
         };
-        let content = CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
-        return merge_separated(update, vec![Commit::new(content)], CommitKind::Regular);
+        let content =
+            CommitContent { parents: update.list_parents(), amendments, ..header.clone() };
+        let result = merge_separated(update, vec![Commit::new(content)], CommitKind::Regular)?;
+        return Ok(result.map(|(commits, head)| MergedRevert { commits, head, report }));
     }
     let amendments = match history.list_reverting_amendments(head, &timeline, parts)? {
         Ok(amendments) => amendments,
@@ -163,7 +193,12 @@ fn merge_revert(
     loop {
         let commit = history.create_reverting_commit(head, &timeline, content.clone())?;
         let result = merge_separated(update, vec![commit], CommitKind::Regular)?;
-        let Ok((_, merged)) = &result else { return Ok(result) };
+        let result = result.map(|(commits, head)| MergedRevert {
+            commits,
+            head,
+            report: WriteReport::default(),
+        });
+        let Ok(MergedRevert { head: merged, .. }) = &result else { return Ok(result) };
         let actions = history.list_uncaused_actions(merged, &content.amendments)?;
         if actions.is_empty() {
             return Ok(result);

@@ -451,5 +451,6 @@ fn revert_commit(
     connections: &ConnectionCache,
     arguments: &Arguments,
 ) -> Result<Value> {
-    revisions::revert_commit(storage, connections, arguments.require_text(0)?).map(convert_commit)
+    let report = revisions::revert_commit(storage, connections, arguments.require_text(0)?)?;
+    Ok(convert_commit(report.commit))
 }

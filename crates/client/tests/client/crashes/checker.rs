@@ -2,19 +2,12 @@
 //! without faults.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anabranch_client::{Error, ErrorCode, Result, RootHash};
 use itertools::Itertools;
 
-use super::host::{Contents, Fault, Host, NEIGHBOR, VICTIM};
-
-/// Each host has its own seed, which also names its database.
-static NEXT_SEED: AtomicU64 = AtomicU64::new(1);
-
-pub fn allocate_seed() -> u64 {
-    NEXT_SEED.fetch_add(1, Ordering::Relaxed)
-}
+use super::host::{Contents, FAULTLESS_SEED, Fault, Host, NEIGHBOR, VICTIM};
 
 /// Returns the result of `function` for each of `items`, in any order.
 pub fn map_in_parallel<T: Sync, R: Send>(items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
@@ -47,7 +40,7 @@ struct Expected {
 impl Scenario<'_> {
     /// Returns a description of each combination of step and fault that breaks a guarantee.
     pub fn list_failures(&self) -> Vec<String> {
-        let host = (self.prepare)(allocate_seed());
+        let host = (self.prepare)(FAULTLESS_SEED);
         let before = host.read_contents(VICTIM).unwrap();
         let step_count = host.count_steps(self.operation);
         let expected = Expected {
@@ -61,7 +54,7 @@ impl Scenario<'_> {
 
         let cases = (0..=step_count).cartesian_product(Fault::ALL).collect_vec();
         let failures = map_in_parallel(&cases, |&(step, fault)| {
-            let seed = allocate_seed();
+            let seed = fault.derive_seed(step);
             let check = || self.check_recovery(&expected, seed, fault, step);
             let failure = match catch_unwind(AssertUnwindSafe(check)) {
                 Ok(result) => result.err()?.to_string(),

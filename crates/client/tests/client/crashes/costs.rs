@@ -4,8 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use super::checker::allocate_seed;
-use super::host::{Host, VICTIM};
+use super::host::{Host, INITIAL_SEED, VICTIM};
 use crate::support::{INCREMENT, TRACKER_ROWS, TestClone, run_with_both_stores};
 
 #[derive(Debug)]
@@ -37,7 +36,7 @@ fn measure_cost(host: &Host, operation: impl FnOnce(TestClone)) -> Cost {
 #[test]
 fn small_commit_and_its_sync_make_few_file_operations() {
     run_with_both_stores(|remote| {
-        let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let host = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
         let victim = host.create_clone(VICTIM).unwrap();
         victim.commit_sql(INCREMENT);
         victim.sync();

@@ -1,7 +1,7 @@
 //! Clones on a simulated disk, and the faults that stop an operation on them.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use anabranch_client::{
     CloneRequest, ErrorCode, Options, PushOptions, Repository, Result, RootHash, SchemaVersion,
@@ -14,6 +14,12 @@ use crate::support::{Remote, TestClone, format_rows};
 pub const VICTIM: &str = "/victim";
 /// The clone that created the database. It shares the victim's store, if that is shared.
 pub const NEIGHBOR: &str = "/neighbor";
+/// The seed of a new disk, unless [`Fault::derive_seed`] gives it one.
+pub const INITIAL_SEED: u64 = 0;
+/// The seed of a disk that meets no fault. A copy must not repeat the random numbers of its original.
+pub const FAULTLESS_SEED: u64 = 1;
+
+static DATABASE_COUNT: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -35,6 +41,11 @@ pub enum Fault {
 impl Fault {
     pub const ALL: [Self; 5] =
         [Self::Kill, Self::DroppedWrites, Self::TornWrites, Self::FullDisk, Self::FailedSync];
+
+    /// Returns the seed of the case that has this fault at `step`. Its parity alternates with the step.
+    pub fn derive_seed(self, step: u64) -> u64 {
+        (self as u64 + 1) * 1_000_001 + step
+    }
 }
 
 /// What a user can see of a clone's rows and commits.
@@ -57,8 +68,9 @@ pub struct Host<'a> {
 impl<'a> Host<'a> {
     /// Creates a database at version 1 with `rows_sql` committed, and its clone [`NEIGHBOR`].
     pub fn create(remote: &'a Remote, seed: u64, rows_sql: &str) -> Self {
-        let (process, database) = (SimulatedFileSystem::new(seed), format!("database-{seed}"));
-        let host = Self { remote, process, database };
+        // The length of the name is fixed, because it affects the layout of the clones' files.
+        let database = format!("database-{:06}", DATABASE_COUNT.fetch_add(1, Ordering::Relaxed));
+        let host = Self { remote, process: SimulatedFileSystem::new(seed), database };
         let neighbor =
             Repository::init(Path::new(NEIGHBOR), host.get_store_directory(), host.get_options());
         let neighbor = remote.wrap(neighbor.unwrap());

@@ -1,13 +1,12 @@
 //! Reboots and disk images, which a clone cannot tell apart by itself.
 
-use super::checker::allocate_seed;
-use super::host::{Host, VICTIM};
+use super::host::{Host, INITIAL_SEED, VICTIM};
 use crate::support::{INCREMENT, TRACKER_ROWS, run_with_both_stores};
 
 #[test]
 fn rebooted_clone_keeps_one_record_and_each_image_of_its_disk_gets_another() {
     run_with_both_stores(|remote| {
-        let mut original = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let mut original = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
         original.create_clone(VICTIM).unwrap();
         let reboot_and_count_records = |host: &mut Host, machine_id| {
             host.process = host.process.lose_all_unsynced();
@@ -21,14 +20,14 @@ fn rebooted_clone_keeps_one_record_and_each_image_of_its_disk_gets_another() {
         for _ in 0..20 {
             assert_eq!(reboot_and_count_records(&mut original, 1), 1);
         }
-        let mut images = [(); 3].map(|()| original.copy(allocate_seed()));
+        let mut images = [1, 2, 3].map(|seed| original.copy(seed));
         // The original has made no contact since, so only the machine ID reveals this copy.
         assert_eq!(reboot_and_count_records(&mut images[0], 2), 2);
         assert_eq!(reboot_and_count_records(&mut original, 1), 2);
         assert_eq!(reboot_and_count_records(&mut images[1], 1), 3);
         assert_eq!(reboot_and_count_records(&mut images[2], 1), 4);
 
-        let mut image = original.copy(allocate_seed());
+        let mut image = original.copy(4);
         let clone = original.open_clone(VICTIM).unwrap();
         clone.commit_sql(INCREMENT);
         clone.sync();

@@ -12,8 +12,8 @@ use anabranch_client::{
 use anabranch_store::StateFile;
 use itertools::iproduct;
 
-use super::checker::{allocate_seed, map_in_parallel};
-use super::host::{Fault, Host, NEIGHBOR, VICTIM};
+use super::checker::map_in_parallel;
+use super::host::{Fault, Host, INITIAL_SEED, NEIGHBOR, VICTIM};
 use super::{push_from_neighbor, upgrade_from_neighbor};
 use crate::support::{
     INCREMENT, Remote, SWITCH, TRACKER_ROWS, TestClone, assert_fails, run_with_both_stores,
@@ -115,7 +115,7 @@ fn sync_with_pause(
 fn check_points(points: &[PausePoint], test: impl Fn(&Host, &TestClone, PausePoint) + Sync) {
     run_with_both_stores(|remote| {
         map_in_parallel(points, |&point| {
-            let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+            let host = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
             let victim = host.create_clone(VICTIM).unwrap();
             victim.commit_sql(INCREMENT);
             push_from_neighbor(&host, &format_addition(10));
@@ -308,7 +308,7 @@ fn claim_in_doubt_that_two_syncs_send_is_applied_once() {
     let claim =
         |host: &Host| host.open_clone(VICTIM)?.claim(&format!("{INCREMENT} WHERE id = 'a'"));
     for point in [PausePoint::BeforeRequest, PausePoint::AfterReply] {
-        let mut host = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
+        let mut host = Host::create(&remote, INITIAL_SEED, TRACKER_ROWS);
         host.create_clone(VICTIM).unwrap();
         // A claim is refused once an earlier one is in doubt.
         let is_refused = |result: Result<()>| result.unwrap_err().get_code() == ErrorCode::Usage;

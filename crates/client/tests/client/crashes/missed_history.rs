@@ -6,8 +6,7 @@ use anabranch_server::Limits;
 use anabranch_server::testing::TestCluster;
 use itertools::Itertools;
 
-use super::checker::allocate_seed;
-use super::host::{Host, NEIGHBOR, VICTIM};
+use super::host::{Host, INITIAL_SEED, NEIGHBOR, VICTIM};
 use crate::support::{Remote, TRACKER_MIGRATIONS, TRACKER_ROWS, format_event_insert};
 
 #[test]
@@ -15,7 +14,7 @@ fn sync_with_uncommitted_changes_stores_missed_entries_while_it_receives_them() 
     let limits = Limits { tree_difference_commit_count: 100, ..Limits::default() };
     let cluster = TestCluster::start_with(1, false, limits);
     let remote = Remote::start_on(cluster, &TRACKER_MIGRATIONS, TRACKER_ROWS);
-    let host = Host::create(&remote, allocate_seed(), &format_event_insert(200));
+    let host = Host::create(&remote, INITIAL_SEED, &format_event_insert(200));
     let (victim, neighbor) =
         (host.create_clone(VICTIM).unwrap(), host.open_clone(NEIGHBOR).unwrap());
     victim.run_sql("INSERT INTO issues (id) VALUES ('uncommitted')");

@@ -15,8 +15,8 @@ use anabranch_client::{
     ErrorCode, MigrationSource, PushOptions, Result, SchemaVersion, ScriptOptions,
 };
 
-use self::checker::{Scenario, allocate_seed};
-use self::host::{Fault, Host, NEIGHBOR, VICTIM};
+use self::checker::Scenario;
+use self::host::{FAULTLESS_SEED, Fault, Host, INITIAL_SEED, NEIGHBOR, VICTIM};
 use crate::support::{
     INCREMENT, Remote, SWITCH, TRACKER_MIGRATIONS, TRACKER_ROWS, TestClone, format_event_insert,
     run_with_both_stores,
@@ -64,7 +64,7 @@ fn check_local_operation(
 ) {
     run_with_both_stores(|remote| {
         let rows_sql = format!("{TRACKER_ROWS} {}", format_event_insert(event_count));
-        let mut template = Host::create(remote, allocate_seed(), &rows_sql);
+        let mut template = Host::create(remote, INITIAL_SEED, &rows_sql);
         prepare(&mut template);
         Scenario { prepare: &|seed| template.copy(seed), operation: &operation }.assert_recovers();
     });
@@ -106,7 +106,7 @@ fn commit_that_spills_inline_chunks_is_atomic_and_durable_at_every_step() {
 #[test]
 fn checker_reports_a_disk_that_ignores_syncs() {
     run_with_both_stores(|remote| {
-        let template = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let template = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
         create_busy_victim(&template);
         let copy_without_syncs = |seed| {
             let host = template.copy(seed);
@@ -181,11 +181,11 @@ fn interrupted_clone_is_absent_or_has_the_rows_of_its_local_statements() {
     let schema = format!("{}; INSERT INTO leases VALUES ('seed')", TRACKER_MIGRATIONS[0]);
     for shares_store in [false, true] {
         let remote = Remote { shares_store, ..Remote::start(&[&schema], TRACKER_ROWS) };
-        let template = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
+        let template = Host::create(&remote, INITIAL_SEED, TRACKER_ROWS);
         let create_clone = |host: &Host| host.create_clone(VICTIM).map(drop);
-        for step in 0..=template.copy(allocate_seed()).count_steps(create_clone) {
+        for step in 0..=template.copy(FAULTLESS_SEED).count_steps(create_clone) {
             for fault in [Fault::Kill, Fault::DroppedWrites] {
-                let mut host = template.copy(allocate_seed());
+                let mut host = template.copy(fault.derive_seed(step));
                 let _ = host.run_with_fault(fault, step, create_clone);
                 let clone = host.open_clone(VICTIM).or_else(|_| host.create_clone(VICTIM)).unwrap();
                 assert_eq!(clone.query("SELECT * FROM leases"), "seed", "{fault:?} at step {step}");
@@ -197,12 +197,12 @@ fn interrupted_clone_is_absent_or_has_the_rows_of_its_local_statements() {
 #[test]
 fn clone_that_reported_a_write_error_can_be_repeated() {
     run_with_both_stores(|remote| {
-        let template = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let template = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
         let create_clone = |host: &Host| host.create_clone(VICTIM).map(drop);
-        let step_count = template.copy(allocate_seed()).count_steps(create_clone);
+        let step_count = template.copy(FAULTLESS_SEED).count_steps(create_clone);
         for fault in [Fault::FullDisk, Fault::FailedSync] {
             for step in 0..step_count {
-                let mut host = template.copy(allocate_seed());
+                let mut host = template.copy(fault.derive_seed(step));
                 if host.run_with_fault(fault, step, create_clone).is_err() {
                     let result = create_clone(&host);
                     assert!(result.is_ok(), "{fault:?} at step {step}: {result:?}");
@@ -233,7 +233,7 @@ fn checkpointed_migration_reaches_the_root_of_a_clean_run_from_every_step() {
 fn resumed_migration_reaches_the_root_of_a_clean_run_from_every_step() {
     let interrupt_migration = |host: &mut Host| {
         create_busy_victim(host);
-        let count_steps = |host: &Host| host.copy(allocate_seed()).count_steps(migrate_from_files);
+        let count_steps = |host: &Host| host.copy(FAULTLESS_SEED).count_steps(migrate_from_files);
         let step_count = count_steps(host);
         host.run_with_fault(Fault::TornWrites, step_count * 2 / 3, migrate_from_files).unwrap_err();
         let status = host.open_clone(VICTIM).unwrap().get_migration_status().unwrap();
@@ -258,12 +258,12 @@ fn interrupted_garbage_collection_loses_nothing() {
 fn claim_is_reported_as_lost_only_once_its_discard_is_durable() {
     const CLAIM: &str = "UPDATE issues SET assignee = 'a' WHERE id = 'a' AND assignee IS NULL";
     run_with_both_stores(|remote| {
-        let template = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let template = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
         template.create_clone(VICTIM).unwrap();
         push_from_neighbor(&template, CLAIM);
         for fault in [Fault::FullDisk, Fault::FailedSync, Fault::DroppedWrites] {
             for step in 0..40 {
-                let mut host = template.copy(allocate_seed());
+                let mut host = template.copy(fault.derive_seed(step));
                 let claim = |host: &Host| host.open_clone(VICTIM)?.claim(CLAIM).map(drop);
                 let code = host.run_with_fault(fault, step, claim).unwrap_err().get_code();
                 let status = host.open_clone(VICTIM).unwrap().get_status().unwrap();
@@ -288,14 +288,14 @@ fn failed_write_has_no_effect_unless_its_error_is_in_doubt() {
         ] {
             let options = ScriptOptions { commit_message, is_claim, ..ScriptOptions::default() };
             let write = |host: &Host| host.open_clone(VICTIM)?.run_script(sql, options).map(drop);
-            let create_host = || {
-                let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+            let create_host = |seed| {
+                let host = Host::create(remote, seed, TRACKER_ROWS);
                 host.create_clone(VICTIM).map(|_| host).unwrap()
             };
             let mut codes = Vec::new();
-            for step in 0..create_host().count_steps(write) {
+            for step in 0..create_host(INITIAL_SEED).count_steps(write) {
                 for fault in [Fault::FullDisk, Fault::FailedSync, Fault::FailedSyncByIndex] {
-                    let mut host = create_host();
+                    let mut host = create_host(fault.derive_seed(step));
                     let code =
                         host.run_with_fault(fault, step, write).err().map(|error| error.get_code());
                     let victim = host.open_clone(VICTIM).unwrap();
@@ -318,7 +318,7 @@ fn failed_write_has_no_effect_unless_its_error_is_in_doubt() {
 #[test]
 fn lease_adds_no_sync_to_a_read_a_commit_or_a_pull() {
     run_with_both_stores(|remote| {
-        let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let host = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
         host.create_clone(VICTIM).unwrap().commit_sql(INCREMENT);
         host.open_clone(VICTIM).unwrap().sync();
         let neighbor = host.open_clone(NEIGHBOR).unwrap();

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, mpsc};
 
 use anabranch_client::{MigrationSource, Result, SchemaVersion};
 
-use super::checker::{allocate_seed, map_in_parallel};
-use super::host::{Host, NEIGHBOR, VICTIM};
+use super::checker::map_in_parallel;
+use super::host::{FAULTLESS_SEED, Host, INITIAL_SEED, NEIGHBOR, VICTIM};
 use super::{CHECKPOINTED_ROW_COUNT, create_busy_victim, migrate_from_files, push_from_neighbor};
 use crate::support::{INCREMENT, Remote, TRACKER_ROWS, format_event_insert};
 
@@ -46,7 +46,7 @@ fn run_while_paused(
 fn sync_that_is_paused_at_any_step_does_not_block_another_clone() {
     let remote = Remote { shares_store: true, ..Remote::start_tracker() };
     let create_host = || {
-        let host = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
+        let host = Host::create(&remote, INITIAL_SEED, TRACKER_ROWS);
         create_busy_victim(&host);
         push_from_neighbor(&host, INCREMENT);
         host
@@ -75,7 +75,7 @@ fn sync_that_is_paused_at_any_step_does_not_block_another_clone() {
 #[test]
 fn paused_pull_makes_only_the_first_later_sync_wait() {
     let remote = Remote { shares_store: true, ..Remote::start_tracker() };
-    let host = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
+    let host = Host::create(&remote, INITIAL_SEED, TRACKER_ROWS);
     host.create_clone(VICTIM).unwrap();
     // A sync that waits polls a lock and a reference, which are file operations.
     let count_sync_operations = || {
@@ -100,10 +100,10 @@ fn paused_pull_makes_only_the_first_later_sync_wait() {
 fn paused_migrator_blocks_neither_its_own_clone_nor_the_migration_of_another() {
     let remote = Remote { shares_store: true, ..Remote::start_tracker() };
     let rows_sql = format!("{TRACKER_ROWS} {}", format_event_insert(CHECKPOINTED_ROW_COUNT));
-    let host = Host::create(&remote, allocate_seed(), &rows_sql);
+    let host = Host::create(&remote, INITIAL_SEED, &rows_sql);
     let (victim, neighbor) =
         (host.create_clone(VICTIM).unwrap(), host.open_clone(NEIGHBOR).unwrap());
-    let step_count = host.copy(allocate_seed()).count_steps(migrate_from_files);
+    let step_count = host.copy(FAULTLESS_SEED).count_steps(migrate_from_files);
     let use_store = || {
         let status = victim.get_migration_status().unwrap();
         assert_eq!((status.pending_version, status.is_running), (Some(SchemaVersion(2)), true));

@@ -5,8 +5,7 @@ use std::path::Path;
 use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions, ResetMode, Side};
 use anabranch_store::StateFile;
 
-use super::checker::allocate_seed;
-use super::host::{Fault, Host, VICTIM};
+use super::host::{Fault, Host, INITIAL_SEED, VICTIM};
 use crate::support::{
     INCREMENT, Remote, TRACKER_ROWS, TestClone, assert_fails, run_with_both_stores,
 };
@@ -14,17 +13,17 @@ use crate::support::{
 #[test]
 fn reset_after_an_interrupted_push_never_lets_a_commit_apply_twice() {
     run_with_both_stores(|remote| {
-        let create_host = || {
-            let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let create_host = |seed| {
+            let host = Host::create(remote, seed, TRACKER_ROWS);
             host.create_clone(VICTIM).unwrap().commit_sql(INCREMENT);
             host
         };
         let push = |host: &Host| host.open_clone(VICTIM)?.push(PushOptions::default()).map(drop);
-        let step_count = create_host().count_steps(push);
+        let step_count = create_host(INITIAL_SEED).count_steps(push);
         for fault in Fault::ALL {
             let mut settled_count = 0;
             for step in 0..=step_count {
-                let mut host = create_host();
+                let mut host = create_host(fault.derive_seed(step));
                 host.run_with_fault(fault, step, push).ok();
                 let victim = host.open_clone(VICTIM).unwrap();
                 let unpushed_count = victim.count_unpushed();
@@ -48,7 +47,7 @@ fn reset_after_an_interrupted_push_never_lets_a_commit_apply_twice() {
 #[test]
 fn reset_of_an_unsent_commit_contacts_the_remote_only_after_a_reboot() {
     run_with_both_stores(|remote| {
-        let mut host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let mut host = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
         host.create_clone(VICTIM).unwrap();
         for is_rebooted in [false, true, false] {
             host.open_clone(VICTIM).unwrap().commit_sql(INCREMENT);
@@ -66,7 +65,7 @@ fn reset_of_an_unsent_commit_contacts_the_remote_only_after_a_reboot() {
 #[test]
 fn commits_are_durably_in_doubt_before_their_request_leaves() {
     run_with_both_stores(|remote| {
-        let host = Host::create(remote, allocate_seed(), TRACKER_ROWS);
+        let host = Host::create(remote, INITIAL_SEED, TRACKER_ROWS);
         let victim = host.create_clone(VICTIM).unwrap();
         victim.commit_sql(INCREMENT);
         let (client, other) =
@@ -94,8 +93,8 @@ fn commit_title(clone: &TestClone, title: &str) {
 /// Calls `check` after each step at which a push of `VICTIM` that conflicts with `a` can be killed.
 fn check_killed_pushes(check: impl Fn(&Host)) {
     let remote = Remote::start_tracker();
-    let create_host = || {
-        let host = Host::create(&remote, allocate_seed(), TRACKER_ROWS);
+    let create_host = |seed| {
+        let host = Host::create(&remote, seed, TRACKER_ROWS);
         for name in [VICTIM, "b", "a"] {
             commit_title(&host.create_clone(name).unwrap(), name);
         }
@@ -106,8 +105,8 @@ fn check_killed_pushes(check: impl Fn(&Host)) {
         Err(error) if error.get_code() == ErrorCode::Conflict => Ok(()),
         result => result.map(drop),
     };
-    for step in 0..=create_host().count_steps(push) {
-        let mut host = create_host();
+    for step in 0..=create_host(INITIAL_SEED).count_steps(push) {
+        let mut host = create_host(Fault::Kill.derive_seed(step));
         host.run_with_fault(Fault::Kill, step, push).ok();
         check(&host);
     }

@@ -6,8 +6,11 @@ use crate::support::{Output, Sandbox};
 
 const RUNNER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/regressions/run");
 
-/// Runs a suite of one passing script and of `area/case`, which runs `command`.
-fn run_suite(command: &str, expected_failures: &str, variables: &[(&str, &str)]) -> Output {
+const FAILING_COMMAND: &str = "echo 'actual:   1'; echo 'actual:   conflict'; exit 1";
+const LISTED_FAILURE: &str = "area/case 2: conflict\n";
+
+/// Creates a suite of one passing script and of `area/case`, which runs `command`.
+fn create_suite(command: &str, expected_failures: &str) -> Sandbox {
     let sandbox = Sandbox::new();
     sandbox.write_file("expected_failures.txt", expected_failures);
     for (path, command) in [("area/case.sh", command), ("area/other.sh", "exit 0")] {
@@ -15,7 +18,15 @@ fn run_suite(command: &str, expected_failures: &str, variables: &[(&str, &str)])
         let permissions = PermissionsExt::from_mode(0o755);
         std::fs::set_permissions(sandbox.get_directory().join(path), permissions).unwrap();
     }
-    let mut command = sandbox.create_command(RUNNER, &[]);
+    sandbox
+}
+
+fn run_suite(command: &str, expected_failures: &str, variables: &[(&str, &str)]) -> Output {
+    run_scripts(&create_suite(command, expected_failures), &[], variables)
+}
+
+fn run_scripts(suite: &Sandbox, arguments: &[&str], variables: &[(&str, &str)]) -> Output {
+    let mut command = suite.create_command(RUNNER, arguments);
     Output::collect(command.env("SUITE_DIRECTORY", ".").envs(variables.iter().copied()))
 }
 
@@ -29,9 +40,35 @@ fn expect_failure(output: Output, expected_label: &str) {
 #[test]
 fn expected_results_pass() {
     run_suite("exit 0", "# A comment.\n\n", &[]).expect_success();
-    run_suite("exit 1", "area/case", &[]).expect_success();
-    for command in ["exit 0", "exit 1"] {
-        run_suite(command, "area/case timing: a race\n", &[]).expect_success();
+    run_suite(FAILING_COMMAND, LISTED_FAILURE.trim_end(), &[]).expect_success();
+    for command in ["exit 0", FAILING_COMMAND] {
+        let expected_failures = format!("{LISTED_FAILURE}area/case timing: a race\n");
+        run_suite(command, &expected_failures, &[]).expect_success();
+    }
+}
+
+#[test]
+fn another_wrong_result_fails_until_it_is_recorded() {
+    for line in
+        ["area/case", "area/case 1: conflict", "area/case 2: ok", "area/case timing: a race"]
+    {
+        expect_failure(run_suite(FAILING_COMMAND, line, &[]), "CHANGED FAILURE");
+    }
+    expect_failure(run_suite("exit 1", "area/case\n", &[]), "CHANGED FAILURE");
+
+    let suite = create_suite(FAILING_COMMAND, "# A comment.\narea/case 2: ok\n");
+    run_scripts(&suite, &["--record"], &[]).expect_success();
+    let list = std::fs::read_to_string(suite.get_directory().join("expected_failures.txt"));
+    assert_eq!(list.unwrap(), format!("# A comment.\n{LISTED_FAILURE}"));
+}
+
+#[test]
+fn each_script_is_either_timed_or_untimed() {
+    let suite = create_suite("require_idle_machine\nexit 1", "");
+    let summaries = [("--timed", "0 passed, 1 failed"), ("--untimed", "1 passed, 0 failed")];
+    for (option, summary) in summaries {
+        let output = run_scripts(&suite, &[option], &[]);
+        assert!(output.stdout.contains(summary), "{output:#?}");
     }
 }
 

@@ -4,6 +4,7 @@
 # Cause: the accepted claim stays recorded, so settle_commits (client/src/sync/claim.rs) asks for a `pull`, which stops at the same conflict.
 # CONTROL=1 leaves out the claim's local write.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT); CREATE LOCAL TABLE work_queue (issue_id INTEGER)" \
   "INSERT INTO issues VALUES (1, NULL)" a b
 local_write="INSERT INTO work_queue VALUES (1)"; [ -z "${CONTROL:-}" ] || local_write=

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A claim that waits for a paused remote blocks no commit of its clone.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO t VALUES (1, NULL)" a
 kill -STOP "${node_process_ids[1]}"
 if [ -n "${CONTROL:-}" ]; then

@@ -2,6 +2,7 @@
 # A commit in doubt that `branch -D` has discarded is never accepted, as after `reset --hard`.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (1)" a
 proxy_port=$((base_port + 7))

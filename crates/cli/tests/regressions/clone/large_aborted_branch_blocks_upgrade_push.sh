@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # After `migrate abort` replayed 72 MB in 40 commits, the kept branch can be merged and pushed with the same migration.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE t (id TEXT PRIMARY KEY, title TEXT, total INTEGER NOT NULL DEFAULT 0 MERGE SUM)" "INSERT INTO t VALUES ('1', 'x', 0)" a
 apply_migration a "ALTER TABLE t ADD COLUMN note TEXT"
 # CONTROL=1 keeps the originals and their retraction in one request.

@@ -5,6 +5,7 @@
 # shortens the log, so the merge appends the claim's commit at or below that index. The next sync applies the local writes.
 # CONTROL=1 runs `fetch` instead of the reset.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT); CREATE LOCAL TABLE work_queue (issue_id INTEGER)" \
   "INSERT INTO issues VALUES (1, NULL)" a b
 push_sql b "INSERT INTO issues VALUES (2, NULL)"

@@ -4,6 +4,7 @@
 # Cause: only merge_into_mirror (client/src/merging/stages/remote.rs) calls settle_pulled_claim. The merge of a revision brings the claim's
 # commit without its local writes. CONTROL=1 runs `pull` instead.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT); CREATE LOCAL TABLE work_queue (issue_id INTEGER)" \
   "INSERT INTO issues VALUES (1, NULL)" a b
 kill -STOP "${node_process_ids[1]}"

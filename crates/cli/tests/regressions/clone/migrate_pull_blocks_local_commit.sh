@@ -2,6 +2,7 @@
 # A `migrate` that waits for the remote, at any of its requests, blocks no commit of its clone.
 script_directory=$(realpath "$(dirname "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" a
 # With CONTROL=1 the waiting command is `pull`.

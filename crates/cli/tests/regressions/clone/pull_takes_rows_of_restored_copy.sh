@@ -2,6 +2,7 @@
 # A pull gives the rows of its own remote, while a clone of a restored copy of that database pulls into the same store.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 create_database "CREATE TABLE t (name TEXT PRIMARY KEY)" "INSERT INTO t VALUES ('common')" a
 run_command . backup "$cluster_url/a" backup

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # After `push` has settled a claim, the clone has its synced rows together with its local ones. The control uses `sync`.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT); CREATE LOCAL TABLE my_issues (id INTEGER PRIMARY KEY)" \
   "INSERT INTO issues VALUES (1, NULL)" a
 kill -STOP "${node_process_ids[1]}"

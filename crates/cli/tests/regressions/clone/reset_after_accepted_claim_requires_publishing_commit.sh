@@ -2,6 +2,7 @@
 # Promise (docs/merging.md): `reset` removes unpushed commits.
 # Cause: regression of 6ae638e. settle_commits refuses even after a pull has brought the rows of the claim, and the sync of its hint pushes the commit.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT); CREATE LOCAL TABLE work_queue (id INTEGER)" "INSERT INTO issues VALUES (1, NULL)" a
 local_write="INSERT INTO work_queue VALUES (1)"; [ -z "${CONTROL:-}" ] || local_write=
 kill -STOP "${node_process_ids[1]}"

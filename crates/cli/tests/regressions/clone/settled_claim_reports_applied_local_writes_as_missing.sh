@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # The local writes of a claim that is settled after a refused push apply once, and no hint asks to repeat them.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT); CREATE LOCAL TABLE work_queue (issue_id INTEGER)" \
   "INSERT INTO issues VALUES (1, NULL)" a b
 local_write="INSERT INTO work_queue VALUES (1)"

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A `branch` that settles a commit in doubt with a paused remote blocks no commit of its clone.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" a
 commit_sql a "INSERT INTO t VALUES (1)"
 kill -STOP "${node_process_ids[1]}"

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A transaction that runs while a claim of its clone waits 2 s for the remote follows that claim, or is refused.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO issues VALUES (1, NULL), (2, NULL)" a
 first_free="WHERE id = (SELECT id FROM issues WHERE owner IS NULL ORDER BY id LIMIT 1)"
 [ -n "${CONTROL:-}" ] || kill -STOP "${node_process_ids[1]}"

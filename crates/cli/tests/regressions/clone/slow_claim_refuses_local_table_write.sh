@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A write to a local table that a running claim also writes waits for that claim, instead of failing with a usage error.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT); CREATE LOCAL TABLE notes (id INTEGER PRIMARY KEY)" \
   "INSERT INTO issues VALUES (1, NULL)" a
 [ -n "${CONTROL:-}" ] || kill -STOP "${node_process_ids[1]}"

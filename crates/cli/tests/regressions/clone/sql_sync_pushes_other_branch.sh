@@ -2,6 +2,7 @@
 # `sql --commit --sync` exits with 0 only if the remote has its commit, also if another process was waiting to switch branches.
 # CONTROL=1 leaves out the switch.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, v INTEGER)" "INSERT INTO t VALUES (0, 0)" a
 run_command a branch draft
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A sync that stops at a conflict applies either all rows of an accepted claim or none, and the resolution leaves all.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, owner TEXT); CREATE LOCAL TABLE work_queue (issue_id INTEGER)" \
   "INSERT INTO issues VALUES (1, NULL)" a b
 kill -STOP "${node_process_ids[1]}"

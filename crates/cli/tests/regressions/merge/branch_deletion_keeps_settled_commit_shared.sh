@@ -3,6 +3,7 @@
 # Cause: `branch -D` calls record_pushed_commits, which stores commits in doubt as pushed. A settlement does not remove them.
 # CONTROL=1 leaves out the outage.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
   CREATE TABLE tasks (id INTEGER PRIMARY KEY, owner INTEGER REFERENCES users ON DELETE SET NULL ON UPDATE CASCADE)" \
   "INSERT INTO users VALUES (1, 'Ada'), (2, 'Bob'); INSERT INTO tasks VALUES (1, 1)" a b

@@ -2,6 +2,7 @@
 # The merge of new children of a row without a primary key does not take CPU time per child and concurrent REPLACE of
 # that row. The baseline is a row without such commits. CONTROL=1 updates the row instead.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE users (login TEXT UNIQUE, seen INTEGER);
   CREATE TABLE grants (id INTEGER PRIMARY KEY, holder TEXT REFERENCES users (login))" "INSERT INTO users VALUES ('al', 0), ('bo', 0)" a b c
 statement="REPLACE INTO users VALUES ('al', {index})"

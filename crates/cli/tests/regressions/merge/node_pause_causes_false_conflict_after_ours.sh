@@ -4,6 +4,7 @@
 # Cause: as in node_pause_changes_result_of_ours. The commit of b stays in doubt, so `ours` retracts the write that c has overwritten.
 # CONTROL=1 leaves out the pause.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE tasks (id INTEGER PRIMARY KEY, owner INTEGER)" "INSERT INTO tasks VALUES (1, 1)" a b c
 push_sql a "UPDATE tasks SET owner = 2"
 sync_clones c

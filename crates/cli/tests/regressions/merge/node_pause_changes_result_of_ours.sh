@@ -5,6 +5,7 @@
 # so `has_shared_commits` makes `ours` retract the losing writes, as a branch merge does.
 # CONTROL=1 leaves out the pause.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
   CREATE TABLE tasks (id INTEGER PRIMARY KEY, owner INTEGER REFERENCES users ON DELETE SET NULL ON UPDATE CASCADE)" \
   "INSERT INTO users VALUES (1, 'Ada'), (2, 'Bob'); INSERT INTO tasks VALUES (1, 1)" a b

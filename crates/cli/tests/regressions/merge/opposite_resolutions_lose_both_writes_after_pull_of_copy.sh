@@ -4,6 +4,7 @@
 # Cause: the first pull of a copy settles its inherited commits, so both clones resolve them as private commits.
 # OUTAGE=1 adds an unanswered push of the original, which hid the bug before a390baef. CONTROL=1 leaves out the first pull.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE tasks (id INTEGER PRIMARY KEY, title TEXT)" "INSERT INTO tasks VALUES (1, 'old')" a b
 commit_sql b "UPDATE tasks SET title = 'new'"
 cp -a b copy

@@ -3,6 +3,7 @@
 # Cause: probably that the automatic resolution restores the reinserted issue at version 1 without its project, and `ours` deletes it again.
 # CONTROL=1 inserts another key.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE projects (id INTEGER PRIMARY KEY);
   CREATE TABLE issues (id INTEGER PRIMARY KEY, project INTEGER REFERENCES projects ON DELETE CASCADE, title TEXT);
   CREATE TABLE comments (id INTEGER PRIMARY KEY, issue INTEGER REFERENCES issues ON DELETE CASCADE)" \

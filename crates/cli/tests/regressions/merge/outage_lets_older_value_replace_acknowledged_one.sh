@@ -5,6 +5,7 @@
 # Cause: as in node_pause_changes_result_of_ours. Both failed pushes stay in doubt, so `theirs` confirms the write that `ours` retracts.
 # CONTROL=1 leaves out the outage.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE tasks (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO tasks VALUES (1, NULL)" a b c
 push_sql b "UPDATE tasks SET owner = 'b'"
 commit_sql a "UPDATE tasks SET owner = 'a'"

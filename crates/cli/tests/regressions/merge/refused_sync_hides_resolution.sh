@@ -2,6 +2,7 @@
 # A conflict that `sync --on-conflict ours` resolves is reported by some command, even if the remote switches version meanwhile.
 script_directory=$(realpath "$(dirname "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 create_database "CREATE TABLE t (id TEXT PRIMARY KEY, title TEXT)" "INSERT INTO t VALUES ('1', 'old')" a b
 python3 "$script_directory/../support/request_gate.py" $((base_port + 7)) $((base_port + 1)) &

@@ -2,6 +2,7 @@
 # A push of 900 children does not stall other databases if it has not pulled a resolution of an unrelated
 # row of the parent table. CONTROL=1 has no conflict.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT, views INTEGER MERGE SUM);
   CREATE TABLE posts (id INTEGER PRIMARY KEY, author INTEGER REFERENCES users)" "INSERT INTO users VALUES (1, 'ada', 0), (2, 'bob', 0)" a b c
 push_sql a "UPDATE users SET name = 'Bob' WHERE id = 2"

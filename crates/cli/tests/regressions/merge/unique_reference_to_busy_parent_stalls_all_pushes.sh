@@ -2,6 +2,7 @@
 # A push of 900 children that refer to a UNIQUE column does not stall other databases, however many
 # increments of their parent it has not pulled. CONTROL=1 refers to the primary key.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 column=login
 [ -z "${CONTROL:-}" ] || column=id
 create_database "CREATE TABLE users (id TEXT PRIMARY KEY, login TEXT UNIQUE, views INTEGER MERGE SUM);

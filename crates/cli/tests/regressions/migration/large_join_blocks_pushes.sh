@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Two late commits that together make a migration's join run for hours get an answer, and other late commits are delivered.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE flags (id INTEGER PRIMARY KEY); CREATE TABLE items (id INTEGER PRIMARY KEY); CREATE TABLE notes (id INTEGER PRIMARY KEY)" "" a b c d
 publish_migration a "CREATE TABLE totals (id INTEGER PRIMARY KEY, total INTEGER); INSERT INTO totals SELECT 1, count(*)
   FROM flags CROSS JOIN items w CROSS JOIN items x CROSS JOIN items y CROSS JOIN items z WHERE w.id + x.id + y.id + z.id > 0"

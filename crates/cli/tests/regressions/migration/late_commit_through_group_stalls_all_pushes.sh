@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A late commit evaluates each group of a migration's GROUP BY a few times, and not once for each of its rows.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE events (id INTEGER PRIMARY KEY, kind TEXT)" \
   "$(render_series "${ROW_COUNT:-50000}") INSERT INTO events SELECT i, 'kind' || (i % 3) FROM series" a b
 # One of the late events starts a group of its own.

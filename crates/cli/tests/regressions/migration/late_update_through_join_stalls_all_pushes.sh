@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A late update of 100 issues evaluates their projects' joins a few times, and not once for each issue.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE projects (id INTEGER PRIMARY KEY, name TEXT); CREATE TABLE issues (id INTEGER PRIMARY KEY, project INTEGER, title TEXT)" \
   "INSERT INTO projects VALUES (0, 'web'), (1, 'api'); $(render_series 10000) INSERT INTO issues SELECT i, i % 2, 'old' FROM series" a b
 commit_sql b "UPDATE issues SET title = 'new' WHERE id <= 100"

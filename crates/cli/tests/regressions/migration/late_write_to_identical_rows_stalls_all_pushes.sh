@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A late update of one of 1,500 identical rows under ON DUPLICATE KEEP does not stall other databases.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 # The payloads are equal, except in the control.
 create_database "CREATE TABLE events (id INTEGER PRIMARY KEY, kind TEXT, payload INTEGER)" \
   "$(render_series "${ROW_COUNT:-1500}") INSERT INTO events SELECT i, 'heartbeat', i * ${CONTROL:-0} FROM series" a b

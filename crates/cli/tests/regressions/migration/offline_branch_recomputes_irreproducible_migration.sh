@@ -6,6 +6,7 @@
 # CONTROL=1 leaves the remote running. ANABRANCH_RELEASED_BINARY is d29060c.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 [ -x "$released_binary" ] || { echo "requires ANABRANCH_RELEASED_BINARY"; exit 77; }
 current_binary=$binary binary=$released_binary
 initialize_cluster 1

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # An unforced retirement waits for a clone that has called the remote, also if the node was killed just afterwards.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" a
 run_command . clone "$cluster_url/a" b
 [ -z "${CONTROL:-}" ] || sleep 5

@@ -2,6 +2,7 @@
 # A `migrate` during which another process switches to a pushed branch succeeds or is cancelled. It does not report a restored remote.
 # CONTROL=1 leaves out the switch.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (1)" publisher a
 run_command a switch -c draft
 push_sql a "INSERT INTO t VALUES (2)"

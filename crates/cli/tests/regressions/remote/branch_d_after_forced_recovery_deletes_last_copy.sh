@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # `branch -d` refuses to lose commits. It asks the remote before it deletes a pushed branch that is not merged.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 initialize_cluster 3
 start_cluster
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (1)" a b

@@ -2,6 +2,7 @@
 # `remote delete-branch` deletes a branch that receives a push during each round trip, or reports a conflict promptly.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 create_database "CREATE TABLE t (value INTEGER)" "" a
 run_command a switch -c task

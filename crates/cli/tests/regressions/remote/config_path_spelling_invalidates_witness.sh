@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A node restarts while another voter is down, also if `--config` names the same file through `..` or a symbolic link.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 initialize_cluster 3
 start_cluster
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY)" "INSERT INTO issues VALUES (1)" a

@@ -2,6 +2,7 @@
 # A push that starts after `remote delete-branch` has returned is kept, even if the network delayed an attempt of that command.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 initialize_cluster 3
 start_cluster

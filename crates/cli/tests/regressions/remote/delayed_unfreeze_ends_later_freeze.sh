@@ -2,6 +2,7 @@
 # A database stays frozen after `remote freeze` has returned, even if the network delayed an attempt of an earlier `remote unfreeze`.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 initialize_cluster 3
 start_cluster

@@ -2,6 +2,7 @@
 # After `remote cancel-upgrade` and `migrate abort` have succeeded, a delayed attempt of `push --upgrade` publishes nothing.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 initialize_cluster 3
 start_cluster

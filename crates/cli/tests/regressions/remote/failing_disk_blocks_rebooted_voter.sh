@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Two voters with healthy disks accept pushes after one of them reboots, while the third runs but cannot write its log.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs prlimit
 unshare -rm mount -t tmpfs tmpfs /dev/shm || { echo "requires mount namespaces"; exit 77; }
 # With SIGXFSZ ignored, a file size limit makes writes fail with EFBIG.

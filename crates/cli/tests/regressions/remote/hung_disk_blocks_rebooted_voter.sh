@@ -2,6 +2,7 @@
 # Two voters with healthy disks accept pushes after one of them reboots, while the third runs on a disk that hangs.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs gcc jq
 unshare -rm mount -t tmpfs tmpfs /dev/shm || { echo "requires mount namespaces"; exit 77; }
 gcc -shared -fPIC -o stall_sync.so "$script_directory/stall_sync.c" || fail_setup "gcc cannot build stall_sync.c"

@@ -5,6 +5,7 @@
 # connections, so distribute_chunks (server/src/cluster_handle.rs) fails for as long as the fault lasts, and nothing transfers the leadership.
 # CONTROL=1 blocks no connection.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 initialize_cluster 3
 for number in 1 2 3; do

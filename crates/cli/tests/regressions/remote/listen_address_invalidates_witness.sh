@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A restarted process still finds a witness under the name without `listen_address`, which f550863 used, and needs only a majority.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 initialize_cluster 3
 start_cluster
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" a

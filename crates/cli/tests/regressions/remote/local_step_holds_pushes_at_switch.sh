@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # The switch to a migration that fills a local table from synced ones does not hold the pushes of its branch.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE samples (value INTEGER); CREATE TABLE t (id INTEGER PRIMARY KEY)" \
   "$(render_series 4000) INSERT INTO t SELECT i FROM series" a probe
 # The control pushes to another branch.

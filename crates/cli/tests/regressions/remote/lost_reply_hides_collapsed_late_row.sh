@@ -5,6 +5,7 @@
 # CONTROL=1 loses no reply.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3 jq
 initialize_cluster 1
 sed -i "/^address = /a listen_address = \"127.0.0.1:$((base_port + 2))\"" remote/node1/config.toml

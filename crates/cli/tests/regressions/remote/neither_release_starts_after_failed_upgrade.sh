@@ -2,6 +2,7 @@
 # A cluster that cannot replay a switch of 0.1.0 still starts with 0.1.0, as its error and the manual prescribe.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 [ -x "$released_binary" ] || { echo "requires ANABRANCH_RELEASED_BINARY"; exit 77; }
 current_binary=$binary binary=$released_binary
 initialize_cluster "${NODE_COUNT:-3}"

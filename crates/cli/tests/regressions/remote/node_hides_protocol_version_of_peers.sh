@@ -6,6 +6,7 @@
 # CONTROL=1 upgrades all nodes. ANABRANCH_RELEASED_BINARY is d29060c or f550863.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 [ -x "$released_binary" ] || { echo "requires ANABRANCH_RELEASED_BINARY"; exit 77; }
 require_programs curl
 current_binary=$binary binary=$released_binary

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A node that returns to its former host and its old disk catches up before it votes, also if a replica was promoted meanwhile.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 unshare -rm mount -t tmpfs tmpfs /dev/shm || { echo "requires mount namespaces"; exit 77; }
 initialize_cluster 3
 start_cluster

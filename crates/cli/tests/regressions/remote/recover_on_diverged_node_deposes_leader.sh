@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # `cluster recover` is refused while the cluster has a leader, also with the configuration of a diverged node.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 initialize_cluster 3
 start_cluster
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" a b

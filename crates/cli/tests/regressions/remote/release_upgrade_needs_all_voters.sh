@@ -2,6 +2,7 @@
 # A cluster of release 0.1.0 without `listen_address` serves after the upgrade steps of CHANGELOG.md while one of three voters is down.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 [ -x "$released_binary" ] || { echo "requires ANABRANCH_RELEASED_BINARY"; exit 77; }
 current_binary=$binary binary=$released_binary
 initialize_cluster 3

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # `remote remove-node` with an address that is no member's does not report that it has removed a node.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 initialize_cluster 3
 start_cluster
 # The members are 127.0.0.1:PORT. The control uses that spelling.

@@ -2,6 +2,7 @@
 # A restore that fits the leader's disk but not the followers' fails, and the other databases accept pushes again within 15 s.
 [ -n "${IS_IN_MOUNT_NAMESPACE:-}" ] || { unshare -rm true || exit 77; IS_IN_MOUNT_NAMESPACE=1 exec unshare -rm bash "$0"; }
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 # A backup of about 45 MiB, from another cluster.
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, body BLOB)" "$(render_series 45000) INSERT INTO t SELECT i, randomblob(1000) FROM series" large
 run_command . backup "$cluster_url/large" backup

@@ -5,6 +5,7 @@
 # Cause: handle_sync (server/src/service/sync.rs) returns an error of process_push before it calls record_request.
 # CONTROL=1 makes the same contact with `pull`, which is recorded.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER)" "INSERT INTO t VALUES (1, 0)" a b late
 commit_sql late "UPDATE t SET n = 1"
 publish_migration a "ALTER TABLE t ADD COLUMN m INTEGER"

@@ -2,6 +2,7 @@
 # After a restore, a clone that is ahead of the backup is refused with `history_mismatch`, and an older clone can still push the rest.
 support_directory=$(realpath "$(dirname "$0")/../support")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" a
 run_command . backup "$cluster_url/a" backup
 for index in {1..300}; do run_command a sql "INSERT INTO t VALUES ($index)" --commit edit --sync; done

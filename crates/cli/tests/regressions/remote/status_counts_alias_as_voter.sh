@@ -2,6 +2,7 @@
 # `remote status` shows the nodes of the cluster. After `add-node` of another name of a running voter, which never joins, it must not
 # list a further serving voter. (`remove-node` of that name then prints "is not a member", although it removes it.)
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 initialize_cluster 3
 start_cluster
 # The control adds an address at which no node listens.

@@ -5,6 +5,7 @@
 # The bug needs f550863 as ANABRANCH_RELEASED_BINARY. CONTROL=1 creates the data with the binary under test.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}")
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 current_binary=$binary
 [ -n "${CONTROL:-}" ] || binary=$released_binary
 [ -x "$binary" ] || { echo "requires ANABRANCH_RELEASED_BINARY"; exit 77; }

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A voter whose disk works again resumes through its witness after a process restart, while another voter is down.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs prlimit
 unshare -rm mount -t tmpfs tmpfs /dev/shm || { echo "requires mount namespaces"; exit 77; }
 # With SIGXFSZ ignored, a file size limit makes writes fail with EFBIG.

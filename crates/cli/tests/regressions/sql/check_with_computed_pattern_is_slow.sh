@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # An INSERT whose CHECK has a short computed LIKE pattern takes at most 3 times the CPU time that it takes with a literal pattern.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 # measure_insert_ms CLONE PATTERN
 measure_insert_ms() {
   create_local_database "CREATE TABLE issues (id TEXT PRIMARY KEY, project TEXT, CHECK (id LIKE $2))" "" "$1"

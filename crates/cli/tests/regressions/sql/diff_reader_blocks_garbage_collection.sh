@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A query of anabranch_diff whose reader has paused delays no garbage collection, as a query of a table does not.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 query="SELECT * FROM anabranch_diff('events', 'HEAD~1', 'HEAD')"
 [ "${CONTROL:-0}" != 1 ] || query="SELECT * FROM events"
 create_local_database "CREATE TABLE events (id INTEGER PRIMARY KEY, payload TEXT)" \

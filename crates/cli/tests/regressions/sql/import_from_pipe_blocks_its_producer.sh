@@ -5,6 +5,7 @@
 # Cause: edit_rows (client/src/sql/transaction.rs) takes the clone's lock before the import has read its first byte.
 # CONTROL=1 starts the producer first.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY); CREATE TABLE archive (id INTEGER PRIMARY KEY)" "INSERT INTO issues VALUES (1)"
 { sleep $((2 - 2 * ${CONTROL:-0})); timeout 10 "$binary" -C a sql "DELETE FROM issues RETURNING *" --format csv; } |
   { sleep $((2 * ${CONTROL:-0})); try_command a import archive - --format csv --priority normal; }

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # `import --sqlite` of a child of a table with PRIMARY KEY (name COLLATE NOCASE) takes at most 5 times the CPU time that it takes without the collation.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs sqlite3
 # measure_import_ms CLONE COLLATE_CLAUSE
 measure_import_ms() {

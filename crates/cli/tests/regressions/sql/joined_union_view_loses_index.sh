@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A search by primary key through three uses of a UNION ALL view of 24 tables takes at most 5 times the CPU time of one through two uses.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 schema= rows= arms=
 for index in {0..23}; do
   schema+="CREATE TABLE events_$index (id INTEGER PRIMARY KEY, parent INTEGER, kind TEXT);"

@@ -2,6 +2,7 @@
 # A DELETE that Ctrl-C cancels while it waits for the clone's lock deletes nothing.
 export PYTHONPATH=$(realpath "$(dirname "$0")") PYTHONDONTWRITEBYTECODE=1
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 require_programs python3
 create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY)" "INSERT INTO issues VALUES (1), (2)"
 python3 - "$binary" "${CONTROL:-0}" <<'PYTHON' || fail_setup "a shell did not show the expected prompt"

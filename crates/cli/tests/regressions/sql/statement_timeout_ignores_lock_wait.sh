@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # `statement_timeout` ends a statement that waits for the clone's lock.
 . "$(dirname "$0")/../common.sh"
+require_idle_machine
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY, owner TEXT)" "INSERT INTO t VALUES (1, NULL)" a
 start_serve a
 # A paused writer holds the lock for 8 s.

@@ -9,6 +9,7 @@ mod hostile;
 mod large;
 mod late_work;
 mod legacy_writes;
+mod model;
 mod moves;
 mod oracle;
 mod simulation;

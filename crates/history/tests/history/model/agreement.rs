@@ -1,0 +1,74 @@
+//! Compares what the engine has recorded or refused with the oracle.
+
+use anabranch_history::{Commit, Conflict, TableWrites};
+use anabranch_table::RowId;
+
+use super::restores::list_labels;
+use super::rules::log::{CommitSet, Writes};
+use super::translation::get_version_index;
+use super::world::World;
+
+impl World {
+    /// Asserts that `commit` writes the same keys and cells as the oracle's commit `index`.
+    pub fn check_recorded_writes(&mut self, index: usize, commit: &Commit) {
+        let log = &self.oracle.log;
+        let (expected, mut recorded) =
+            (Writes::from_iter(log.commits[index].writes.clone()), Writes::new());
+        for changeset in &commit.changesets {
+            let translator = &self.translators[get_version_index(changeset.version)];
+            for (table, writes) in &changeset.tables {
+                if matches!(writes, TableWrites::Bulk(_)) {
+                    self.bulk_commits = self.bulk_commits.with_commit(index);
+                }
+                let definition = translator.engine_schema.require_table(*table).unwrap();
+                for delta in writes.list_deltas(self.history.get_nodes(), definition) {
+                    let (key, delta) = delta.unwrap();
+                    let row = RowId { table: *table, key };
+                    recorded.extend(delta.list_amendable_parts().into_iter().map(|column| {
+                        let write = translator.find_write(log, index, &row, column);
+                        write.unwrap_or_else(|| {
+                            panic!(
+                                "the engine records a further write: {} {delta:?}",
+                                definition.name
+                            )
+                        })
+                    }));
+                }
+            }
+        }
+        let missing = list_labels(log, &(&expected - &recorded));
+        assert!(missing.is_empty(), "the engine does not record a write: {missing:?}");
+    }
+
+    /// Returns the conservative rule by which the engine may report `conflict` for `commits` although the
+    /// oracle has none, if there is one.
+    fn find_conservative_rule(
+        &self,
+        commits: CommitSet,
+        _conflict: &Conflict,
+    ) -> Option<&'static str> {
+        self.bulk_commits.iter().any(|commit| commits.contains(commit)).then_some("a bulk write")
+    }
+
+    /// Asserts that the oracle has a conflict for `commits` at `version`, given the engine's `conflicts`.
+    pub fn check_conflicts(
+        &mut self,
+        commits: CommitSet,
+        version: usize,
+        conflicts: &[Conflict],
+        command: &str,
+    ) {
+        if self.oracle.compute_state(commits, version).is_err() {
+            return self.count_event("conflicts that both report");
+        }
+        for conflict in conflicts {
+            let Conflict { kind, version, message, .. } = conflict;
+            let Some(rule) = self.find_conservative_rule(commits, conflict) else {
+                panic!(
+                    "the engine has a false {kind:?} conflict in a {command}: v{version} {message}"
+                );
+            };
+            self.count_event(&format!("conservative conflicts for {rule}"));
+        }
+    }
+}

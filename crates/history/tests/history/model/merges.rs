@@ -1,0 +1,202 @@
+//! Pulls and branch merges. At every conflict, both choices are run and checked.
+
+use anabranch_history::resolve::ResolveOptions;
+use anabranch_history::{
+    Commit, HistoryError, LogTimeline, MergeOutcome, MergeRequest, Side, Timeline,
+};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use super::world::{Policy, Remote, Replica, State, World};
+
+/// A merge of `incoming` into a branch of the remote, as a clone runs it.
+struct Merge {
+    /// The branch, with the commits of `incoming` that it lacks as its pending commits.
+    target: Replica,
+    incoming: State,
+    incoming_side: Side,
+    /// The remote's index, or the log of a full clone.
+    timeline: Box<dyn Timeline>,
+}
+
+impl Merge {
+    fn get_side(&self, side: Side) -> &State {
+        if side == self.incoming_side { &self.incoming } else { &self.target.state }
+    }
+
+    fn get_version(&self) -> usize {
+        self.incoming.get_version().max(self.target.state.get_version())
+    }
+}
+
+impl World {
+    fn create_request<'a>(&'a self, merge: &'a Merge) -> MergeRequest<'a> {
+        let upgrades =
+            &self.upgrades[merge.target.state.get_version() + 1..merge.get_version() + 1];
+        MergeRequest {
+            commits: &merge.target.pending,
+            upgrades,
+            is_copied_upgrade: !upgrades.is_empty(),
+            checks_late_commits: true,
+            ..MergeRequest::default()
+        }
+    }
+
+    /// Resolves the conflicts of `merge` by `policy`. Without one, only identical rows are renumbered.
+    /// Returns `None` if the resolution stops, or accepts that a migration drops a row.
+    fn resolve_conflicts(&mut self, merge: &Merge, policy: Option<Policy>) -> Option<Replica> {
+        let (nonce, version) = (self.oracle.log.commits.len(), merge.get_version());
+        let mut header = merge.target.describe_commit(nonce);
+        let newest = if merge.incoming.get_version() == version {
+            &merge.incoming
+        } else {
+            &merge.target.state
+        };
+        (header.schema_version, header.chain_hash) =
+            (newest.head.get_version(), newest.head.get_chain_hash());
+        let is_sync = merge.incoming_side == Side::Ours;
+        let options = ResolveOptions {
+            header: &header,
+            incoming_side: merge.incoming_side,
+            incoming_branch: (!is_sync).then_some(&merge.incoming.head),
+            is_unattended: is_sync && policy == Some(Policy::Side(Side::Theirs)),
+        };
+        let mut random = StdRng::seed_from_u64(nonce as u64);
+        let choose_side = |_: &_| match policy? {
+            Policy::Side(side) => Some(side),
+            Policy::Mixed => [Side::Ours, Side::Theirs].choose(&mut random).copied(),
+        };
+        self.trace.push(format!("  trying {policy:?}"));
+        let (head, request) = (&merge.target.state.head, self.create_request(merge));
+        let resolved = match self.history.resolve_conflicts(
+            head,
+            &*merge.timeline,
+            request,
+            &options,
+            choose_side,
+        ) {
+            Err(error @ HistoryError::RefusedChoice { .. }) => {
+                self.trace.push(format!("  refused: {error}"));
+                return None;
+            }
+            result => result.unwrap(),
+        };
+        let merged = match resolved.outcome {
+            MergeOutcome::Merged(merged) => merged,
+            MergeOutcome::Conflicted(result) => {
+                self.trace.push(format!("  stopped: {}", result.conflicts[0].message));
+                return None;
+            }
+            MergeOutcome::Unchanged => panic!("a merge with conflicts changes nothing"),
+        };
+        let commit = resolved.commit.expect("a conflict needs a resolving commit");
+        if !commit.accepted_consequences.is_empty() {
+            self.trace.push("  accepts a loss in a migration".into());
+            return None;
+        }
+
+        let sides = [Side::Ours, Side::Theirs].map(|side| merge.get_side(side));
+        let index = self.add_resolution(&commit, &resolved.report, sides.map(|side| side.commits));
+        let commits = sides[0].commits.union(sides[1].commits).with_commit(index);
+        let mut replica =
+            Replica { state: State { commits, head: merged.branch }, ..merge.target.clone() };
+        replica.pending.push(commit);
+        self.check_state(&replica.state);
+        let [result, ours, theirs] = [&replica.state, sides[0], sides[1]].map(|state| {
+            self.checker.check_state(&self.oracle, state.commits, state.get_version())
+        });
+        let winner =
+            [Side::Ours, Side::Theirs].iter().position(|&it| policy == Some(Policy::Side(it)));
+        self.checker.check_resolution(index, &result, [&ours, &theirs], policy.is_some(), winner);
+        Some(replica)
+    }
+
+    /// Runs `merge`. If `policy` stops at a conflict, the other side wins.
+    fn run_merge(&mut self, merge: &Merge, policy: Policy) -> Replica {
+        let (target, version) = (&merge.target, merge.get_version());
+        let commits = target.state.commits.union(merge.incoming.commits);
+        let command = if merge.incoming_side == Side::Ours { "pull" } else { "branch merge" };
+        match self
+            .history
+            .merge(&target.state.head, &*merge.timeline, self.create_request(merge))
+            .unwrap()
+        {
+            MergeOutcome::Unchanged => return target.clone(),
+            MergeOutcome::Merged(merged) => {
+                let state = State { commits, head: merged.branch };
+                self.check_state(&state);
+                return Replica { state, ..target.clone() };
+            }
+            MergeOutcome::Conflicted(result) => {
+                self.trace.push(format!("  conflict: {}", result.conflicts[0].message));
+                self.check_conflicts(commits, version, &result.conflicts, command);
+            }
+        }
+        if let Some(replica) = self.resolve_conflicts(merge, None) {
+            self.count_event("automatic renumberings");
+            return replica;
+        }
+        self.trace.truncate(self.trace.len() - 2);
+        self.count_event("merges that need a choice");
+        let mut results = Vec::new();
+        for (winner, loser) in [(Side::Ours, Side::Theirs), (Side::Theirs, Side::Ours)] {
+            let result = self.resolve_conflicts(merge, Some(Policy::Side(winner)));
+            if result.is_none() {
+                let is_older =
+                    merge.get_side(winner).get_version() < merge.get_side(loser).get_version();
+                assert!(
+                    is_older,
+                    "{winner:?} cannot win a {command} although it has the newest version"
+                );
+                self.count_event(&format!("stops of {winner:?} in a {command}"));
+            }
+            results.extend(result.map(|replica| (Policy::Side(winner), replica)));
+        }
+        if policy == Policy::Mixed {
+            results.extend(self.resolve_conflicts(merge, Some(policy)).map(|it| (policy, it)));
+        }
+        let (policy, replica) =
+            results.swap_remove(results.iter().position(|it| it.0 == policy).unwrap_or(0));
+        self.trace.push(format!("  takes {policy:?}"));
+        replica
+    }
+
+    fn create_merge(
+        &self,
+        branch_index: usize,
+        incoming: &State,
+        commits: &[Commit],
+        incoming_side: Side,
+    ) -> Merge {
+        let timeline: Box<dyn Timeline> = match self.oracle.log.commits.len() % 3 {
+            0 => Box::new(self.branches[branch_index].index.clone()),
+            _ => Box::new(LogTimeline::default()),
+        };
+        let mut target = self.read_branch(branch_index);
+        target.pending =
+            self.history.list_missing_commits(&target.state.head, &*timeline, commits).unwrap();
+        Merge { target, incoming: incoming.clone(), incoming_side, timeline }
+    }
+
+    /// Takes the commits and the migrations of the clone's branch.
+    pub fn pull_clone(&mut self, clone: usize, policy: Policy) {
+        self.trace.push(format!("clone {clone} pulls"));
+        let Replica { branch_index, state, pending, .. } = &self.clones[clone];
+        let merge = self.create_merge(*branch_index, state, pending, Side::Ours);
+        self.clones[clone] = self.run_merge(&merge, policy);
+    }
+
+    /// Merges `source`, a present or former head of another branch, into the branch `target`, whose side is ours.
+    pub fn merge_branch(&mut self, target: usize, source: &Remote, policy: Policy) {
+        self.trace.push(format!(
+            "branch {target} merges v{} {:?}",
+            source.state.get_version() + 1,
+            source.state.commits
+        ));
+        let merge = self.create_merge(target, &source.state, &source.list_commits(), Side::Theirs);
+        let replica = self.run_merge(&merge, policy);
+        assert!(self.push_commits(&replica), "the remote refuses a completed merge");
+        self.count_event("branch merges");
+    }
+}

@@ -1,0 +1,121 @@
+//! Runs histories of commits, reverts, resolutions and migrations through the engine and through an
+//! oracle of the merge rules, and checks the oracle by following each row with a hidden token.
+//!
+//! `ANABRANCH_ORACLE_SEEDS=FIRST..END` selects the seeds, and `ANABRANCH_ORACLE_ACTION_COUNT` the length
+//! of a history. The first history with each kind of failure is shortened and printed.
+
+mod agreement;
+mod checker;
+mod generator;
+mod merges;
+mod migration;
+mod restores;
+mod rules;
+mod scenarios;
+mod schema;
+mod statements;
+mod translation;
+mod world;
+
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Mutex;
+
+use itertools::Itertools;
+
+use self::generator::{Generator, Mix};
+use self::world::{Statistics, World};
+
+/// Returns the world after `steps` of the history `seed`, and the message of its failure.
+fn run_steps(seed: u64, mix: &Mix, steps: &[u64]) -> (World, Option<String>) {
+    let mut generator = Generator::new(seed, mix.clone());
+    let failure = catch_unwind(AssertUnwindSafe(|| generator.run_history(steps))).err();
+    let message = failure.map(|payload| match payload.downcast::<String>() {
+        Ok(message) => *message,
+        Err(payload) => payload.downcast_ref::<&str>().unwrap_or(&"").to_string(),
+    });
+    (generator.world, message)
+}
+
+/// Returns the start of a failure's message, which does not depend on the rows.
+fn get_failure_kind(message: &str) -> String {
+    message
+        .chars()
+        .take_while(|it| !":[\n".contains(*it))
+        .filter(|it| !it.is_ascii_digit())
+        .collect()
+}
+
+/// Returns the commands and the failure of a history, without the steps that the failure does not need.
+fn describe_failure(seed: u64, mix: &Mix, mut steps: Vec<u64>, kind: &str) -> String {
+    for step in steps.repeat(2).into_iter().rev() {
+        let shorter = steps.iter().copied().filter(|other| *other != step).collect_vec();
+        if shorter.len() < steps.len()
+            && run_steps(seed, mix, &shorter).1.is_some_and(|it| get_failure_kind(&it) == kind)
+        {
+            steps = shorter;
+        }
+    }
+    let (world, message) = run_steps(seed, mix, &steps);
+    format!("{}\n{}", world.trace.join("\n"), message.unwrap_or_default())
+}
+
+/// Runs the histories `seeds` of `mix`, and returns how often each event has occurred.
+fn run_histories(mix: Mix, seeds: Range<u64>) -> Statistics {
+    let seeds = std::env::var("ANABRANCH_ORACLE_SEEDS").map_or(seeds, |text| {
+        let (first, end) = text.split_once("..").expect("the seeds have the form FIRST..END");
+        first.parse().unwrap()..end.parse().unwrap()
+    });
+    let action_count =
+        std::env::var("ANABRANCH_ORACLE_ACTION_COUNT").map_or(50, |it| it.parse().unwrap());
+    let (steps, results) =
+        ((0..action_count).collect_vec(), Mutex::new((Statistics::new(), Vec::new())));
+    let (seed_count, seeds) = (seeds.clone().count(), Mutex::new(seeds));
+    let run_seeds = || {
+        while let Some(seed) = { seeds.lock().unwrap().next() } {
+            let (world, message) = run_steps(seed, &mix, &steps);
+            let (statistics, failures) = &mut *results.lock().unwrap();
+            world
+                .statistics
+                .into_iter()
+                .for_each(|(event, count)| *statistics.entry(event).or_default() += count);
+            failures.extend(message.map(|message| (get_failure_kind(&message), seed)));
+        }
+    };
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4);
+    std::thread::scope(|scope| (0..thread_count).for_each(|_| _ = scope.spawn(run_seeds)));
+
+    let (statistics, failures) = results.into_inner().unwrap();
+    println!("{statistics:#?}");
+    let failure_count = failures.len();
+    for (kind, seeds) in failures.into_iter().sorted().into_group_map().into_iter().sorted() {
+        println!(
+            "\n=== {} histories, such as {:?}: {kind}",
+            seeds.len(),
+            &seeds[..seeds.len().min(12)]
+        );
+        println!("{}", describe_failure(seeds[0], &mix, steps.clone(), &kind));
+    }
+    assert_eq!(failure_count, 0, "{failure_count} of {seed_count} histories fail");
+    statistics
+}
+
+#[test]
+fn hostile_histories_match_the_oracle() {
+    run_histories(Mix::HOSTILE, 0..1000);
+}
+
+#[test]
+fn tracker_histories_match_the_oracle() {
+    run_histories(Mix::TRACKER, 0..200);
+}
+
+#[test]
+fn repeated_resolutions_match_the_oracle() {
+    run_histories(Mix::RESOLUTIONS, 0..600);
+}
+
+#[test]
+fn identical_inserts_match_the_oracle() {
+    run_histories(Mix::DUPLICATES, 0..100);
+}

@@ -1,0 +1,216 @@
+//! The state of a set of commits: migrations, references and constraints around the rules of each key.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
+
+use super::log::{CommitSet, Creation, Kind, Log, Row, Target, Write, Writes};
+use crate::model::migration::{Migration, Output};
+use crate::model::schema::{Address, ParentKey, Rows};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Conflict {
+    /// The rule that is violated.
+    pub rule: &'static str,
+    pub target: Target,
+}
+
+impl Conflict {
+    pub fn new(rule: &'static str, target: Target) -> Self {
+        Self { rule, target }
+    }
+}
+
+/// The rows of one version.
+#[derive(Debug, Default)]
+pub struct Snapshot {
+    /// The output of the migration to this version.
+    pub base: BTreeMap<Address, Row>,
+    pub rows: BTreeMap<Address, Row>,
+}
+
+impl Snapshot {
+    pub fn list_values(&self) -> Rows {
+        self.rows.iter().map(|(&address, row)| (address, row.values.clone())).collect()
+    }
+}
+
+/// The rows of one version, or the conflicts of the oldest version up to it that has any.
+pub type Outcome = Result<Rc<Snapshot>, Vec<Conflict>>;
+
+/// A log and its migrations.
+#[derive(Default)]
+pub struct Oracle {
+    pub log: Log,
+    pub migrations: Vec<Migration>,
+    /// For each published migration, the commits for which it was written. All others are late.
+    pub published: Vec<CommitSet>,
+    outcomes: RefCell<HashMap<(CommitSet, usize), Outcome>>,
+}
+
+impl Oracle {
+    /// Returns the state of `commits` at `version`.
+    pub fn compute_state(&self, commits: CommitSet, version: usize) -> Outcome {
+        if let Some(outcome) = self.outcomes.borrow().get(&(commits, version)) {
+            return outcome.clone();
+        }
+        let outcome = self.compute_base(commits, version);
+        let outcome = outcome.and_then(|base| self.merge_version(commits, version, base));
+        self.outcomes.borrow_mut().insert((commits, version), outcome.clone());
+        outcome
+    }
+
+    fn compute_base(
+        &self,
+        commits: CommitSet,
+        version: usize,
+    ) -> Result<BTreeMap<Address, Row>, Vec<Conflict>> {
+        let Some(previous) = version.checked_sub(1) else { return Ok(BTreeMap::new()) };
+        let (input, schemas) = (self.compute_state(commits, previous)?, &self.log.schemas);
+        let outputs =
+            self.migrations[previous].transform_rows(&schemas[previous], &input.list_values());
+        let (mut base, mut dropped) = (BTreeMap::new(), BTreeMap::from_iter(&input.rows));
+        for Output { table, values, source } in outputs {
+            let address = schemas[version].get_table(table).get_address(&values);
+            let mut row = source.map_or_else(
+                || Row { creations: [Creation::Group(address)].into(), ..Row::default() },
+                |source| input.rows[&source].clone(),
+            );
+            row.path.insert(0, Target::from_key(version, address));
+            row.writes.retain(|column, _| values.contains_key(column));
+            base.insert(address, Row { values, ..row });
+            source.map(|source| dropped.remove(&source));
+        }
+
+        // A migration may drop a row only with the writes for which it was published.
+        let published = self.compute_state(self.published[previous], previous).unwrap();
+        let has_late_writes = |(address, row): &(&Address, &Row)| {
+            published.rows.get(address).is_none_or(|it| {
+                it.creations != row.creations || it.list_cell_writes() != row.list_cell_writes()
+            })
+        };
+        let lost = dropped.into_iter().filter(has_late_writes);
+        let conflicts =
+            Vec::from_iter(lost.map(|(_, row)| Conflict::new("migration", row.path[0])));
+        if conflicts.is_empty() { Ok(base) } else { Err(conflicts) }
+    }
+
+    fn merge_version(
+        &self,
+        commits: CommitSet,
+        version: usize,
+        base: BTreeMap<Address, Row>,
+    ) -> Outcome {
+        let (log, mut rows, mut conflicts) = (&self.log, base.clone(), Vec::new());
+        for &key in log.write_index.keys().filter(|key| key.version == version) {
+            let base_row = base.get(&key.address);
+            match log.merge_key(commits, key, base_row, &mut conflicts) {
+                Some(row) => rows.insert(key.address, row),
+                None => rows.remove(&key.address),
+            };
+            let structural = log.list_structural(&log.find_effective(commits, key));
+            if !structural.iter().all(|&write| self.has_same_base_row(commits, write, &base)) {
+                conflicts.push(Conflict::new("base row", key));
+            }
+        }
+        if conflicts.is_empty() {
+            conflicts = self.check_constraints(&rows);
+        }
+        if conflicts.is_empty() { Ok(Rc::new(Snapshot { base, rows })) } else { Err(conflicts) }
+    }
+
+    /// Returns whether the migration still puts the same row under the key of the structural write
+    /// `index`, or still none.
+    fn has_same_base_row(
+        &self,
+        commits: CommitSet,
+        index: usize,
+        base: &BTreeMap<Address, Row>,
+    ) -> bool {
+        let (log, write) = (&self.log, &self.log.writes[index]);
+        match (&write.seen_base_row, base.get(&write.target.address)) {
+            (None, None) => true,
+            (None, Some(row)) => log.can_join_base(index, row),
+            (Some(seen), Some(row)) => seen.creations == row.creations,
+            (Some(seen), None) => {
+                let is_moved = |(address, row): (&Address, &Row)| {
+                    address.table == write.target.address.table && row.creations == seen.creations
+                };
+                let ancestors = log.commits[write.commit].ancestors;
+                let is_unchanged =
+                    self.list_path_writes(commits, seen) == self.list_path_writes(ancestors, seen);
+                write.kind == Kind::Delete
+                    && !write.moves_row
+                    && ((is_unchanged && !base.iter().any(is_moved))
+                        || self.is_deleted_earlier(commits, seen))
+            }
+        }
+    }
+
+    /// Returns the writes in effect on the sources of the base row `row` and on all of their cells.
+    fn list_path_writes(&self, commits: CommitSet, row: &Row) -> Writes {
+        let log = &self.log;
+        let writes = row.path[1..].iter().flat_map(|&key| log.list_row_writes(commits, key));
+        writes.filter(|&write| log.is_in_effect(commits, write)).collect()
+    }
+
+    /// Returns whether a plain delete at an older version has removed the source of the base row `row`,
+    /// whose writes are all still in effect.
+    fn is_deleted_earlier(&self, commits: CommitSet, row: &Row) -> bool {
+        let log = &self.log;
+        let is_plain_delete = |write: &Write| {
+            !write.moves_row
+                && write.seen_row.as_ref().is_some_and(|it| it.creations == row.creations)
+        };
+        let mut older = row.path[1..].iter().flat_map(|&key| log.find_effective(commits, key));
+        older.any(|write| is_plain_delete(&log.writes[write]))
+            && row.list_cell_writes().into_iter().all(|write| log.is_in_effect(commits, write))
+    }
+
+    fn check_constraints(&self, rows: &BTreeMap<Address, Row>) -> Vec<Conflict> {
+        let (mut parents, mut conflicts) = (BTreeMap::new(), Vec::new());
+        for row in rows.values() {
+            let table = self.log.get_table(row.path[0]);
+            for key in table.list_parent_keys(&row.values) {
+                if parents.insert(key, row).is_some() && table.unique.contains(&key.1) {
+                    conflicts.push(Conflict::new("unique", row.path[0]));
+                }
+            }
+            if table.non_negative.iter().any(|column| row.values[column] < Some(0)) {
+                conflicts.push(Conflict::new("check", row.path[0]));
+            }
+        }
+        if conflicts.is_empty() {
+            rows.values().for_each(|row| self.check_references(row, &parents, &mut conflicts));
+        }
+        conflicts
+    }
+
+    /// Each reference of `row` must lead to the parent that its author meant.
+    fn check_references(
+        &self,
+        row: &Row,
+        parents: &BTreeMap<ParentKey, &Row>,
+        conflicts: &mut Vec<Conflict>,
+    ) {
+        let log = &self.log;
+        for reference in &log.get_table(row.path[0]).references {
+            let (column, value) = (reference.column, row.values[reference.column]);
+            let writes = match row.writes.get(column) {
+                Some(writes) => log.list_newest(writes),
+                None => row.list_inserts().collect(),
+            };
+            let is_meant = |parent: &&Row| {
+                let creations = log.trace_key_changes(&parent.creations);
+                let mut meant =
+                    writes.iter().filter_map(|&it| log.writes[it].seen_parents.get(column));
+                meant.all(|meant| meant.is_subset(&creations))
+            };
+            if value.is_some()
+                && !parents.get(&reference.get_parent_key(value)).is_some_and(is_meant)
+            {
+                conflicts.push(Conflict::new("reference", row.path[0].with_column(column)));
+            }
+        }
+    }
+}

@@ -3,6 +3,7 @@
 use anabranch_history::{Commit, Conflict, TableWrites};
 use anabranch_table::RowId;
 
+use super::migration::Migration;
 use super::restores::list_labels;
 use super::rules::log::{CommitSet, Writes};
 use super::translation::get_version_index;
@@ -45,8 +46,15 @@ impl World {
     fn find_conservative_rule(
         &self,
         commits: CommitSet,
-        _conflict: &Conflict,
+        conflict: &Conflict,
     ) -> Option<&'static str> {
+        let has_migration = |migration| self.oracle.migrations.contains(&migration);
+        if !conflict.consequences.is_empty()
+            && (has_migration(Migration::Cleanup) || has_migration(Migration::Ranking))
+        {
+            // The engine compares the rows before and after each merge, and not with those of the publication.
+            return Some("a row that a migration drops");
+        }
         self.bulk_commits.iter().any(|commit| commits.contains(commit)).then_some("a bulk write")
     }
 

@@ -30,6 +30,13 @@ impl Merge {
     }
 }
 
+/// Why a resolution has no result that the oracle can merge.
+enum Stop {
+    Refusal,
+    /// The choice accepts that a migration drops a row, for which the oracle has no rule.
+    AcceptedLoss,
+}
+
 impl World {
     fn create_request<'a>(&'a self, merge: &'a Merge) -> MergeRequest<'a> {
         let upgrades =
@@ -44,8 +51,11 @@ impl World {
     }
 
     /// Resolves the conflicts of `merge` by `policy`. Without one, only identical rows are renumbered.
-    /// Returns `None` if the resolution stops, or accepts that a migration drops a row.
-    fn resolve_conflicts(&mut self, merge: &Merge, policy: Option<Policy>) -> Option<Replica> {
+    fn resolve_conflicts(
+        &mut self,
+        merge: &Merge,
+        policy: Option<Policy>,
+    ) -> Result<Replica, Stop> {
         let (nonce, version) = (self.oracle.log.commits.len(), merge.get_version());
         let mut header = merge.target.describe_commit(nonce);
         let newest = if merge.incoming.get_version() == version {
@@ -78,7 +88,7 @@ impl World {
         ) {
             Err(error @ HistoryError::RefusedChoice { .. }) => {
                 self.trace.push(format!("  refused: {error}"));
-                return None;
+                return Err(Stop::Refusal);
             }
             result => result.unwrap(),
         };
@@ -86,14 +96,14 @@ impl World {
             MergeOutcome::Merged(merged) => merged,
             MergeOutcome::Conflicted(result) => {
                 self.trace.push(format!("  stopped: {}", result.conflicts[0].message));
-                return None;
+                return Err(Stop::Refusal);
             }
             MergeOutcome::Unchanged => panic!("a merge with conflicts changes nothing"),
         };
         let commit = resolved.commit.expect("a conflict needs a resolving commit");
         if !commit.accepted_consequences.is_empty() {
             self.trace.push("  accepts a loss in a migration".into());
-            return None;
+            return Err(Stop::AcceptedLoss);
         }
 
         let sides = [Side::Ours, Side::Theirs].map(|side| merge.get_side(side));
@@ -109,7 +119,7 @@ impl World {
         let winner =
             [Side::Ours, Side::Theirs].iter().position(|&it| policy == Some(Policy::Side(it)));
         self.checker.check_resolution(index, &result, [&ours, &theirs], policy.is_some(), winner);
-        Some(replica)
+        Ok(replica)
     }
 
     /// Runs `merge`. If `policy` stops at a conflict, the other side wins.
@@ -133,7 +143,7 @@ impl World {
                 self.check_conflicts(commits, version, &result.conflicts, command);
             }
         }
-        if let Some(replica) = self.resolve_conflicts(merge, None) {
+        if let Ok(replica) = self.resolve_conflicts(merge, None) {
             self.count_event("automatic renumberings");
             return replica;
         }
@@ -142,7 +152,7 @@ impl World {
         let mut results = Vec::new();
         for (winner, loser) in [(Side::Ours, Side::Theirs), (Side::Theirs, Side::Ours)] {
             let result = self.resolve_conflicts(merge, Some(Policy::Side(winner)));
-            if result.is_none() {
+            if matches!(result, Err(Stop::Refusal)) {
                 let is_older =
                     merge.get_side(winner).get_version() < merge.get_side(loser).get_version();
                 assert!(

@@ -78,10 +78,7 @@ impl Translator {
         let columns = self.schema.get_table(address.table).key.iter().zip(address.key);
         let values =
             columns.map(|(column, value)| self.convert_value(address.table, column, value));
-        RowId {
-            table: self.get_engine_table(address.table).id,
-            key: Key::from_values(&values.collect_vec()),
-        }
+        RowId { table: self.get_engine_table(address.table).id, key: Key::from_values(values) }
     }
 
     /// Returns the model's write of `commit` to `row` or to its cell `column`. A write of the key

@@ -295,8 +295,12 @@ impl World {
             return false;
         }
         let (timeline, parts) = (LogTimeline::default(), [self.engine_commits[&reverted].clone()]);
-        let result = self.history.create_revert(head, &timeline, &parts).unwrap().and_then(
-            |(amendments, _)| {
+        let result = self
+            .history
+            .create_revert(head, &timeline, &parts)
+            .unwrap()
+            .map_err(|it| vec![it])
+            .and_then(|(amendments, _)| {
                 let commit =
                     Commit::new(CommitContent { amendments, ..replica.describe_commit(index) });
                 let request = MergeRequest {
@@ -306,16 +310,15 @@ impl World {
                 };
                 match self.history.merge(head, &timeline, request).unwrap() {
                     MergeOutcome::Merged(merged) => Ok((commit, merged.branch)),
-                    MergeOutcome::Conflicted(result) => Err(result.conflicts[0].clone()),
+                    MergeOutcome::Conflicted(result) => Err(result.conflicts),
                     MergeOutcome::Unchanged => panic!("the clone has its new commit"),
                 }
-            },
-        );
+            });
         let (commit, head) = match result {
             Ok(result) => result,
-            Err(conflict) => {
+            Err(conflicts) => {
                 expected.inspect(|&commits| {
-                    self.check_conflicts(commits, version, &[conflict], "revert")
+                    self.check_conflicts(commits, version, &conflicts, "revert")
                 });
                 self.trace.pop();
                 self.count_event("refused reverts");

@@ -148,11 +148,10 @@ impl Database {
             rows.insert(address, row);
             source.map(|source| dropped.remove(&source));
         }
-        for (address, (row, _)) in dropped {
-            let is_same =
-                |it: &TokenRow| it.tokens == row.tokens && it.list_effects() == row.list_effects();
+        let published = published.list_values(&schemas[0]);
+        for (address, (_, values)) in dropped {
             assert!(
-                published.rows.iter().any(is_same),
+                published.get(&address) == Some(&values),
                 "a late commit lost {address:?} in a migration"
             );
         }

@@ -131,9 +131,20 @@ impl<'a> BaseView<'a> {
         let get_cell =
             |column| Ok((column, base_row[get_column_index(self.table, column)?].clone()));
         let cells = columns.into_iter().map(get_cell).collect::<Result<_>>()?;
-        let mut origins = Vec::new();
-        let row = RowId { table: self.table.id, key: key.clone() };
+        Ok(Some(ObservedBase { digest, cells, origins: self.trace_row(key)? }))
+    }
+
+    /// Returns the origins of the base row with `key`, or none if there is no such row.
+    pub fn list_origins(&self, key: &Key) -> Result<Vec<Origin>> {
+        match self.rows.contains_key(self.lineage.history.get_nodes(), key)? {
+            true => self.trace_row(key),
+            false => Ok(Vec::new()),
+        }
+    }
+
+    fn trace_row(&self, key: &Key) -> Result<Vec<Origin>> {
+        let (row, mut origins) = (RowId { table: self.table.id, key: key.clone() }, Vec::new());
         self.lineage.add_origins(self.version, &row, &mut origins)?;
-        Ok(Some(ObservedBase { digest, cells, origins }))
+        Ok(origins)
     }
 }

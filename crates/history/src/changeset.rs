@@ -4,6 +4,7 @@ mod equal_rows;
 mod key_updates;
 mod metadata;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use anabranch_base::compute_hash;
@@ -116,6 +117,23 @@ impl TableWrites {
                 Ok(index.ok().map(|index| writes[index].delta.clone()))
             }
             Self::Bulk(write) => write.find_delta(nodes, table, key),
+        }
+    }
+
+    /// Returns the writes in key order. Those of a bulk write lack [`RowWrite::observed_base`].
+    pub fn list_writes<'a>(
+        &'a self,
+        nodes: &'a NodeStore,
+        table: &'a TableSchema,
+    ) -> impl Iterator<Item = Result<Cow<'a, RowWrite>>> {
+        match self {
+            Self::Rows(writes) => Either::Left(writes.iter().map(|write| Ok(Cow::Borrowed(write)))),
+            Self::Bulk(write) => {
+                Either::Right(self.list_deltas(nodes, table).filter_map(|delta| {
+                    let found = delta.and_then(|(key, _)| write.find_row_write(nodes, table, &key));
+                    found.map(|write| write.map(Cow::Owned)).transpose()
+                }))
+            }
         }
     }
 

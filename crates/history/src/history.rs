@@ -76,6 +76,7 @@ pub struct History {
     bulk: BulkContext,
     cache: Arc<VersionCache>,
     pub(crate) bulk_row_count: usize,
+    pub(crate) max_linked_count: usize,
     pub(crate) max_merge_size: usize,
     pub(crate) max_check_cost: Option<u64>,
     pub(crate) allows_repetitions: bool,
@@ -90,6 +91,7 @@ impl History {
             bulk,
             cache: Arc::default(),
             bulk_row_count: BULK_ROW_COUNT,
+            max_linked_count: crate::MAX_LINKED_COUNT,
             max_merge_size: usize::MAX,
             max_check_cost: None,
             allows_repetitions: false,
@@ -131,6 +133,12 @@ impl History {
     /// pair of trees. The default is [`BULK_ROW_COUNT`]; nodes need not agree on the value.
     pub fn with_bulk_row_count(self, bulk_row_count: usize) -> Self {
         Self { bulk_row_count, ..self }
+    }
+
+    /// Returns a history whose commits tell their operations apart only if those have at most
+    /// `max_linked_count` keys and cells together.
+    pub fn with_max_linked_count(self, max_linked_count: usize) -> Self {
+        Self { max_linked_count, ..self }
     }
 
     /// Returns a history whose merges fail if a migration exceeds `limits` on their rows. A replay has no

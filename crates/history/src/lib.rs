@@ -29,6 +29,7 @@ mod log_records;
 mod memory;
 mod merge;
 mod omitted_write;
+mod operation;
 mod push;
 mod record;
 mod replay;
@@ -60,6 +61,7 @@ pub use merge::{
     SeparationOptions, Upgrade, compute_copy_identity, merge_rows, run_both,
 };
 pub use omitted_write::OmittedWrite;
+pub use operation::{INEXACT_OPERATION_INDEX, MAX_LINKED_COUNT, Operation};
 pub use push::{BatchOutcome, Push, PushResult};
 pub use record::{BULK_ROW_COUNT, WRITE_OVERHEAD};
 pub use resolution::{

@@ -1,5 +1,8 @@
 //! Turns edited rows into a changeset, and appends a commit that has nothing to merge with.
 
+mod operations;
+mod writes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_base::encode;
@@ -237,6 +240,9 @@ impl History {
         edited: &Snapshot,
         reads: &ReadLog,
     ) -> Result<Option<Changeset>> {
+        if self.uses_guard() {
+            return writes::record_changeset(self, branch, edited, reads);
+        }
         let version = edited.schema.version;
         let head = self.get_head_at(branch, version)?;
         let (mut tables, mut budget) = (Vec::new(), ListBudget::new(edited.schema.tables.len()));

@@ -18,6 +18,7 @@ mod error;
 mod evaluator;
 mod extension;
 pub mod limits;
+mod operation_log;
 mod optimizer;
 mod range_set;
 mod read_log;
@@ -44,6 +45,7 @@ pub use evaluator::{
     find_check_violations,
 };
 pub use extension::{ExternalFunction, ExternalRows, ExternalTable, UsedColumns};
+pub use operation_log::{LinkedCells, OperationLog, OperationRecorder, RowSource};
 pub use range_set::{MAX_RANGE_COUNT, RangeSet};
 pub use read_log::{ReadColumns, ReadLog, RowOrigin};
 pub use read_set::{ReadSet, Scan, TableReads};

@@ -5,10 +5,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anabranch_table::{ColumnId, ForeignKeyAction, Key, Row, RowId, Schema, TableId, TableSchema};
+use anabranch_table::{
+    ColumnId, ForeignKeyAction, Key, Row, RowId, Schema, Snapshot, TableId, TableSchema,
+};
+use anabranch_tree::NodeStore;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::RecentDeletes;
+use crate::{OperationLog, RecentDeletes, SqlError};
 
 /// The number of row entries above which a table's reads are kept for the table as a whole.
 const MAX_LOGGED_ROW_COUNT: usize = 4096;
@@ -92,8 +95,8 @@ impl ReadColumns {
     }
 }
 
-/// The [`ReadColumns`] of each row that a DML statement matched.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The [`ReadColumns`] of each row that a DML statement matched, and the statements' operations.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ReadLog {
     tables: BTreeMap<TableId, TableLog>,
     /// The origin of the row under a key that has changed rows, if that is known.
@@ -103,6 +106,8 @@ pub struct ReadLog {
     equal_rows: BTreeSet<RowId>,
     /// The total length of the keys of `equal_rows`.
     equal_key_size: usize,
+    /// The key changes, reused keys and foreign key actions.
+    pub operations: OperationLog,
     /// The deletes of rows that can have children, except by a `REPLACE` of their primary keys.
     #[serde(skip)]
     pub deleted_parents: RecentDeletes,
@@ -192,6 +197,12 @@ impl ReadLog {
         Ok(Self { tables, ..Self::default() })
     }
 
+    /// Decodes a log of working set version 2, which has no operations.
+    pub fn deserialize_version_2<'de, D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let (tables, origins, equal_rows, equal_key_size) = Deserialize::deserialize(input)?;
+        Ok(Self { tables, origins, equal_rows, equal_key_size, ..Self::default() })
+    }
+
     /// Records that an update takes `row` from its key, and returns its origin.
     pub(crate) fn record_key_release(&mut self, row: &RowId) -> Option<RowOrigin> {
         let origin = self.find_origin(row);
@@ -278,7 +289,19 @@ impl ReadLog {
         keys.filter(|&key| !self.has_returned(&RowId { table, key: key.clone() })).collect()
     }
 
-    /// Adds the reads of `other`, whose statements ran after those of this log.
+    /// Adds the reads and the operations of `later`. See [`OperationLog::append_log`].
+    pub fn append_log(
+        &mut self,
+        nodes: &NodeStore,
+        later: &Self,
+        snapshots: [&Snapshot; 3],
+    ) -> Result<bool, SqlError> {
+        let has_stored_chunks = self.operations.append_log(nodes, &later.operations, snapshots)?;
+        self.merge(later);
+        Ok(has_stored_chunks)
+    }
+
+    /// Adds the reads of `other`, whose statements ran after those of this log, but not its operations.
     pub fn merge(&mut self, other: &Self) {
         let origins = Vec::from_iter(other.origins.iter().filter_map(|(row, origin)| {
             let RowOrigin::Key(key) = origin else { return Some((row.clone(), origin.clone())) };

@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anabranch_table::{HiddenKeyGenerator, RowId, Snapshot};
+use anabranch_tree::NodeStore;
 
-use crate::{ReadLog, ReadSet};
+use crate::{ReadLog, ReadSet, SqlError};
 
 /// The rows that a transaction has written with the values that they had at its start. No difference
 /// of snapshots shows those writes.
@@ -49,6 +50,9 @@ pub struct Transaction {
     pub snapshot: Snapshot,
     /// What the transaction had read of each row that its DML statements matched.
     pub reads: ReadLog,
+    /// The rows at the start of `reads`, or a later state that still has all of their keys. A statement
+    /// sets it when it adds the first operation.
+    pub(crate) log_start: Option<Snapshot>,
     /// Everything that its statements have read, even those that failed. A caller may set `None`,
     /// which saves the recording, if the transaction is no claim and no write follows a read.
     pub read_set: Option<ReadSet>,
@@ -86,6 +90,7 @@ impl Transaction {
         Self {
             snapshot,
             reads: ReadLog::default(),
+            log_start: None,
             read_set: Some(ReadSet::default()),
             last_reads: None,
             start_time,
@@ -97,6 +102,28 @@ impl Transaction {
             fork_reads: Arc::default(),
             is_recording_fork: false,
         }
+    }
+
+    /// Continues with the rows `snapshot`, to which the edits that `reads` describes have turned `start`.
+    pub fn replace_rows(&mut self, start: Snapshot, snapshot: Snapshot, reads: ReadLog) {
+        (self.log_start, self.snapshot, self.reads) = (Some(start), snapshot, reads);
+    }
+
+    /// Makes `snapshot` the rows. `reads` describes the edits that lead to it from the present ones.
+    pub fn apply_edits(
+        &mut self,
+        nodes: &NodeStore,
+        snapshot: Snapshot,
+        reads: &ReadLog,
+    ) -> Result<(), SqlError> {
+        if self.reads.operations.is_empty() && !reads.operations.is_empty() {
+            self.log_start = Some(self.snapshot.clone());
+        }
+        let start = self.log_start.as_ref().unwrap_or(&self.snapshot);
+        self.has_stored_chunks |=
+            self.reads.append_log(nodes, reads, [start, &self.snapshot, &snapshot])?;
+        self.snapshot = snapshot;
+        Ok(())
     }
 
     /// Returns a transaction for queries on the current rows, which may run on another thread. What it

@@ -9,6 +9,7 @@
 mod apply;
 mod batch;
 mod boundary;
+mod buffered;
 mod builder;
 pub mod bulk;
 mod cache;
@@ -25,6 +26,7 @@ mod validate;
 
 pub use apply::Edit;
 pub use batch::map_batch;
+pub use buffered::BufferedTree;
 pub use builder::TreeBuilder;
 pub use bulk::BulkContext;
 pub use cursor::{Cursor, Direction};

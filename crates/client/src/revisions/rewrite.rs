@@ -197,6 +197,11 @@ pub(crate) fn record_reads(commit: &Commit, workspace: &mut Workspace) -> Result
             }
         }
     }
-    workspace.edit_working_set().reads.merge(&reads);
+    let (history, head) = (workspace.get_history().clone(), workspace.get_head().clone());
+    let log = &mut workspace.edit_working_set().reads;
+    log.merge(&reads);
+    for changeset in &commit.changesets {
+        history.replay_operations(&head, changeset, &mut log.operations)?;
+    }
     Ok(())
 }

@@ -245,7 +245,9 @@ impl OpenTransaction {
                 for (savepoint, snapshot) in self.savepoints.iter_mut().zip(saved_snapshots) {
                     (savepoint.start, savepoint.snapshot) = (Arc::clone(&current), snapshot);
                 }
-                (self.start, self.rows.snapshot) = (current, rebased);
+                let reads = std::mem::take(&mut self.rows.reads);
+                self.rows.replace_rows(current.get_snapshot()?, rebased, reads);
+                self.start = current;
             }
             self.update = Some(update);
         }
@@ -253,11 +255,16 @@ impl OpenTransaction {
         let mut workspace = Workspace::clone(&self.start);
         if self.is_changed()? {
             let factory = CommitFactory::new(self.storage.get_options());
-            stash_earlier_deletes(&factory, &mut workspace, &self.rows.snapshot)?;
+            let uses_guard = workspace.get_history().uses_guard();
+            if !uses_guard {
+                stash_earlier_deletes(&factory, &mut workspace, &self.rows.snapshot)?;
+            }
             workspace.set_snapshot(&self.rows.snapshot, &self.rows.reads)?;
             workspace.state.deleted_parents.append_deletes(&self.rows.reads.deleted_parents);
             cancel_undone_writes(&factory, &mut workspace, &self.start.get_snapshot()?)?;
-            self.counter_resets.stash_deletes(&factory, &mut workspace)?;
+            if !uses_guard {
+                self.counter_resets.stash_deletes(&factory, &mut workspace)?;
+            }
         }
         Ok(workspace)
     }
@@ -398,8 +405,8 @@ impl OpenTransaction {
             unchanged.rows.truncate(*unchanged_row_count);
         }
         self.counter_resets.roll_back_to(counter_resets);
-        (self.start, self.rows.snapshot, self.rows.reads) =
-            (Arc::clone(start), snapshot.clone(), reads.clone());
+        self.rows.replace_rows(start.get_snapshot()?, snapshot.clone(), reads.clone());
+        self.start = Arc::clone(start);
         Ok(())
     }
 }

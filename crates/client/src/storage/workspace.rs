@@ -71,8 +71,20 @@ impl Record for WorkingSet {
         #[derive(Deserialize)]
         struct Reads(#[serde(deserialize_with = "ReadLog::deserialize_version_1")] ReadLog);
 
+        #[derive(Deserialize)]
+        struct MarkedReads(#[serde(deserialize_with = "ReadLog::deserialize_version_2")] ReadLog);
+
         if version == 2 {
-            return decode(Self::NAME, body);
+            let (stashed, tables, MarkedReads(reads), local_tables, local_bases, replaced_commits) =
+                decode(Self::NAME, body)?;
+            return Ok(Self {
+                stashed,
+                tables,
+                reads,
+                local_tables,
+                local_bases,
+                replaced_commits,
+            });
         }
         let (stashed, tables, Reads(reads), local_tables, local_bases) = decode(Self::NAME, body)?;
         Ok(Self { stashed, tables, reads, local_tables, local_bases, ..Self::default() })
@@ -82,6 +94,7 @@ impl Record for WorkingSet {
 impl VisitTrees for WorkingSet {
     fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         self.stashed.iter().for_each(|stashed| stashed.branch.visit_trees(visit));
+        self.reads.operations.visit_trees(visit);
         let local_tables =
             self.local_tables.values().chain(self.local_bases.values()).flat_map(BTreeMap::values);
         self.tables.values().chain(local_tables).for_each(|trees| trees.visit_trees(visit));
@@ -182,7 +195,10 @@ impl Workspace {
 
     /// Makes `edited` the rows that SQL sees. `reads` describes the statements that edited them.
     pub fn set_snapshot(&mut self, edited: &Snapshot, reads: &ReadLog) -> Result<()> {
-        self.set_synced_rows(edited)?;
+        let needs_previous_rows = !self.working_set.reads.operations.is_empty();
+        let previous = needs_previous_rows.then(|| self.get_snapshot()).transpose()?;
+        let clean = self.get_history().get_head(self.get_clean_branch())?;
+        self.set_changed_tables(&clean, edited)?;
         let local_tables = edited.tables.iter().filter(|(table, _)| {
             edited.schema.get_table(**table).is_some_and(|table| table.is_local)
         });
@@ -191,7 +207,8 @@ impl Workspace {
             local_tables.map(|(&table, trees)| (table, trees.clone())).collect(),
         );
         if !self.working_set.tables.is_empty() {
-            self.working_set.reads.merge(reads);
+            let snapshots = [&clean, previous.as_ref().unwrap_or(&clean), edited];
+            self.working_set.reads.append_log(self.stores.get_nodes(), reads, snapshots)?;
         }
         Ok(())
     }
@@ -199,7 +216,11 @@ impl Workspace {
     /// Like [`Workspace::set_snapshot`], but leaves the local tables as they are.
     pub fn set_synced_rows(&mut self, edited: &Snapshot) -> Result<()> {
         let clean = self.get_history().get_head(self.get_clean_branch())?;
-        let changed = edited.list_changed_tables(self.stores.get_nodes(), &clean)?;
+        self.set_changed_tables(&clean, edited)
+    }
+
+    fn set_changed_tables(&mut self, clean: &Snapshot, edited: &Snapshot) -> Result<()> {
+        let changed = edited.list_changed_tables(self.stores.get_nodes(), clean)?;
         let working_set = self.edit_working_set();
         working_set.tables =
             changed.iter().map(|table| (table.id, edited.get_table_trees(table.id))).collect();
@@ -298,7 +319,7 @@ impl Workspace {
         let (branch, reads) = (self.get_clean_branch(), &self.working_set.reads);
         let (history, edited) = (self.get_history(), self.get_snapshot()?);
         let mut changeset = history.record_changeset(branch, &edited, reads)?;
-        if let Some(changeset) = &mut changeset {
+        if let Some(changeset) = changeset.as_mut().filter(|_| !history.uses_guard()) {
             history.add_writes_of_equal_rows(branch, &edited, reads, changeset)?;
             history.unmark_children_of_unchanged_parents(branch, &edited, reads, changeset)?;
         }

@@ -9,7 +9,7 @@ use anabranch_table::SchemaVersion;
 use super::local_tables::migrate_local_tables;
 use crate::commit::merge_commits;
 use crate::commit_factory::CommitFactory;
-use crate::storage::Workspace;
+use crate::storage::{WorkingSet, Workspace};
 use crate::uncommitted::stash_edits;
 use crate::{Error, Result};
 
@@ -37,7 +37,9 @@ pub(super) fn switch_version(
     };
     let (head, mut run) = upgrade(workspace.get_head(), run)?;
     run = edited_run.filter(|_| workspace.get_working_set().is_dirty()).unwrap_or(run);
-    if !workspace.get_working_set().tables.keys().all(|&table| plan.preserves_rows(table)) {
+    let WorkingSet { tables, reads, .. } = workspace.get_working_set();
+    let mut edited_tables = tables.keys().chain(reads.operations.get_released_tables());
+    if !edited_tables.all(|&table| plan.preserves_rows(table)) {
         stash_edits(factory, workspace)?;
     }
     let mut edited = history.get_head(workspace.get_clean_branch())?;

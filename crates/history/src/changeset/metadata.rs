@@ -72,7 +72,7 @@ impl BulkRowMetadata {
         encode(self).into()
     }
 
-    fn from_bytes(bytes: &[u8]) -> Result<Self> {
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Result<Self> {
         Ok(decode("metadata of a bulk write", bytes)?)
     }
 }

@@ -63,9 +63,8 @@ pub(crate) fn execute_dml(
     let result = result.and_then(|()| writer.finish(&transaction.snapshot));
     transaction.has_stored_chunks |= has_stored_chunks;
     let (snapshot, reads, unchanged_rows) = result?;
-    transaction.snapshot = snapshot;
+    transaction.apply_edits(context.nodes(), snapshot, &reads)?;
     transaction.hidden_keys = hidden_keys;
-    transaction.reads.merge(&reads);
     if let Some(all) = &mut transaction.unchanged_rows {
         all.rows.extend(unchanged_rows);
     }
@@ -102,6 +101,7 @@ impl Executor<'_> {
             return Ok(());
         }
         let conflicts = self.writer.find_conflicts(table, &key, &row, None)?;
+        let replaces_row = conflicts.iter().any(|conflict| conflict.holder == key);
         if let Some(first) = conflicts.first() {
             self.writer.record_unique_searches(table, &key, &row);
             if let Some((update, conflict)) = find_upsert(self.plan, &conflicts) {
@@ -122,7 +122,7 @@ impl Executor<'_> {
             }
         }
         self.report_row(&key, &row, reads)?;
-        self.writer.insert_row(table, key, row)
+        self.writer.insert_row(table, key, row, replaces_row)
     }
 
     /// Updates the row `key`, which holds a unique key of `excluded`.

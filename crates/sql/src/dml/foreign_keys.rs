@@ -17,7 +17,7 @@ use super::row_origins::{OriginId, RowOrigins, TrackedCell, find_revisited_table
 use super::row_writer::{RowWriter, assign_cells};
 use crate::limits::MAX_CASCADE_UPDATE_ROUNDS;
 use crate::violation::create_restrict_violation;
-use crate::{ConflictPolicy, ReadColumns, ReadLog, SqlError};
+use crate::{ConflictPolicy, LinkedCells, ReadColumns, ReadLog, RowSource, SqlError};
 
 /// The number of changed rows that are checked at once.
 const CHECK_BATCH_SIZE: usize = 4096;
@@ -26,6 +26,8 @@ const CHECK_BATCH_SIZE: usize = 4096;
 struct ParentChange {
     /// The primary key before the change.
     key: Key,
+    /// Where the row was before the statement.
+    source: RowSource,
     /// The cells before the statement.
     original: Vec<Value>,
     /// `None` if the row was deleted.
@@ -105,11 +107,11 @@ impl ReferenceTracker {
         &mut self,
         schema: &Schema,
         table: &TableSchema,
-        key: &Key,
+        (key, source): (&Key, &RowSource),
         row: &Row,
     ) {
         let id = self.origins.remove_key(table.id, key);
-        self.record_parent_change(schema, table, id, row, None);
+        self.record_parent_change(schema, table, (id, source), row, None);
     }
 
     /// Records that the row `before` leaves `key` to become `after`. If it is tracked, the caller passes
@@ -118,7 +120,7 @@ impl ReferenceTracker {
         &mut self,
         schema: &Schema,
         table: &TableSchema,
-        key: &Key,
+        (key, source): (&Key, &RowSource),
         before: &Row,
         after: &Row,
     ) -> Option<OriginId> {
@@ -128,7 +130,7 @@ impl ReferenceTracker {
         if has_changed_reference {
             self.unchecked_tables.insert(table.id);
         }
-        self.record_parent_change(schema, table, id, before, Some(after));
+        self.record_parent_change(schema, table, (id, source), before, Some(after));
         let target = self.target?;
         let references = schema.list_references_to(table.id).filter(|(_, key)| has_action(key));
         let mut columns: Vec<_> =
@@ -155,7 +157,7 @@ impl ReferenceTracker {
         &mut self,
         schema: &Schema,
         table: &TableSchema,
-        id: Option<OriginId>,
+        (id, source): (Option<OriginId>, &RowSource),
         before: &Row,
         after: Option<&Row>,
     ) {
@@ -173,6 +175,7 @@ impl ReferenceTracker {
                 |row| table.select_cells(columns, row).map(|cell| cell.to_value()).collect();
             let change = ParentChange {
                 key: table.encode_key(before),
+                source: source.clone(),
                 original: cells.iter().map(|cell| cell.original.clone()).collect(),
                 after: after.map(|row| copy_cells(row)),
             };
@@ -329,6 +332,7 @@ impl RowWriter<'_> {
             let parent = foreign_key.parent_table;
             self.reads.record_pseudocolumn(parent, &change.key, ReadColumns::DELETED_PARENT);
         }
+        self.record_link(child, foreign_key, &key, change)?;
         let values = match change.get_effect(foreign_key) {
             ChildEffect::Verify => return Ok(()),
             ChildEffect::Reject => {
@@ -352,6 +356,27 @@ impl RowWriter<'_> {
         self.update_row(child, key, before, after, ConflictPolicy::Abort).map(drop)
     }
 
+    /// Records that `change` causes an action on the row `key` of `child`.
+    fn record_link(
+        &mut self,
+        child: &TableSchema,
+        foreign_key: &ForeignKey,
+        key: &Key,
+        change: &ParentChange,
+    ) -> Result<(), SqlError> {
+        let parent = RowId { table: foreign_key.parent_table, key: change.key.clone() };
+        let columns = change.after.as_ref().map(|_| foreign_key.parent_columns.clone());
+        let cause =
+            LinkedCells::from_source(&parent, change.source.clone(), columns.unwrap_or_default());
+        let row = RowId { table: child.id, key: key.clone() };
+        let source = self.operations.find_source(&row)?;
+        let action = LinkedCells::from_source(&row, source, foreign_key.columns.clone());
+        match cause.zip(action).filter(|_| !child.is_local) {
+            Some((cause, action)) => self.operations.record_link(&cause, &action),
+            None => Ok(()),
+        }
+    }
+
     /// Runs the remaining actions, checks the foreign keys of everything that changed since `start`,
     /// and returns the resulting snapshot, the reads of the matched rows, and the unchanged rows.
     pub(super) fn finish(
@@ -360,6 +385,7 @@ impl RowWriter<'_> {
     ) -> Result<(Snapshot, ReadLog, Vec<RowId>), SqlError> {
         self.run_actions()?;
         let nodes = self.buffer.nodes;
+        *self.buffer.has_stored_chunks |= self.operations.has_stored_chunks();
         let end = self.buffer.into_snapshot()?;
         for table in self.references.unchecked_tables {
             let schema = start.schema.require_table(table)?;
@@ -375,7 +401,8 @@ impl RowWriter<'_> {
                 }
             }
         }
-        let (log, unchanged_rows) = self.reads.finish_statement();
+        let (mut log, unchanged_rows) = self.reads.finish_statement();
+        log.operations = self.operations.finish()?;
         Ok((end, log, unchanged_rows))
     }
 }

@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use anabranch_table::{
-    ColumnId, DuplicateRule, Key, KeyDeriver, Row, RowId, TableId, TableSchema, Value, Violation,
-    add_ordinal, encode_content_key, has_ordinal_of,
+    ColumnId, DuplicateRule, Key, KeyDeriver, Row, RowId, Snapshot, TableId, TableSchema, Value,
+    Violation, add_ordinal, encode_content_key, has_ordinal_of,
 };
 use anabranch_tree::BulkContext;
 
@@ -20,7 +20,10 @@ use super::write_buffer::WriteBuffer;
 use crate::evaluator::find_row_violations;
 use crate::sqlite::Connection;
 use crate::violation::{create_not_null_violation, create_unique_violation};
-use crate::{ConflictPolicy, InterruptHandle, RowOrigin, SqlError, Transaction};
+use crate::{
+    ConflictPolicy, InterruptHandle, OperationLog, OperationRecorder, RowOrigin, RowSource,
+    SqlError, Transaction,
+};
 
 /// The smallest number of waiting rows at which they are tried again.
 const MIN_RETRY_COUNT: usize = 1024;
@@ -39,6 +42,8 @@ struct UpdatedRow {
     is_moved: bool,
     /// Where a moved row was before the statement, if that is known.
     origin: Option<RowOrigin>,
+    /// Where the row was before the statement.
+    source: RowSource,
 }
 
 pub(super) struct RowWriter<'a> {
@@ -47,6 +52,9 @@ pub(super) struct RowWriter<'a> {
     pub(super) buffer: WriteBuffer<'a>,
     pub(super) references: ReferenceTracker,
     pub(super) reads: ReadTracker<'a>,
+    pub(super) operations: OperationRecorder<'a>,
+    /// The rows before the statement.
+    start: &'a Snapshot,
     /// Updated rows that are out of their table until their unique keys are free.
     waiting_rows: Vec<(Arc<TableSchema>, Row, UpdatedRow)>,
     retry_count: usize,
@@ -71,6 +79,8 @@ impl<'a> RowWriter<'a> {
             buffer: WriteBuffer::new(context, transaction.snapshot.clone(), has_stored_chunks),
             references: ReferenceTracker::new(connection.schema(), plan),
             reads: ReadTracker::new(connection.get_context(), context.nodes(), transaction),
+            operations: OperationRecorder::new(context.nodes(), &OperationLog::default()),
+            start: &transaction.snapshot,
             waiting_rows: Vec::new(),
             retry_count: MIN_RETRY_COUNT,
             replaced_rows: BTreeSet::new(),
@@ -242,10 +252,13 @@ impl<'a> RowWriter<'a> {
         key: Key,
         before: Option<Row>,
         after: Row,
-        UpdatedRow { id, is_moved, origin }: UpdatedRow,
+        UpdatedRow { id, is_moved, origin, source }: UpdatedRow,
     ) -> Result<(), SqlError> {
         if is_moved {
             let row = RowId { table: table.id, key: key.clone() };
+            if !table.is_local {
+                self.operations.record_source(&row, &source)?;
+            }
             self.reads.log.record_key_acquisition(row, origin);
         }
         if let Some(id) = id {
@@ -254,13 +267,29 @@ impl<'a> RowWriter<'a> {
         self.write_row(table, key, before, Some(after))
     }
 
-    /// Writes a new row that has passed all checks.
+    /// Returns where the row `key` of `table` was before the statement.
+    pub(super) fn find_source(&self, table: TableId, key: &Key) -> Result<RowSource, SqlError> {
+        self.operations.find_source(&RowId { table, key: key.clone() })
+    }
+
+    fn record_release(&mut self, table: &TableSchema) {
+        if !table.is_local {
+            self.operations.record_release(table.id);
+        }
+    }
+
+    /// Writes a new row that has passed all checks. If it `replaces_row` under the same primary key,
+    /// it counts as an update of that row.
     pub(super) fn insert_row(
         &mut self,
         table: &TableSchema,
         key: Key,
         row: Row,
+        replaces_row: bool,
     ) -> Result<(), SqlError> {
+        if !replaces_row {
+            self.operations.record_insert(table.id, &key, self.start)?;
+        }
         self.references.record_insert(table);
         self.reads.record_insert(table.id, &key);
         if self.is_referenced(table) {
@@ -287,7 +316,9 @@ impl<'a> RowWriter<'a> {
     }
 
     fn remove_row(&mut self, table: &TableSchema, key: Key, row: Row) -> Result<(), SqlError> {
-        self.references.record_delete(self.connection.schema(), table, &key, &row);
+        self.record_release(table);
+        let source = self.find_source(table.id, &key)?;
+        self.references.record_delete(self.connection.schema(), table, (&key, &source), &row);
         self.write_row(table, key, Some(row), None)
     }
 
@@ -341,9 +372,13 @@ impl<'a> RowWriter<'a> {
             }
             _ => {}
         }
-        let id =
-            self.references.record_update(self.connection.schema(), table, &key, &before, &after);
-        let mut updated = UpdatedRow { id, is_moved, origin: None };
+        let (schema, source) = (self.connection.schema(), self.find_source(table.id, &key)?);
+        let is_changed = |columns| table.has_changed_cells(columns, Some(&before), Some(&after));
+        if schema.list_references_to(table.id).any(|(_, key)| is_changed(&key.parent_columns)) {
+            self.record_release(table);
+        }
+        let id = self.references.record_update(schema, table, (&key, &source), &before, &after);
+        let mut updated = UpdatedRow { id, is_moved, origin: None, source };
         if is_moved {
             let row = RowId { table: table.id, key: key.clone() };
             updated.origin = self.reads.log.record_key_release(&row);

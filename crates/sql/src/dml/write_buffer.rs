@@ -41,7 +41,7 @@ pub(super) struct WriteBuffer<'a> {
     /// A row that was found absent since the last write. It saves an insert a second search.
     absent_row: Option<(TableId, Key)>,
     /// Set before anything is written to the store.
-    has_stored_chunks: &'a mut bool,
+    pub(super) has_stored_chunks: &'a mut bool,
 }
 
 impl<'a> WriteBuffer<'a> {

@@ -1,0 +1,117 @@
+//! Operations: the groups of a commit's writes that can only be discarded together.
+//!
+//! The keys of a key change belong to one operation, and so do a foreign key action and its cause.
+
+mod replay;
+mod unrecorded;
+
+use std::collections::BTreeMap;
+
+use anabranch_table::{RowId, SchemaVersion, TableId};
+
+use crate::{Branch, Changeset, CommitContent, History, Result, TableWrites, WriteTarget};
+
+/// By default, a commit that links more keys and cells than this does not tell its operations apart.
+pub const MAX_LINKED_COUNT: usize = 1_000_000;
+
+/// The operation index of linked writes whose operations are not told apart.
+pub const INEXACT_OPERATION_INDEX: u32 = u32::MAX;
+
+/// Two or more writes or amendments of one commit that can only be discarded together.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Operation {
+    /// The written keys and cells, in ascending order.
+    pub targets: Vec<WriteTarget>,
+    /// If false, the targets include every write that may belong with one of them.
+    pub is_recorded: bool,
+}
+
+impl History {
+    /// Returns the operations of `commit` that have several writes. `branch` supplies the schemas.
+    pub fn list_operations(
+        &self,
+        branch: &Branch,
+        commit: &CommitContent,
+    ) -> Result<Vec<Operation>> {
+        self.list_changeset_operations(branch, commit.list_affected_changesets())
+    }
+
+    fn list_changeset_operations<'a>(
+        &self,
+        branch: &Branch,
+        changesets: impl Iterator<Item = &'a Changeset>,
+    ) -> Result<Vec<Operation>> {
+        let mut recorded: BTreeMap<u32, Vec<WriteTarget>> = BTreeMap::new();
+        let mut by_version: BTreeMap<SchemaVersion, Vec<&(TableId, TableWrites)>> = BTreeMap::new();
+        for &Changeset { version, ref tables } in changesets {
+            by_version.entry(version).or_default().extend(tables);
+            for (table, writes) in tables {
+                let mut add_targets = |key: &_, indexes: &[(_, u32)]| {
+                    for &(column, index) in indexes {
+                        let row = RowId { table: *table, key: Clone::clone(key) };
+                        recorded.entry(index).or_default().push(WriteTarget {
+                            version,
+                            row,
+                            column,
+                        });
+                    }
+                };
+                match writes {
+                    TableWrites::Rows(writes) => {
+                        for write in writes {
+                            let metadata = write.metadata.iter();
+                            metadata.for_each(|it| add_targets(&write.key, &it.operation_indexes));
+                        }
+                    }
+                    TableWrites::Bulk(write) => {
+                        for entry in write.list_metadata(self.get_nodes()) {
+                            let (key, entry) = entry?;
+                            add_targets(&key, &entry.operation_indexes);
+                        }
+                    }
+                }
+            }
+        }
+        let create_operation =
+            |(index, targets)| Operation { targets, is_recorded: index != INEXACT_OPERATION_INDEX };
+        let mut operations = Vec::from_iter(recorded.into_iter().map(create_operation));
+        for (version, tables) in by_version {
+            let schema = self.get_schema(branch, version)?;
+            operations.extend(unrecorded::infer_operations(self.get_nodes(), &schema, &tables)?);
+        }
+        operations.retain_mut(|Operation { targets, .. }| {
+            targets.sort();
+            targets.dedup();
+            targets.len() > 1
+        });
+        Ok(operations)
+    }
+}
+
+/// A partition of the elements `0..n`.
+#[derive(Default)]
+pub(crate) struct DisjointSets {
+    parents: Vec<usize>,
+}
+
+impl DisjointSets {
+    /// Returns a new element, which is a set by itself.
+    pub fn add_element(&mut self) -> usize {
+        self.parents.push(self.parents.len());
+        self.parents.len() - 1
+    }
+
+    /// Returns the least element of the set that has `element`.
+    pub fn find_root(&mut self, mut element: usize) -> usize {
+        while self.parents[element] != element {
+            self.parents[element] = self.parents[self.parents[element]];
+            element = self.parents[element];
+        }
+        element
+    }
+
+    pub fn merge_sets(&mut self, first: usize, second: usize) {
+        let (first, second) = (self.find_root(first), self.find_root(second));
+        self.parents[first.max(second)] = first.min(second);
+    }
+}

@@ -12,6 +12,7 @@ mod legacy_writes;
 mod model;
 mod moves;
 mod oracle;
+mod recording;
 mod simulation;
 mod unrelated_migration;
 mod vectors;

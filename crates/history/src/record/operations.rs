@@ -50,7 +50,7 @@ pub(super) fn compute_metadata(
 }
 
 /// A key or a cell that an operation includes.
-#[derive(Clone, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Part {
     row: RowId,
     column: Option<ColumnId>,
@@ -264,16 +264,14 @@ impl<'a> MetadataBuilder<'a> {
     fn finish(mut self) -> Result<BTreeMap<TableId, LayeredTree>> {
         let LinkedWrites { indexes, mut operations } =
             self.linked_writes.take().unwrap_or_default();
-        let mut operation_indexes = HashMap::new();
-        // In the order of the rows, the indexes depend only on the operations.
-        let parts = indexes.into_iter().filter(|(part, _)| part.is_written);
-        for (part, element) in
-            parts.sorted_by(|(a, _), (b, _)| (&a.row, a.column).cmp(&(&b.row, b.column)))
+        let written = indexes.into_iter().filter(|(part, _)| part.is_written);
+        let groups = written.map(|(part, element)| (operations.find_root(element), part));
+        let groups = groups.into_group_map().into_values().filter(|parts| parts.len() > 1);
+        // In this order, the indexes depend only on the operations.
+        for (index, parts) in
+            (0..).zip(groups.map(|it| it.into_iter().sorted().collect_vec()).sorted())
         {
-            let next_index = operation_indexes.len() as u32;
-            let index =
-                operation_indexes.entry(operations.find_root(element)).or_insert(next_index);
-            self.set_index(&part, *index)?;
+            parts.iter().try_for_each(|part| self.set_index(part, index))?;
         }
         self.tables.into_iter().map(|(table, mut tree)| Ok((table, tree.flush()?))).collect()
     }

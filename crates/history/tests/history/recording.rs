@@ -239,7 +239,7 @@ fn a_reference_records_the_origins_of_a_migrated_parent() {
         Database::new("CREATE TABLE p (id INTEGER PRIMARY KEY, code INTEGER NOT NULL, note TEXT);");
     let database = Database { history: database.history.clone().with_guard(true), ..database };
     let database = database.execute("INSERT INTO p VALUES (1, 10, NULL)").migrate(
-        "ALTER TABLE p ALTER PRIMARY KEY (code); CREATE TABLE c (id INTEGER PRIMARY KEY, code INTEGER REFERENCES p);",
+        "ALTER TABLE p SET PRIMARY KEY (code); CREATE TABLE c (id INTEGER PRIMARY KEY, code INTEGER REFERENCES p);",
     );
     let insert = "INSERT INTO c VALUES (1, 10)";
     assert_eq!(list_parents(&database, insert), ["0::1"]);

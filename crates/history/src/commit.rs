@@ -173,6 +173,14 @@ impl Commit {
         matches!(self.kind, CommitKind::Entry { .. })
     }
 
+    /// Returns whether release 0.1.0 made the writes of this commit.
+    pub(crate) fn has_legacy_writes(&self) -> bool {
+        self.changesets.iter().flat_map(|it| &it.tables).any(|(_, writes)| match writes {
+            TableWrites::Rows(writes) => writes.first().is_some_and(|it| it.kind.is_legacy()),
+            TableWrites::Bulk(write) => write.is_legacy,
+        })
+    }
+
     /// Returns whether this is a header whose commits are not late for the migration to `version`.
     pub(crate) fn is_acknowledged_through(&self, version: SchemaVersion) -> bool {
         self.is_header() && version <= self.schema_version && !self.late_versions.contains(&version)

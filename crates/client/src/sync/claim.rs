@@ -167,7 +167,9 @@ pub(super) fn push_claim(
     let refusal = match reply.push_status {
         Some(PushStatus::Accepted(_)) => None,
         Some(PushStatus::Conflicted(conflicts)) => Some(match conflicts.into_iter().next() {
-            Some(first) if first.kind == ConflictKind::StaleRead => {
+            Some(first)
+                if matches!(first.kind, ConflictKind::StaleRead | ConflictKind::KeyCollision) =>
+            {
                 Error::ClaimStale(first.message)
             }
             Some(first) => Error::ClaimLost(first.message),

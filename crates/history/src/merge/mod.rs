@@ -232,8 +232,9 @@ impl History {
             map_batch(&stamped, stamped.len(), PARALLEL_ROW_COUNT, index_commit);
         let records = RecordBlock::concatenate(&records?);
         reader.incoming = Layer::new(records, entry.get_end_position());
-        let headers = stamped.iter().filter(|(_, commit)| commit.is_header()).map(|it| &it.0);
-        reader.incoming_headers = find_heads(headers, |stamp| stamp).into_iter().cloned().collect();
+        let merged = stamped.iter().filter(|(_, it)| it.is_header() || it.has_legacy_writes());
+        let merged = find_heads(merged, |(stamp, _)| stamp);
+        reader.merged_commits = merged.into_iter().map(|(stamp, _)| stamp.clone()).collect();
         reader.skips_guard = request.skips_guard;
         reader.load_recovery_grafts(&entry)?;
         validate::validate_amendment_targets(&reader, &stamped)?;

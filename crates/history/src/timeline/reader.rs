@@ -72,8 +72,9 @@ pub(crate) struct TimelineReader<'a> {
     pub allows_repetitions: bool,
     /// The records of the incoming commits.
     pub incoming: Layer,
-    /// The newest of the incoming log entries. Their logs have merged all commits that they include.
-    pub incoming_headers: Vec<Stamp>,
+    /// The newest incoming commits whose ancestors another merge has accepted, perhaps by earlier rules:
+    /// log entries, and commits of release 0.1.0.
+    pub merged_commits: Vec<Stamp>,
     /// See [`crate::MergeRequest::skips_guard`].
     pub skips_guard: bool,
     /// The grafts of lost commits that one of the incoming commits may not have seen.
@@ -90,7 +91,7 @@ impl<'a> TimelineReader<'a> {
             branch,
             timeline,
             incoming: Layer::default(),
-            incoming_headers: Vec::new(),
+            merged_commits: Vec::new(),
             skips_guard: false,
             recovery_grafts: Vec::new(),
             allows_repetitions: history.allows_repetitions,

@@ -64,7 +64,7 @@ impl Fleet {
     ) -> (Merged, [usize; 2]) {
         target.history.get_nodes().put_object(&target.branch, &[]).unwrap();
         let (history, branch) = (open_history(&self.store), target.branch.to_stored().unwrap());
-        let timeline = CountingTimeline { inner, record_count: 0.into() };
+        let timeline = CountingTimeline::new(inner);
         let initial_bytes = self.store.get_read_bytes();
         let request = MergeRequest { commits, ..MergeRequest::default() };
         let MergeOutcome::Merged(merged) = history.merge(&branch, &timeline, request).unwrap()

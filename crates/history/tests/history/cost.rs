@@ -16,7 +16,14 @@ use crate::fixture::{Database, describe_commit};
 #[derive(Default)]
 pub struct CountingTimeline<T = LogTimeline> {
     pub inner: T,
+    pub lookup_count: AtomicUsize,
     pub record_count: AtomicUsize,
+}
+
+impl<T> CountingTimeline<T> {
+    pub fn new(inner: T) -> Self {
+        Self { inner, lookup_count: AtomicUsize::new(0), record_count: AtomicUsize::new(0) }
+    }
 }
 
 impl<T: Timeline> Timeline for CountingTimeline<T> {
@@ -27,10 +34,15 @@ impl<T: Timeline> Timeline for CountingTimeline<T> {
         lookup: &Lookup,
         visit: RecordVisitor,
     ) -> Result<(), HistoryError> {
+        self.lookup_count.fetch_add(1, Ordering::Relaxed);
         self.inner.scan(nodes, branch, lookup, &mut |value| {
             self.record_count.fetch_add(1, Ordering::Relaxed);
             visit(value)
         })
+    }
+
+    fn is_complete(&self) -> bool {
+        self.inner.is_complete()
     }
 }
 

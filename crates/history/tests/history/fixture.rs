@@ -89,6 +89,10 @@ impl Database {
         Self { history: self.history.with_nodes(&nodes), branch: nodes.get_object(&hash).unwrap() }
     }
 
+    pub fn with_guard(self) -> Self {
+        Self { history: self.history.with_guard(true), ..self }
+    }
+
     pub fn with_bulk_writes(&self) -> Self {
         Self { history: self.history.clone().with_bulk_row_count(0), ..self.clone() }
     }
@@ -102,6 +106,15 @@ impl Database {
     /// Returns a commit of `sql` whose parent is the last entry.
     pub fn commit(&self, sql: &str) -> Commit {
         self.create_commit(sql, CommitKind::Regular).0
+    }
+
+    /// Returns a revert of `commit` whose parent is the last entry, unless that is refused.
+    pub fn describe_revert(&self, commit: &Commit) -> Option<CommitContent> {
+        let (Self { history, branch }, parts) = (self, std::slice::from_ref(commit));
+        let (amendments, _) =
+            history.create_revert(branch, &self.build_write_index(), parts).unwrap().ok()?;
+        let parents = vec![Parent::Entry(branch.get_tip())];
+        Some(CommitContent { amendments, ..describe_commit(branch, parents, 0) })
     }
 
     /// Returns the push of a claim of `sql`.

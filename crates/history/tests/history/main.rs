@@ -5,6 +5,8 @@ mod branch_cost;
 mod cost;
 mod deltas;
 mod fixture;
+mod guard;
+mod guard_cost;
 mod hostile;
 mod large;
 mod late_work;

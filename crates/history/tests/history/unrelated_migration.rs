@@ -2,9 +2,13 @@
 //!
 //! Three authors write one row. Each history runs without a migration and with one at a random step,
 //! and must have the same conflicts and rows after each action.
+//!
+//! There is one exception, because each version is checked by itself. If both sides have inserted or
+//! deleted the row, and a third write is involved, a migration between them can add or remove a conflict.
+//! The comparison of a history ends at such a conflict.
 
 use anabranch_history::{
-    Commit, ConflictedMerge, MergeOutcome, MergeRequest, Parent, Resolution, Side,
+    Changeset, Commit, Conflict, MergeOutcome, MergeRequest, Parent, Side, resolve::ResolveOptions,
 };
 use anabranch_table::{Row, diff_rows};
 use rand::prelude::*;
@@ -35,8 +39,27 @@ enum Command {
 
 type Action = (usize, Command);
 
-/// Whether an action met a conflict, and the author's row afterwards.
-type Observation = (bool, Option<Row>);
+/// The result of an action.
+#[derive(Debug, PartialEq)]
+struct Observation {
+    has_conflict: bool,
+    /// The author's row afterwards.
+    row: Option<Row>,
+    /// Whether the exception applies to the action.
+    is_exempt: bool,
+}
+
+/// Returns whether each side writes the key, and one has another commit or `shared` writes it too.
+fn have_repeated_key_writes(shared: &[Commit], [left, right]: [&[Commit]; 2]) -> bool {
+    let writes_key = |commit: &Commit| {
+        let changesets =
+            commit.changesets.iter().chain(commit.amendments.iter().map(|it| &it.writes));
+        changesets.flat_map(Changeset::list_row_writes).any(|(_, write)| write.is_structural())
+    };
+    left.iter().any(writes_key)
+        && right.iter().any(writes_key)
+        && (left.len() + right.len() > 2 || shared.iter().any(writes_key))
+}
 
 #[derive(Clone)]
 struct Replica {
@@ -61,40 +84,34 @@ impl Replica {
     }
 
     /// Merges `commits`, and returns whether they had a conflict. `winner` resolves it.
-    fn merge(&mut self, commits: &[Commit], winner: Option<Side>, nonce: u64) -> Result<bool, ()> {
+    fn merge(&mut self, commits: &[Commit], winner: Option<Side>, nonce: u64) -> bool {
         let timeline = &self.database.build_write_index();
         let Database { history, branch } = &mut self.database;
         let parents = commits.last().map(Commit::to_parent).into_iter();
         let parents = parents.chain([Parent::Entry(branch.get_tip())]).collect();
         let header = describe_commit(branch, parents, nonce);
-        let (mut resolution, mut has_conflict) = (Resolution::default(), false);
-        for _ in 0..20 {
-            let resolving = (!resolution.is_empty())
-                .then(|| Commit::new(resolution.to_commit_content(header.clone())));
-            let commits = &[commits, resolving.as_slice()].concat();
-            let request =
-                MergeRequest { commits, keeps_conflicted_rows: true, ..MergeRequest::default() };
-            let conflicted = match history.merge(branch, timeline, request).unwrap() {
-                MergeOutcome::Conflicted(conflicted) => conflicted,
-                MergeOutcome::Unchanged => return Ok(false),
-                MergeOutcome::Merged(merged) => {
-                    *branch = merged.branch;
-                    return Ok(has_conflict);
-                }
-            };
-            let merge = ConflictedMerge {
-                resolving_commit: resolving.as_ref().map(Commit::id),
-                ..ConflictedMerge::new(history, branch, timeline, request, &conflicted)
-            };
-            let winner = winner.ok_or(())?;
-            if !resolution.resolve_obsolete_conflicts(&merge, &conflicted.conflicts).unwrap() {
-                has_conflict = true;
-                if !resolution.choose_side(&merge, &conflicted.conflicts, winner).unwrap() {
-                    break;
-                }
-            }
+        let options = ResolveOptions {
+            header: &header,
+            incoming_side: Side::Ours,
+            incoming_branch: None,
+            is_unattended: false,
+        };
+        let (request, mut conflicts) =
+            (MergeRequest { commits, ..MergeRequest::default() }, Vec::new());
+        let choose_winner = |conflict: &Conflict| {
+            conflicts.push(conflict.clone());
+            winner
+        };
+        match history
+            .resolve_conflicts(branch, timeline, request, &options, choose_winner)
+            .unwrap()
+            .outcome
+        {
+            MergeOutcome::Merged(merged) => *branch = merged.branch,
+            MergeOutcome::Unchanged => {}
+            MergeOutcome::Conflicted(_) => assert_eq!(winner, None, "{conflicts:?}"),
         }
-        Err(())
+        !conflicts.is_empty()
     }
 }
 
@@ -104,9 +121,9 @@ fn run_history(start: &Database, actions: &[Action], migration: &str) -> Vec<Obs
     let mut observations = Vec::new();
     for &(index, command) in actions {
         let ((author, pulled), nonce) = (&mut authors[index], observations.len() as u64);
-        let Database { history, branch } = &author.database;
+        let branch = &author.database.branch;
         let mut content = describe_commit(branch, vec![author.get_parent(pulled)], nonce);
-        let mut has_conflict = false;
+        let (mut has_conflict, mut is_exempt) = (false, false);
         match command {
             Command::Upgrade => {
                 remote.database = remote.database.migrate(migration);
@@ -122,32 +139,34 @@ fn run_history(start: &Database, actions: &[Action], migration: &str) -> Vec<Obs
                 content.changesets.extend(author.database.record_writes(sql).0);
             }
             Command::Revert(distance) => {
-                let commit = author.commits.iter().nth_back(distance).cloned();
-                let timeline = author.database.build_write_index();
-                let found = history.list_reverting_amendments(branch, &timeline, commit.as_slice());
-                content.amendments = found.unwrap().unwrap();
+                if let Some(commit) = author.commits.iter().nth_back(distance) {
+                    let revert = author.database.describe_revert(commit);
+                    has_conflict = revert.is_none();
+                    let (shared, rest) =
+                        author.commits.split_at(author.commits.len() - distance - 1);
+                    is_exempt = have_repeated_key_writes(shared, rest.split_at(1).into());
+                    content.amendments = revert.unwrap_or_default().amendments;
+                }
             }
             Command::Sync(winner) => {
-                let result = remote.merge(&author.unpushed, Some(winner), nonce);
-                has_conflict = result != Ok(false);
-                if result.is_ok() {
-                    remote.commits.append(&mut author.unpushed);
-                    *author = remote.clone();
-                    *pulled = Parent::Entry(remote.database.branch.get_tip());
-                }
+                let (shared, missed) =
+                    remote.commits.split_at(author.commits.len() - author.unpushed.len());
+                is_exempt = have_repeated_key_writes(shared, [&author.unpushed, missed]);
+                has_conflict = remote.merge(&author.unpushed, Some(winner), nonce);
+                remote.commits.append(&mut author.unpushed);
+                *author = remote.clone();
+                *pulled = Parent::Entry(remote.database.branch.get_tip());
             }
         }
         if !content.changesets.is_empty() || !content.amendments.is_empty() {
-            let (Database { history, branch }, timeline) =
-                (&author.database, author.database.build_write_index());
-            let commit = [history.create_reverting_commit(branch, &timeline, content).unwrap()];
-            has_conflict = author.merge(&commit, None, nonce).is_err();
+            let commit = [Commit::new(content)];
+            has_conflict = author.merge(&commit, None, nonce);
             if !has_conflict {
                 author.commits.extend_from_slice(&commit);
                 author.unpushed.extend(commit);
             }
         }
-        observations.push((has_conflict, author.read_row()));
+        observations.push(Observation { has_conflict, row: author.read_row(), is_exempt });
     }
     observations
 }
@@ -160,7 +179,11 @@ fn find_difference(
 ) -> Option<(Observation, Observation)> {
     let plain: Vec<_> = actions.iter().copied().filter(|it| it.1 != Command::Upgrade).collect();
     let [expected, actual] = [&plain[..], actions].map(|it| run_history(start, it, migration));
-    expected.into_iter().zip(actual).find(|(expected, actual)| expected != actual)
+    // The same choice can discard different writes, which only a later action shows.
+    let pairs = expected.into_iter().zip(actual);
+    let mut pairs = pairs
+        .take_while(|(left, right)| !(left.is_exempt && (left.has_conflict || right.has_conflict)));
+    pairs.find(|(expected, actual)| expected != actual)
 }
 
 fn draw_action(random: &mut StdRng) -> Action {
@@ -186,7 +209,7 @@ fn draw_action(random: &mut StdRng) -> Action {
 #[test]
 fn unrelated_migration_changes_no_conflict_and_no_row() {
     let seed_count = std::env::var("ANABRANCH_SEED_COUNT").map_or(1000, |it| it.parse().unwrap());
-    let (start, mut failures) = (&Database::new(SCHEMA).execute(INSERT), Vec::new());
+    let (start, mut failures) = (&Database::new(SCHEMA).with_guard().execute(INSERT), Vec::new());
     for seed in 0..seed_count {
         let random = &mut StdRng::seed_from_u64(seed);
         let migration = MIGRATIONS.choose(random).unwrap();

@@ -103,7 +103,7 @@ impl KeyCheck<'_> {
         }
         // The base row that another log had is unknown, so only writes can show that it was the same.
         let has_older_witness = !violation.depends_on_base || violation.witnesses.len() > 1;
-        let headers = self.rows.reader.incoming_headers.iter().filter(|_| has_older_witness);
+        let headers = self.rows.reader.merged_commits.iter().filter(|_| has_older_witness);
         let resolutions = self.resolving_writes.iter().filter(|write| match violation.rule {
             Rule::Cell(column) => write.is_writing(column),
             _ => true,

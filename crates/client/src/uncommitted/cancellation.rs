@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use anabranch_history::{
     Amendment, AmendmentKind, BULK_ROW_COUNT, Branch, Changeset, Commit, CommitContent, CommitId,
-    CommitKind, History, RowDelta, RowWrite,
+    CommitKind, History, RowDelta, RowWrite, TableWrites, WriteTarget,
 };
 use anabranch_mirror::MissingHistory;
 use anabranch_table::{ColumnId, RowChange, RowId, SchemaVersion, Snapshot};
@@ -40,7 +40,7 @@ pub(crate) fn cancel_undone_writes(
     for (row, change) in list_undone_changes(workspace, previous, &edited)? {
         add_retractions(workspace, workspace.get_version(), &row, &change, &mut retractions)?;
     }
-    if retractions.is_empty() {
+    if retractions.is_empty() || splits_operation(workspace, &retractions)? {
         return Ok(());
     }
     let amendments = retractions.into_iter().map(|((version, target), writes)| {
@@ -67,6 +67,24 @@ pub(crate) fn cancel_undone_writes(
         workspace.set_synced_rows(&edited)?;
     }
     Ok(())
+}
+
+/// Returns whether `retractions` have some but not all writes of an operation.
+fn splits_operation(workspace: &Workspace, retractions: &Retractions) -> Result<bool> {
+    let (history, branch) = (workspace.get_history(), workspace.get_clean_branch());
+    let ids: HashSet<_> = retractions.keys().map(|(_, id)| *id).collect();
+    let commits = workspace.get_working_set().get_stashed_commits().iter();
+    for commit in commits.filter(|commit| history.uses_guard() && ids.contains(&commit.id())) {
+        let is_retracted = |WriteTarget { version, row, column }: &WriteTarget| {
+            let write = retractions.get(&(*version, commit.id())).and_then(|it| it.get(row));
+            write.is_some_and(|write| write.list_amendable_parts().contains(column))
+        };
+        let operations = history.list_operation_targets(branch, commit)?;
+        if operations.iter().any(|targets| !targets.iter().map(is_retracted).all_equal()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns the stashed changes that the edit from `previous` to `edited` restores to the committed
@@ -132,18 +150,34 @@ fn add_retractions(
     for commit in commits.filter(|commit| commit.kind == CommitKind::Stashed) {
         let changesets = commit.changesets.iter().filter(|it| it.version == version);
         for (_, writes) in changesets.flat_map(|it| &it.tables).filter(|(id, _)| *id == row.table) {
-            let Some(mut delta) = writes.find_delta(history.get_nodes(), table, &row.key)? else {
-                continue;
+            let write = match writes {
+                TableWrites::Rows(writes) => {
+                    let index = writes.binary_search_by(|write| write.key.cmp(&row.key));
+                    index.ok().map(|index| writes[index].clone())
+                }
+                TableWrites::Bulk(it) => it.find_row_write(history.get_nodes(), table, &row.key)?,
             };
+            let Some(mut write) = write else { continue };
             if let UndoneChange::Update(columns) = change {
-                let RowDelta::Update(cells) = &mut delta else { return Ok(()) };
+                // The update of a reused key is one write, which its cells alone do not undo.
+                let is_whole = history.uses_guard() && write.is_structural();
+                let (RowDelta::Update(cells), false) = (&mut write.delta, is_whole) else {
+                    return Ok(());
+                };
                 cells.retain(|cell| columns.contains(&cell.column));
                 if cells.is_empty() {
                     continue;
                 }
             }
-            let is_oldest = matches!((change, &delta), (UndoneChange::Insert, RowDelta::Insert(_)));
-            let write = RowWrite::from_delta(row.key.clone(), delta);
+            let is_oldest = matches!((change, &write.delta), (UndoneChange::Insert, RowDelta::Insert(_)));
+            if !history.uses_guard() {
+                write = RowWrite::from_delta(row.key.clone(), write.delta);
+            }
+            let parts = write.list_amendable_parts();
+            if let Some(metadata) = &mut write.metadata {
+                metadata.parents.clear();
+                metadata.operation_indexes.retain(|(column, _)| parts.contains(column));
+            }
             retractions.entry((version, commit.id())).or_default().insert(row.clone(), write);
             if is_oldest {
                 return Ok(());

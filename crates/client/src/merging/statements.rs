@@ -6,7 +6,7 @@
 mod cascades;
 mod decisions;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
@@ -21,8 +21,7 @@ use anabranch_sql::{
 use anabranch_table::{MergeRule, Row, RowChange, RowId, Snapshot, TableSchema, Value};
 use itertools::{Itertools, izip};
 
-pub(super) use self::cascades::{check_children_of_duplicates, index_moved_rows};
-use self::decisions::{Decision, StatementRun, StatementRuns, build_other_side};
+use self::decisions::{Decision, StatementRuns};
 use super::draft::Draft;
 use super::stop::Stop;
 use super::{Merging, Side};
@@ -37,14 +36,8 @@ impl Merging<'_> {
         let (history, version) = (self.update.get_history(), stop.get_version());
         let oldest_live_version = self.get_oldest_live_version(stop);
         let merge = ConflictedMerge { oldest_live_version, ..stop.to_merge(history) };
-        let merged = history.get_head_at(&stop.conflicted, version)?;
-        let other = build_other_side(&merge, &stop.conflicts, &merged)?;
-        let runs = StatementRuns {
-            merge: &merge,
-            shown: StatementRun { result: self.run_statements(&merged, sql)?, start: merged },
-            other_result: self.run_statements(&other, sql).ok().map(|it| it.snapshot),
-            other,
-        };
+        let runs =
+            StatementRuns::run(&merge, &stop.conflicts, |rows| self.run_statements(rows, sql))?;
         let (mut decided, mut choices) = (Vec::new(), Vec::new());
         let mut assigned_cells = BTreeMap::<_, Vec<_>>::new();
         for (conflict, decision) in runs.list_decisions(&stop.conflicts)? {
@@ -60,7 +53,7 @@ impl Merging<'_> {
             }
             decided.push(conflict);
         }
-        let changes = runs.shown.list_changes(history.get_nodes())?;
+        let changes = runs.list_changes()?;
         if decided.is_empty() && assigned_cells.is_empty() && changes.is_empty() {
             let message = "the statements write none of the conflicting rows";
             return Err(Error::refuse(ErrorCode::Usage, message));
@@ -157,19 +150,17 @@ fn require_side(conflict: &Conflict) -> Error {
 fn record_writes(
     runs: &StatementRuns,
     branch: &Branch,
-    changes: Vec<(RowId, RowChange)>,
+    mut changes: BTreeMap<RowId, RowChange>,
     mut assigned_cells: BTreeMap<RowId, Vec<usize>>,
 ) -> Result<Vec<Changeset>> {
-    let (history, StatementRun { start, result }) = (runs.merge.history, &runs.shown);
+    let (history, StatementRuns { start, result, .. }) = (runs.merge.history, runs);
     let (nodes, version) = (history.get_nodes(), start.schema.version);
     let (mut edited, mut edits) = (history.get_head_at(branch, version)?, Vec::new());
     let mut assignments = BTreeMap::new();
-    let changed_rows: BTreeSet<_> = changes.iter().map(|(row, _)| row.clone()).collect();
-    let mut changes = BTreeMap::from_iter(changes);
-    for row in assigned_cells.keys().filter(|row| !changed_rows.contains(row)) {
+    for row in assigned_cells.keys() {
         let before = start.get_row(nodes, row.table, &row.key)?;
         let change = RowChange { key: row.key.clone(), after: before.clone(), before };
-        changes.insert(row.clone(), change);
+        changes.entry(row.clone()).or_insert(change);
     }
     for (row, RowChange { key, before, mut after }) in changes {
         let table = start.schema.require_table(row.table)?;
@@ -182,7 +173,7 @@ fn record_writes(
         }
         if let (Some(after), Some(current)) = (&after, &current) {
             // An insert of a row that the choice has restored updates that row.
-            let is_restored = before.is_none() && !runs.is_moved_in(&row);
+            let is_restored = before.is_none() && !runs.is_moved_in(&row)?;
             indexes.retain(|&index| after[index] == current[index]);
             if is_restored {
                 indexes = (0..after.len()).filter(|&it| after[it] != current[it]).collect();

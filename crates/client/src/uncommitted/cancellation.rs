@@ -79,8 +79,8 @@ fn splits_operation(workspace: &Workspace, retractions: &Retractions) -> Result<
             let write = retractions.get(&(*version, commit.id())).and_then(|it| it.get(row));
             write.is_some_and(|write| write.list_amendable_parts().contains(column))
         };
-        let operations = history.list_operation_targets(branch, commit)?;
-        if operations.iter().any(|targets| !targets.iter().map(is_retracted).all_equal()) {
+        let operations = history.list_operations(branch, commit)?;
+        if operations.iter().any(|it| !it.targets.iter().map(is_retracted).all_equal()) {
             return Ok(true);
         }
     }
@@ -169,7 +169,8 @@ fn add_retractions(
                     continue;
                 }
             }
-            let is_oldest = matches!((change, &write.delta), (UndoneChange::Insert, RowDelta::Insert(_)));
+            let is_oldest =
+                matches!((change, &write.delta), (UndoneChange::Insert, RowDelta::Insert(_)));
             if !history.uses_guard() {
                 write = RowWrite::from_delta(row.key.clone(), write.delta);
             }

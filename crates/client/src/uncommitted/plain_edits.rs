@@ -30,7 +30,10 @@ pub(crate) fn count_stashed_commits(
     let (mut count, mut plain_ids, mut written) = (0, HashSet::new(), WrittenParts::new());
     for (index, commit) in commits.iter().enumerate() {
         let is_plain = commit.kind == CommitKind::Stashed
-            && commit.amendments.iter().all(|it| !history.uses_guard() && plain_ids.contains(&it.target))
+            && commit
+                .amendments
+                .iter()
+                .all(|it| !history.uses_guard() && plain_ids.contains(&it.target))
             && commit.accepted_consequences.is_empty()
             && !has_migrated_write(history, head, commit)?
             && (index == 0 || !has_reset_in_commit(history, &rows, commit)?)

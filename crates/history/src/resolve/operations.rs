@@ -60,17 +60,6 @@ pub(super) fn list_targets(
     columns.into_iter().map(move |column| key.with_column(column))
 }
 
-impl History {
-    /// Returns the targets of each operation of `commit` that has several. `branch` supplies the schemas.
-    pub fn list_operation_targets(
-        &self,
-        branch: &Branch,
-        commit: &CommitContent,
-    ) -> Result<Vec<Vec<WriteTarget>>> {
-        Ok(list_operations(self, branch, commit)?.into_iter().map(|it| it.targets).collect())
-    }
-}
-
 /// Returns the operations of `commit` that have several targets. `branch` supplies the schemas.
 pub(super) fn list_operations(
     history: &History,

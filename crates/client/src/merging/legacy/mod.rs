@@ -1,5 +1,6 @@
 //! The resolutions of a history without the merge guard.
 
+mod duplicate_parents;
 mod separated_rows;
 mod statements;
 

@@ -10,8 +10,8 @@ use anabranch_table::{
 };
 use itertools::Itertools;
 
+use super::duplicate_parents::{check_children_of_duplicates, index_moved_rows};
 use crate::merging::Merging;
-use crate::merging::statements::{check_children_of_duplicates, index_moved_rows};
 use crate::merging::stop::Stop;
 use crate::{Error, Result};
 

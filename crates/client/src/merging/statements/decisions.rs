@@ -3,15 +3,15 @@
 //! A statement can choose the very value that the merged row shows. It then changes nothing, but gives
 //! the same result when it starts from the other side's row. The statements therefore run on both.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use anabranch_base::ErrorCode;
 use anabranch_history::resolve::ConflictedMerge;
 use anabranch_history::{Conflict, ConflictKind, Side};
-use anabranch_sql::{ReadColumns, RowOrigin, Transaction};
+use anabranch_sql::{RowSource, Transaction};
 use anabranch_table::{ColumnId, MergeRule, Row, RowChange, RowId, Snapshot, TableSchema};
-use anabranch_tree::NodeStore;
 use itertools::Itertools;
 
-use super::cascades::{MovedRows, check_children_of_duplicates, index_moved_rows};
 use super::require_side;
 use crate::merging::choice::is_cell_conflict;
 use crate::{Error, Result};
@@ -26,33 +26,20 @@ pub(super) enum Decision {
     Correct,
 }
 
-/// The statements, with the rows on which they ran.
-pub(super) struct StatementRun {
-    pub start: Snapshot,
-    pub result: Transaction,
-}
-
-impl StatementRun {
-    /// Returns the rows that the statements have changed.
-    pub fn list_changes(&self, nodes: &NodeStore) -> Result<Vec<(RowId, RowChange)>> {
-        let mut changes = Vec::new();
-        for table in self.start.schema.tables.values().filter(|table| !table.is_local) {
-            for change in self.start.diff_table(nodes, table, &self.result.snapshot) {
-                let change = change?;
-                changes.push((RowId { table: table.id, key: change.key.clone() }, change));
-            }
-        }
-        Ok(changes)
-    }
-}
-
-/// The runs of the statements on the merged rows and on those of [`build_other_side`].
+/// The runs of the statements on the merged rows, and on those of the side that they do not show.
 pub(super) struct StatementRuns<'a> {
     pub merge: &'a ConflictedMerge<'a>,
-    pub shown: StatementRun,
-    pub other: Snapshot,
+    /// The merged rows.
+    pub start: Snapshot,
+    /// The run on `start`.
+    pub result: Transaction,
+    /// The rows that `result` has given another key, by their former keys.
+    pub moved_rows: BTreeMap<RowId, RowId>,
+    /// The parent and the child of each foreign key action in `result`, by their keys in `start`.
+    pub actions: Vec<(RowId, RowId)>,
+    other: Snapshot,
     /// `None` if the statements fail on `other`.
-    pub other_result: Option<Snapshot>,
+    other_result: Option<Snapshot>,
 }
 
 /// One row before and after each run.
@@ -63,24 +50,63 @@ struct RowStates {
     other_after: Option<Option<Row>>,
 }
 
-impl StatementRuns<'_> {
+impl<'a> StatementRuns<'a> {
+    /// Calls `run_statements` for the version of `conflicts`, which are those of `merge`.
+    pub fn run(
+        merge: &'a ConflictedMerge<'a>,
+        conflicts: &[Conflict],
+        run_statements: impl Fn(&Snapshot) -> Result<Transaction>,
+    ) -> Result<Self> {
+        let nodes = merge.history.get_nodes();
+        let start = merge.history.get_head_at(merge.merged, conflicts[0].version)?;
+        let (result, other) =
+            (run_statements(&start)?, build_other_side(merge, conflicts, &start)?);
+        let (operations, mut moved_rows) = (&result.reads.operations, BTreeMap::new());
+        for entry in operations.list_sources(nodes) {
+            if let (row, RowSource::Key(key)) = entry?
+                && key != row.key
+                && start.get_rows_tree(row.table).contains_key(nodes, &key)?
+                && result.snapshot.get_rows_tree(row.table).contains_key(nodes, &row.key)?
+            {
+                moved_rows.insert(RowId { table: row.table, key }, row);
+            }
+        }
+        let actions =
+            operations.list_links(nodes).map_ok(|[cause, action]| (cause.row, action.row));
+        let actions = actions.try_collect()?;
+        let other_result = run_statements(&other).ok().map(|it| it.snapshot);
+        Ok(Self { merge, start, result, moved_rows, actions, other, other_result })
+    }
+
+    /// Returns the rows that the statements have changed.
+    pub fn list_changes(&self) -> Result<BTreeMap<RowId, RowChange>> {
+        let (nodes, mut changes) = (self.merge.history.get_nodes(), BTreeMap::new());
+        for table in self.start.schema.tables.values().filter(|table| !table.is_local) {
+            for change in self.start.diff_table(nodes, table, &self.result.snapshot) {
+                let change = change?;
+                changes.insert(RowId { table: table.id, key: change.key.clone() }, change);
+            }
+        }
+        Ok(changes)
+    }
+
     /// Returns those of `conflicts` whose rows or cells the statements write.
     pub fn list_decisions<'c>(
         &self,
         conflicts: &'c [Conflict],
     ) -> Result<Vec<(&'c Conflict, Decision)>> {
-        let StatementRun { start, result } = &self.shown;
-        let (moved_rows, mut decisions) = (index_moved_rows(&result.reads), Vec::new());
+        self.check_children_of_duplicates(conflicts)?;
+        let children = BTreeSet::from_iter(self.actions.iter().map(|(_, child)| child));
+        let mut decisions = Vec::new();
         for conflict in conflicts.iter().filter(|conflict| !conflict.rows.is_empty()) {
-            let rows = [start, &result.snapshot];
-            check_children_of_duplicates(self.merge, conflict, rows, &result.reads, &moved_rows)?;
+            let has_action = children.contains(&conflict.rows[0]);
             let decision = match conflict.kind {
-                _ if is_cell_conflict(conflict) => self.decide_cells(conflict)?,
+                _ if is_cell_conflict(conflict) => self.decide_cells(conflict, has_action)?,
                 ConflictKind::Cell | ConflictKind::Existence => {
-                    self.decide_key(&conflict.rows[0], &moved_rows)?
+                    self.decide_key(&conflict.rows[0])?
                 }
                 ConflictKind::Moved | ConflictKind::UntracedMove => {
-                    if self.decide_key(&conflict.rows[0], &moved_rows)?.is_some()
+                    if self.decide_key(&conflict.rows[0])?.is_some()
                         || self.changes_any_row(&conflict.rows)?
                     {
                         return Err(require_side(conflict));
@@ -95,17 +121,21 @@ impl StatementRuns<'_> {
     }
 
     /// Returns whether the statements have given another row the key of `row`.
-    pub fn is_moved_in(&self, row: &RowId) -> bool {
-        matches!(self.shown.result.reads.get_origin(row), Some(RowOrigin::Key(_)))
+    pub fn is_moved_in(&self, row: &RowId) -> Result<bool> {
+        let source =
+            self.result.reads.operations.find_source(self.merge.history.get_nodes(), row)?;
+        let RowSource::Key(key) = source else { return Ok(false) };
+        Ok(self.moved_rows.get(&RowId { table: row.table, key }) == Some(row))
     }
 
-    fn decide_cells(&self, conflict: &Conflict) -> Result<Option<Decision>> {
+    /// `has_action` tells whether a foreign key action has reached the row of `conflict`.
+    fn decide_cells(&self, conflict: &Conflict, has_action: bool) -> Result<Option<Decision>> {
         let (row, table) = (&conflict.rows[0], self.get_table(conflict)?);
         let RowStates { before, after, other_before, other_after } = self.read_row(row)?;
-        let read = self.shown.result.reads.get_read_columns(row);
         if after.is_none()
             && matches!(other_after, Some(Some(_)))
-            && read.assignment.contains(&ReadColumns::CASCADED_CHILD)
+            && has_action
+            && !self.moved_rows.contains_key(row)
         {
             return Err(refuse_cascade(conflict));
         }
@@ -136,7 +166,7 @@ impl StatementRuns<'_> {
 
     /// A write chooses the side whose row is shown, or the only side with one. A delete chooses the side
     /// without one.
-    fn decide_key(&self, row: &RowId, moved_rows: &MovedRows) -> Result<Option<Decision>> {
+    fn decide_key(&self, row: &RowId) -> Result<Option<Decision>> {
         let RowStates { before, after, other_before, other_after } = self.read_row(row)?;
         if after == before
             && !self.has_unchanged_assignment(row, &[])
@@ -144,7 +174,8 @@ impl StatementRuns<'_> {
         {
             return Ok(None);
         }
-        let keeps_row = moved_rows.contains_key(row) || (after.is_some() && !self.is_moved_in(row));
+        let keeps_row =
+            self.moved_rows.contains_key(row) || (after.is_some() && !self.is_moved_in(row)?);
         let is_other_chosen = before.is_some() != keeps_row && other_before.is_some() == keeps_row;
         let side = self.get_shown_side();
         Ok(Some(Decision::Choose(if is_other_chosen { side.to_opposite() } else { side })))
@@ -163,7 +194,7 @@ impl StatementRuns<'_> {
         // The children refer to the removed parent, and a new row under its key would be another one.
         if let (ConflictKind::ForeignKey, [_, .., parent]) = (conflict.kind, &conflict.rows[..])
             && let RowStates { before: None, after: Some(_), .. } = self.read_row(parent)?
-            && !self.is_moved_in(parent)
+            && !self.is_moved_in(parent)?
         {
             for side in [Side::Ours, Side::Theirs] {
                 if self.merge.find_side_row(side, conflict.version, parent)?.flatten().is_some() {
@@ -179,15 +210,15 @@ impl StatementRuns<'_> {
     }
 
     fn get_table(&self, conflict: &Conflict) -> Result<&TableSchema> {
-        Ok(self.shown.start.schema.require_table(conflict.rows[0].table)?)
+        Ok(self.start.schema.require_table(conflict.rows[0].table)?)
     }
 
     fn read_row(&self, row: &RowId) -> Result<RowStates> {
         let nodes = self.merge.history.get_nodes();
         let get_row = |rows: &Snapshot| rows.get_row(nodes, row.table, &row.key);
         Ok(RowStates {
-            before: get_row(&self.shown.start)?,
-            after: get_row(&self.shown.result.snapshot)?,
+            before: get_row(&self.start)?,
+            after: get_row(&self.result.snapshot)?,
             other_before: get_row(&self.other)?,
             other_after: self.other_result.as_ref().map(get_row).transpose()?,
         })
@@ -201,14 +232,14 @@ impl StatementRuns<'_> {
     /// Returns whether the statements assigned a cell of `row` the value that it had. Unless `columns`
     /// is empty, the cell must be in one of them.
     fn has_unchanged_assignment(&self, row: &RowId, columns: &[ColumnId]) -> bool {
-        let cells = self.shown.result.read_set.as_ref().and_then(|it| it.assigned_cells.as_ref());
+        let cells = self.result.read_set.as_ref().and_then(|it| it.assigned_cells.as_ref());
         let assigned = cells.and_then(|cells| cells.get(row));
         assigned.is_some_and(|it| columns.is_empty() || columns.iter().any(|id| it.contains(id)))
     }
 }
 
 /// Returns `merged` with the row of each write conflict as the side has it that `merged` does not show.
-pub(super) fn build_other_side(
+fn build_other_side(
     merge: &ConflictedMerge,
     conflicts: &[Conflict],
     merged: &Snapshot,

@@ -248,7 +248,12 @@ impl Repository {
         revisions::read_diff(&self.create_read_view()?, from, to, table)
     }
 
-    /// Returns the last commit of `revision`, and lists its writes as its author made them.
+    /// Returns the last commit of `revision`. For a branch, its `id` names the branch's merged rows.
+    pub fn describe_commit(&self, revision: &str) -> Result<CommitInfo> {
+        revisions::describe_commit(&self.create_read_view()?, revision)
+    }
+
+    /// Like [`Self::describe_commit`], and lists the commit's writes as its author made them.
     pub fn show(&self, revision: &str, visit: Visitor) -> Result<CommitInfo> {
         revisions::show_commit(&self.create_read_view()?, revision, visit)
     }

@@ -90,6 +90,9 @@ fn get_label(commit: &CommitInfo) -> &'static str {
 
 pub fn print_commit(commit: &CommitInfo, output: &mut Output) -> Result<()> {
     output.print_spans(&[(YELLOW, &format!("commit {}", commit.id)), (CYAN, get_label(commit))])?;
+    if commit.commit_id != commit.id {
+        output.print_line(format_args!("Newest: {}", commit.commit_id))?;
+    }
     output.print_line(format_args!("Author: {}", commit.author))?;
     output.print_line(format_args!("Date:   {}", format_time(commit.time)))?;
     output.print_line(format_args!("Schema: version {}", commit.schema_version))?;

@@ -24,27 +24,21 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, context: &mut Context) -> Result<()> {
     let (repository, output) = (context.open_repository()?, &mut context.output);
-    let commit = match repository.read_log(Some(&arguments.revision)) {
-        // A commit has writes even if only a later one resolves the conflicts among its ancestors.
-        Err(error) if error.get_code() == ErrorCode::Conflict => {
-            repository.show(&arguments.revision, &mut |_| Ok(()))?
-        }
-        log => log?.next().ok_or_else(|| {
-            CommandError::new(ErrorCode::NotFound, format!("{} has no commits", arguments.revision))
-        })??,
-    };
+    let commit = repository.describe_commit(&arguments.revision)?;
     print_commit(&commit, output)?;
     output.print_line("")?;
     let mut is_moved = false;
-    arguments.format.print_differences(output, convert_commit(&commit), |visit| {
+    let mut fields = convert_commit(&commit);
+    fields["commit_id"] = commit.commit_id.to_string().into();
+    arguments.format.print_differences(output, fields, |visit| {
         // An ID names only the commits of local branches.
-        let shown = match repository.show(&commit.id.to_string(), visit) {
+        let shown = match repository.show(&commit.commit_id.to_string(), visit) {
             Err(error) if error.get_code() == ErrorCode::NotFound => {
                 repository.show(&arguments.revision, visit)?
             }
             result => result?,
         };
-        is_moved = shown.id != commit.id;
+        is_moved = shown.commit_id != commit.commit_id;
         Ok(())
     })?;
     if is_moved {

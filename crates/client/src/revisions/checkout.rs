@@ -5,15 +5,18 @@
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{
-    AcceptedCommit, Branch, Commit, CommitId, CommitKind, Entry, EntryReference, MergeRequest,
+    AcceptedCommit, Branch, Commit, CommitId, Entry, EntryReference, MergeRequest,
     SeparationOptions,
 };
 use anabranch_mirror::{MissingHistory, VersionRange, find_upgrades};
 use anabranch_store::ChunkHash;
 use anabranch_table::{SchemaVersion, Snapshot};
+use anabranch_tree::{Direction, NodeStore};
 
 use super::diff::{is_merge_commit, list_commit_parts};
 use super::entries::EntryReader;
+use super::selection::{Selection, select_ancestors, select_earlier_commits, select_state};
+use super::state_id::StateId;
 use super::{ReadView, record_pushed_commits};
 use crate::commit::run_merge;
 use crate::commit_factory::CommitFactory;
@@ -47,20 +50,6 @@ impl Checkout {
     }
 }
 
-/// A set of commits that is closed under ancestry: all up to `entry`, and `commits`.
-#[derive(Default)]
-struct Selection {
-    entry: EntryReference,
-    /// With their positions, in order.
-    commits: Vec<(u64, Commit)>,
-    /// The roots of their bulk trees, each with the index of its entry.
-    bulk_roots: Vec<(u64, ChunkHash)>,
-    version: SchemaVersion,
-    /// Whether it leaves out a commit that amends writes of the same entry. That commit may have
-    /// moved or reverted one of two rows with one content key.
-    omits_amendments: bool,
-}
-
 /// A commit found in a log, with the reader positioned at the entry before its own.
 pub(super) struct FoundCommit {
     pub source: Checkout,
@@ -72,6 +61,33 @@ pub(super) struct FoundCommit {
 impl FoundCommit {
     pub fn get_commit(&self) -> &Commit {
         &self.entry.commits[self.offset].commit
+    }
+
+    /// Returns the ID of the whole source, whose newest listed commit this is.
+    fn compute_source_id(&self, nodes: &NodeStore) -> Result<CommitId> {
+        let (Checkout { branch, state }, id) = (&self.source, self.get_commit().id());
+        Ok(if self.is_source_seen(nodes)? { id } else { StateId::from_branch(branch, state, id).0 })
+    }
+
+    /// Returns whether the held entries show that the author saw all of the source.
+    fn is_source_seen(&self, nodes: &NodeStore) -> Result<bool> {
+        let (accepted, branch) = (&self.entry.commits[self.offset], &self.source.branch);
+        if accepted.commit.schema_version != branch.get_version() {
+            return Ok(false);
+        }
+        let indexes = branch.find_first_held_index(nodes)?..=u64::MAX;
+        for entry in branch.read_entries(nodes, indexes, Direction::Backward)? {
+            let entry = entry?;
+            if !(entry.first_position..).zip(&entry.commits).all(|(position, other)| {
+                other.commit.id() == accepted.commit.id() || accepted.descends_from(other, position)
+            }) {
+                break;
+            }
+            if entry.first_position <= accepted.ancestors.get_prefix() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -104,6 +120,9 @@ impl<'a> RevisionReader<'a> {
                 Err(error) if error.get_code() == ErrorCode::NotFound => {
                     self.check_out_unlisted_parent(name)?.ok_or(error)?
                 }
+                Ok(found) if !has_id_prefix(found.get_commit().id(), name) => {
+                    self.check_out_state(name, found.get_commit().id())?
+                }
                 found => self.check_out_commit(found?)?,
             },
         };
@@ -122,6 +141,37 @@ impl<'a> RevisionReader<'a> {
         self.build_selection(&source, selection)
     }
 
+    /// Returns the state whose ID is `digits` and whose newest listed commit is `newest_commit`.
+    fn check_out_state(&self, digits: &str, newest_commit: CommitId) -> Result<Checkout> {
+        let Ok(id) = digits.to_ascii_lowercase().parse() else {
+            return Err(Error::refuse_with_hint(
+                ErrorCode::Usage,
+                format!("{digits} abbreviates the ID of a merged state, which only the whole ID names"),
+                "pass all 64 digits that `anabranch show` printed",
+            ));
+        };
+        for source in self.list_local_checkouts()? {
+            let source = source?;
+            let entries =
+                EntryReader::new(self.connections, self.workspace, &source.branch, &source.state)?;
+            if let Some(state) = select_state(&source.branch, entries, StateId(id), newest_commit)? {
+                return self.build_selection(&source, state);
+            }
+        }
+        Err(Error::refuse_with_hint(
+            ErrorCode::NotFound,
+            format!("no branch has all commits and migrations of the state {id:.12}"),
+            "run `anabranch pull` and `anabranch migrate` if another clone printed that ID",
+        ))
+    }
+
+    /// Returns the state of each local branch, the current one first.
+    fn list_local_checkouts(&self) -> Result<impl Iterator<Item = Result<Checkout>>> {
+        let other_names = self.workspace.read_saved_branches()?.0.into_keys();
+        let names = [self.workspace.state.branch_name.clone()].into_iter().chain(other_names);
+        Ok(names.filter_map(|name| self.check_out_branch(&name).transpose()))
+    }
+
     /// Returns the state of the log entry or the unlisted commit whose ID starts with `prefix`.
     fn check_out_unlisted_parent(&self, prefix: &str) -> Result<Option<Checkout>> {
         let prefix = prefix.to_ascii_lowercase();
@@ -133,9 +183,8 @@ impl<'a> RevisionReader<'a> {
             let source = self.check_out("HEAD")?;
             return self.build_selection(&source, Selection::default()).map(Some);
         }
-        let other_names = self.workspace.read_saved_branches()?.0.into_keys();
-        for name in [self.workspace.state.branch_name.clone()].into_iter().chain(other_names) {
-            let Some(source) = self.check_out_branch(&name)? else { continue };
+        for source in self.list_local_checkouts()? {
+            let source = source?;
             let mut older_entries =
                 EntryReader::new(self.connections, self.workspace, &source.branch, &source.state)?;
             while let Some(entry) = older_entries.next().transpose()? {
@@ -158,14 +207,28 @@ impl<'a> RevisionReader<'a> {
 
     /// Returns the last commit of `revision`.
     pub(super) fn find_commit(&self, revision: &str) -> Result<FoundCommit> {
+        Ok(self.find_commit_and_id(revision)?.0)
+    }
+
+    /// Like [`Self::find_commit`], with the ID that names the rows of a branch or of a state ID.
+    pub(super) fn find_commit_and_id(&self, revision: &str) -> Result<(FoundCommit, CommitId)> {
         let _guards = self.workspace.stores.begin_write()?;
         let (name, skipped_count) = parse_revision(revision)?;
         let checkout = match self.check_out_branch(name)? {
             Some(checkout) => checkout,
-            None if skipped_count == 0 => return self.find_commit_by_id(name),
+            None if skipped_count == 0 => {
+                let found = self.find_commit_by_id(name)?;
+                let id = name.to_ascii_lowercase().parse().unwrap_or(found.get_commit().id());
+                return Ok((found, id));
+            }
             None => self.check_out(name)?,
         };
-        self.find_recent_commit(checkout, skipped_count, revision)
+        let found = self.find_recent_commit(checkout, skipped_count, revision)?;
+        let id = match skipped_count {
+            0 => found.compute_source_id(self.workspace.stores.get_nodes())?,
+            _ => found.get_commit().id(),
+        };
+        Ok((found, id))
     }
 
     /// Returns the oldest commit that `~N` or `^` leaves out of `revision`, if it is a merge commit.
@@ -264,6 +327,7 @@ impl<'a> RevisionReader<'a> {
         found.ok_or_else(|| Error::refuse(ErrorCode::NotFound, message))
     }
 
+    /// Returns the commit whose ID starts with `prefix`, or the newest one of the state with that ID.
     fn find_commit_by_id(&self, prefix: &str) -> Result<FoundCommit> {
         let create_error = || {
             let message = format!("{prefix:?} is neither a branch nor a commit");
@@ -278,11 +342,12 @@ impl<'a> RevisionReader<'a> {
         {
             return Err(create_error());
         }
-        let is_match =
-            |commit: &Commit| commit.is_visible() && commit.id().to_string().starts_with(&prefix);
-        let other_names = self.workspace.read_saved_branches()?.0.into_keys();
-        for name in [self.workspace.state.branch_name.clone()].into_iter().chain(other_names) {
-            let Some(source) = self.check_out_branch(&name)? else { continue };
+        let prefixes = Vec::from_iter(StateId::get_commit_prefix(&prefix).into_iter().chain([prefix.clone()]));
+        let is_match = |commit: &Commit| {
+            commit.is_visible() && prefixes.iter().any(|it| has_id_prefix(commit.id(), it))
+        };
+        for source in self.list_local_checkouts()? {
+            let source = source?;
             let Some(found) = self.search_log(source, is_match)? else { continue };
             if prefix.len() < UNIQUE_PREFIX_LENGTH {
                 let branch = &found.source.branch;
@@ -292,7 +357,7 @@ impl<'a> RevisionReader<'a> {
                 for entry in branch.read_entries(
                     self.workspace.stores.get_nodes(),
                     indexes,
-                    anabranch_tree::Direction::Backward,
+                    Direction::Backward,
                 )? {
                     let is_other = |other: &AcceptedCommit| {
                         is_match(&other.commit) && other.commit != *found.get_commit()
@@ -393,7 +458,7 @@ impl<'a> RevisionReader<'a> {
             for entry in source.branch.read_entries(
                 history.get_nodes(),
                 indexes,
-                anabranch_tree::Direction::Backward,
+                Direction::Backward,
             )? {
                 let entry = entry?;
                 selection.prepend(&entry, |_, _| true);
@@ -431,7 +496,7 @@ impl<'a> RevisionReader<'a> {
 pub(crate) fn read_snapshot(
     view: &ReadView,
     revision: Option<&str>,
-) -> Result<(anabranch_tree::NodeStore, Snapshot)> {
+) -> Result<(NodeStore, Snapshot)> {
     let workspace = &view.workspace;
     let snapshot = match revision {
         Some(revision) => workspace
@@ -494,99 +559,8 @@ fn merge_and_separate_selection(
     Ok((branch, pins))
 }
 
-impl Selection {
-    /// Selects all commits up to `entry`.
-    fn new(entry: &Entry, version: SchemaVersion) -> Self {
-        Self {
-            entry: entry.compute_reference(),
-            commits: Vec::new(),
-            bulk_roots: Vec::new(),
-            version,
-            omits_amendments: false,
-        }
-    }
-
-    /// Moves the selection's entry before `entry`, and adds the commits that `is_selected` accepts.
-    fn prepend(&mut self, entry: &Entry, is_selected: impl Fn(u64, &AcceptedCommit) -> bool) {
-        let commits = (entry.first_position..).zip(&entry.commits);
-        self.omits_amendments |= commits.clone().any(|(position, accepted)| {
-            !accepted.commit.amendments.is_empty() && !is_selected(position, accepted)
-        });
-        let selected = commits.filter(|(position, accepted)| is_selected(*position, accepted));
-        let trees = selected.clone().flat_map(|(_, accepted)| accepted.commit.list_trees());
-        self.bulk_roots
-            .extend(trees.filter_map(|tree| Some((entry.get_index(), tree.root_hash()?))));
-        self.commits
-            .splice(..0, selected.map(|(position, accepted)| (position, accepted.commit.clone())));
-        self.entry = entry.previous;
-    }
-}
-
-/// Selects a commit of `entry` and its ancestors.
-fn select_ancestors(
-    branch: &Branch,
-    entry: Entry,
-    offset: usize,
-    older_entries: EntryReader,
-) -> Result<Selection> {
-    let (target, position) = (entry.commits[offset].clone(), entry.first_position + offset as u64);
-    let prefix = target.ancestors.get_prefix();
-    let prefix = if prefix == position { position + 1 } else { prefix };
-    let version = target.commit.schema_version;
-    let mut selection = Selection::new(&entry, version);
-    let mut entries = [Ok(entry)].into_iter().chain(older_entries);
-    let mut end_position = u64::MAX;
-    while (end_position > prefix || branch.get_version_at(selection.entry.index) > version)
-        && let Some(entry) = entries.next().transpose()?
-    {
-        if entry.get_end_position() <= prefix && branch.get_version_at(entry.get_index()) <= version
-        {
-            break;
-        }
-        selection.prepend(&entry, |other_position, other| {
-            other_position == position || target.descends_from(other, other_position)
-        });
-        end_position = entry.first_position;
-    }
-    Ok(selection)
-}
-
-/// Selects what the log has before a commit of `entry`, without its stashed changes.
-fn select_earlier_commits(
-    branch: &Branch,
-    entry: Entry,
-    offset: usize,
-    older_entries: EntryReader,
-) -> Result<Selection> {
-    let version = branch.get_version_at(entry.get_index());
-    let mut selection = Selection::new(&entry, version);
-    let commit = entry.commits[offset].commit.clone();
-    let mut end_position = entry.first_position + offset as u64;
-    let mut entries = [Ok(entry)].into_iter().chain(older_entries);
-    // Stashed changes lie directly before their commit, perhaps with upgrade entries in between.
-    let has_commit_parent = commit.parents.len() > 1;
-    let mut skipped_entries = Vec::new();
-    while let Some(entry) = entries.next().transpose()? {
-        let earlier = (entry.first_position..end_position).zip(&entry.commits).collect::<Vec<_>>();
-        let is_stashed = |(_, accepted): &&(u64, &AcceptedCommit)| {
-            accepted.commit.kind == CommitKind::Stashed
-                && commit.parents.contains(&accepted.commit.to_parent())
-        };
-        let stashed_count = earlier.iter().rev().take_while(is_stashed).count();
-        let is_exhausted = stashed_count == earlier.len();
-        end_position -= stashed_count as u64;
-        let is_cut = entry.get_end_position() > end_position;
-        skipped_entries.push(entry);
-        if is_cut {
-            for entry in skipped_entries.drain(..) {
-                selection.prepend(&entry, |position, _| position < end_position);
-            }
-        }
-        if !is_exhausted || !has_commit_parent {
-            break;
-        }
-    }
-    Ok(selection)
+fn has_id_prefix(id: CommitId, prefix: &str) -> bool {
+    id.to_string().get(..prefix.len()).is_some_and(|digits| digits.eq_ignore_ascii_case(prefix))
 }
 
 /// Splits `NAME~2^` into the name and the number of commits to leave out.

@@ -169,16 +169,24 @@ fn require_reproducible(view: &ReadView, left: &Checkout, right: &Checkout) -> R
     Ok(())
 }
 
+/// Implements [`crate::Repository::describe_commit`].
+pub(crate) fn describe_commit(view: &ReadView, revision: &str) -> Result<CommitInfo> {
+    Ok(find_described_commit(view, revision)?.1)
+}
+
+fn find_described_commit(view: &ReadView, revision: &str) -> Result<(FoundCommit, CommitInfo)> {
+    let (found, id) = view.get_revision_reader().find_commit_and_id(revision)?;
+    let position = found.entry.first_position + found.offset as u64;
+    let is_pushed = position < found.source.state.progress.pushed_position;
+    let info = CommitInfo { id, ..CommitInfo::new(&found.entry.commits[found.offset], is_pushed) };
+    Ok((found, info))
+}
+
 /// Implements [`crate::Repository::show`].
 pub(crate) fn show_commit(view: &ReadView, revision: &str, visit: Visitor) -> Result<CommitInfo> {
     let workspace = &view.workspace;
     let _guards = workspace.stores.begin_write()?;
-    let found = view.get_revision_reader().find_commit(revision)?;
-    let position = found.entry.first_position + found.offset as u64;
-    let info = CommitInfo::new(
-        &found.entry.commits[found.offset],
-        position < found.source.state.progress.pushed_position,
-    );
+    let (found, info) = find_described_commit(view, revision)?;
     let branch = found.source.branch.clone();
     let mut kept_parts = list_kept_parts(workspace, found.get_commit())?;
     let (entry, older_entries) = (found.entry.clone(), found.older_entries.fork()?);

@@ -10,8 +10,11 @@ use crate::Result;
 /// A commit without its writes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CommitInfo {
-    /// The commit's ID.
+    /// The ID that names the described revision. It equals `commit_id`, unless that revision is a
+    /// branch with commits or migrations that the author of its newest commit had not seen.
     pub id: CommitId,
+    /// The commit's own ID, which names the rows that its author saw.
+    pub commit_id: CommitId,
     /// The IDs of its parents: a log entry, and the author's own earlier commits.
     pub parents: Vec<CommitId>,
     /// The version that it was written at.
@@ -35,6 +38,7 @@ impl CommitInfo {
         let commit = &accepted.commit;
         Self {
             id: commit.id(),
+            commit_id: commit.id(),
             parents: commit.parents.iter().map(Parent::get_id).collect(),
             schema_version: commit.schema_version,
             author: commit.author.clone(),

@@ -2,7 +2,7 @@
 //!
 //! A revision is `HEAD`, a branch, `REMOTE/BRANCH` or a prefix of a commit ID, optionally followed
 //! by `~N` or `^`, which leave out its last `N` commits. A commit names the rows that its author
-//! saw: the commit and its ancestors.
+//! saw: the commit and its ancestors. The module `state_id` names the other states of a branch.
 
 mod amendments;
 mod branches;
@@ -17,7 +17,9 @@ mod reset;
 mod revert;
 mod rewrite;
 mod row_history;
+mod selection;
 mod shared_commits;
+mod state_id;
 
 use anabranch_base::ErrorCode;
 
@@ -27,7 +29,7 @@ pub(crate) use branches::{
 };
 pub(crate) use checkout::{RevisionReader, merge_selection, read_snapshot};
 pub use diff::RowDifference;
-pub(crate) use diff::{Visitor, read_diff, show_commit};
+pub(crate) use diff::{Visitor, describe_commit, read_diff, show_commit};
 pub use log::CommitInfo;
 pub(crate) use log::read_log;
 pub(crate) use read_view::ReadView;

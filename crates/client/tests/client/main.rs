@@ -49,6 +49,7 @@ mod revision_names;
 mod scenario;
 mod side_effects;
 mod sql_resolutions;
+mod state_ids;
 mod storage;
 mod support;
 mod sync;

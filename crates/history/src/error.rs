@@ -40,7 +40,7 @@ pub enum HistoryError {
     /// The branch has a commit that `commit` replaces, or that replaces it or one of its originals.
     #[error(
         "commit {commit:.12} repeats writes of commit {other:.12}, because one copy of a clone has \
-         rewritten a commit that another copy has kept"
+         committed or rewritten what another copy has too"
     )]
     RepeatedCommit {
         /// The refused commit.

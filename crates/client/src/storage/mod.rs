@@ -8,6 +8,7 @@ mod cache;
 mod clone_storage;
 mod collection;
 mod identity;
+mod inherited_changes;
 mod lock;
 mod push_mark;
 mod push_progress;

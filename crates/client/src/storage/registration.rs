@@ -16,6 +16,7 @@ use anabranch_table::SchemaVersion;
 
 use super::cache::Fingerprints;
 use super::identity::{relocate_clone, require_own_files};
+use super::inherited_changes::stash_inherited_edits;
 use super::push_mark::restore_lost_mark;
 use super::store_owners::mark_copied_link;
 use super::{CloneLock, CloneState, CloneStorage, Fingerprint, SavedBranches, Stores};
@@ -103,6 +104,11 @@ pub(crate) fn register_complete_clone(storage: &CloneStorage, lock: &CloneLock) 
     let mut state = old_state.clone();
     if state.location.may_be_copied_to(&fingerprint) {
         restore_lost_mark(stores.get_nodes(), &mut state)?;
+        match stash_inherited_edits(storage, stores, &state) {
+            // `reset --hard` must still be able to discard damaged edits.
+            Err(error) if is_data_loss(error.get_code()) => {}
+            result => state = result?,
+        }
     }
     let saved = state.saved_branches.map(|(object, _)| stores.get_nodes().get_object(&object));
     let has_push_in_doubt = state.has_push_in_doubt()

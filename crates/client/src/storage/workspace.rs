@@ -40,7 +40,7 @@ pub(crate) struct WorkingSet {
     /// are the merge base when another branch runs that migration. If the first schema is the newer
     /// one, a switch copied them from it. If both are equal, they are the last migration's input.
     pub local_bases: BTreeMap<[ChainHash; 2], LocalTables>,
-    /// The removed commits whose writes are in `tables`.
+    /// The removed commits whose writes are in `tables`, and the ID of those edits themselves.
     pub replaced_commits: Vec<ReplacedCommit>,
 }
 
@@ -119,7 +119,8 @@ impl Workspace {
         let nodes = stores.get_nodes();
         let head = nodes.get_object(&state.branch.head)?;
         let working_set = state.working_set.map(|hash| nodes.get_object(&hash)).transpose()?;
-        let working_set = working_set.unwrap_or_default();
+        let mut working_set: WorkingSet = working_set.unwrap_or_default();
+        working_set.derive_edits_id(&state);
         let mut workspace = Self {
             stores,
             state,
@@ -324,8 +325,8 @@ impl Workspace {
             history.unmark_children_of_unchanged_parents(branch, &edited, reads, changeset)?;
         }
         Ok(changeset.map(|changeset| {
+            let replaced_commits = self.working_set.list_originals(&edited.schema, &changeset);
             let (parents, changesets) = (self.list_parents(), vec![changeset]);
-            let replaced_commits = self.working_set.replaced_commits.clone();
             Commit::new(CommitContent { parents, changesets, replaced_commits, ..content })
         }))
     }
@@ -375,6 +376,7 @@ impl Workspace {
             self.state.branch.head = nodes.put_object(&self.head, &[])?;
         }
         if self.is_working_set_changed {
+            self.working_set.assign_edits_id(|| self.stores.file_system.generate_nonce().to_le_bytes());
             let is_empty = !self.working_set.is_dirty()
                 && self.working_set.local_tables.is_empty()
                 && self.working_set.local_bases.is_empty();

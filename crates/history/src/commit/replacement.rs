@@ -1,7 +1,8 @@
 //! Commits that have the writes of others, which `reset` or `migrate abort` has removed.
 //!
 //! A copy of the clone can still push the originals. A log accepts both only with a retraction of the
-//! original, so no write applies twice.
+//! original, so no write applies twice. Uncommitted changes are an original too, because each copy of
+//! the clone can commit them.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,21 @@ pub struct ReplacedCommit {
     /// The [`CommitContent::compute_writes_digest`] of a commit that has those writes and no others.
     /// `None` if the later commit instead retracts them.
     pub writes_digest: Option<[u8; 16]>,
+}
+
+impl ReplacedCommit {
+    /// The digest of uncommitted changes, whose writes differ from one transaction to the next.
+    const UNKNOWN_DIGEST: [u8; 16] = [0; 16];
+
+    /// Returns the original that stands for the uncommitted changes with the random `id`.
+    pub fn for_uncommitted_changes(id: CommitId) -> Self {
+        Self { id, writes_digest: Some(Self::UNKNOWN_DIGEST) }
+    }
+
+    /// Returns whether this is a result of [`Self::for_uncommitted_changes`].
+    pub fn is_uncommitted(&self) -> bool {
+        self.writes_digest == Some(Self::UNKNOWN_DIGEST)
+    }
 }
 
 /// What a commit is to an original that it names.
@@ -53,17 +69,21 @@ impl CommitContent {
         self
     }
 
-    /// Returns what this commit is to each of its `replaced_commits`.
+    /// Returns what this commit is to each of its `replaced_commits`. Uncommitted changes also yield
+    /// an exact original that only the commits with equal writes share.
     pub(crate) fn list_replacements(&self) -> BTreeMap<CommitId, Replacement> {
         let digest = (!self.replaced_commits.is_empty()).then(|| self.compute_writes_digest());
+        let (uncommitted, commits): (Vec<&ReplacedCommit>, Vec<_>) =
+            self.replaced_commits.iter().partition(|it| it.is_uncommitted());
         // The writes of a squash can equal those of one original if the others cancel out.
-        let mut digests = self.replaced_commits.iter().filter_map(|it| it.writes_digest);
-        let is_exact = digests.all(|it| Some(it) == digest);
+        let is_exact = commits.iter().filter_map(|it| it.writes_digest).all(|it| Some(it) == digest);
         let classify = |original: &ReplacedCommit| match original.writes_digest {
             None => Replacement::Retraction,
-            Some(_) if is_exact => Replacement::Exact,
+            Some(_) if is_exact && !original.is_uncommitted() => Replacement::Exact,
             Some(_) => Replacement::Different,
         };
-        self.replaced_commits.iter().map(|it| (it.id, classify(it))).collect()
+        let exact = (uncommitted.iter())
+            .map(|it| (CommitId(compute_hash(&encode(&(it.id, digest)))), Replacement::Exact));
+        self.replaced_commits.iter().map(|it| (it.id, classify(it))).chain(exact).collect()
     }
 }

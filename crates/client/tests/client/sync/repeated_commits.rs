@@ -120,3 +120,109 @@ fn copy_that_has_never_pushed_needs_no_settlement_after_a_pull() {
     copy.reset("HEAD~1", ResetMode::Hard).unwrap();
     assert_eq!((copy.query(VIEW_COUNT).as_str(), copy.get_bytes_received()), ("0", received_count));
 }
+
+const EDITS_SCHEMA: &str = "
+    CREATE TABLE issues (id TEXT PRIMARY KEY, title TEXT, view_count INTEGER DEFAULT 0 MERGE SUM);
+    CREATE TABLE events (id UUID, kind TEXT, CONTENT KEY id ON DUPLICATE KEEP)";
+const EDITS: &str =
+    "UPDATE issues SET view_count = view_count + 1; INSERT INTO events (kind) VALUES ('viewed')";
+const TOTALS: &str = "SELECT view_count, (SELECT count(*) FROM events), title FROM issues";
+
+/// Returns a remote, a clone in which `sql` is uncommitted, and a copy of that clone.
+fn copy_uncommitted_changes(sql: &str) -> (Remote, [TestClone; 2]) {
+    let migrations = [EDITS_SCHEMA, "CREATE TABLE other (id INTEGER PRIMARY KEY)"];
+    let remote = Remote::start(&migrations, "INSERT INTO issues VALUES ('a', 'old', 0)");
+    let original = remote.create_clone("original");
+    original.run_sql(sql);
+    copy_directory(original.get_directory(), &remote.get_path("copy"));
+    let copy = remote.open_clone("copy", remote.get_options());
+    (remote, [original, copy])
+}
+
+#[test]
+fn copied_uncommitted_changes_apply_once_in_either_order_with_the_writes_of_the_copy() {
+    for (first, pulls_first) in [(0, false), (1, false), (0, true), (1, true)] {
+        let (remote, clones) = copy_uncommitted_changes(EDITS);
+        clones[1].run_sql("UPDATE issues SET title = 'new', view_count = view_count + 10");
+        clones[first].commit("first").unwrap().unwrap();
+        clones[first].sync();
+        if pulls_first {
+            clones[1 - first].sync();
+        }
+        clones[1 - first].commit("second").unwrap();
+        assert_converged(&remote, &clones.each_ref());
+        assert_eq!(clones[0].query(TOTALS), "11|1|new", "{first}, {pulls_first}");
+    }
+}
+
+#[test]
+fn uncommitted_changes_of_an_image_apply_once_for_all_its_copies() {
+    let (remote, [original, _]) = copy_uncommitted_changes(EDITS);
+    for name in ["first", "second", "third"] {
+        copy_directory(original.get_directory(), &remote.get_path(name));
+        let copy = remote.open_clone(name, remote.get_options());
+        copy.commit_sql("UPDATE issues SET view_count = view_count + 10");
+        copy.sync();
+    }
+    assert_eq!(remote.create_clone("new").query(TOTALS), "31|1|old");
+}
+
+#[test]
+fn copied_uncommitted_changes_that_the_original_has_extended_are_reported() {
+    let (remote, [original, copy]) = copy_uncommitted_changes(EDITS);
+    original.commit_sql("UPDATE issues SET view_count = view_count + 10");
+    original.sync();
+    copy.commit_sql("UPDATE issues SET title = 'new'");
+    assert_fails(copy.try_sync(), ErrorCode::Conflict);
+    assert_converged(&remote, &[&original, &copy]);
+    assert_eq!(copy.query(TOTALS), "11|1|new");
+}
+
+#[test]
+fn copied_uncommitted_changes_apply_once_across_a_migration_and_a_reset() {
+    for migrated in 0..2 {
+        let (remote, clones) = copy_uncommitted_changes(EDITS);
+        remote.upgrade_to(2);
+        clones[migrated].migrate_to(2);
+        for clone in &clones {
+            clone.commit("edits").unwrap().unwrap();
+            squash_commits(clone, 1);
+            clone.migrate_to(2);
+        }
+        clones[0].sync();
+        // The writes of the two commits have different versions.
+        assert_fails(clones[1].try_sync(), ErrorCode::Conflict);
+        assert_converged(&remote, &clones.each_ref());
+        assert_eq!(clones[0].query(TOTALS), "1|1|old");
+    }
+}
+
+#[test]
+fn copied_uncommitted_insert_does_not_restore_a_deleted_row() {
+    let (remote, [original, copy]) = copy_uncommitted_changes("INSERT INTO issues (id) VALUES ('b')");
+    original.commit("insert").unwrap();
+    original.commit_sql("DELETE FROM issues WHERE id = 'b'");
+    original.sync();
+    copy.commit("insert").unwrap();
+    assert_converged(&remote, &[&original, &copy]);
+    assert_eq!(copy.query("SELECT id FROM issues"), "a");
+}
+
+#[test]
+fn copied_uncommitted_changes_apply_if_the_original_has_discarded_them() {
+    let (remote, [original, copy]) = copy_uncommitted_changes(EDITS);
+    original.reset("HEAD", ResetMode::Hard).unwrap();
+    original.run_sql(EDITS);
+    [&original, &copy].iter().for_each(|clone| _ = clone.commit("edits").unwrap().unwrap());
+    assert_converged(&remote, &[&original, &copy]);
+    assert_eq!(copy.query(TOTALS), "2|2|old");
+}
+
+#[test]
+fn copied_uncommitted_assignment_is_no_repetition() {
+    let (remote, [original, copy]) = copy_uncommitted_changes("UPDATE issues SET title = 'new'");
+    original.commit_sql("UPDATE issues SET view_count = view_count + 1");
+    copy.commit_sql("UPDATE issues SET view_count = view_count + 10");
+    assert_converged(&remote, &[&copy, &original]);
+    assert_eq!(copy.query(TOTALS), "11|0|new");
+}

@@ -1,6 +1,6 @@
 //! Finds the incoming commits whose writes the log already has in another commit.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::Parents;
 use crate::commit::Replacement;
@@ -75,7 +75,8 @@ impl RepetitionFinder {
         }
         let mut replacements = commit.list_replacements();
         replacements.retain(|_, replacement| *replacement != Replacement::Retraction);
-        let mut repetition = None::<Repetition>;
+        // For each repeated commit, whether both have exactly the writes of one original.
+        let mut repeated = BTreeMap::<CommitId, bool>::new();
         for (&id, &own) in [(&commit.id(), &Replacement::Exact)].into_iter().chain(&replacements) {
             let mut others = reader.list_replacements(&id, first_position)?;
             others.extend(self.replacements.get(&id).into_iter().flatten().cloned());
@@ -87,17 +88,18 @@ impl RepetitionFinder {
             for (other, replacement) in others {
                 // A commit that descends from the other was written with both in view.
                 if replacement != Replacement::Retraction
-                    && repetition.is_none_or(|it| it.is_exact)
                     && !stamp.descends_from(&other)
                     && !self.is_retracted(reader, &other)?
                 {
-                    // Two commits together never have exactly the writes of one of them.
-                    let is_exact = [own, replacement] == [Replacement::Exact; 2]
-                        && repetition.is_none_or(|it| it.other == other.id);
-                    repetition = Some(Repetition { other: other.id, is_exact });
+                    *repeated.entry(other.id).or_default() |=
+                        [own, replacement] == [Replacement::Exact; 2];
                 }
             }
         }
+        // Two commits together never have exactly the writes of one of them.
+        let repetition = repeated.iter().min_by_key(|(_, is_exact)| **is_exact).map(
+            |(&other, &is_exact)| Repetition { other, is_exact: is_exact && repeated.len() == 1 },
+        );
         for (id, replacement) in replacements.into_iter().filter(|_| repetition.is_none()) {
             self.replacements.entry(id).or_default().push((stamp.clone(), replacement));
         }

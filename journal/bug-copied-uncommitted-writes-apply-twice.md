@@ -24,7 +24,7 @@ Only commits had an identity. Two commits of the same uncommitted changes looked
 ## Fix
 
 The commit of saved edits names their ID. The write index records it twice: alone, and hashed with the commit's writes. A second commit with the
-same ID is left out silently if the writes are equal. Otherwise the sync fails once and keeps that commit on a branch.
+same ID is left out silently if the first has each of its writes. Otherwise the sync fails once and keeps that commit on a branch.
 
 A copy that detects itself stashes the inherited edits at its first use. Its own writes then form a separate commit, which is always delivered.
 Edits that an earlier release saved derive their ID from the clone's ID and their hash.
@@ -34,10 +34,13 @@ Edits that an earlier release saved derive their ID from the clone's ID and thei
 Assignments and deletes merge as one anyway, so a commit with only those names no ID. That was first decided at the commit alone. Two copies that had
 inherited an assignment and then each made an increment were reported as a repetition. A copy now takes a new ID for edits that cannot apply twice.
 
+Only equal commits were at first left out silently. An existing test showed that a restored clone's pull then failed whenever the original had
+written any other row before its commit, which is the usual case.
+
 ## Cost
 
 A commit of saved inserts or increments has 49 more bytes and two more index records. `sql --commit` on a clean clone has none. If the original extends
-the edits after the copy was made, or if only one of the two pulls a change of the same counter or migrates first, the writes differ and need a manual comparison.
+the edits and then pushes second, if it writes the same rows again, or if only one of the two pulls a change of the same counter or migrates first, the writes differ and need a manual comparison.
 
 ## Tests
 

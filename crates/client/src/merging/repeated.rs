@@ -11,7 +11,7 @@ use anabranch_history::{
     Branch, Commit, CommitContent, CommitId, CommitKind, HistoryError, LogTimeline, Parent,
 };
 
-use crate::storage::{BranchState, Workspace};
+use crate::storage::{BranchState, Workspace, are_inherited_edits_included};
 use crate::{Error, Result};
 
 fn format_branch_name(commit: CommitId) -> String {
@@ -35,6 +35,8 @@ pub(super) fn list_unrepeated_commits(
     let amended_ids: HashSet<_> = amendments.map(|amendment| amendment.target).collect();
     for (commit, repetition) in &mut missing {
         if let Some(repetition) = repetition {
+            repetition.is_exact = repetition.is_exact
+                || are_inherited_edits_included(workspace, target, commit, repetition.other)?;
             repetition.is_exact &= !amended_ids.contains(&commit.id());
         }
     }

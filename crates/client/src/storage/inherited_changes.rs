@@ -4,8 +4,12 @@
 //! one commit with that ID then recognizes another as a repetition. That needs no detection of the copy.
 //! A copy that is detected also stashes the edits, so that its own writes form a separate commit.
 
+use std::collections::HashMap;
+
 use anabranch_base::Hasher;
-use anabranch_history::{Changeset, CommitId, ReplacedCommit, RowDelta, TableWrites};
+use anabranch_history::{
+    Branch, Changeset, Commit, CommitId, ReplacedCommit, RowDelta, TableWrites,
+};
 use anabranch_table::{MergeRule, Schema};
 
 use super::workspace::WorkingSet;
@@ -27,12 +31,18 @@ impl WorkingSet {
     pub(super) fn derive_edits_id(&mut self, state: &CloneState) {
         // The resolution of a stopped merge names the commit of the edits by its ID.
         if let (Some(object), None) = (state.working_set, &state.stopped_merge) {
-            self.assign_edits_id(|| Hasher::with_domain("seed").update(&state.id.0).update(&object.0).finalize());
+            self.assign_edits_id(|| {
+                Hasher::with_domain("seed").update(&state.id.0).update(&object.0).finalize()
+            });
         }
     }
 
     /// Returns the originals of a commit that records the edits as `changeset`.
-    pub(super) fn list_originals(&self, schema: &Schema, changeset: &Changeset) -> Vec<ReplacedCommit> {
+    pub(super) fn list_originals(
+        &self,
+        schema: &Schema,
+        changeset: &Changeset,
+    ) -> Vec<ReplacedCommit> {
         let mut originals = self.replaced_commits.clone();
         if originals.iter().any(|it| it.is_uncommitted()) && is_idempotent(schema, changeset) {
             originals.retain(|it| !it.is_uncommitted());
@@ -81,4 +91,42 @@ pub(super) fn stash_inherited_edits(
     }
     workspace.store_objects()?;
     Ok(workspace.state)
+}
+
+/// Returns whether `commit` records saved edits, and the commit `other` of `target` has each of its writes.
+/// That is the case if another copy has written further rows before it committed those edits.
+pub(crate) fn are_inherited_edits_included(
+    workspace: &Workspace,
+    target: &Branch,
+    commit: &Commit,
+    other: CommitId,
+) -> Result<bool> {
+    let [changeset] = &commit.changesets[..] else { return Ok(false) };
+    if !commit.replaced_commits.iter().any(|it| it.is_uncommitted())
+        || !commit.amendments.is_empty()
+    {
+        return Ok(false);
+    }
+    for entry in target.read_history(workspace.stores.get_nodes(), target.get_tip().index)? {
+        let entry = entry?;
+        if let Some(found) = entry.commits.iter().find(|it| it.commit.id() == other) {
+            return Ok(found.commit.changesets.iter().any(|it| includes_writes(it, changeset)));
+        }
+        if commit.parents.iter().any(|parent| parent.get_id() == entry.previous.id) {
+            break;
+        }
+    }
+    Ok(false)
+}
+
+fn includes_writes(all: &Changeset, some: &Changeset) -> bool {
+    let writes: HashMap<_, _> = all.list_row_writes().collect();
+    all.version == some.version
+        && some
+            .tables
+            .iter()
+            .all(|it| matches!(it.1, TableWrites::Rows(_)) || all.tables.contains(it))
+        && some.list_row_writes().all(|(row, write)| {
+            writes.get(&row).is_some_and(|it| (&it.delta, it.kind) == (&write.delta, write.kind))
+        })
 }

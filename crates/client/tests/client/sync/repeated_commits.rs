@@ -199,7 +199,8 @@ fn copied_uncommitted_changes_apply_once_across_a_migration_and_a_reset() {
 
 #[test]
 fn copied_uncommitted_insert_does_not_restore_a_deleted_row() {
-    let (remote, [original, copy]) = copy_uncommitted_changes("INSERT INTO issues (id) VALUES ('b')");
+    let (remote, [original, copy]) =
+        copy_uncommitted_changes("INSERT INTO issues (id) VALUES ('b')");
     original.commit("insert").unwrap();
     original.commit_sql("DELETE FROM issues WHERE id = 'b'");
     original.sync();
@@ -225,4 +226,14 @@ fn copied_uncommitted_assignment_is_no_repetition() {
     copy.commit_sql("UPDATE issues SET view_count = view_count + 10");
     assert_converged(&remote, &[&copy, &original]);
     assert_eq!(copy.query(TOTALS), "11|0|new");
+}
+
+#[test]
+fn copied_uncommitted_changes_apply_once_if_the_original_has_added_other_rows() {
+    let (remote, [original, copy]) = copy_uncommitted_changes(EDITS);
+    original.commit_sql("INSERT INTO events (kind) VALUES ('other')");
+    original.sync();
+    copy.commit_sql("UPDATE issues SET title = 'new'");
+    assert_converged(&remote, &[&copy, &original]);
+    assert_eq!(copy.query(TOTALS), "1|2|new");
 }

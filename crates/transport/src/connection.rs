@@ -19,7 +19,8 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
 use crate::frame::{Frame, FrameKind, Header, KEEPALIVE_INTERVAL};
-use crate::frame_io::{FrameReader, FrameWriter, run_step, split_stream};
+use crate::frame_io::{FrameReader, FrameWriter, run_step};
+use crate::handshake::HandshakeQueue;
 use crate::{Refusal, ServerTls, Service, ServiceLimits, TransportError};
 
 /// How long a refused client has to read the refusal.
@@ -29,6 +30,7 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct ServiceHost<S> {
     service: Arc<S>,
     limits: ServiceLimits,
+    handshakes: HandshakeQueue,
     connection_permits: Semaphore,
     byte_permits: Arc<Semaphore>,
 }
@@ -58,7 +60,13 @@ impl<S: Service> ServiceHost<S> {
     pub fn new(service: Arc<S>, limits: ServiceLimits) -> Self {
         let connection_permits = Semaphore::new(limits.max_connection_count);
         let byte_permits = Arc::new(Semaphore::new(limits.max_buffered_bytes as usize));
-        Self { service, limits, connection_permits, byte_permits }
+        Self {
+            service,
+            limits,
+            handshakes: HandshakeQueue::new(),
+            connection_permits,
+            byte_permits,
+        }
     }
 
     pub async fn serve_connection(
@@ -68,7 +76,8 @@ impl<S: Service> ServiceHost<S> {
     ) -> Result<(), TransportError> {
         let connection_permit = self.connection_permits.try_acquire();
         let stream = TcpStream::from_std(stream)?;
-        let (mut reader, writer) = accept_stream(stream, tls, self.limits.stall_timeout).await?;
+        let (mut reader, writer) =
+            self.handshakes.accept_stream(stream, tls, self.limits.stall_timeout).await?;
         if connection_permit.is_err() {
             let limit = self.limits.max_connection_count;
             let refusal = create_overload_refusal("max_connection_count", limit);
@@ -232,17 +241,6 @@ async fn write_frames(
             writer.flush().await?;
         }
     }
-}
-
-/// Completes the TLS handshake, if `tls` is given.
-pub(crate) async fn accept_stream(
-    stream: TcpStream,
-    tls: Option<ServerTls>,
-    timeout: Duration,
-) -> Result<(FrameReader, FrameWriter), TransportError> {
-    let Some(tls) = tls else { return Ok(split_stream(stream, timeout)) };
-    let handshake = tokio_rustls::TlsAcceptor::from(tls.0).accept(stream);
-    Ok(split_stream(run_step(timeout, handshake).await?, timeout))
 }
 
 /// Sends `refusal` on a connection that has no session.

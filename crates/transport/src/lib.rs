@@ -15,6 +15,7 @@ mod connection;
 mod error;
 mod frame;
 mod frame_io;
+mod handshake;
 mod multiplexed;
 mod options;
 mod server;

@@ -11,9 +11,10 @@ use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-use crate::connection::{ServiceHost, accept_stream, refuse_connection};
+use crate::connection::{ServiceHost, refuse_connection};
 use crate::frame::{PREAMBLE_LENGTH, Preamble};
 use crate::frame_io::run_step;
+use crate::handshake::HandshakeQueue;
 use crate::options::check_plaintext_address;
 use crate::{Channel, Refusal, ServerTls, ServiceLimits, TransportError};
 
@@ -64,6 +65,8 @@ pub struct Server {
 
 struct Router {
     tls: Option<ServerTls>,
+    /// For the connections that are refused. Each service has its own.
+    handshakes: HandshakeQueue,
     /// Indexed by channel.
     spawners: Mutex<[Option<ConnectionSpawner>; 2]>,
 }
@@ -87,7 +90,8 @@ impl Server {
         socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
         listener.set_nonblocking(true)?;
         let listener = TcpListener::from_std(listener)?;
-        let router = Arc::new(Router { tls, spawners: Mutex::default() });
+        let router =
+            Arc::new(Router { tls, handshakes: HandshakeQueue::new(), spawners: Mutex::default() });
         let (lifetime, receiver) = watch::channel(());
         tokio::spawn(run_until_dropped(receiver, router.clone().accept_connections(listener)));
         Ok(Self { local_address, router, lifetime })
@@ -159,7 +163,8 @@ impl Router {
                 Ok(())
             }
             Err(refusal) => {
-                let (reader, writer) = accept_stream(stream, tls, PREAMBLE_TIMEOUT).await?;
+                let (reader, writer) =
+                    self.handshakes.accept_stream(stream, tls, PREAMBLE_TIMEOUT).await?;
                 refuse_connection(reader, writer, refusal).await
             }
         }

@@ -8,6 +8,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use rustls::NamedGroup;
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, watch};
 
@@ -121,8 +124,10 @@ fn get_deadline() -> Instant {
 }
 
 fn create_tls(host: &str) -> (ClientTls, ServerTls) {
-    let identity = rcgen::generate_simple_self_signed([host.to_owned()]).unwrap();
-    let (certificate, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
+    // Releases up to 0.2.0 generated such keys.
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+    let certificate = rcgen::CertificateParams::new([host.to_owned()]).unwrap().self_signed(&key);
+    let (certificate, key) = (certificate.unwrap().pem(), key.serialize_pem());
     let server_tls = ServerTls::from_pem(certificate.as_bytes(), key.as_bytes()).unwrap();
     (ClientTls::from_pem(certificate.as_bytes()).unwrap(), server_tls)
 }
@@ -322,4 +327,46 @@ fn mutated_input_does_not_stop_the_server() {
         fixture.exchange_bytes(&bytes);
     }
     assert_eq!(fixture.call(b"a").unwrap(), "a");
+}
+
+/// Records the first key exchange group of each handshake that reaches the signature.
+#[derive(Debug)]
+struct HandshakeRecorder {
+    resolver: Arc<dyn ResolvesServerCert>,
+    groups: Mutex<Vec<NamedGroup>>,
+}
+
+impl ResolvesServerCert for HandshakeRecorder {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        self.groups.lock().push(hello.named_groups()?[0]);
+        self.resolver.resolve(hello)
+    }
+}
+
+#[test]
+fn clients_that_left_during_an_outage_cost_no_handshake() {
+    let fixture = Fixture::start(ServiceLimits::default(), false);
+    let (client_tls, mut server_tls) = create_tls("127.0.0.1");
+    let resolver = server_tls.0.cert_resolver.clone();
+    let recorder = Arc::new(HandshakeRecorder { resolver, groups: Mutex::default() });
+    Arc::get_mut(&mut server_tls.0).unwrap().cert_resolver = recorder.clone();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let options = ConnectOptions { tls: Some(client_tls), ..fixture.options.clone() };
+    let connect = || BlockingConnection::connect(&address, &options, get_deadline()).unwrap();
+    for _ in 0..50 {
+        let mut connection = connect();
+        connection.set_silence_timeout(Duration::from_millis(1));
+        assert!(matches!(connection.call(b"left", get_deadline()), Err(TransportError::Silent(_))));
+    }
+
+    // One thread takes the connections in the order in which they arrived.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let _context = runtime.enter();
+    let server = Server::from_listener(listener, Some(server_tls)).unwrap();
+    server.register(Channel::Client, fixture.service.clone(), ServiceLimits::default());
+    let mut connection = connect();
+    let call = runtime.spawn_blocking(move || connection.call(b"waiting", get_deadline()));
+    assert_eq!(runtime.block_on(call).unwrap().unwrap(), "waiting");
+    assert_eq!(*recorder.groups.lock(), [NamedGroup::X25519]);
 }

@@ -65,7 +65,11 @@ pub(crate) fn parse_server_name(address: &str) -> Result<ServerName<'static>, Tr
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
 fn create_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    use rustls::crypto::ring::{default_provider, kx_group};
+
+    // P-384 is several times slower, and a rustls server selects it whenever both sides have it.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..default_provider() })
 }
 
 fn parse_certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, TransportError> {

@@ -24,7 +24,12 @@ use crate::{
 /// The limit of one attempt on a node that keeps sending keepalives.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 /// The pause after as many failed attempts as there are nodes.
-const RETRY_DELAY: Duration = Duration::from_millis(15);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(15);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A failover ends within this time. The pause grows only afterwards, by the excess divided by
+/// [`RETRY_DELAY_DIVISOR`].
+const FAILOVER_DURATION: Duration = Duration::from_secs(1);
+const RETRY_DELAY_DIVISOR: u32 = 8;
 /// A silent node may take the time for which the call has been failing, divided by this.
 const SILENCE_TIMEOUT_DIVISOR: u32 = 4;
 /// A longer push may be the reason why its connection broke, so the call does not send it to another node.
@@ -244,8 +249,8 @@ impl RemoteClient {
             // A redirect must not hide why the leader has failed.
             cause.take_if(|_| !is_redirect);
             let (address, reason) = cause.get_or_insert((address, reason));
-            let is_late =
-                first_failure_time.get_or_insert_with(Instant::now).elapsed() >= self.retry_timeout;
+            let elapsed = first_failure_time.get_or_insert_with(Instant::now).elapsed();
+            let is_late = elapsed >= self.retry_timeout;
             if let Some(error) = rejection.take_if(|_| is_late && !has_answer) {
                 break error;
             }
@@ -254,7 +259,8 @@ impl RemoteClient {
                 break RemoteError::new(ErrorCode::Unavailable, message);
             }
             if attempt_count % self.url.get_addresses().len().max(2) == 0 {
-                std::thread::sleep(RETRY_DELAY.mul_f64(rand::random_range(0.5..1.5)));
+                let delay = compute_retry_delay(elapsed).mul_f64(rand::random_range(0.5..1.5));
+                std::thread::sleep(delay.min(self.retry_timeout - elapsed));
             }
         };
         Err(error.with_delivery(has_unanswered_attempt))
@@ -335,5 +341,26 @@ impl RemoteClient {
                 return Some(connection);
             }
         }
+    }
+}
+
+/// Returns the mean pause of a call that has been failing for `elapsed`. It grows exponentially with
+/// the number of attempts.
+fn compute_retry_delay(elapsed: Duration) -> Duration {
+    let delay = elapsed.saturating_sub(FAILOVER_DURATION) / RETRY_DELAY_DIVISOR;
+    delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn call_backs_off_after_the_duration_of_a_failover() {
+        assert_eq!(compute_retry_delay(FAILOVER_DURATION), MIN_RETRY_DELAY);
+        let get_next = |time: &Duration| Some(*time + compute_retry_delay(*time));
+        let times = std::iter::successors(Some(FAILOVER_DURATION), get_next);
+        // A constant pause makes 600 rounds.
+        assert!(times.take_while(|time| *time < Duration::from_secs(10)).count() < 50);
     }
 }

@@ -20,8 +20,8 @@ that need a lost chunk fail.
 
 ## What is a choice
 
-- In the case of five voters, C still has the write, so waiting for it would save the write. The cluster does not wait,
-  because it promises to serve with one voter down.
+- In the case of five voters, C still has the write, so waiting for it saves the write. The cluster at first did not wait. It
+  [now does](bug-two-rollbacks-of-five-voters.md).
 - A second sync for each commit would shorten the time in which a power loss erases the mark. It would not remove that
   time, because a follower learns of a commit after the client does.
 - K22 also names a log that is more than 1,024 leaders behind. That is a bound on the size of a log summary, and not

@@ -79,15 +79,18 @@ fn check_answers(round: &ProbeRound, newest: &NodeReport) -> Result<bool, String
     let own = &round.own;
     let intact_reports = round.list_reports().filter(|report| report.missing_entry.is_none());
     let intact_ids: BTreeSet<NodeId> = intact_reports.clone().map(|it| it.node_id).collect();
-    let is_intersected = |ids: &BTreeSet<NodeId>| (ids - &intact_ids).len() <= ids.len() / 2;
     let voter_sets = newest.membership.membership().get_joint_config();
     let silent_addresses = list_silent_voters(round, newest);
     let has_silent_voter = |ids: &BTreeSet<NodeId>| {
         let mut voters = ids.iter().filter_map(|id| newest.membership.get_node(id));
         voters.any(|voter| silent_addresses.contains(voter.address.as_str()))
     };
-    let mut open_sets = voter_sets.iter().filter(|ids| !is_intersected(ids));
-    if voter_sets.is_empty() || open_sets.clone().any(has_silent_voter) {
+    // If two logs are rolled back, the silent voter can have the only copy of an entry.
+    let current_reports = intact_reports.filter(|report| !report.may_be_rolled_back);
+    let current_ids: BTreeSet<NodeId> = current_reports.map(|report| report.node_id).collect();
+    let needs_answer = |ids| has_silent_voter(ids) && !intersects_quorums(&current_ids, ids);
+    let mut open_sets = voter_sets.iter().filter(|ids| !intersects_quorums(&intact_ids, ids));
+    if voter_sets.is_empty() || voter_sets.iter().any(needs_answer) {
         return Err(format!("too few voters have answered; silent: {silent_addresses:?}"));
     }
     let may_have_led_alone = can_commit_alone(&newest.membership, own.node_id);
@@ -114,6 +117,11 @@ fn check_answers(round: &ProbeRound, newest: &NodeReport) -> Result<bool, String
     }
     // No membership can be newer than that of a leader with a quorum.
     Ok(newest.is_leader)
+}
+
+/// Returns whether every majority of `voter_ids` has one of `ids`.
+fn intersects_quorums(ids: &BTreeSet<NodeId>, voter_ids: &BTreeSet<NodeId>) -> bool {
+    (voter_ids - ids).len() <= voter_ids.len() / 2
 }
 
 fn list_silent_voters<'a>(round: &ProbeRound, newest: &'a NodeReport) -> BTreeSet<&'a str> {
@@ -195,6 +203,19 @@ mod tests {
         assert_eq!(decide(five, &[2, 3], &[]), "wait");
         assert_eq!(decide(five, &[2, 3], &[4]), "wait");
         assert_eq!(decide(&[&[1, 2, 3], &[1, 2, 4]], &[2, 3], &[]), "wait");
+    }
+
+    #[test]
+    fn log_that_may_be_rolled_back_does_not_stand_in_for_a_silent_voter() {
+        let decide = |answering_ids: &[NodeId], rebooted_ids: &[NodeId]| {
+            let mut round = create_round(&[&[1, 2, 3, 4, 5]], answering_ids, &[]);
+            for report in round.answers.values_mut().flatten() {
+                report.may_be_rolled_back = rebooted_ids.contains(&report.node_id);
+            }
+            describe_decision(&round)
+        };
+        assert_eq!(decide(&[2, 3, 4], &[2]), "wait");
+        assert_eq!(decide(&[2, 3, 4, 5], &[2, 3, 4, 5]), "resume at 5");
     }
 
     #[test]

@@ -27,6 +27,9 @@ pub(crate) struct NodeReport {
     pub summary: LogSummary,
     /// A committed entry that the log is known to lack. A running node does not send it.
     pub missing_entry: Option<LogId>,
+    /// Whether the log may lack entries that the node has acknowledged: it is not verified yet, or has
+    /// not reached its floor.
+    pub may_be_rolled_back: bool,
     pub membership: StoredMembership,
     /// Present unless the node knows that `membership` is committed.
     pub previous_membership: Option<StoredMembership>,
@@ -45,7 +48,9 @@ pub(crate) struct NodeReport {
 
 impl NodeReport {
     fn from_log(log: &Log) -> Self {
-        // In this order the vote and the membership are at least as new as the summary.
+        // In this order the summary is at least as new as the flag, and the vote and the membership are
+        // at least as new as the summary.
+        let may_be_rolled_back = !log.is_verified() || log.get_floor().is_some();
         let summary = log.get_summary();
         let (membership, previous_membership) = log.get_memberships();
         Self {
@@ -53,6 +58,7 @@ impl NodeReport {
             leader_id: log.get_position().leader_id,
             summary,
             missing_entry: log.get_missing_entry(),
+            may_be_rolled_back,
             membership,
             previous_membership,
             incarnations: log.get_incarnations(),

@@ -186,10 +186,11 @@ async fn witness_lets_a_voter_restart_while_another_is_down() {
 }
 
 #[tokio::test]
-async fn four_of_five_voters_restart_without_the_fifth() {
-    let cluster = Cluster::start(5).await;
+async fn four_of_five_voters_restart_without_the_fifth_if_three_have_a_witness() {
+    let cluster = Cluster::start_with(5, 0, enable_witness).await;
     let old_disk = cluster.copy_disk(1);
     cluster.write_values([1]).await;
+    cluster.assert_values(0..5, [1]).await;
     for index in 0..5 {
         cluster.kill_node(index).await;
     }
@@ -202,9 +203,32 @@ async fn four_of_five_voters_restart_without_the_fifth() {
     cluster.start_node(4).await;
     cluster.write_values([2]).await;
     cluster.assert_values(1..5, [1, 2]).await;
-    assert!(cluster.get_status(1).term >= 2 << 32, "the silent voter was not fenced");
     cluster.start_node(0).await;
     cluster.assert_values([0], [1, 2]).await;
+}
+
+/// Nodes 0, 1 and 2 hold an acknowledged write. Node 0 goes down, and the other two are rolled back.
+#[tokio::test]
+async fn two_rolled_back_voters_of_five_wait_for_the_voter_that_is_down() {
+    let cluster = Cluster::start(5).await;
+    cluster.write_values([1]).await;
+    cluster.assert_values(0..5, [1]).await;
+    let old_disks = [1, 2].map(|index| (index, cluster.copy_disk(index)));
+    cluster.kill_node(3).await;
+    cluster.kill_node(4).await;
+    cluster.write_values([2]).await;
+    for index in 0..3 {
+        cluster.kill_node(index).await;
+    }
+    old_disks.iter().for_each(|(index, disk)| cluster.replace_disk(*index, disk));
+    for index in 1..5 {
+        cluster.start_node(index).await;
+    }
+    cluster.assert_unavailable(&[1, 2, 3, 4]).await;
+
+    cluster.start_node(0).await;
+    cluster.write_values([3]).await;
+    cluster.assert_values(0..5, [1, 2, 3]).await;
 }
 
 #[tokio::test]

@@ -30,7 +30,7 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [`ours` is refused for a winning `ON UPDATE CASCADE`](bug-open-ours-refused-for-repeated-cascade.md)
 - [`ours` cannot delete a row whose grandchild a resolution has restored](bug-open-ours-refused-for-restored-grandchild.md)
 - [Opposite resolutions in a clone and its copy lose both writes](bug-open-pull-of-copy-settles-inherited-commits.md)
-- [A recovery can misidentify a branch](bug-open-recovery-misidentifies-branch.md)
+- [A recovery can misidentify a branch](bug-recovery-misidentifies-branch.md)
 - [A repeated migration conflicts with a local edit from before its abort](bug-open-repeated-migration-conflicts-with-local-edit.md)
 - [Open failures of the history simulation](bug-open-resolutions.md)
 - [The revert of an edit is lost after a concurrent separation](bug-open-revert-after-separation.md)

@@ -42,13 +42,15 @@ A download into a store with an older mirror fetches the entries of up to 50,000
 
 Each pull reads the first index of the mirror's log. One that extends the log reads those of its chunks that no other mirror has.
 
-A clone that is further behind still starts a new log, because a log has no gaps. It then recovers as a new clone does, and keeps
-its rows on `before-recovery` (`remote/long_absence_shortens_recoverable_log`, an expected failure). Fetching every missed entry would
-make the cost of a pull unbounded again. With the default `limits.tree_difference_commit_count`, that is every pull that copies rows.
+A clone that was further behind at first started a new log, because a log has no gaps, and then could not recover its own commits
+(`remote/long_absence_shortens_recoverable_log`). The limit now applies only to a clone that has never pushed. Any other downloads every missed
+entry, without replaying them, which makes the cost of its pull proportional to its absence. Keeping the old log beside the new one would avoid that,
+but a recovery would then have to merge a second log without its rows, so that was rejected on paper.
 
-Only a pull keeps the log. A model tester showed that the repair of the clone itself, and a `reset --hard` to a downloaded mirror, still
-shorten it (`remote/repair_shortens_own_recoverable_log` and `remote/reset_to_upstream_shortens_recoverable_log`, expected failures).
-No fix was built for those.
+At first only a pull kept the log. A model tester showed that the repair of the clone itself, and a `reset --hard` to a downloaded mirror, still
+shortened it (`remote/repair_shortens_own_recoverable_log` and `remote/reset_to_upstream_shortens_recoverable_log`). Those commands now continue
+the pinned log too, and so does a merge that downloads an older version. A repair downloads damaged entries again. A clone whose whole store is lost no
+longer knows where its log started, and gets that of a new clone.
 
 ## Tests
 

@@ -35,14 +35,13 @@ to merge the two. Branches that started from a third one are told apart by the i
 An earlier restore leaves such an index too (`remote/second_restore_refuses_recovery_of_same_branch`), so another branch must also have
 the common entry, which can take two requests for each branch.
 
-They still merge if the clone's log lacks the start of its branch (`remote/short_log_branch_is_recovered_into_deleted_one`, an expected
-failure); the clone keeps its rows on `before-recovery`. No check of the stored data can fix that. Only the lost entries link such a log
-to its branch, and neither a clone nor a backup stores an ID of a branch. So the case looks like every recovery from a short log.
+They still merged if the clone's log lacked the start of its branch. No check of the logs can fix that, so
+[branches now have IDs](bug-recovery-misidentifies-branch.md).
 
 ## Tests
 
 `lost_branch_is_not_merged_with_a_deleted_one_that_has_its_name_in_the_backup` and
-`unpulled_branch_is_recovered_under_a_new_name_if_the_backup_has_none_of_its_commits` in `crates/client/tests/client/backups.rs`.
+`unpulled_branch_without_a_commit_in_the_backup_is_recovered_in_place_only_if_it_is_the_same` in `crates/client/tests/client/backups.rs`.
 
 A model tester of the fixes found that the two branches still merged if the branch from which both started was deleted before the backup.
 See `bug-recovery-merges-branch-of-deleted-source.md`.

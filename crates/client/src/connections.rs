@@ -51,7 +51,7 @@ impl ConnectionCache {
         let mut connection = self.get_anonymous_branch(
             &workspace.stores,
             state,
-            Upstream { remote: remote.to_owned(), branch: state.branch_name.clone() },
+            Upstream::new(remote, &state.branch_name),
         )?;
         connection.identity = Some(create_identity(workspace, remote)?);
         Ok(connection)
@@ -89,7 +89,7 @@ impl ConnectionCache {
     ) -> impl Iterator<Item = Upstream> {
         let remotes = state.remotes.iter().filter(|(_, config)| config.database_id.is_some());
         remotes.flat_map(move |(remote, _)| {
-            let name_branch = move |branch: String| Upstream { remote: remote.clone(), branch };
+            let name_branch = move |branch: String| Upstream::new(remote, &branch);
             let connection =
                 self.get_anonymous_branch(stores, state, name_branch(DEFAULT_BRANCH.to_owned()));
             let status = connection.ok().and_then(|it| it.client.get_database_status().ok());

@@ -25,7 +25,7 @@ const RECENT_ENTRY_COUNT: u64 = 256;
 const RECENT_COMMIT_COUNT: usize = 10_000;
 
 /// The most commits after an earlier mirror's log that are downloaded in order to continue that log.
-const MAX_GAP_COMMIT_COUNT: u64 = 50_000;
+pub const MAX_GAP_COMMIT_COUNT: u64 = 50_000;
 
 /// Older entries are fetched in batches of about this many commits and row writes.
 const BATCH_WRITE_COUNT: u64 = 8192;
@@ -151,8 +151,13 @@ impl Downloader<'_> {
     }
 
     /// Returns the downloaded `branch` with the entries of its log that `earlier` holds, and with those
-    /// in between. Returns `None` if there are none, or too many in between.
-    pub(crate) fn continue_log(&self, branch: &Branch, earlier: &Branch) -> Result<Option<Branch>> {
+    /// in between. Returns `None` if there are none, or more than `max_gap` commits in between.
+    pub(crate) fn continue_log(
+        &self,
+        branch: &Branch,
+        earlier: &Branch,
+        max_gap: u64,
+    ) -> Result<Option<Branch>> {
         // The nodes of the added entries would fill the store's cache.
         let chunks = self.store.history.get_nodes().get_chunk_store();
         let nodes = &NodeStore::with_cache_size(chunks.clone(), BATCH_SIZE);
@@ -178,7 +183,7 @@ impl Downloader<'_> {
         let Some(common) = common else { return Ok(None) };
         let position =
             earlier.get_end_position() - earlier.count_commits_after(nodes, common.index)?;
-        if branch.get_end_position().saturating_sub(position) > MAX_GAP_COMMIT_COUNT {
+        if branch.get_end_position().saturating_sub(position) > max_gap {
             return Ok(None);
         }
         let mut branch = branch.clone();

@@ -30,7 +30,7 @@ pub use catalog::{
     Catalog, Mirror, list_branch_mirrors, remove_mirrors, remove_superseded_mirrors,
 };
 pub use daemon::FetchDaemon;
-pub use download::Downloader;
+pub use download::{Downloader, MAX_GAP_COMMIT_COUNT};
 pub use error::{MirrorError, Result};
 pub use mirrors::{Mirrors, PreparedPull};
 pub use progress::{Progress, ProgressCallback};

@@ -18,8 +18,8 @@ use crate::catalog::list_all_hashes;
 use crate::lock::{MIN_WRITER_TIMEOUT, WaitOptions};
 use crate::writer::MirrorWriter;
 use crate::{
-    Catalog, Downloader, Mirror, MirrorError, MirrorStore, MissingHistory, RemoteLog, Result,
-    RunCache, VersionRange,
+    Catalog, Downloader, MAX_GAP_COMMIT_COUNT, Mirror, MirrorError, MirrorStore, MissingHistory,
+    RemoteLog, Result, RunCache, VersionRange,
 };
 
 /// The time that a writer gets for each entry and each upgrade, before it is taken as paused.
@@ -196,7 +196,7 @@ impl Mirrors {
             (it.find_first_held_index(nodes).unwrap_or(u64::MAX), Reverse(it.get_tip().index))
         });
         for earlier in &earlier_branches {
-            match self.get_downloader().continue_log(&branch, earlier) {
+            match self.get_downloader().continue_log(&branch, earlier, MAX_GAP_COMMIT_COUNT) {
                 Ok(Some(continued)) => return self.catalog.publish_branch(&continued),
                 // A damaged mirror is left to the repair.
                 Err(error)
@@ -211,10 +211,15 @@ impl Mirrors {
     }
 
     /// Publishes the mirror `branch` with the older history of `pinned`, a state that a clone has kept.
-    /// Returns `None` if too many commits lie between them, or if that history is damaged.
-    pub fn continue_pinned_log(&self, branch: &Branch, pinned: &Branch) -> Result<Option<Mirror>> {
+    /// Returns `None` if more than `max_gap` commits lie between them, or if that history is damaged.
+    pub fn continue_pinned_log(
+        &self,
+        branch: &Branch,
+        pinned: &Branch,
+        max_gap: u64,
+    ) -> Result<Option<Mirror>> {
         let downloader = self.get_downloader();
-        let result = downloader.continue_log(branch, pinned).and_then(|continued| {
+        let result = downloader.continue_log(branch, pinned, max_gap).and_then(|continued| {
             let Some(continued) = continued else { return Ok(None) };
             // A repair removes the mirrors in order to remove their damage, which must not return.
             let roots = pinned.list_log_trees().flat_map(|tree| tree.list_references());

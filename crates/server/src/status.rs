@@ -69,6 +69,7 @@ impl StatusReporter {
                 chain: log.branch.get_chain().to_vec(),
                 first_live_version: log.branch.get_first_live_version(),
                 irreproducible_versions: log.branch.list_irreproducible_versions().collect(),
+                id: log.branch_id,
                 resumption_indexes: log.resumption_indexes.clone(),
                 // A damaged log must not hide the status.
                 has_lost_commits: (self.storage.history)

@@ -173,7 +173,8 @@ impl BranchRestorer<'_> {
             state.branch.head = base.mirror.hash;
         }
         let mut update = self.begin_update(state)?;
-        rebuild_on(&self.finder, &mut update, base)?;
+        let base = self.finder.continue_own_log(&update, base)?;
+        rebuild_on(&self.finder, &mut update, &base)?;
         update.store_objects().map(|()| update)
     }
 

@@ -8,7 +8,7 @@ use anabranch_table::SchemaVersion;
 
 use crate::connections::ConnectionCache;
 use crate::remote::{RemoteBranch, require_common_chain};
-use crate::storage::{BranchState, CloneState, Stores, Upstream};
+use crate::storage::{BranchState, CloneState, Stores, Upstream, Workspace};
 use crate::{Error, Result};
 
 /// Returns whether repeating the download that failed with `error` would fail again.
@@ -28,6 +28,7 @@ pub(super) fn is_permanent(error: &Error) -> bool {
 }
 
 /// A downloaded state.
+#[derive(Clone)]
 pub(super) struct Base {
     pub mirror: Mirror,
     /// The remote branch that has it, unless it is the empty database.
@@ -102,6 +103,33 @@ impl SourceFinder<'_> {
         Err(error)
     }
 
+    /// Returns `base` with the entries that the current branch of `workspace` held. Damaged ones are
+    /// downloaded again, if the log still shows where it starts.
+    pub fn continue_own_log(&self, workspace: &Workspace, base: &Base) -> Result<Base> {
+        let Base { mut mirror, source } = base.clone();
+        if let Some(source) = &source {
+            let mirrors = self.connect(source)?.open_mirrors(self.stores)?;
+            mirror = workspace.continue_own_log(&mirrors, mirror)?;
+            let (nodes, branch) = (self.stores.get_nodes(), &mirror.branch);
+            let first_index = workspace.get_head().find_first_held_index(nodes).ok();
+            if first_index
+                .is_some_and(|it| branch.find_first_held_index(nodes).is_ok_and(|first| it < first))
+            {
+                let missing = MissingHistory { first_index, ..MissingHistory::default() };
+                let missing = missing.with_held_versions(branch);
+                match mirrors
+                    .load_state(branch.get_tip(), branch.get_version(), missing)
+                    .map_err(Error::from)
+                {
+                    // The rows are still restored.
+                    Err(error) if is_permanent(&error) => {}
+                    extended => mirror = extended?,
+                }
+            }
+        }
+        Ok(Base { mirror, source })
+    }
+
     /// Returns the upstream's state at the upgrade to a version that `head` has migrated to by
     /// itself, if the versions before that one are retired or cannot be migrated again.
     pub fn find_upgraded(&self, branch: &BranchState, head: &Branch) -> Result<Option<Base>> {
@@ -134,7 +162,7 @@ impl SourceFinder<'_> {
         };
         match fetch(&upstream) {
             Err(error) if error.get_code() == ErrorCode::NotFound => {
-                fetch(&Upstream { branch: DEFAULT_BRANCH.to_owned(), ..upstream })
+                fetch(&Upstream::new(&upstream.remote, DEFAULT_BRANCH))
             }
             result => result,
         }

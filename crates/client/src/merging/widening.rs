@@ -39,6 +39,7 @@ pub(crate) fn widen_branch(
     let mut remote = connections.find_published_branch(&update.stores, &update.state, state)?;
     let mirrors = remote.open_mirrors(&update.stores)?;
     let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
+    let mirror = update.continue_own_log(&mirrors, mirror)?;
     let stopped_merge = update.state.stopped_merge.clone();
     merge_into_state(update, connections, &mirror, Some(remote.upstream))?;
     update.state.stopped_merge = stopped_merge;
@@ -75,8 +76,9 @@ pub(super) fn convert_to_pull(
     source: &BranchState,
 ) -> Result<MergeSource> {
     let (entry, version) = (source.published, source.published_version);
-    let mirror =
-        open_mirrors(update, connections)?.load_state(entry, version, MissingHistory::default())?;
+    let mirrors = open_mirrors(update, connections)?;
+    let mirror = mirrors.load_state(entry, version, MissingHistory::default())?;
+    let mirror = update.continue_own_log(&mirrors, mirror)?;
     let pending = update.list_unacknowledged_commits()?.into_iter().map(|it| it.commit);
     keep_undeliverable_commits(update, &mirror.branch, &Vec::from_iter(pending))?;
     Ok(MergeSource::from_mirror(mirror.hash))

@@ -75,7 +75,7 @@ impl RemoteBranch {
         Ok(mirrors)
     }
 
-    /// Returns the branch's newest version, and learns the database's ID.
+    /// Returns the branch's newest version, and learns the IDs of the database and the branch.
     pub fn find_newest_version(&mut self) -> Result<SchemaVersion> {
         let status = self.client.get_database_status()?;
         self.to_log().require_database(status.id)?;
@@ -85,6 +85,7 @@ impl RemoteBranch {
             let message = format!("the remote has no branch {:?}", self.upstream.branch);
             Error::refuse(ErrorCode::NotFound, message)
         })?;
+        self.upstream.branch_id = branch.id;
         Ok(SchemaVersion(branch.chain.len() as u32))
     }
 
@@ -95,10 +96,15 @@ impl RemoteBranch {
         mut request: SyncRequest,
     ) -> Result<Response<SyncReply>, RemoteError> {
         request.clone = request.clone.or_else(|| self.identity.clone());
-        let chunks = stores.get_nodes().get_chunk_store();
+        let (chunks, required_entry) =
+            (stores.get_nodes().get_chunk_store(), request.required_entry);
         let response =
             self.to_log().send_request(&stores.mirror_store, request, chunks.as_ref())?;
         self.database_id = Some(response.reply.database_id);
+        // A branch that has the caller's last entry is the one that the caller continues.
+        if required_entry.is_some() {
+            self.upstream.branch_id = response.reply.branch_id;
+        }
         Ok(response)
     }
 
@@ -128,6 +134,10 @@ impl RemoteBranch {
         if let Some(config) = workspace.state.remotes.get_mut(&self.upstream.remote) {
             if self.has_url_of(config) {
                 config.database_id = self.database_id.or(config.database_id);
+                let upstream = workspace.state.branch.upstream.as_mut();
+                if let Some(upstream) = upstream.filter(|it| **it == self.upstream) {
+                    upstream.branch_id = self.upstream.branch_id.or(upstream.branch_id);
+                }
                 config.leader_hint = self.client.get_leader_hint().or(config.leader_hint.take());
             }
             let push_epoch = self.identity.as_ref().map_or(0, |identity| identity.push_epoch);

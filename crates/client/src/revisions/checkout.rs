@@ -8,7 +8,7 @@ use anabranch_history::{
     AcceptedCommit, Branch, Commit, CommitId, Entry, EntryReference, MergeRequest,
     SeparationOptions,
 };
-use anabranch_mirror::{MissingHistory, VersionRange, find_upgrades};
+use anabranch_mirror::{Mirror, Mirrors, MissingHistory, VersionRange, find_upgrades};
 use anabranch_store::ChunkHash;
 use anabranch_table::{SchemaVersion, Snapshot};
 use anabranch_tree::{Direction, NodeStore};
@@ -97,12 +97,22 @@ pub(crate) struct RevisionReader<'a> {
     connections: &'a ConnectionCache,
     factory: CommitFactory,
     separates_rows: bool,
+    retains_log: bool,
 }
 
 impl<'a> RevisionReader<'a> {
     pub fn new(workspace: &'a Workspace, connections: &'a ConnectionCache) -> Self {
         let factory = CommitFactory::new(connections.get_options());
-        Self { workspace, connections, factory, separates_rows: true }
+        Self { workspace, connections, factory, separates_rows: true, retains_log: false }
+    }
+
+    /// Makes a downloaded state continue the log of the current branch, which it is to replace.
+    pub fn with_retained_log(self) -> Self {
+        Self { retains_log: true, ..self }
+    }
+
+    fn retain_log(&self, mirrors: &Mirrors, mirror: Mirror) -> Result<Mirror> {
+        if self.retains_log { self.workspace.continue_own_log(mirrors, mirror) } else { Ok(mirror) }
     }
 
     /// Sets whether a state gets the separating commits that its rows need. Otherwise the caller
@@ -146,7 +156,9 @@ impl<'a> RevisionReader<'a> {
         let Ok(id) = digits.to_ascii_lowercase().parse() else {
             return Err(Error::refuse_with_hint(
                 ErrorCode::Usage,
-                format!("{digits} abbreviates the ID of a merged state, which only the whole ID names"),
+                format!(
+                    "{digits} abbreviates the ID of a merged state, which only the whole ID names"
+                ),
                 "pass all 64 digits that `anabranch show` printed",
             ));
         };
@@ -154,7 +166,8 @@ impl<'a> RevisionReader<'a> {
             let source = source?;
             let entries =
                 EntryReader::new(self.connections, self.workspace, &source.branch, &source.state)?;
-            if let Some(state) = select_state(&source.branch, entries, StateId(id), newest_commit)? {
+            if let Some(state) = select_state(&source.branch, entries, StateId(id), newest_commit)?
+            {
                 return self.build_selection(&source, state);
             }
         }
@@ -260,7 +273,7 @@ impl<'a> RevisionReader<'a> {
             .filter(|(remote, _)| self.workspace.state.remotes.contains_key(*remote))
         {
             Some((remote, branch)) => {
-                let upstream = Upstream { remote: remote.to_owned(), branch: branch.to_owned() };
+                let upstream = Upstream::new(remote, branch);
                 self.check_out_remote_branch(upstream).map(Some)
             }
             None => Ok(None),
@@ -298,10 +311,11 @@ impl<'a> RevisionReader<'a> {
             }
             version => {
                 let version = version?;
-                remote.open_mirrors(stores)?.fetch_version(version)?
+                let mirrors = remote.open_mirrors(stores)?;
+                self.retain_log(&mirrors, mirrors.fetch_version(version)?)?
             }
         };
-        let state = BranchState::from_published(&mirror.branch, mirror.hash, Some(upstream));
+        let state = BranchState::from_published(&mirror.branch, mirror.hash, Some(remote.upstream));
         Ok(Checkout { branch: mirror.branch, state })
     }
 
@@ -342,7 +356,8 @@ impl<'a> RevisionReader<'a> {
         {
             return Err(create_error());
         }
-        let prefixes = Vec::from_iter(StateId::get_commit_prefix(&prefix).into_iter().chain([prefix.clone()]));
+        let prefixes =
+            Vec::from_iter(StateId::get_commit_prefix(&prefix).into_iter().chain([prefix.clone()]));
         let is_match = |commit: &Commit| {
             commit.is_visible() && prefixes.iter().any(|it| has_id_prefix(commit.id(), it))
         };
@@ -455,11 +470,9 @@ impl<'a> RevisionReader<'a> {
             }
             // The clone lacks older rows or entries, so the state is built from the remote's.
             let indexes = state.published.index + 1..=selection.entry.index;
-            for entry in source.branch.read_entries(
-                history.get_nodes(),
-                indexes,
-                Direction::Backward,
-            )? {
+            for entry in
+                source.branch.read_entries(history.get_nodes(), indexes, Direction::Backward)?
+            {
                 let entry = entry?;
                 selection.prepend(&entry, |_, _| true);
             }
@@ -467,6 +480,7 @@ impl<'a> RevisionReader<'a> {
             let mut remote = self.connections.find_published_branch(stores, clone_state, &state)?;
             let mirrors = remote.open_mirrors(stores)?;
             let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
+            let mirror = self.retain_log(&mirrors, mirror)?;
             state.pins.push(mirror.hash);
             start = Ok(mirror.branch);
         };

@@ -74,7 +74,9 @@ pub(crate) fn reset_branch(
     }
     let old = Workspace::clone(&update);
     // Kept changes build on the existing separating commits, which are added below.
-    let reader = RevisionReader::new(&update, connections).with_separation(mode == ResetMode::Hard);
+    let reader = RevisionReader::new(&update, connections)
+        .with_separation(mode == ResetMode::Hard)
+        .with_retained_log();
     let checkout = reader.check_out(revision)?;
     if mode == ResetMode::Hard
         && let Some(merge) = reader.find_skipped_merge(revision)?
@@ -246,6 +248,7 @@ fn restore_published_entries(
             .find_published_branch(&old.stores, &old.state, state)?
             .open_mirrors(&old.stores)?;
         let mirror = mirrors.load_state(state.published, state.published_version, missing)?;
+        let mirror = old.continue_own_log(&mirrors, mirror)?;
         (start, pins) = (mirror.branch, vec![mirror.hash]);
     };
     update.state.branch = BranchState { tips: find_tips(&commits), ..state.clone() };

@@ -171,4 +171,3 @@ pub(super) fn select_earlier_commits(
     }
     Ok(selection)
 }
-

@@ -17,6 +17,7 @@ mod state;
 mod store_owners;
 mod stores;
 mod update;
+mod upstream;
 mod version_1;
 mod workspace;
 
@@ -24,16 +25,16 @@ pub(crate) use cache::{StateCache, load_state};
 pub(crate) use clone_storage::{CloneStorage, METADATA_DIRECTORY, Maintenance};
 pub(crate) use collection::find_oldest_version;
 pub(crate) use identity::{Fingerprint, Location, require_own_files};
+pub(crate) use inherited_changes::are_inherited_edits_included;
 pub(crate) use lock::CloneLock;
 pub(crate) use push_progress::PushProgress;
 pub(crate) use registration::{
     MissingChunkPolicy, PIN_ID, has_shared_chunks, is_data_loss, register_clone,
     register_complete_clone, try_register_clone,
 };
-pub(crate) use state::{
-    BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches, Upstream,
-};
+pub(crate) use state::{BranchState, CloneState, MigrationMarker, RemoteConfig, SavedBranches};
 pub(crate) use store_owners::{require_shareable_store, require_sole_owner};
 pub(crate) use stores::{OpenStore, Stores};
 pub(crate) use update::{Update, edit_configuration};
+pub(crate) use upstream::Upstream;
 pub(crate) use workspace::{LocalTables, WorkingSet, Workspace};

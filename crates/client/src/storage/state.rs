@@ -13,7 +13,7 @@ use anabranch_tree::{LayeredTree, VisitTrees};
 use serde::{Deserialize, Serialize};
 
 use super::version_1::{CloneStateVersion1, RemoteConfigVersion1};
-use super::{Location, PushProgress};
+use super::{Location, PushProgress, Upstream};
 use crate::remote::DEFAULT_REMOTE;
 
 /// Everything that identifies the clone and names its current state. `R` and `D` differ in older formats.
@@ -93,12 +93,13 @@ impl CloneState {
 
 impl Record for CloneState {
     const NAME: &'static str = "clone state";
-    const FORMAT_VERSION: u8 = 3;
+    const FORMAT_VERSION: u8 = 4;
 
     fn decode_older_version(version: u8, body: &[u8]) -> Result<Self, DecodeError> {
         let old: CloneState<RemoteConfigVersion1, ()> = match version {
             1 => decode::<CloneStateVersion1>(Self::NAME, body)?.into(),
             2 => decode(Self::NAME, body)?,
+            3 => return decode(Self::NAME, body),
             _ => return Err(DecodeError::from_unsupported_version::<Self>(version)),
         };
         Ok(old.into())
@@ -120,13 +121,6 @@ pub(crate) struct RemoteConfig {
     pub unsettled_branches: BTreeSet<String>,
 }
 
-/// The remote branch that a local branch pushes to and pulls from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Upstream {
-    pub remote: String,
-    pub branch: String,
-}
-
 /// One local branch. Its log continues a remote's log with entries of its own, which hold the
 /// clone's commits and migrations and never leave the clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -139,6 +133,7 @@ pub(crate) struct BranchState {
     pub published_version: SchemaVersion,
     /// The commits after `published` that have no descendant.
     pub tips: Vec<Parent>,
+    #[serde(with = "super::upstream")]
     pub upstream: Option<Upstream>,
     pub progress: PushProgress,
     /// Roots in the shared store that cover every shared chunk of `head` and of the working set.

@@ -376,7 +376,8 @@ impl Workspace {
             self.state.branch.head = nodes.put_object(&self.head, &[])?;
         }
         if self.is_working_set_changed {
-            self.working_set.assign_edits_id(|| self.stores.file_system.generate_nonce().to_le_bytes());
+            self.working_set
+                .assign_edits_id(|| self.stores.file_system.generate_nonce().to_le_bytes());
             let is_empty = !self.working_set.is_dirty()
                 && self.working_set.local_tables.is_empty()
                 && self.working_set.local_bases.is_empty();

@@ -39,7 +39,7 @@ pub(crate) fn create_clone(
     let options = connections.get_options();
     let url: RemoteUrl = url.parse()?;
     let branch_name = request.branch.unwrap_or(DEFAULT_BRANCH).to_owned();
-    let upstream = Upstream { remote: DEFAULT_REMOTE.to_owned(), branch: branch_name.clone() };
+    let upstream = Upstream::new(DEFAULT_REMOTE, &branch_name);
     let client = open_client(url.clone(), options, None)?;
     let mut remote = RemoteBranch { client, upstream, database_id: None, identity: None };
     let newest = remote.find_newest_version().map_err(|error| match error {

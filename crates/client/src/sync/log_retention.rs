@@ -1,14 +1,33 @@
-//! Keeps a pull from shortening the clone's log, from which `push --recover` delivers lost commits.
+//! Keeps a download from shortening the clone's log, from which `push --recover` delivers lost commits.
 //!
-//! A pull gives the clone the log of its store's mirror. That starts again with each download, so the
-//! clone adds the older entries from the state that it has pinned.
+//! A clone takes the log of its store's mirror. That starts again with each download, so the clone adds
+//! the older entries from the state that it has pinned.
 
 use anabranch_history::Branch;
+use anabranch_mirror::{MAX_GAP_COMMIT_COUNT, Mirror, Mirrors};
 use anabranch_store::ChunkStore;
 
 use super::exchange::{Exchange, StepResult};
 use super::round_trip::FetchedMirror;
+use crate::Result;
 use crate::storage::Workspace;
+
+impl Workspace {
+    /// Returns `mirror`, which is one of `mirrors`, with the published entries that only the current
+    /// branch holds.
+    pub(crate) fn continue_own_log(&self, mirrors: &Mirrors, mirror: Mirror) -> Result<Mirror> {
+        let Some(pinned) = find_longer_log(self, &mirror.branch) else { return Ok(mirror) };
+        Ok(mirrors
+            .continue_pinned_log(&mirror.branch, &pinned, get_max_gap(self))?
+            .unwrap_or(mirror))
+    }
+}
+
+/// Returns the most missed commits that the clone downloads in order to continue its log. One that has
+/// pushed may hold the only copy of its own commits after a restore.
+fn get_max_gap(workspace: &Workspace) -> u64 {
+    if workspace.state.push_count > 0 { u64::MAX } else { MAX_GAP_COMMIT_COUNT }
+}
 
 /// Gives the mirror of `fetched` the published entries that only the clone holds. Returns whether it
 /// has released the lock, so that the branch can have new commits.
@@ -23,8 +42,13 @@ pub(super) fn retain_own_log(
     if fetched.guard.is_none() {
         fetched.guard = Some(exchange.update.stores.shared.begin_write()?);
     }
+    let max_gap = get_max_gap(exchange.update);
     let continued = exchange.call_remote(|remote, stores| {
-        Ok(remote.open_mirrors(stores)?.continue_pinned_log(&fetched.mirror.branch, &pinned)?)
+        Ok(remote.open_mirrors(stores)?.continue_pinned_log(
+            &fetched.mirror.branch,
+            &pinned,
+            max_gap,
+        )?)
     })?;
     if let Some(mirror) = continued {
         fetched.mirror = mirror;

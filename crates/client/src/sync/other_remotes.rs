@@ -134,7 +134,7 @@ fn list_unsettled_remotes(
     let Workspace { stores, state, .. } = workspace;
     let configs = state.remotes.iter().filter(|(_, it)| it.unsettled_branches.contains(name));
     let open_branch = |(remote_name, _): (&String, _)| {
-        let upstream = Upstream { remote: remote_name.clone(), branch: name.to_owned() };
+        let upstream = Upstream::new(remote_name, name);
         let mut remote = connections.get_anonymous_branch(stores, state, upstream)?;
         remote.identity = Some(create_identity(workspace, remote_name)?);
         Ok(remote)

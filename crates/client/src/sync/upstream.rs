@@ -5,17 +5,17 @@
 //! branch, a second remote, and a remote that was restored from an older backup.
 
 mod branch_creation;
-
-use std::collections::HashSet;
+mod branch_identity;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{EntryReference, HistoryError, Parent};
-use anabranch_mirror::{Downloader, MissingHistory, RemoteLog};
+use anabranch_mirror::{Downloader, MissingHistory};
 use anabranch_protocol::{DEFAULT_BRANCH, PushStatus, SyncReply, SyncRequest};
 use anabranch_table::SchemaVersion;
 use anabranch_tree::{Direction, Tree};
 
 use self::branch_creation::create_remote_branch;
+use self::branch_identity::{require_own_commits, require_same_id};
 use super::exchange::{Exchange, StepResult};
 use super::grafts::{
     create_grafts, find_backup_end, find_common_entry, find_held_common_entry,
@@ -60,6 +60,8 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
         }
         reply => reply,
     })?;
+    let is_identified =
+        attachment != Attachment::Recover || require_same_id(exchange, reply.branch_id)?;
     let (mut missing, mut is_grafted) = (MissingHistory::default(), false);
     let index = loop {
         match find_common_index(exchange, reply.tip) {
@@ -83,8 +85,8 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
             result => result?,
         }
     };
-    if attachment == Attachment::Recover && !is_grafted {
-        require_same_branch(exchange, index)?;
+    if !is_identified && !is_grafted {
+        require_own_commits(exchange, index)?;
     }
     let version = SchemaVersion(reply.chain.len() as u32);
     if !is_grafted {
@@ -113,98 +115,10 @@ pub(super) fn attach_upstream(exchange: &mut Exchange, attachment: Attachment) -
     if is_grafted && index == state.published.index {
         progress.set_acknowledging_entry(reply.tip);
     }
+    exchange.remote.upstream.branch_id = reply.branch_id;
     (state.upstream, state.progress) = (Some(exchange.remote.upstream.clone()), progress);
     exchange.remote.record_contact(exchange.update);
     Ok(reply.tip.index == 0)
-}
-
-/// Fails if the backup may have another branch under the name of the lost one: both have entries of their
-/// own, but the last common one, at `common_index`, may be inherited from another branch.
-fn require_same_branch(exchange: &mut Exchange, common_index: u64) -> Result<()> {
-    let (log, state) = (exchange.remote.to_log(), &exchange.update.state.branch);
-    let name = &log.branch_name;
-    if name == DEFAULT_BRANCH || state.upstream.as_ref() != Some(&exchange.remote.upstream) {
-        return Ok(());
-    }
-    let branches = log.client.get_database_status()?.branches;
-    let find_branch = |name: &str| branches.iter().find(|branch| branch.name == name);
-    let is_shared = |other: &str, index: u64| -> Result<bool> {
-        let other_log = RemoteLog { branch_name: other.to_owned(), ..log.clone() };
-        Ok(find_branch(other).is_some_and(|branch| index <= branch.tip.index)
-            && log.fetch_entry_reference(index)? == other_log.fetch_entry_reference(index)?)
-    };
-    let is_inherited = |index| is_shared(DEFAULT_BRANCH, index);
-    let mut indexes = find_branch(name).into_iter().flat_map(|it| &it.resumption_indexes).copied();
-    // The index before the end of the backup is the start of its branch, or an earlier restore.
-    let (backup_end, start_index) = (indexes.next_back(), indexes.next_back());
-    let Some(backup_end) = backup_end.filter(|index| *index > common_index) else { return Ok(()) };
-    // The lost branch has received the later pulled entries only as copies from this clone.
-    let last_native_index = state.progress.common_index;
-    let mut has_source = is_inherited(common_index)?
-        || (last_native_index < common_index && Some(common_index) <= start_index);
-    for other in branches.iter().filter(|it| it.name != *name && Some(common_index) <= start_index)
-    {
-        has_source = has_source || is_shared(&other.name, common_index)?;
-    }
-    if !has_source || is_inherited(backup_end)? {
-        return Ok(());
-    }
-    let nodes = exchange.update.stores.get_nodes();
-    let acknowledging_entry = state.progress.get_acknowledging_entry();
-    let inherited_index =
-        match last_native_index < state.published.index && acknowledging_entry.is_some() {
-            true => state.published.index,
-            false => common_index,
-        };
-    let lost_entry = match inherited_index < state.published.index {
-        true => exchange.update.get_head().find_entry_reference(nodes, common_index + 1)?,
-        // The clone has pulled no entry of the branch.
-        false => acknowledging_entry,
-    };
-    let Some(lost_entry) = lost_entry else { return Ok(()) };
-    // After an earlier restore, another clone can have recovered that entry, or only the commits.
-    let mut lost = vec![Parent::Entry(lost_entry)];
-    // Both branches can have inherited commits that the clone has pushed but not pulled. Their source
-    // can be a deleted branch.
-    let mut inherited_ids = HashSet::new();
-    if let Some(last_index) = start_index.filter(|index| *index > common_index) {
-        let mut index = common_index + 1;
-        while index <= last_index {
-            for entry in log.client.get_entries(name, index..=last_index)? {
-                inherited_ids.extend(entry.commits.iter().map(|accepted| accepted.commit.id()));
-                index += 1;
-            }
-        }
-    }
-    let indexes = inherited_index + 1..=u64::MAX;
-    for entry in exchange.update.get_head().read_entries(nodes, indexes, Direction::Forward)? {
-        let commits = entry?.commits;
-        // A header follows commits that were copied from another log, which any branch can have.
-        let copied_count =
-            commits.iter().rposition(|it| it.commit.is_header()).map_or(0, |it| it + 1);
-        if let Some(accepted) =
-            commits[copied_count..].iter().find(|it| !inherited_ids.contains(&it.commit.id()))
-        {
-            lost.push(accepted.commit.to_parent());
-            break;
-        }
-    }
-    if !exchange.remote.settle_commits(&lost)?.is_empty() {
-        return Ok(());
-    }
-    Err(Error::refuse_with_hint(
-        ErrorCode::Usage,
-        format!(
-            "the remote's branch {name:?} may be another branch of that name: it shares only older \
-             commits with this one"
-        ),
-        format!(
-            "run `anabranch switch -c NEW_NAME`, or discard the remote's branch with `anabranch remote \
-             delete-branch {name}`; then repeat the command; if both branches belong together, \
-             continue with `anabranch branch -D {name}`, `anabranch switch {name}` and `anabranch \
-             merge NEW_NAME`"
-        ),
-    ))
 }
 
 /// A downloaded log lacks the trees of bulk commits. This collects those of the last entries that the

@@ -275,7 +275,7 @@ fn require_reproducible_on_main(
     let Workspace { stores, state, .. } = workspace;
     let upstream = state.branch.upstream.as_ref().filter(|_| state.branch_name != DEFAULT_BRANCH);
     let Some(Upstream { remote, .. }) = upstream else { return Ok(()) };
-    let main = Upstream { remote: remote.clone(), branch: DEFAULT_BRANCH.into() };
+    let main = Upstream::new(remote, DEFAULT_BRANCH);
     let fetch_migrations = || -> Result<_> {
         let connections = create_short_timeout_connections(storage);
         let main = connections.get_anonymous_branch(stores, state, main)?;

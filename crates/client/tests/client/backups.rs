@@ -967,7 +967,7 @@ fn branch_that_is_recovered_after_a_retirement_gets_no_later_commit_of_main() {
 }
 
 #[test]
-fn unpulled_branch_is_recovered_under_a_new_name_if_the_backup_has_none_of_its_commits() {
+fn unpulled_branch_without_a_commit_in_the_backup_is_recovered_in_place_only_if_it_is_the_same() {
     let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
     for (is_same_branch, has_commit_of_main) in [(false, false), (true, false), (false, true)] {
         let mut remote = Remote::start_tracker();
@@ -990,18 +990,16 @@ fn unpulled_branch_is_recovered_under_a_new_name_if_the_backup_has_none_of_its_c
             clone.push(PushOptions::default()).unwrap();
         }
         restore_backup(&mut remote, &mut [&mut clone]);
+        if is_same_branch {
+            clone.push(RECOVER).unwrap();
+            assert_eq!(clone.query_at("origin/task", query), "2|0");
+            continue;
+        }
         assert_fails(clone.push(RECOVER), ErrorCode::Usage);
         clone.create_branch("renamed", None, true).unwrap();
         clone.push(RECOVER).unwrap();
         assert_eq!(clone.query_at("origin/renamed", query), "2|2");
         assert_eq!(clone.query_at("origin/task", query), "0|0");
-        if is_same_branch {
-            clone.delete_branch("task", true).unwrap();
-            clone.switch_branch("task").unwrap();
-            clone.merge("renamed", ConflictPolicy::Stop).unwrap();
-            clone.sync();
-            assert_eq!(clone.query_at("origin/task", query), "2|0");
-        }
     }
 }
 
@@ -1077,4 +1075,26 @@ fn lost_branch_is_not_merged_with_a_deleted_one_that_started_from_the_same_branc
     clone.push(RECOVER).unwrap();
     let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
     assert_eq!(clone.query_at("origin/task", query), "3|2");
+}
+
+#[test]
+fn reset_to_a_downloaded_revision_keeps_the_log_and_the_bulk_trees_of_its_clone() {
+    for revision in ["origin/main", "origin/main~1"] {
+        let mut remote = Remote::start_tracker();
+        back_up(&remote);
+        let mut clone = remote.create_clone("clone");
+        clone.commit_sql(&format_event_insert(11_000));
+        push_long_history(&clone, 1);
+        clone.create_branch("task", None, true).unwrap();
+        clone.migrate_to(2);
+        clone.push(SWITCH).unwrap();
+        clone.sync();
+        clone.collect_garbage(false).unwrap();
+        clone.switch_branch("main").unwrap();
+        clone.reset(revision, anabranch_client::ResetMode::Hard).unwrap();
+        let root = clone.get_root();
+        restore_backup(&mut remote, &mut [&mut clone]);
+        assert_eq!(clone.push(RECOVER).unwrap().recovery_branch, None, "{revision}");
+        assert_eq!(remote.create_clone("new").get_root(), root);
+    }
 }

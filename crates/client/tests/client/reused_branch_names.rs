@@ -1,8 +1,8 @@
 //! A backup can hold a deleted branch whose name a lost branch has reused.
 
-use anabranch_client::{ConflictPolicy, ErrorCode, PushOptions};
+use anabranch_client::{CloneRequest, ConflictPolicy, ErrorCode, PushOptions};
 
-use crate::backups::{RECOVER, back_up, restore_backup};
+use crate::backups::{RECOVER, back_up, push_long_history, restore_backup};
 use crate::support::{Remote, assert_fails};
 
 const INCREMENT: &str = "UPDATE issues SET view_count = view_count + 1 WHERE id = 'a'";
@@ -81,4 +81,76 @@ fn lost_branch_is_not_merged_with_a_deleted_one_that_has_merged_the_same_commit_
     clone.push(RECOVER).unwrap();
     let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
     assert_eq!(clone.query_at("origin/task", query), "2|2");
+}
+
+#[test]
+fn clone_with_a_short_log_does_not_recover_into_or_fork_from_a_deleted_branch() {
+    let mut remote = Remote::start_tracker();
+    let [discarded, author] = ["discarded", "author"].map(|name| remote.create_clone(name));
+    discarded.create_branch("task", None, true).unwrap();
+    discarded.commit_sql("DELETE FROM events");
+    discarded.sync();
+    back_up(&remote);
+    remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+    author.create_branch("task", None, true).unwrap();
+    push_long_history(&author, 1);
+    let request = CloneRequest { branch: Some("task"), ..CloneRequest::default() };
+    let (mut cloned, mut switched) =
+        (remote.create_clone_with("cloned", request), remote.create_clone("switched"));
+    switched.switch_branch("task").unwrap();
+    restore_backup(&mut remote, &mut [&mut cloned, &mut switched]);
+    for clone in [&cloned, &switched] {
+        assert_fails(clone.push(RECOVER), ErrorCode::Usage);
+        clone.create_branch("renamed", None, true).unwrap();
+        assert_fails(clone.push(RECOVER), ErrorCode::HistoryMismatch);
+        assert_eq!(clone.query("SELECT count(*) FROM events"), "2");
+        assert_eq!(clone.query_at("origin/task", "SELECT count(*) FROM comments"), "0");
+    }
+}
+
+#[test]
+fn recovered_branch_keeps_its_id_and_a_branch_from_after_the_restore_has_another() {
+    for is_name_taken in [false, true] {
+        let mut remote = Remote::start_tracker();
+        back_up(&remote);
+        let mut clones = ["first", "second"].map(|name| remote.create_clone(name));
+        for clone in &clones {
+            clone.create_branch("task", None, true).unwrap();
+            clone.commit_sql(INCREMENT);
+            clone.push(PushOptions::default()).unwrap();
+        }
+        restore_backup(&mut remote, &mut clones.each_mut());
+        let other = remote.create_clone("other");
+        if is_name_taken {
+            other.create_branch("task", None, true).unwrap();
+            other.commit_sql("DELETE FROM events");
+            other.sync();
+            assert_fails(clones[0].push(RECOVER), ErrorCode::Usage);
+            remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+        }
+        clones.iter().for_each(|clone| _ = clone.push(RECOVER).unwrap());
+        let query = "SELECT sum(view_count), (SELECT count(*) FROM events) FROM issues";
+        assert_eq!(clones[0].query_at("origin/task", query), "2|2");
+    }
+}
+
+#[test]
+fn clone_that_continues_on_a_recreated_branch_takes_its_id() {
+    let mut remote = Remote::start_tracker();
+    let [discarded, mut clone] = ["discarded", "clone"].map(|name| remote.create_clone(name));
+    for clone in [&discarded, &clone] {
+        clone.create_branch("task", None, true).unwrap();
+        clone.sync();
+    }
+    discarded.commit_sql("DELETE FROM events");
+    discarded.sync();
+    back_up(&remote);
+    remote.cluster.create_client("tracker").delete_branch("task").unwrap();
+    let creator = remote.create_clone("creator");
+    creator.create_branch("task", None, true).unwrap();
+    creator.sync();
+    clone.commit_sql(INCREMENT);
+    clone.sync();
+    restore_backup(&mut remote, &mut [&mut clone]);
+    assert_fails(clone.push(RECOVER), ErrorCode::Usage);
 }

@@ -76,7 +76,8 @@ impl CommitContent {
         let (uncommitted, commits): (Vec<&ReplacedCommit>, Vec<_>) =
             self.replaced_commits.iter().partition(|it| it.is_uncommitted());
         // The writes of a squash can equal those of one original if the others cancel out.
-        let is_exact = commits.iter().filter_map(|it| it.writes_digest).all(|it| Some(it) == digest);
+        let is_exact =
+            commits.iter().filter_map(|it| it.writes_digest).all(|it| Some(it) == digest);
         let classify = |original: &ReplacedCommit| match original.writes_digest {
             None => Replacement::Retraction,
             Some(_) if is_exact && !original.is_uncommitted() => Replacement::Exact,

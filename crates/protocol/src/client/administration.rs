@@ -8,8 +8,8 @@ use anabranch_table::SchemaVersion;
 
 use super::{RemoteClient, Result, Target};
 use crate::{
-    BackupLease, Change, CloneRecord, ClusterStatus, DatabaseId, DatabaseStatus, Fence, NodeStatus,
-    Request, Role, TokenRecord, compute_token_hash, generate_token,
+    BackupLease, BranchId, Change, CloneRecord, ClusterStatus, DatabaseId, DatabaseStatus, Fence,
+    NodeStatus, Request, Role, TokenRecord, compute_token_hash, generate_token,
 };
 
 impl RemoteClient {
@@ -27,8 +27,20 @@ impl RemoteClient {
     /// Creates `branch` with the log of `source` up to `entry`. Succeeds without effect if `branch`
     /// exists and has `entry`. The default `entry` gives an empty branch.
     pub fn create_branch(&self, branch: &str, source: &str, entry: EntryReference) -> Result<()> {
-        let path = self.create_path(branch)?;
-        self.make_change(Change::CreateBranch { path, source: source.to_owned(), entry })
+        self.create_branch_with_id(branch, source, entry, None)
+    }
+
+    /// Like [`Self::create_branch`]. With an `id`, the branch is the one that a restore has lost.
+    pub fn create_branch_with_id(
+        &self,
+        branch: &str,
+        source: &str,
+        entry: EntryReference,
+        id: Option<BranchId>,
+    ) -> Result<()> {
+        let (path, id) =
+            (self.create_path(branch)?, id.unwrap_or_else(|| BranchId(rand::random())));
+        self.make_change(Change::CreateBranch { path, source: source.to_owned(), entry, id })
     }
 
     /// Deletes `branch` if it exists. The default branch cannot be deleted.

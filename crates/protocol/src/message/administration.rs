@@ -123,6 +123,8 @@ pub struct UpgradeStatus {
 pub struct BranchStatus {
     /// The branch's name.
     pub name: String,
+    /// Its ID.
+    pub id: Option<super::BranchId>,
     /// Its last entry.
     pub tip: EntryReference,
     /// The number of users' commits in its log.

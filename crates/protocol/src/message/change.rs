@@ -55,7 +55,7 @@ pub enum Change {
     /// Deletes `database` if its ID is `id`.
     DeleteDatabase { database: String, id: DatabaseId },
     /// Creates a branch whose log is that of `source` up to `entry`.
-    CreateBranch { path: BranchPath, source: String, entry: EntryReference },
+    CreateBranch { path: BranchPath, source: String, entry: EntryReference, id: super::BranchId },
     /// Deletes a branch if it exists.
     DeleteBranch { path: BranchPath },
     /// Makes `database` refuse or accept pushes, upgrades and retirements.

@@ -25,6 +25,11 @@ define_hash_type! {
     CloneId
 }
 
+/// The random ID of a branch, which tells it from an earlier one of its name. A restore and a recovery
+/// keep it. The default branch has none, and neither have the branches of releases up to 0.2.0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchId(pub [u8; 8]);
+
 /// Names chunks that one node keeps while a client downloads them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LeaseId(pub u64);
@@ -136,6 +141,8 @@ pub struct PullRequest {
 pub struct SyncReply {
     /// The database's ID.
     pub database_id: DatabaseId,
+    /// The branch's ID.
+    pub branch_id: Option<BranchId>,
     /// The status of the push, if the request had commits.
     pub push_status: Option<PushStatus>,
     /// If late commits were accepted, descriptions of the first rows that `ON DUPLICATE COLLAPSE`

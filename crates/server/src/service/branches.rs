@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference, History, HistoryError};
-use anabranch_protocol::{BranchPath, DEFAULT_BRANCH, DatabaseId, validate_database_name};
+use anabranch_protocol::{
+    BranchId, BranchPath, DEFAULT_BRANCH, DatabaseId, validate_database_name,
+};
 use anabranch_tree::Direction;
 
 use super::fence::FencedChange;
@@ -78,6 +80,7 @@ impl BranchHandler {
         path: BranchPath,
         source: String,
         entry: EntryReference,
+        id: BranchId,
     ) -> Result<()> {
         validate_branch_name(&path.branch)?;
         self.cluster.get_leadership()?;
@@ -111,8 +114,8 @@ impl BranchHandler {
             }
             round.state.insert_log(&path, log)?;
             let source = source_path.branch;
-            round.add_applied(Command::CreateBranch { path, source, entry_index });
-            Ok(())
+            round.add_applied(Command::CreateBranch { path: path.clone(), source, entry_index });
+            round.execute_command(Command::SetBranchId { path, id })
         };
         attempt.submit_change(change).await
     }

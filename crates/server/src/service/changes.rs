@@ -78,9 +78,10 @@ impl ClientService {
             C::SetFrozen { database, is_frozen } => {
                 branches.set_frozen(attempt, database, is_frozen).await
             }
-            C::CreateBranch { path, source, entry } => {
+            C::CreateBranch { path, source, entry, id } => {
                 let (branches, attempt) = (Arc::clone(branches), attempt.clone());
-                tokio::spawn(branches.create_branch(attempt, state, path, source, entry)).await?
+                tokio::spawn(branches.create_branch(attempt, state, path, source, entry, id))
+                    .await?
             }
             C::DeleteBranch { path } => branches.delete_branch(attempt, path).await,
             C::RestoreDatabase { database, root } => {

@@ -224,6 +224,7 @@ impl SyncHandler {
                 handler.storage.history.list_copied_versions(&log.branch, pulled_versions)?;
             Ok(encode_reply(&SyncReply {
                 database_id: state.get_database(&scope.path.database)?.id,
+                branch_id: log.branch_id,
                 push_status,
                 dropped_rows: dropped_rows.transpose()?.unwrap_or_default(),
                 tip,

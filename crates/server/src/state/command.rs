@@ -9,7 +9,9 @@ use std::sync::Arc;
 use anabranch_base::{DecodeError, Record, decode_prefix};
 use anabranch_history::{Branch, Entry, History, StoredWriteIndex, run_both};
 use anabranch_migrate::MigrationRun;
-use anabranch_protocol::{BranchPath, CloneId, DEFAULT_BRANCH, DatabaseId, TokenHash, TokenRecord};
+use anabranch_protocol::{
+    BranchId, BranchPath, CloneId, DEFAULT_BRANCH, DatabaseId, TokenHash, TokenRecord,
+};
 use anabranch_store::ChunkHash;
 use anabranch_tree::Tree;
 use bytes::Bytes;
@@ -96,6 +98,11 @@ pub(crate) enum Command {
         database: String,
     },
     SetRecoveryCount(u64),
+    /// Follows each `CreateBranch`, except those of releases up to 0.2.0.
+    SetBranchId {
+        path: BranchPath,
+        id: BranchId,
+    },
 }
 
 /// Log entries that are serialized as their records, which the leader has encoded already.
@@ -136,6 +143,7 @@ impl Command {
             Self::AppendEntries { path, .. }
             | Self::SwitchVersion { path, .. }
             | Self::CreateBranch { path, .. }
+            | Self::SetBranchId { path, .. }
             | Self::DeleteBranch { path } => Some(&path.database),
             Self::RestoreDatabase { database, .. }
             | Self::SetFrozen { database, .. }
@@ -248,6 +256,7 @@ impl State {
                 let log = self.get_log(&source)?.fork(history, *entry_index)?;
                 self.insert_log(path, log)?;
             }
+            Command::SetBranchId { path, id } => self.get_log_mut(path)?.branch_id = Some(*id),
             Command::DeleteBranch { path } => {
                 self.get_database_mut(&path.database)?.branches.remove(&path.branch);
                 self.set_upgrade(path, None);

@@ -18,7 +18,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use anabranch_base::ErrorCode;
 use anabranch_history::{Branch, EntryReference, History, StoredWriteIndex, WriteIndex};
 use anabranch_migrate::MigrationFile;
-use anabranch_protocol::{BranchPath, DatabaseId, ExpectedHistory, TokenHash, UpgradeFailure};
+use anabranch_protocol::{
+    BranchId, BranchPath, DatabaseId, ExpectedHistory, TokenHash, UpgradeFailure,
+};
 use anabranch_table::ChainHash;
 use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
@@ -64,6 +66,7 @@ pub(crate) struct BranchLogId(u64);
 #[derive(Clone)]
 pub(crate) struct BranchLog {
     pub id: BranchLogId,
+    pub branch_id: Option<BranchId>,
     pub branch: Branch,
     pub index: WriteIndex,
     /// See [`anabranch_protocol::BranchStatus::resumption_indexes`].
@@ -98,6 +101,7 @@ impl BranchLog {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         Self {
             id: BranchLogId(NEXT_ID.fetch_add(1, Ordering::Relaxed)),
+            branch_id: None,
             branch,
             index: stored_index.into(),
             resumption_indexes: Vec::new(),

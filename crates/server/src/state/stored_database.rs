@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anabranch_base::{DecodeError, ErrorCode, Record};
 use anabranch_history::{Branch, IndexPartition, StoredWriteIndex, WriteIndex};
-use anabranch_protocol::DatabaseId;
+use anabranch_protocol::{BranchId, DatabaseId};
 use anabranch_store::{Chunk, ChunkHash};
 use anabranch_tree::{LayeredTree, NodeStore, VisitTrees};
 use serde::{Deserialize, Serialize};
@@ -29,10 +29,21 @@ type DatabaseVersion1 = StoredDatabase<(Branch, IndexPartition)>;
 type DatabaseVersion2 = StoredDatabase<(Branch, StoredWriteIndex)>;
 
 #[derive(Serialize, Deserialize)]
-struct StoredBranch {
+struct StoredBranch<Id = Option<BranchId>> {
     branch: Branch,
     index: StoredWriteIndex,
     resumption_indexes: Vec<u64>,
+    id: Id,
+}
+
+/// Format version 1, which has no ID.
+type BranchVersion1 = StoredBranch<()>;
+
+impl<Id> StoredBranch<Id> {
+    fn into_log(self) -> BranchLog {
+        let resumption_indexes = self.resumption_indexes;
+        BranchLog { resumption_indexes, ..BranchLog::new(self.branch, self.index) }
+    }
 }
 
 impl Record for StoredDatabase {
@@ -51,6 +62,11 @@ impl Record for DatabaseVersion1 {
 }
 
 impl Record for StoredBranch {
+    const NAME: &'static str = "branch of a database";
+    const FORMAT_VERSION: u8 = 2;
+}
+
+impl Record for BranchVersion1 {
     const NAME: &'static str = "branch of a database";
     const FORMAT_VERSION: u8 = 1;
 }
@@ -71,7 +87,7 @@ impl<Index: VisitTrees> VisitTrees for StoredDatabase<(Branch, Index)> {
     }
 }
 
-impl VisitTrees for StoredBranch {
+impl<Id> VisitTrees for StoredBranch<Id> {
     fn visit_trees(&self, visit: &mut dyn FnMut(&LayeredTree)) {
         self.branch.visit_trees(visit);
         self.index.visit_trees(visit);
@@ -103,9 +119,14 @@ impl ObjectReader<'_> {
             Some(2) => (self.decode_object::<DatabaseVersion2>(&chunk, |_| Vec::new())?)
                 .into_database(|(branch, index)| self.complete_index(branch, index)),
             _ => self.decode_object(&chunk, list_branch_objects)?.into_database(|hash| {
-                let StoredBranch { branch, index, resumption_indexes } =
-                    self.decode_object(&store.get_chunk(&hash)?, |_| Vec::new())?;
-                Ok(BranchLog { resumption_indexes, ..BranchLog::new(branch, index) })
+                let chunk = store.get_chunk(&hash)?;
+                if chunk.payload().first() == Some(&1) {
+                    return Ok(self
+                        .decode_object::<BranchVersion1>(&chunk, |_| Vec::new())?
+                        .into_log());
+                }
+                let stored: StoredBranch = self.decode_object(&chunk, |_| Vec::new())?;
+                Ok(BranchLog { branch_id: stored.id, ..stored.into_log() })
             }),
         }
     }
@@ -165,7 +186,7 @@ impl Database {
             let index = log.index.flush(nodes)?;
             flushed.push((log.id, index.clone()));
             let (branch, resumption_indexes) = (log.branch.clone(), log.resumption_indexes.clone());
-            let stored = StoredBranch { branch, index, resumption_indexes };
+            let stored = StoredBranch { branch, index, resumption_indexes, id: log.branch_id };
             branches.insert(name.clone(), nodes.put_object(&stored, &[])?);
         }
         let (id, is_frozen, clones) = (self.id, self.is_frozen, self.clones.clone());

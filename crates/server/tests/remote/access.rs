@@ -54,6 +54,7 @@ pub fn list_requests(clone: &TestClone) -> Vec<(Role, Request)> {
         R::Change(
             Fence::default(),
             Change::CreateBranch {
+                id: anabranch_protocol::BranchId([1; 8]),
                 path: path(),
                 source: DEFAULT_BRANCH.into(),
                 entry: EntryReference::default(),

@@ -83,9 +83,17 @@ fn no_change_undoes_a_later_one_of_its_subject() {
         assert_eq!(deliver_attempt(&cluster, &attempt), SUPERSEDED, "{delayed:?}");
     };
     let (path, entry) = (create_path("task"), clone.branch.get_tip());
-    check(Change::CreateBranch { path, source: DEFAULT_BRANCH.into(), entry }, &|| {
-        client.delete_branch("task").unwrap();
-    });
+    check(
+        Change::CreateBranch {
+            path,
+            source: DEFAULT_BRANCH.into(),
+            entry,
+            id: anabranch_protocol::BranchId([1; 8]),
+        },
+        &|| {
+            client.delete_branch("task").unwrap();
+        },
+    );
     check(create_upgrade(&clone, ExpectedHistory::default()), &|| {
         client.cancel_upgrade(DEFAULT_BRANCH).unwrap();
     });

@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # Promise (operations.md#backups): `push --recover` fails if the backup has another branch under the name of the lost one.
-# It merges the two, so the discarded DELETE returns, if the clone had pushed but not pulled their deleted source.
-# Cause (probable): the deleted branch has the source's commit as a copy after its start, and the lost branch pushed that commit without a
-# header, so require_same_branch takes it for the first commit of the lost branch.
+# That also holds if the clone had pushed but not pulled their deleted source.
 # CONTROL=1 pulls the source.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (1)" a b

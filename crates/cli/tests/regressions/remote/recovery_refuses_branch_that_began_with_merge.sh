@@ -1,6 +1,5 @@
 #!/usr/bin/env bash
-# `push --recover` recovers a branch whose name was never reused. It now fails if the backup has only a merge of `main` on that branch.
-# Cause (43beea9c): copied commits no longer identify a branch. The hint works.
+# `push --recover` recovers a branch whose name was never reused. That also holds if the backup has only a merge of `main` on that branch.
 # CONTROL=1 commits on the branch before the backup.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "INSERT INTO t VALUES (1)" a b

@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # The repair of a damaged row does not shorten the log that the clone can recover.
-# Promise: operations.md#backups; only a new clone, or one that has skipped more than 50,000 commits, lacks the commits after the backup.
-# Likely cause: the repair replaces the clone's pinned state by a downloaded one, so retain_own_log finds no longer log.
 # CONTROL=1 leaves out the damage.
 . "$(dirname "$0")/../common.sh"
 create_marker_database a

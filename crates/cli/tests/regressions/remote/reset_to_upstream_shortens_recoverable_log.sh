@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # `reset --hard origin/main` does not shorten the log that main can recover.
-# Promise: operations.md#backups; only a new clone, or one that has skipped more than 50,000 commits, lacks the commits after the backup.
-# Cause: only a pull calls retain_own_log (client/src/sync/log_retention.rs). reset_branch takes the log and the pins of the mirror, which
-# has 256 entries if a collection or a repair has removed the earlier one. CONTROL=1 resets to HEAD~1.
+# CONTROL=1 resets to HEAD~1.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" a
 run_command . backup "$cluster_url/a" backup

@@ -6,6 +6,7 @@ use anabranch_mirror::RemoteLog;
 use anabranch_protocol::{DEFAULT_BRANCH, SyncReply};
 
 use super::Attachment;
+use super::branch_identity::find_lost_id;
 use crate::pending::list_pending_commits;
 use crate::remote::RemoteBranch;
 use crate::storage::{BranchState, Stores};
@@ -30,8 +31,9 @@ pub(super) fn create_remote_branch(
     if name == DEFAULT_BRANCH {
         return remote.request_status(stores);
     }
+    let id = find_lost_id(state, &remote.upstream);
     let fork = |source: &str, entry| {
-        let result = client.create_branch(&name, source, entry);
+        let result = client.create_branch_with_id(&name, source, entry, id);
         result.map_err(|error| explain_failed_fork(error.into(), &name, source))
     };
     let upstream = state.upstream.as_ref().filter(|it| it.remote == remote.upstream.remote);
@@ -78,6 +80,10 @@ fn find_fork_point(
 ) -> Result<(String, EntryReference)> {
     let (nodes, log) = (stores.get_nodes(), remote.to_log());
     let mut branches = remote.client.get_database_status()?.branches;
+    // Another branch can have the name of the source by now.
+    let is_other = |id| state.upstream.as_ref().is_some_and(|it| it.differs_from(id));
+    let source =
+        source.filter(|name| !branches.iter().any(|it| it.name == *name && is_other(it.id)));
     branches.sort_by_key(|it| (Some(it.name.as_str()) != source, it.name != DEFAULT_BRANCH));
     let get_log = |name: &str| RemoteLog { branch_name: name.to_owned(), ..log.clone() };
     for branch in &branches {

@@ -97,9 +97,10 @@ impl RepetitionFinder {
             }
         }
         // Two commits together never have exactly the writes of one of them.
-        let repetition = repeated.iter().min_by_key(|(_, is_exact)| **is_exact).map(
-            |(&other, &is_exact)| Repetition { other, is_exact: is_exact && repeated.len() == 1 },
-        );
+        let repetition =
+            repeated.iter().min_by_key(|(_, is_exact)| **is_exact).map(|(&other, &is_exact)| {
+                Repetition { other, is_exact: is_exact && repeated.len() == 1 }
+            });
         for (id, replacement) in replacements.into_iter().filter(|_| repetition.is_none()) {
             self.replacements.entry(id).or_default().push((stamp.clone(), replacement));
         }

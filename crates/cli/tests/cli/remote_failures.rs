@@ -194,7 +194,7 @@ fn commands_refuse_missing_wrong_revoked_and_too_weak_tokens() {
 fn call_as_node(address: &str, credential: &str) -> Option<ErrorCode> {
     const READ_INDEX_REQUEST: &[u8] = &[2];
     let [credential_kind, request_kind, response_kind, refusal_kind] = [1, 2, 4, 6];
-    let mut bytes = b"ANBR\x03\x00\x01\x00".to_vec();
+    let mut bytes = b"ANBR\x04\x00\x01\x00".to_vec();
     for (kind, payload) in
         [(credential_kind, credential.as_bytes()), (request_kind, READ_INDEX_REQUEST)]
     {

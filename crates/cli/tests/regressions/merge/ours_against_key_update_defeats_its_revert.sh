@@ -8,6 +8,6 @@ commit_id=$(get_head_id a)
 commit_sql b "UPDATE items SET title = 'new'"
 try_command b sync --on-conflict ours
 sync_clones a
-[ "$(get_outcome a revert "$commit_id")" = ok ] || exit 0
+assert_one_of "$(get_outcome a revert "$commit_id")" ok
 sync_clones a
 assert_one_of "$(query_remote "SELECT owner, stock FROM items")" "ada,10"

@@ -11,7 +11,7 @@ push_sql b "UPDATE accounts SET balance = balance + 1000"
 update_id=$(get_head_id b)
 run_command a sync --on-conflict ours
 [ -n "${CONTROL:-}" ] || run_command b sync
-try_command b revert "$update_id" || exit 0
+assert_one_of "$(get_outcome b revert "$update_id")" ok
 run_command b sync
 commit_sql c "UPDATE accounts SET note = 'keep'"
 run_command c sync --on-conflict ours

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A commit is refused when it is made, or it can be delivered at the default limits.
+# A large commit can be delivered at the default limits.
 . "$(dirname "$0")/../common.sh"
 # Each table's change stays below 4 MiB, so the commit lists its rows instead of naming trees.
 table_count=$([ -n "${CONTROL:-}" ] && echo 10 || echo 28)
@@ -11,4 +11,4 @@ done
 create_database "$schema_sql" "" a
 outcome=$(get_outcome a sql "$rows_sql" --commit large 2>/dev/null)
 [ "$outcome" != ok ] || outcome="sync $(get_outcome a sync): $(query_remote "SELECT count(*) FROM t$table_count")"
-assert_one_of "$outcome" refused "sync ok: 1000"
+assert_one_of "$outcome" "sync ok: 1000"

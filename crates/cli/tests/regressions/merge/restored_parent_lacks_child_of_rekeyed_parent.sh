@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# When the delete of an issue loses, its watch returns although its other parent has a new key, or the merge stops.
+# When the delete of an issue loses, its watch returns although its other parent has a new key.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT);
   CREATE TABLE users (id INTEGER PRIMARY KEY, name TEXT);
@@ -10,5 +10,5 @@ push_sql a "DELETE FROM issues"
 [ -n "${CONTROL:-}" ] || push_sql a "UPDATE users SET id = 3"
 commit_sql b "UPDATE issues SET title = 'edited'"
 outcome=$(get_outcome b sync --on-conflict ours)
-[ "$outcome" != conflict ] || { echo "the merge stopped explicitly"; exit 0; }
+assert_one_of "$outcome" ok
 assert_one_of "$outcome: $(query_remote "SELECT issue FROM watches JOIN users ON id = watcher")" "ok: 1"

@@ -9,5 +9,5 @@ run_command b sql "UPDATE projects SET id = 3 - id WHERE id < 3" ${CONTROL:+--co
 commit_sql b "UPDATE issues SET id = 3 - id"
 commit_sql b "INSERT INTO members VALUES ('ada', 2); UPDATE projects SET budget = 7 WHERE name = 'web'"
 push_sql a "UPDATE issues SET title = 'first' WHERE id = 1"
-[ "$(get_outcome b sync --on-conflict theirs)" != conflict ] || exit 0
+assert_one_of "$(get_outcome b sync --on-conflict theirs)" ok
 assert_one_of "$(query_remote "SELECT budget, members.name FROM projects LEFT JOIN members ON project = id WHERE projects.name = 'web'")" "7,ada"

@@ -9,5 +9,5 @@ cp -r a.migrations b.migrations
 apply_migration b "CREATE TABLE guests (id INTEGER PRIMARY KEY, name TEXT)"
 commit_sql b "INSERT INTO guests SELECT id, name FROM users; DELETE FROM users"
 try_command b pull
-try_command b migrate abort || exit 0
+assert_one_of "$(get_outcome b migrate abort)" ok
 assert_one_of "$(query_rows b "SELECT name FROM users WHERE id = 2")" Samantha

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A primary key that an earlier migration file numbered is refused, or a late commit redirects no reference.
+# A late commit redirects no reference to a primary key that an earlier migration file numbered.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (name TEXT PRIMARY KEY)" "INSERT INTO users VALUES ('mia'), ('zoe')" a b
 outcome=$(try_migration a "ALTER TABLE users ADD number INTEGER;
@@ -13,4 +13,4 @@ if [ "$outcome" = ok ]; then
   commit_sql b "DELETE FROM users WHERE name = '$([ -n "${CONTROL:-}" ] && echo zoe || echo mia)'"
   outcome="$(deliver_commits b): $(query_remote "SELECT name FROM issues JOIN users ON number = owner")"
 fi
-assert_one_of "$outcome" refused "ok: mia" "conflict: mia"
+assert_one_of "$outcome" "ok: mia" "conflict: mia"

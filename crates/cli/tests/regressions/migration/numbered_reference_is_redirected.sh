@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A referenced column that an earlier migration file numbered is refused, or a late insert redirects no reference.
+# A late insert redirects no reference to a column that an earlier migration file numbered.
 . "$(dirname "$0")/../common.sh"
 create_database "CREATE TABLE users (name TEXT PRIMARY KEY)" "INSERT INTO users VALUES ('mia')" a b
 outcome=$(try_migration a "ALTER TABLE users ADD number INTEGER;
@@ -13,4 +13,4 @@ if [ "$outcome" = ok ]; then
   commit_sql b "INSERT INTO users VALUES ('$([ -n "${CONTROL:-}" ] && echo zoe || echo ada)')"
   outcome="$(deliver_commits b): $(query_remote "SELECT name FROM issues JOIN users ON number = owner")"
 fi
-assert_one_of "$outcome" refused "ok: mia" "conflict: mia"
+assert_one_of "$outcome" "ok: mia" "conflict: mia"

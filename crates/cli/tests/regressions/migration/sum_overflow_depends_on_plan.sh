@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A migration that the remote has published succeeds on the same rows in every clone, or it is refused.
+# A migration that the remote has published succeeds on the same rows in every clone.
 . "$(dirname "$0")/../common.sh"
 # The sum for product 50 fits in primary key order, and overflows in the order of the index offers_shop.
 last_amount=$([ -n "${CONTROL:-}" ] && echo 0 || echo 1)
@@ -21,4 +21,4 @@ if [ "$outcome" = ok ]; then
   "$binary" -C b migrate 2>&1 | tee migrate.log
   outcome="diverged_count=$(grep -c diverged migrate.log)"
 fi
-assert_one_of "$outcome" refused diverged_count=0
+assert_one_of "$outcome" diverged_count=0

@@ -8,4 +8,4 @@ create_local_database "CREATE TABLE issues (id INTEGER PRIMARY KEY, title TEXT)"
 query="SELECT title, root_hash, (SELECT count(*) FROM anabranch_history('issues', 1)) FROM issues, anabranch_status"
 expected=$(query_rows a "$query") revision=HEAD
 [ -n "${CONTROL:-}" ] || { commit_sql a "UPDATE issues SET title = 'new'"; revision=HEAD~1; }
-assert_one_of "$({ "$binary" -C a sql "$query" --as-of $revision --format csv || echo refused; } | tail -n 1)" "$expected" refused
+assert_one_of "$({ "$binary" -C a sql "$query" --as-of $revision --format csv || echo refused; } | tail -n 1)" "$expected"

@@ -10,4 +10,4 @@ create_local_database "CREATE TABLE tenants (id INTEGER PRIMARY KEY);
   "INSERT INTO tenants VALUES (1); INSERT INTO users VALUES (1, 7); INSERT INTO issues VALUES (5, 1, 7)"
 # SQLite and f550863 give "10,7".
 assert_one_of "$(get_outcome a sql "UPDATE tenants SET id = 10"): $(query_rows a "SELECT tenant, owner FROM issues")" \
-  "ok: 10,7" "ok: 10," "refused: 1,7"
+  "ok: 10,7" "ok: 10,"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A date function reads a time parameter as JDBC's setTimestamp sends it (untyped, offset +00), or the statement is refused.
+# A date function reads a time parameter as JDBC's setTimestamp sends it (untyped, offset +00).
 export PYTHONPATH=$(realpath "$(dirname "$0")") PYTHONDONTWRITEBYTECODE=1
 . "$(dirname "$0")/../common.sh"
 require_programs python3
@@ -15,5 +15,5 @@ result = wire_client.Connection().execute_statement(sys.argv[1], sys.argv[2:])
 print("refused" if result.sqlstate else result.rows[0][0])
 PYTHON
   ) || fail_setup "the client failed"
-  assert_one_of "$actual" 1 refused
+  assert_one_of "$actual" 1
 done

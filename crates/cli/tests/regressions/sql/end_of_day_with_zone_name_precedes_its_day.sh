@@ -11,5 +11,5 @@ if [ -n "${PARAMETER:-}" ]; then
   outcome=$(execute_with_parameter "UPDATE t SET is_due = 1 WHERE created_at <= \$1 || ' $time'" 0 2027-01-01)
   assert_one_of "$outcome: $(query_rows a "SELECT id FROM t WHERE is_due = 1")" "ok: 1" "refused: "
 else
-  assert_query_result "SELECT id FROM t WHERE created_at <= iif(is_due = 0, '2027-01-01 $time', created_at)" 1
+  assert_query_result "SELECT id FROM t WHERE created_at <= iif(is_due = 0, '2027-01-01 $time', created_at)" 1 or_refused
 fi

@@ -5,4 +5,4 @@ create_local_database "CREATE TABLE t (id INTEGER PRIMARY KEY, created_at TIMEST
 start_serve a
 column=created_at; [ -z "${CONTROL:-}" ] || column=note
 outcome=$(execute_with_parameter "UPDATE t SET note = nullif(\$1 || ' closed', $column)" 0 2027-01-01)
-assert_one_of "$outcome: $(query_rows a "SELECT note FROM t")" "ok: 2027-01-01 closed" 'refused: ""'
+assert_one_of "$outcome: $(query_rows a "SELECT note FROM t")" "ok: 2027-01-01 closed"

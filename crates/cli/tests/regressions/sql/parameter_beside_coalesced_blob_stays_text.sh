@@ -6,4 +6,4 @@ require_programs python3
 create_local_database "CREATE TABLE files (id INTEGER PRIMARY KEY, data BLOB)" "INSERT INTO files VALUES (1, X'41')"
 start_serve a
 outcome=$(execute_with_parameter "UPDATE files SET data = CAST(coalesce(data, '') || \$1 AS BLOB)" "$((${CONTROL:-0} * 17))" '\x00ff')
-assert_one_of "$outcome: $(query_rows a "SELECT hex(data) FROM files")" "ok: 4100FF" "refused: 41"
+assert_one_of "$outcome: $(query_rows a "SELECT hex(data) FROM files")" "ok: 4100FF"

@@ -39,4 +39,4 @@ else:
     print(messages[b"D"][6:].decode())
 PYTHON
 ) || fail_setup "the client failed"
-assert_one_of "$actual" 1767225600 refused
+assert_one_of "$actual" 1767225600

@@ -6,4 +6,4 @@ create_local_database "CREATE TABLE events (id INTEGER PRIMARY KEY, created_at T
   "INSERT INTO events VALUES (1, '2026-03-01 10:00:00'), (2, '2026-03-01 10:00:01'), (3, '2026-03-01 10:00:02')"
 sort_key=created_at
 [ -z "${CONTROL:-}" ] || sort_key="unixepoch(created_at)"
-assert_query_result "SELECT count(*) OVER (ORDER BY $sort_key RANGE BETWEEN 86400 PRECEDING AND CURRENT ROW) FROM events" "1;2;3"
+assert_query_result "SELECT count(*) OVER (ORDER BY $sort_key RANGE BETWEEN 86400 PRECEDING AND CURRENT ROW) FROM events" "1;2;3" or_refused

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The cells of a column whose name has a Windows line break, as a wrapped spreadsheet header has, are imported, or the file is refused.
+# The cells of a column whose name has a Windows line break, as a wrapped spreadsheet header has, are imported.
 . "$(dirname "$0")/../common.sh"
 require_programs sqlite3
 line_end='\r\n'
@@ -10,4 +10,4 @@ sqlite3 shop.db ".import --csv prices.csv prices" || fail_setup "sqlite3 failed"
 run_command . init a
 outcome=$(get_outcome a import --sqlite shop.db)
 assert_one_of "$outcome: $(query_rows a "WITH p(item, price) AS (SELECT * FROM prices) SELECT item, replace(price, char(10), ' ') FROM p")" \
-  "ok: bolt,12;nut,13" "refused: refused"
+  "ok: bolt,12;nut,13"

@@ -16,48 +16,23 @@ use crate::history::get_table;
 use crate::stamp::{Stamp, find_heads};
 use crate::{Origin, Result};
 
-fn list_origins(write: &DecodedWrite) -> impl Iterator<Item = &Origin> {
-    write.write.observed_base.iter().flat_map(|base| &base.origins)
-}
-
 impl RowMerger<'_> {
-    /// If a row that the author of one of `heads` saw underneath `row` now has another key,
-    /// returns the other rows of this version that it has become.
+    /// If the row that the author of one of `heads` saw underneath `row` now has another key, or another
+    /// row has its key, returns the other rows of this version that it has become.
     pub fn find_move(&self, row: &RowId, heads: &[&DecodedWrite]) -> Result<Option<Vec<RowId>>> {
         let mut moved_to: Option<Vec<RowId>> = None;
         for head in heads {
-            let first_position = head.stamp.ancestors.get_prefix();
-            for Origin { version, source, target, is_one_of_identical } in list_origins(head) {
-                let Some(mut targets) = self.find_targets(*version, source, first_position)? else {
-                    continue;
-                };
-                if targets.contains(target) {
-                    continue;
+            let origins = head.list_origins().into_group_map_by(|it| (it.version, &it.target));
+            for origins in origins.values() {
+                if let Some(targets) = self.find_move_of_sources(row, head, origins)? {
+                    moved_to.get_or_insert_default().extend(targets);
                 }
-                if targets.is_empty() && !is_one_of_identical {
-                    if head.is_bulk {
-                        let (version, source, row) = (*version, source.clone(), row.clone());
-                        self.observers.lock().insert(Observer { version, source, row });
-                    }
-                    continue;
-                }
-                if !self.is_migrated_into(head, *version, target, row)? {
-                    continue;
-                }
-                for version in (version.0 + 1..=self.version.0).map(SchemaVersion) {
-                    // The log has no relocations from before the upgrade to `version`.
-                    if first_position < self.branch.get_first_position(version) {
-                        self.branch.require_held_unless_retired(SchemaVersion(version.0 - 1))?;
-                    }
-                    for source in std::mem::take(&mut targets) {
-                        let next = self.find_targets(version, &source, first_position)?;
-                        targets.extend(next.unwrap_or_else(|| vec![source]));
-                    }
-                }
-                moved_to.get_or_insert_default().extend(targets);
             }
         }
-        if moved_to.is_none() && self.has_deletes_of_different_rows(row, heads)? {
+        if moved_to.is_none()
+            && !self.history.uses_guard()
+            && self.has_deletes_of_different_rows(row, heads)?
+        {
             return Ok(Some(Vec::new()));
         }
         if let Some(targets) = &mut moved_to {
@@ -69,18 +44,71 @@ impl RowMerger<'_> {
         Ok(moved_to)
     }
 
+    /// Like [`Self::find_move`], for those `origins` of `head` that have one target.
+    fn find_move_of_sources(
+        &self,
+        row: &RowId,
+        head: &DecodedWrite,
+        origins: &[&Origin],
+    ) -> Result<Option<Vec<RowId>>> {
+        let (Origin { version, target, .. }, first_position) =
+            (origins[0], head.stamp.ancestors.get_prefix());
+        let (mut targets, mut is_moved, mut remains) = (Vec::new(), false, false);
+        for Origin { source, is_one_of_identical, .. } in origins {
+            let found = self.find_targets(*version, source, first_position)?;
+            let Some(found) = found.filter(|it| !it.contains(target)) else {
+                remains |= !is_one_of_identical;
+                continue;
+            };
+            is_moved |= !found.is_empty() || *is_one_of_identical;
+            if found.is_empty() && head.is_bulk {
+                let (version, source, row) = (*version, source.clone(), row.clone());
+                self.observers.lock().insert(Observer { version, source, row });
+            }
+            targets.extend(found);
+        }
+        let mut is_replaced = false;
+        if self.history.uses_guard() {
+            // A row that collapses several is the same while one of its author's sources remains.
+            is_moved &= !remains;
+            if let Some(has_other_source) = self.has_other_source(head, origins)? {
+                (is_moved, is_replaced) = (has_other_source, has_other_source);
+            }
+        }
+        if !is_moved || !self.is_migrated_into(head, *version, target, row)? {
+            return Ok(None);
+        }
+        for version in (version.0 + 1..=self.version.0).map(SchemaVersion) {
+            // The log has no relocations from before the upgrade to `version`.
+            if first_position < self.branch.get_first_position(version) {
+                self.branch.require_held_unless_retired(SchemaVersion(version.0 - 1))?;
+            }
+            for source in std::mem::take(&mut targets) {
+                let next = self.find_targets(version, &source, first_position)?;
+                targets.extend(next.unwrap_or_else(|| vec![source]));
+            }
+        }
+        // A later migration can give a copy of the moved row the key that it had before.
+        let is_identical = origins.iter().any(|origin| origin.is_one_of_identical);
+        let has_returned = !is_replaced
+            && !is_identical
+            && targets.contains(row)
+            && self.has_same_base_row(row, head)?;
+        Ok((!has_returned).then_some(targets))
+    }
+
     /// Returns whether two of `heads` delete `row`, and each author had one of the identical rows underneath
     /// it that the other lacked. One key then stands for two rows, and only one of them would be deleted.
     fn has_deletes_of_different_rows(&self, row: &RowId, heads: &[&DecodedWrite]) -> Result<bool> {
         let deletes = heads.iter().copied().filter(|head| head.is_counted_delete());
-        let deletes = deletes.filter(|head| list_origins(head).next().is_some()).collect_vec();
+        let deletes = deletes.filter(|head| head.list_origins().next().is_some()).collect_vec();
         let [first, ..] = deletes[..] else { return Ok(false) };
-        if deletes.iter().all(|head| list_origins(head).eq(list_origins(first)))
+        if deletes.iter().all(|head| head.list_origins().eq(first.list_origins()))
             || self.history.get_base_row(self.branch, self.version, row)?.is_none()
         {
             return Ok(false);
         }
-        let origins = deletes.iter().flat_map(|head| list_origins(head));
+        let origins = deletes.iter().flat_map(|head| head.list_origins());
         for (version, target) in BTreeSet::from_iter(origins.map(|it| (it.version, &it.target))) {
             let sources = self.get_lineage().list_sources(version, target)?.into_iter();
             let identical_rows =
@@ -88,7 +116,7 @@ impl RowMerger<'_> {
             let mut seen_sets = Vec::new();
             for head in &deletes {
                 let seen =
-                    list_origins(head).filter(|it| it.version == version && it.target == *target);
+                    head.list_origins().filter(|it| it.version == version && it.target == *target);
                 let seen = seen.map(|it| &it.source).filter(|it| identical_rows.contains(it));
                 let seen = BTreeSet::from_iter(seen);
                 if !seen.is_empty() && self.is_migrated_into(head, version, target, row)? {
@@ -139,7 +167,7 @@ impl RowMerger<'_> {
         if self.history.get_record(self.branch, version)?.lineage_map.is_identity(target.table) {
             return self.is_migrated_into(head, version, target, row);
         }
-        for next in list_origins(head).filter(|next| next.version == version) {
+        for next in head.list_origins().filter(|next| next.version == version) {
             if next.source == *target && self.is_migrated_into(head, version, &next.target, row)? {
                 return Ok(true);
             }

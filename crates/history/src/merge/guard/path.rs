@@ -76,7 +76,16 @@ pub(super) struct PathReader<'a> {
     pub first_position: u64,
 }
 
-impl PathReader<'_> {
+impl<'a> PathReader<'a> {
+    /// Returns a reader of the writes that the author of `commit` may lack.
+    pub fn for_author(
+        rows: &'a RowMerger<'a>,
+        retired_sources: &'a RetiredSources,
+        commit: &Stamp,
+    ) -> Self {
+        Self { rows, retired_sources, first_position: commit.ancestors.get_prefix() }
+    }
+
     /// Returns whether a view may lack a write to a version before the merged one.
     pub fn may_lack_older_writes(self) -> bool {
         self.rows.version.0 > 1 && self.first_position < self.rows.older_write_end_position
@@ -155,7 +164,7 @@ impl PathReader<'_> {
     }
 
     /// Like [`Self::is_same_row`], for rows of the base of `version`.
-    fn have_same_source(
+    pub fn have_same_source(
         self,
         version: SchemaVersion,
         [seen, merged]: [&RowId; 2],

@@ -3,9 +3,12 @@
 use anabranch_table::{ColumnId, RowId, SchemaVersion, TableId};
 use itertools::Itertools;
 
+use super::path::{Cells, PathReader};
+use super::retired_sources::RetiredSources;
 use crate::history::get_table;
 use crate::merge::cell::DecodedWrite;
 use crate::merge::row::RowMerger;
+use crate::stamp::Stamp;
 use crate::{Origin, Result};
 
 impl DecodedWrite {
@@ -16,6 +19,65 @@ impl DecodedWrite {
 }
 
 impl RowMerger<'_> {
+    /// Returns whether the target of `origins`, some of those of `write`, is now a copy of another row.
+    /// Returns `None` if the targets of the origins' sources, or the writes to them, decide that.
+    pub(in crate::merge) fn has_other_source(
+        &self,
+        write: &DecodedWrite,
+        origins: &[&Origin],
+    ) -> Result<Option<bool>> {
+        let (Origin { version, target, .. }, retired_sources) =
+            (origins[0], &RetiredSources::default());
+        let paths = PathReader::for_author(self, retired_sources, &write.stamp);
+        if !paths.may_lack_older_writes() {
+            return Ok(None);
+        }
+        let sources = self.get_lineage().list_sources(*version, target)?;
+        let seen_sources = origins.iter().map(|origin| &origin.source).collect_vec();
+        let is_identical =
+            sources.iter().any(|it| it.is_one_of_identical) || origins[0].is_one_of_identical;
+        if is_identical && !sources.is_empty() {
+            return Ok(Some(
+                self.find_source_of_equal_rank(*version, target, &seen_sources)?.is_none(),
+            ));
+        }
+        if sources.is_empty() || sources.iter().any(|source| seen_sources.contains(&&source.row)) {
+            return Ok(None);
+        }
+        let view = |stamp: &Stamp| write.stamp.includes(stamp);
+        let all_origins = write.list_origins().cloned().collect_vec();
+        for source in seen_sources {
+            let key = Cells {
+                version: SchemaVersion(version.0 - 1),
+                row: source.clone(),
+                columns: Vec::new(),
+            };
+            if paths.is_unchanged(key, &view)? {
+                return Ok(Some(!paths.have_same_source(
+                    *version,
+                    [target, target],
+                    &all_origins,
+                    &view,
+                )?));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the base row `row` is the one that the author of `write` had under that key.
+    pub(in crate::merge) fn has_same_base_row(
+        &self,
+        row: &RowId,
+        write: &DecodedWrite,
+    ) -> Result<bool> {
+        let (retired_sources, origins) =
+            (&RetiredSources::default(), write.list_origins().cloned().collect_vec());
+        let paths = PathReader::for_author(self, retired_sources, &write.stamp);
+        paths.have_same_source(self.version, [row, row], &origins, &|stamp| {
+            write.stamp.includes(stamp)
+        })
+    }
+
     /// Returns the rows that the base row `row` of `version` is a copy of, and not its identical rows.
     pub(in crate::merge) fn list_exact_sources(
         &self,

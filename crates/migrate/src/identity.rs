@@ -19,6 +19,9 @@ pub(crate) struct RowIdentity {
     pub copied_cells: Vec<usize>,
     /// Whether only `own_cells` that also read a lookup tell two candidates for one key apart.
     pub is_ambiguous: bool,
+    /// The indexes of the cells that a ranking takes from one of several rows, if neither the
+    /// [source keys](crate::step::SourceKeyQuery) nor other copied cells tell from which.
+    pub ranked_cells: Vec<usize>,
 }
 
 impl RowIdentity {
@@ -61,12 +64,38 @@ impl RowIdentity {
             table.primary_key.iter().all(|&column| key.columns.contains(&(index, column)))
         });
         let is_ambiguous = copied_cells.is_empty() && !is_identified && !is_recursive;
+        let mut ranked_cells = list_ranked_cells(step, producer, &key);
+        if copied_cells.iter().any(|index| !ranked_cells.contains(index)) {
+            ranked_cells.clear();
+        }
         let is_traced = matches!(producer.origin, Origin::Row(_));
         references.retain(|&index| !(is_traced && producer.references[index].is_source));
         let key_columns = key.columns.iter().map(|it| (get_table(it.0), it.1)).collect();
         let tables = references.into_iter().map(get_table).collect();
-        Self { tables, key_columns, own_cells, copied_cells, is_ambiguous }
+        Self { tables, key_columns, own_cells, copied_cells, is_ambiguous, ranked_cells }
     }
+}
+
+/// Returns the indexes of the non-key cells that come from a row which is ranked by other columns than
+/// those of `key`, unless a ranked row has a source key.
+fn list_ranked_cells(step: &Step, producer: &Producer, key: &Provenance) -> Vec<usize> {
+    let source_keys = producer.query.as_ref().and_then(|query| query.source_keys.as_ref());
+    let is_ranked = |index: usize| {
+        let reference = &producer.references[index];
+        reference.ranking_columns.iter().any(|&column| !key.columns.contains(&(index, column)))
+    };
+    let has_source_key = |index: usize| {
+        source_keys.is_some_and(|it| it.tables.contains(&producer.references[index].table))
+    };
+    if (0..producer.references.len()).any(|index| is_ranked(index) && has_source_key(index)) {
+        return Vec::new();
+    }
+    let is_ranked_cell = |&index: &usize| {
+        let cell = &producer.cells[index];
+        !step.table.is_key_column(index)
+            && producer.get_provenance(step, cell).columns.iter().any(|it| is_ranked(it.0))
+    };
+    (0..producer.cells.len()).filter(is_ranked_cell).collect()
 }
 
 impl Producer {

@@ -70,10 +70,12 @@ impl Passage<'_> {
     /// Returns the rows of the output that an `INSERT` makes of some of `sources` and of no other
     /// rows, where the lineage does not record that. Each comes with those sources.
     /// With `old`, the rows that a changed lookup or rank makes of other rows have unknown sources.
+    /// With `includes_possible` too, so have those for which that cannot be ruled out.
     pub fn find_untraced_copies(
         &self,
         sources: &[RowId],
         old: Option<&Passage>,
+        includes_possible: bool,
     ) -> Result<BTreeMap<RowId, SourceSets>> {
         let mut tables = self.run.input.clone();
         let mut old = old.map(|old| (old.run.input.clone(), &old.run.steps));
@@ -96,6 +98,12 @@ impl Passage<'_> {
                         let mut rows =
                             executor.list_rows_with_other_source(producer, state, old)?;
                         rows.extend(executor.list_reselected_rows(producer, state, old_tables)?);
+                        if includes_possible {
+                            rows.extend(
+                                executor
+                                    .list_possibly_reranked_rows(producer, state, old_tables)?,
+                            );
+                        }
                         copies.extend(rows.into_iter().map(|row| (row, SourceSets::new())));
                     }
                     for (copy, sets) in copies {

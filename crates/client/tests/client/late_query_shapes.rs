@@ -355,6 +355,53 @@ fn rename_that_gives_the_second_rank_to_another_row_conflicts() {
 }
 
 #[test]
+fn change_of_a_ranking_without_source_keys_conflicts_if_the_copy_changes() {
+    let ranked = "(SELECT *, row_number() OVER (PARTITION BY team ORDER BY name DESC, id) AS n \
+                  FROM users) WHERE n = 2";
+    let rows = "INSERT INTO teams VALUES (1, 'core'); \
+                INSERT INTO users VALUES (5, '', 'Ann', 1, 4), (6, '', 'Bob', 1, 4)";
+    for query in [
+        format!("SELECT DISTINCT team, name || login FROM {ranked}"),
+        format!("SELECT team, name || login FROM {ranked} GROUP BY team, name, login"),
+        format!("SELECT team, name || login FROM {ranked} UNION SELECT 2, 'Cy'"),
+        "SELECT team_id, name || login FROM (SELECT t.id AS team_id, name, login, row_number() OVER \
+         (PARTITION BY team ORDER BY name DESC, users.id) AS n FROM users JOIN teams t ON t.id = team) \
+         WHERE n = 2".into(),
+        format!(
+            "WITH RECURSIVE r (team, name) AS (SELECT team, name || login FROM {ranked} \
+                 UNION ALL SELECT 2, name FROM r WHERE team = 1) SELECT team, name FROM r"
+        ),
+        "SELECT DISTINCT 1, name || login \
+         FROM (SELECT * FROM users ORDER BY name DESC, id LIMIT 1 OFFSET 1)"
+            .into(),
+    ] {
+        for (late, outcome, expected) in [
+            ("UPDATE users SET name = 'Zoe' WHERE id = 5", " => conflict", "Ann"),
+            ("INSERT INTO users VALUES (7, '', 'Zoe', 1, 4)", " => conflict", "Ann"),
+            ("UPDATE users SET name = 'Zoe' WHERE id = 6", "", "Ann"),
+            ("UPDATE users SET login = 'e' WHERE id = 5", "", "Anne"),
+        ] {
+            // These queries also select by the copied login.
+            if expected == "Anne" && !query.contains("teams") {
+                continue;
+            }
+            let script = format!(
+                "a publish CREATE TABLE deputies (team INTEGER PRIMARY KEY, name TEXT, phone TEXT); \
+                    INSERT INTO deputies (team, name) {query}
+                a push UPDATE deputies SET phone = '1'
+                b commit {late}
+                b migrate
+                b sync{outcome}
+                b pull theirs
+                b sync
+                remote SELECT name, phone FROM deputies WHERE team = 1 => {expected}|1"
+            );
+            run_scenario(SCHEMA, rows, &script);
+        }
+    }
+}
+
+#[test]
 fn insert_into_a_lookup_that_every_cell_reads_conflicts_only_if_it_selects_another_winner() {
     let query = "WITH u AS (SELECT login, coalesce(name, title) AS name, \
         row_number() OVER (PARTITION BY login ORDER BY title, users.id) AS n \

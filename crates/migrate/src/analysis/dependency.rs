@@ -14,6 +14,8 @@ pub(crate) struct Reference {
     pub read_columns: BTreeSet<ColumnId>,
     /// The columns that can decide which rows the query selects, joins, groups or ranks first.
     pub selecting_columns: BTreeSet<ColumnId>,
+    /// Those of `selecting_columns` that a window or the order of a `LIMIT` reads.
+    pub ranking_columns: BTreeSet<ColumnId>,
     /// Without a link, a change to the table may affect the result for any source row.
     pub link: Option<Link>,
     /// Columns that the query equates with values that vary by row.
@@ -24,13 +26,14 @@ pub(crate) struct Reference {
 
 impl Reference {
     pub fn new(table: TableId, is_source: bool) -> Self {
-        let [read_columns, selecting_columns, lookup_columns, constant_columns] =
+        let [read_columns, selecting_columns, ranking_columns, lookup_columns, constant_columns] =
             Default::default();
         Self {
             table,
             is_source,
             read_columns,
             selecting_columns,
+            ranking_columns,
             link: None,
             lookup_columns,
             constant_columns,

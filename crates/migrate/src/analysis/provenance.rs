@@ -50,11 +50,26 @@ impl Analyzer<'_> {
         });
         let clauses = core.conditions.iter().chain(core.grouping.iter().flatten());
         let terms = clauses.chain(&core.having).chain(&core.order).chain(arguments).chain(outputs);
+        self.add_selecting_columns(&self.list_read_columns(terms));
+        let outputs = core.outputs.iter().flat_map(Term::list_subterms);
+        self.add_ranking_terms(outputs.filter(|term| matches!(term.kind, TermKind::Window(_))));
+    }
+
+    /// Records the [ranking columns](super::Reference::ranking_columns) that `terms` read.
+    pub fn add_ranking_terms<'t>(&mut self, terms: impl Iterator<Item = &'t Term>) {
+        for (reference, column) in
+            self.list_read_columns(terms).into_iter().flat_map(|it| it.provenance.columns)
+        {
+            self.references[reference].ranking_columns.insert(column);
+        }
+    }
+
+    fn list_read_columns<'t>(&self, terms: impl Iterator<Item = &'t Term>) -> Vec<RelationColumn> {
         let columns = terms.flat_map(Term::list_subterms).filter_map(|term| match term.kind {
             TermKind::Column(it) | TermKind::Subquery(it) => Some(self.get_column(it).clone()),
             _ => None,
         });
-        self.add_selecting_columns(&Vec::from_iter(columns));
+        columns.collect()
     }
 
     /// Records that the values of `columns` can decide which rows are selected.

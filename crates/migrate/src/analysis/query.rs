@@ -111,6 +111,7 @@ impl<'a> Analyzer<'a> {
             let bounds = [limit].into_iter().chain(&query.offset).map(|bound| &**bound);
             let bounds = self.analyze_row(bounds)?;
             self.add_selecting_columns(&bounds);
+            self.add_ranking_terms(core.iter().flat_map(|core| &core.order));
             let takes_one = matches!(&limit.kind, ExpressionKind::Number(text) if &**text == "1");
             let has_several_rows = relation.keys.iter().all(|key| !key.columns.is_empty());
             is_search |= has_several_rows

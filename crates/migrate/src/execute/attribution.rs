@@ -127,6 +127,42 @@ impl StepExecutor<'_> {
         Ok(rows)
     }
 
+    /// Returns the rows whose [ranked cells](RowIdentity::ranked_cells) differ without the inserts, the
+    /// deletes and the updates of selecting columns since `old_tables`. They may have other sources.
+    pub fn list_possibly_reranked_rows(
+        &self,
+        producer: &Producer,
+        state: &StepState,
+        old_tables: &CanonicalTables,
+    ) -> Result<Vec<RowId>> {
+        let identity = RowIdentity::new(self.step, producer);
+        if identity.tables.is_empty() || identity.ranked_cells.is_empty() {
+            return Ok(Vec::new());
+        }
+        let old_input = Snapshot::from_canonical(self.step.input_schema.clone(), old_tables);
+        let (mut input, mut tables) = (self.input.clone(), self.tables.clone());
+        for (id, references) in producer.references.iter().into_group_map_by(|it| it.table) {
+            let table = self.input.schema.require_table(id)?;
+            let columns =
+                references.iter().flat_map(|it| &it.selecting_columns).copied().collect_vec();
+            let undo_change = |change: RowChange| match change.before.is_some()
+                && change.after.is_some()
+            {
+                true => restore_cells(table, &change, &columns),
+                false => {
+                    Some(RowChange { key: change.key, before: change.after, after: change.before })
+                }
+            };
+            let changes =
+                old_input.diff_table(self.nodes, table, &self.input).filter_map_ok(undo_change);
+            for batch in &changes.chunks(RESTORED_ROW_COUNT) {
+                input.apply_changes(self.nodes, &[(id, batch.collect::<Result<Vec<_>, _>>()?)])?;
+                tables.insert(id, input.get_table_trees(id).compact(self.nodes)?);
+            }
+        }
+        self.list_differing_rows(producer, state, &tables, &identity.ranked_cells)
+    }
+
     /// Returns the rows that differ between `old_state` and `state`, and that `producer` copies from
     /// another row than before, according to its [source keys](crate::step::SourceKeyQuery).
     pub fn list_rows_with_other_source(

@@ -121,6 +121,7 @@ impl Bystanders<'_> {
     fn list_replaced_copies(self) -> Result<BTreeSet<RowId>> {
         let mut rows = BTreeSet::new();
         self.0.visit_untraced_copies(
+            false,
             |_| Ok(false),
             |copy| {
                 rows.extend(copy.old_sources.is_none().then_some(copy.row));

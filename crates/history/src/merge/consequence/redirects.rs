@@ -145,7 +145,7 @@ impl RedirectFinder<'_> {
         // The rows of the previous version are final, so a copy of them can decide what is replaced.
         let finder = RedirectFinder { found: &mut self.found.clone(), ..*self };
         let is_replaced = |row: &RowId| finder.is_replaced(&(previous, row.clone()));
-        check.visit_untraced_copies(is_replaced, |copy| {
+        check.visit_untraced_copies(true, is_replaced, |copy| {
             if self.has_same_source(&copy)? {
                 return Ok(());
             }

@@ -23,9 +23,10 @@ pub(super) struct UntracedCopy {
 
 impl ConsequenceCheck<'_> {
     /// An update that writes no selecting column leaves each copy with its source, and counts as a
-    /// change only if the row `is_replaced`.
+    /// change only if the row `is_replaced`. `includes_possible` adds the copies that may have another source.
     pub(super) fn visit_untraced_copies(
         self,
+        includes_possible: bool,
         is_replaced: impl Fn(&RowId) -> Result<bool>,
         mut visit: impl FnMut(UntracedCopy) -> Result<()>,
     ) -> Result<()> {
@@ -65,8 +66,9 @@ impl ConsequenceCheck<'_> {
                 return Ok(());
             }
             let mut copies = BTreeMap::<_, [Option<SourceSets>; 2]>::new();
-            let old_copies = old_passage.find_untraced_copies(&sources, None)?;
-            let new_copies = passage.find_untraced_copies(&sources, lookups.take())?;
+            let old_copies = old_passage.find_untraced_copies(&sources, None, false)?;
+            let new_copies =
+                passage.find_untraced_copies(&sources, lookups.take(), includes_possible)?;
             for (index, found) in [old_copies, new_copies].into_iter().enumerate() {
                 for (row, sets) in found {
                     copies.entry(row).or_default()[index] = Some(sets);

@@ -36,9 +36,14 @@ Deletes of a comment with a decrement, and histories of three clones, were not t
 Model testers noted these in the last tests of the release. None was minimized or confirmed.
 
 - `resolve --sql` at an old version that assigns a `MERGE MAX` cell lost silently to the clone's own newer write.
-- A claim with `UPDATE OR IGNORE` appears not to guard the cells that its `CHECK` reads.
 - With a grandchild, `ours` after a retirement restored a child that `resolve --sql` had deleted.
 - In one random history, a child passed to another row with its parent's UNIQUE value across two migrations.
 - In 2 of 365 random histories of branches, both sides of a conflict were refused.
 - `sync --on-conflict ours` once stopped at a plain cell after killed pushes.
-- A move of a store's `segments` that overlaps a write can still lose that write, judging by the code.
+
+## Leads that were followed
+
+- A claim with `UPDATE OR IGNORE` did not guard the cells that its `CHECK` reads. That was [a bug](bug-claim-skips-row-by-stale-cells.md).
+- A move of a store's `segments` that overlaps a write can lose that write. The other program copies a segment, the write is appended, synced and
+  confirmed, and the program then deletes the only file that has it. Until that deletion, the store's files are the same as without a move, so no check
+  before the confirmation can tell the two apart. Reads then fail with `missing`. The manual says to copy a store only while no command writes.

@@ -127,6 +127,18 @@ const CLAIM_TOP_ISSUE: &str = "UPDATE issues SET owner = 'me' WHERE id = (
 const CLAIM_OPTIONS: ScriptOptions =
     ScriptOptions { commit_message: Some("claim"), is_claim: true, expected_row_count: None };
 
+#[track_caller]
+fn describe_outcome(
+    result: anabranch_client::Result<anabranch_client::ScriptReport>,
+) -> &'static str {
+    match result {
+        Ok(report) if report.rerun_count == 0 => "won",
+        Ok(_) => "rerun",
+        Err(Error::ClaimLost(_)) => "lost",
+        Err(error) => panic!("{error}"),
+    }
+}
+
 /// Makes `claim` in a clone that has not pulled `missed`. Returns the outcome, and then the owners
 /// that the remote has.
 fn claim_after(missed: &str, claim: &str) -> String {
@@ -134,12 +146,7 @@ fn claim_after(missed: &str, claim: &str) -> String {
     let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
     other.commit_sql(missed);
     other.sync();
-    let outcome = match clone.run_script(claim, CLAIM_OPTIONS) {
-        Ok(report) if report.rerun_count == 0 => "won",
-        Ok(_) => "rerun",
-        Err(Error::ClaimLost(_)) => "lost",
-        Err(error) => panic!("{claim}: {error}"),
-    };
+    let outcome = describe_outcome(clone.run_script(claim, CLAIM_OPTIONS));
     assert_converged(&remote, &[&other, &clone]);
     let claim_count = other.query("SELECT count(*) FROM anabranch_log WHERE claim");
     assert_eq!(claim_count, if outcome == "lost" { "0" } else { "1" });
@@ -379,4 +386,27 @@ fn claim_with_an_outdated_read_fails_after_a_version_control_function() {
     assert!(matches!(connection.commit_as_claim("claim"), Err(Error::Serialization(_))));
     assert_converged(&remote, &[&clone, &other]);
     assert_eq!(other.query("SELECT owner FROM tickets WHERE number = 2"), "bob");
+}
+
+#[test]
+fn claim_guards_the_cells_by_which_a_constraint_skips_or_replaces_a_row() {
+    let schema = "CREATE TABLE t (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER, note TEXT,
+        UNIQUE (a, b), CHECK (a <= b + 1))";
+    for (missed, claim, expected) in [
+        ("b = 7", "UPDATE OR IGNORE t SET a = 3 WHERE id = 1", "lost: 0|7, 1|0"),
+        ("b = 7", "UPDATE OR IGNORE t SET a = 1 WHERE id = 1", "lost: 0|7, 1|0"),
+        ("b = 7", "UPDATE OR REPLACE t SET a = 1 WHERE id = 1", "rerun: 1|7, 1|0"),
+        ("note = 'unread'", "UPDATE OR IGNORE t SET a = 3 WHERE id = 1", "won: 0|0, 1|0"),
+        ("note = 'unread'", "UPDATE OR REPLACE t SET a = 1 WHERE id = 1", "won: 1|0"),
+    ] {
+        let remote =
+            Remote::start(&[schema], "INSERT INTO t (id, a, b) VALUES (1, 0, 0), (2, 1, 0)");
+        let [other, clone] = ["other", "clone"].map(|name| remote.create_clone(name));
+        other.commit_sql(&format!("UPDATE t SET {missed} WHERE id = 1"));
+        other.sync();
+        let outcome = describe_outcome(clone.run_script(claim, CLAIM_OPTIONS));
+        assert_converged(&remote, &[&other, &clone]);
+        let rows = other.query("SELECT a, b FROM t ORDER BY id");
+        assert_eq!(format!("{outcome}: {rows}"), expected, "{missed}: {claim}");
+    }
 }

@@ -359,10 +359,18 @@ impl<'a> RowWriter<'a> {
         }
         let is_moved = table.has_changed_cells(&table.primary_key, Some(&before), Some(&after));
         let new_key = if is_moved { table.encode_key(&after) } else { key.clone() };
+        // If a constraint skips this row or deletes another, its cells in this row have decided that.
         if !self.check_row(table, &new_key, &after, policy)? {
+            let violations = find_row_violations(table, &new_key, &after)?;
+            let names = Vec::from_iter(violations.iter().flat_map(|it| &it.columns));
+            let columns = table.columns.iter().filter(|column| names.contains(&&column.name));
+            self.reads.record_row(table.id, &key, columns.map(|column| &column.id));
             return Ok(None);
         }
         let conflicts = self.find_conflicts(table, &new_key, &after, Some(&before))?;
+        if policy != ConflictPolicy::Abort && !conflicts.is_empty() {
+            self.reads.record_row(table.id, &key, conflicts.iter().flat_map(|it| it.columns));
+        }
         match policy {
             ConflictPolicy::Ignore if !conflicts.is_empty() => return Ok(None),
             ConflictPolicy::Replace => {

@@ -18,6 +18,7 @@ mod claim_guard;
 mod commit;
 mod conflict;
 mod downgrade;
+mod dropped_rows;
 mod effect;
 mod entry;
 mod error;

@@ -43,8 +43,15 @@ pub struct Push {
 impl Push {
     /// Returns whether a commit writes to a version older than the newest of `branch`.
     pub fn is_late(&self, branch: &Branch) -> bool {
-        let mut versions = self.commits.iter().filter_map(Commit::get_oldest_written_version);
-        versions.any(|version| version < branch.get_version())
+        self.list_late_commits(branch).next().is_some()
+    }
+
+    /// Returns the commits that write to a version older than the newest of `branch`.
+    pub fn list_late_commits(&self, branch: &Branch) -> impl Iterator<Item = &Commit> {
+        let newest = branch.get_version();
+        let is_late =
+            move |it: &&Commit| it.get_oldest_written_version().is_some_and(|it| it < newest);
+        self.commits.iter().filter(is_late)
     }
 
     fn list_writes(&self) -> impl Iterator<Item = &(anabranch_table::TableId, TableWrites)> {

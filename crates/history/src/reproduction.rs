@@ -134,24 +134,6 @@ impl History {
         Ok(false)
     }
 
-    /// Describes at most `limit` rows that `ON DUPLICATE COLLAPSE` has dropped in the runs of
-    /// `branch`, and not in those of its state `earlier`.
-    pub fn list_dropped_rows(
-        &self,
-        earlier: &Branch,
-        branch: &Branch,
-        limit: usize,
-    ) -> Result<Vec<String>> {
-        let mut descriptions = Vec::new();
-        for &version in branch.versions.keys() {
-            let Some((plan, run)) = self.find_current_run(branch, version)? else { continue };
-            let (earlier_run, limit) = (earlier.get_run(version), limit - descriptions.len());
-            let rows = plan.list_dropped_rows(self.get_nodes(), run, earlier_run, limit)?;
-            descriptions.extend(rows.into_iter().map(|row| row.message));
-        }
-        Ok(descriptions)
-    }
-
     /// Returns the run of the migration to `version` with its plan, if this release computed it.
     pub(crate) fn find_current_run<'a>(
         &self,

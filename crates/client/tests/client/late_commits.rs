@@ -113,6 +113,19 @@ fn concurrent_writes_to_a_dropped_column_do_not_conflict() {
 }
 
 #[test]
+fn repeated_push_reports_only_the_duplicates_that_its_first_attempt_collapsed() {
+    let (remote, [late, other]) =
+        start_upgraded_remote("ALTER TABLE users REKEY id FROM (email) ON DUPLICATE COLLAPSE");
+    commit_late(&late, "INSERT INTO users VALUES ('u7', 'x', 'open')");
+    commit_late(&other, "INSERT INTO users VALUES ('u8', 'y', 'open')");
+    // A copy repeats the push, as a clone does whose reply was lost.
+    crate::support::copy_directory(late.get_directory(), &remote.get_path("copy"));
+    let expected = late.sync().dropped_rows;
+    assert_eq!((expected.len(), other.sync().dropped_rows.len()), (1, 1));
+    assert_eq!(remote.open_clone("copy", remote.get_options()).sync().dropped_rows, expected);
+}
+
+#[test]
 fn collapsed_late_duplicate_is_reported_once() {
     let (remote, [late, other]) =
         start_upgraded_remote("ALTER TABLE users REKEY id FROM (email) ON DUPLICATE COLLAPSE");

@@ -1,10 +1,11 @@
 //! Pushes, pulls and the settlement of commits in doubt.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anabranch_base::ErrorCode;
-use anabranch_history::{EntryReference, Parent, Push};
+use anabranch_history::{Commit, CommitId, EntryReference, Parent, Push};
 use anabranch_protocol::{
     BranchPath, CloneId, CloneIdentity, DatabaseId, ExpectedHistory, Failure, MAX_HASH_COUNT,
     PullRequest, PushStatus, Role, Settlement, SyncReply, SyncRequest, TokenHash,
@@ -41,8 +42,8 @@ struct SyncScope {
     database_id: Option<DatabaseId>,
     required_entry: Option<EntryReference>,
     pull: Option<PullRequest>,
-    /// The log before the push, if that has late commits.
-    earlier_log: Option<Arc<BranchLog>>,
+    /// The log before the push and the IDs of its late commits, if it has any.
+    earlier_log: Option<(Arc<BranchLog>, HashSet<CommitId>)>,
 }
 
 pub(crate) struct SyncHandler {
@@ -94,7 +95,8 @@ impl SyncHandler {
         let token_id = Some(authorization.token_id);
         let push = Push { commits, claim_guard, token_id, prepared: None };
         let log = state.get_log(&scope.path)?;
-        let earlier_log = push.is_late(&log.branch).then(|| Arc::clone(log));
+        let late_ids = HashSet::from_iter(push.list_late_commits(&log.branch).map(Commit::id));
+        let earlier_log = (!late_ids.is_empty()).then(|| (Arc::clone(log), late_ids));
         let (path, sender) = (scope.path.clone(), clone.clone());
         let request =
             PushRequest { path, database_id, clone: sender, authorization, push, reservation };
@@ -208,12 +210,13 @@ impl SyncHandler {
         let entry_count =
             scope.pull.as_ref().map_or(0, |p| tip.index.saturating_sub(p.after.index));
         self.metrics.pulls.add(u64::from(scope.pull.is_some()));
+        let is_cheap = entry_count <= MAX_INLINE_ENTRY_COUNT && scope.earlier_log.is_none();
         let create_reply = move |handler: &Self| {
             let log = state.get_log(&scope.path)?;
             let staged = state.find_active_upgrade(&scope.path);
-            let dropped_rows = scope.earlier_log.map(|earlier| {
+            let dropped_rows = scope.earlier_log.map(|(earlier, ids)| {
                 let history = &handler.storage.history;
-                history.list_dropped_rows(&earlier.branch, &log.branch, MAX_DROPPED_ROW_COUNT)
+                history.list_dropped_rows(&earlier.branch, &log.branch, &ids, MAX_DROPPED_ROW_COUNT)
             });
             let pulled_versions = scope.pull.iter().flat_map(|pull| {
                 let newest = log.branch.get_version();
@@ -239,7 +242,7 @@ impl SyncHandler {
                 receipt: handler.cluster.get_node()?.create_receipt().unwrap_or_default(),
             }))
         };
-        match entry_count <= MAX_INLINE_ENTRY_COUNT {
+        match is_cheap {
             true => create_reply(self),
             false => run_blocking(self, create_reply).await,
         }

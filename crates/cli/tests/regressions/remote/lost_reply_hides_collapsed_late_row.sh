@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Promise (CHANGELOG, BRF-11): `push` and `sync` list the late rows that `ON DUPLICATE COLLAPSE` drops, also if one reply is lost.
-# Cause: the node compares the log before and after the request (`earlier_log` in service/sync.rs). For the repeated request both
-# already have the commit, so the sync succeeds and names no row.
 # CONTROL=1 loses no reply.
 script_directory=$(dirname "$(realpath "$0")")
 . "$(dirname "$0")/../common.sh"

@@ -21,8 +21,9 @@ reopens its own store if a segment was replaced.
 ## Attempts that failed
 
 The first version hid a deleted segment from a node's inventory check if the inventory did not list it yet, which a model tester read from the code.
-`deleted_segment_that_the_inventory_lacks_is_reported_after_a_later_sync` failed with that version. After a move in a shared store, the syncs of a
-running `serve` can still fail with `missing`: `clone/serve_misses_chunks_after_move_of_shared_segments` is an expected failure, and no fix was tried.
+`deleted_segment_that_the_inventory_lacks_is_reported_after_a_later_sync` failed with that version. At first a clone examined only its own store, so after a move
+in a shared store the syncs of a running `serve` failed with `missing` (`clone/serve_misses_chunks_after_move_of_shared_segments`). It now also examines the
+oldest and the newest open segment of the shared store, which costs the same for a store of any size.
 
 ## Cost
 

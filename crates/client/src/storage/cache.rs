@@ -78,7 +78,12 @@ impl StateCache {
             // This fails if the whole clone was moved or deleted.
             self.state_file.is_current(&contents.stored)?;
         }
-        if is_stale || contents.fingerprints.is_some_and(|known| known != fingerprints) {
+        let is_shared_store_moved =
+            contents.stores.private.is_some() && contents.stores.shared.has_moved_segments()?;
+        if is_stale
+            || is_shared_store_moved
+            || contents.fingerprints.is_some_and(|known| known != fingerprints)
+        {
             (contents.stores, contents.workspace) = (contents.stores.reopen(options)?, None);
         }
         Ok(*contents.fingerprints.insert(fingerprints))

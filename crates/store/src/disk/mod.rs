@@ -176,6 +176,12 @@ impl DiskStore {
         }
     }
 
+    /// Returns whether a copy has replaced the directory of segments, whose later records this handle
+    /// then cannot read. Unlike [`DiskStore::is_stale`], it examines at most two segments.
+    pub fn has_moved_segments(&self) -> Result<bool> {
+        self.view.has_moved_segments()
+    }
+
     /// Adds new segments to this view. To keep a snapshot that a state file names readable, read
     /// the file and then refresh, both under one [`WriteGuard`].
     pub fn refresh(&self) -> Result<()> {

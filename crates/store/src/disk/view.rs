@@ -65,6 +65,14 @@ impl View {
         Ok(false)
     }
 
+    /// Like [`View::has_replaced_segment`] if all segments were moved together, in constant time.
+    pub fn has_moved_segments(&self) -> Result<bool> {
+        let segments = self.segments.read().clone().unwrap_or_default();
+        // Garbage collection may have removed either.
+        let mut ends = segments.first().into_iter().chain(segments.last());
+        ends.try_fold(false, |is_moved, it| Ok(is_moved || it.is_replaced(&*self.file_system)?))
+    }
+
     /// Opens the segments that are new, and returns those that currently exist.
     pub fn refresh(&self) -> Result<SegmentList> {
         let known = self.segments.read().clone().unwrap_or_default();

@@ -19,9 +19,9 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [An insert conflicts with a late insert and delete of an identical row](bug-open-keep-insert-conflicts-with-late-deleted-insert.md)
 - [Two reinserts of an identical row become one if each has a child](bug-open-keep-reinserts-with-children-fuse.md)
 - [A late delete cannot win against a reinsert across a REKEY](bug-open-late-delete-cannot-win-against-reinsert.md)
-- [The switch to a migration that fills a local table holds the pushes of its branch](bug-open-local-step-holds-pushes.md)
+- [The switch to a migration that fills a local table holds the pushes of its branch](bug-local-step-holds-pushes.md)
 - [The memory of a pull grows with the unpushed commits](bug-open-long-backlog-memory.md)
-- [A repeated sync does not list the rows that `COLLAPSE` dropped](bug-open-lost-reply-hides-collapsed-row.md)
+- [A repeated sync does not list the rows that `COLLAPSE` dropped](bug-lost-reply-hides-collapsed-row.md)
 - [Open failures of the model tests](bug-open-model-failures.md)
 - [A late move conflicts with a copy that keeps its key](bug-open-move-conflicts-with-unmoved-copy.md)
 - [`ours` against an opposite resolution restores a parent without its child](bug-open-opposite-resolutions-of-cascade.md)
@@ -39,8 +39,8 @@ Each file says who found the bug, how it showed, its cause, the attempts that fa
 - [Two reverted deletes leave a child deleted after a retirement](bug-open-two-reverts-lose-child-after-retirement.md)
 - [`ours` deletes an insert after an uncommitted move between two key conversions](bug-open-uncommitted-move-between-conversions.md)
 - [An unpushed key update of an earlier release redirects a write](bug-open-unpushed-key-update-of-earlier-release.md)
-- [A leader that its followers cannot connect to blocks bulk pushes](bug-open-unreachable-leader-blocks-bulk-push.md)
-- [An upgraded node rebuilds its index at every start](bug-open-upgraded-node-rebuilds-index.md)
+- [A leader that its followers cannot connect to blocks bulk pushes](bug-unreachable-leader-blocks-bulk-push.md)
+- [An upgraded node rebuilds its index at every start](bug-upgraded-node-rebuilds-index.md)
 - [A winning delete retracts all identical late inserts](bug-open-winning-delete-retracts-identical-inserts.md)
 - [A write discards the resolutions of an unfinished merge](bug-open-write-discards-partial-resolution.md)
 - [Updates of and references to two identical late inserts go to one row](bug-open-writes-to-identical-late-inserts-share-row.md)

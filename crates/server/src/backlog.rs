@@ -59,7 +59,9 @@ impl CheckpointBacklog {
         while let Ok(node) = cluster.get_node() {
             let byte_count = self.states.get_applied().get_unpersisted_bytes();
             let status = node.get_status();
-            let is_due = request_time.elapsed() > MAX_CHECKPOINT_INTERVAL.mul_f64(fraction)
+            // Until a checkpoint, each start would rebuild such an index again.
+            let is_due = (request_time.elapsed() > MAX_CHECKPOINT_INTERVAL.mul_f64(fraction)
+                || self.states.get_applied().list_logs().any(|log| log.has_rebuilt_index))
                 && status.applied_index > status.checkpoint_index;
             if byte_count as f64 > self.checkpoint_bytes as f64 * fraction || is_due {
                 node.request_checkpoint();

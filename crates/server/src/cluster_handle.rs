@@ -110,6 +110,7 @@ impl ClusterHandle {
     }
 
     /// Has the other members copy the chunks under `roots`, and fails unless a quorum of them does.
+    /// If that is because they cannot connect to this node, it hands the leadership over.
     ///
     /// A follower fetches what it lacks anyway before it acknowledges an entry, but every later
     /// entry then waits too, and forever if those chunks do not fit its disk.
@@ -123,18 +124,31 @@ impl ClusterHandle {
         let request = Bytes::from(PeerRequest::CopyChunks { roots, source, scope }.to_record());
         let start_copy = |Member { peer, is_voting }| {
             let request = request.clone();
-            let copy =
-                async move { decode_response::<()>(&peer.call(request, COPY_TIMEOUT).await?) };
+            let copy = async move {
+                let response = peer.call(request, COPY_TIMEOUT).await;
+                let has_answered = response.is_ok();
+                let result = response.map_err(Into::into).and_then(|it| decode_response::<()>(&it));
+                result.map_err(|error| (error, has_answered))
+            };
             tokio::spawn(async move { Some(copy.await).filter(|_| is_voting) })
         };
         let mut copies: FuturesUnordered<_> = members.into_iter().map(start_copy).collect();
-        let mut errors = Vec::new();
+        let (mut errors, mut is_unreachable) = (Vec::new(), false);
         while remaining_count > 0 {
             match copies.next().await.transpose()? {
                 Some(Some(Ok(()))) => remaining_count -= 1,
-                Some(Some(Err(error))) => errors.push(error),
+                Some(Some(Err((error, has_answered)))) => {
+                    is_unreachable |= has_answered && error.get_code() == ErrorCode::Unavailable;
+                    errors.push(error);
+                }
                 Some(None) => {}
-                None => return Err(explain_failed_copies(&errors)),
+                None => {
+                    // Heartbeats use this node's connections, so no follower would replace it.
+                    if is_unreachable {
+                        self.get_node()?.transfer_leadership().await;
+                    }
+                    return Err(explain_failed_copies(&errors));
+                }
             }
         }
         Ok(())

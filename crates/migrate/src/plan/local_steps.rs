@@ -62,6 +62,11 @@ impl Plan {
         self.steps.iter().any(|step| step.is_local && !step.list_synced_inputs().is_empty())
     }
 
+    /// Returns whether any step, local or not, reads the rows of `table`.
+    pub fn reads_table(&self, table: TableId) -> bool {
+        self.steps.iter().flat_map(Step::list_read_tables).any(|id| id == table)
+    }
+
     /// Returns the local tables after the migration, given those before it.
     pub fn migrate_local_tables(
         &self,

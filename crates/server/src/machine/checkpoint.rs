@@ -47,7 +47,10 @@ impl Checkpointer {
         let manifest = self.threads.install(persist)?;
         self.storage.sync_chunks()?;
         for (id, index) in &flushed {
-            self.states.amend_log(*id, &|log| log.index.adopt_flushed(index));
+            self.states.amend_log(*id, &|log| {
+                log.index.adopt_flushed(index);
+                log.has_rebuilt_index = false;
+            });
         }
         if self.states.get_successor(state).is_ok() {
             *self.storage.checkpoint_root.lock() = Some(manifest.root);

@@ -69,6 +69,8 @@ pub(crate) struct BranchLog {
     pub branch_id: Option<BranchId>,
     pub branch: Branch,
     pub index: WriteIndex,
+    /// Whether `index` was rebuilt from the log, and no checkpoint has it yet.
+    pub has_rebuilt_index: bool,
     /// See [`anabranch_protocol::BranchStatus::resumption_indexes`].
     pub resumption_indexes: Vec<u64>,
     /// Held exclusively by the one expensive push that is being prepared or merged, and shared by
@@ -104,6 +106,7 @@ impl BranchLog {
             branch_id: None,
             branch,
             index: stored_index.into(),
+            has_rebuilt_index: false,
             resumption_indexes: Vec::new(),
             preparation_lock: Arc::default(),
             switch_lock: Arc::default(),

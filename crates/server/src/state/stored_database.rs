@@ -134,15 +134,16 @@ impl ObjectReader<'_> {
     /// Returns the log of `branch`, whose `index` has format version 2 of the database. That index lacks
     /// the records by which a merge finds the deletes and amendments of a table, so it is derived again.
     fn complete_index(&self, branch: Branch, index: StoredWriteIndex) -> Result<BranchLog> {
-        let index = match WriteIndex::rebuild(self.nodes, &branch).map_err(ServerError::from) {
+        match WriteIndex::rebuild(self.nodes, &branch).map_err(ServerError::from) {
             // A damaged log must fail only the requests that need it.
             Err(error) if !error.is_transient() => {
                 tracing::error!(%error, "cannot rebuild the write index of an earlier release");
-                index
+                Ok(BranchLog::new(branch, index))
             }
-            rebuilt => rebuilt?,
-        };
-        Ok(BranchLog::new(branch, index))
+            rebuilt => {
+                Ok(BranchLog { has_rebuilt_index: true, ..BranchLog::new(branch, rebuilt?) })
+            }
+        }
     }
 
     /// An uploaded `chunk` must refer to every tree that it names, and to the result of `list_objects`.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anabranch_migrate::{MigrationRun, Plan};
 use anabranch_protocol::{BranchPath, UpgradeFailure};
+use anabranch_table::Snapshot;
 
 use super::target::UpgradeTarget;
 use crate::builds::{Builds, describe_failure};
@@ -127,7 +128,8 @@ impl UpgradeCoordinator {
         self.submit_change(target, |target, round| target.complete_upgrade(round, None)).await
     }
 
-    /// Holds back the pushes to this branch alone while the run is propagated to its final head.
+    /// Holds back the pushes to this branch alone while the run is propagated to its final head. Local
+    /// steps are verified before that, and again only if their inputs have changed meanwhile.
     async fn recompute_and_switch(
         &self,
         target: &UpgradeTarget,
@@ -137,10 +139,10 @@ impl UpgradeCoordinator {
         let _guard = self.storage.get_disk().begin_write()?;
         let mut run = if plan.has_strict_conversions() {
             // The builders' plan has converted the rows that this one rejects.
-            match self.compute_run(target, &plan, None, false).await? {
+            match self.compute_run(self.read_head(target).await?, &plan, None, false).await? {
                 // This passes the pushes that arrived meanwhile, which may include bulk commits.
                 Ok(run) if !plan.needs_recomputation() => {
-                    self.compute_run(target, &plan, Some(run), false).await?
+                    self.compute_run(self.read_head(target).await?, &plan, Some(run), false).await?
                 }
                 result => result,
             }
@@ -148,11 +150,25 @@ impl UpgradeCoordinator {
             let (id, builds) = (target.id, Arc::clone(&self.builds));
             Ok(run_blocking(&self.storage, move |_| builds.wait_for_run(id, None)).await?)
         };
+        let mut verified_head = None;
+        if let (Ok(recent_run), true) = (&run, verifies_local_steps) {
+            let head = verified_head.insert(self.read_head(target).await?).clone();
+            run = self.compute_run(head, &plan, Some(recent_run.clone()), true).await?;
+        }
         let lock = Arc::clone(&self.states.get_applied().get_log(&target.path)?.switch_lock);
         let _lock;
         if let Ok(recent_run) = run {
             _lock = lock.write().await;
-            run = self.compute_run(target, &plan, Some(recent_run), verifies_local_steps).await?;
+            let head = self.read_head(target).await?;
+            let (inputs, final_head) = (Arc::clone(&plan), head.clone());
+            let has_new_input = move |storage: &Storage| {
+                let Some(verified) = verified_head else { return Ok(false) };
+                let changed = verified.list_changed_tables(storage.get_nodes(), &final_head);
+                let changed = changed.map_err(anabranch_history::HistoryError::from)?;
+                Ok(changed.iter().any(|table| inputs.reads_table(table.id)))
+            };
+            let has_new_input = run_blocking(&self.storage, has_new_input).await?;
+            run = self.compute_run(head, &plan, Some(recent_run), has_new_input).await?;
         }
         match run {
             Ok(run) => {
@@ -165,19 +181,22 @@ impl UpgradeCoordinator {
         }
     }
 
-    /// Returns the run of `plan` on the current head, propagated from `previous_run` if there is one,
+    async fn read_head(&self, target: &UpgradeTarget) -> Result<Snapshot> {
+        let branch = self.states.read_current().await?.get_log(&target.path)?.branch.clone();
+        run_blocking(&self.storage, move |storage| Ok(storage.history.get_head(&branch)?)).await
+    }
+
+    /// Returns the run of `plan` on `head`, propagated from `previous_run` if there is one,
     /// or the reason why the migration fails on every node.
     async fn compute_run(
         &self,
-        target: &UpgradeTarget,
+        head: Snapshot,
         plan: &Arc<Plan>,
         previous_run: Option<MigrationRun>,
         verifies_local_steps: bool,
     ) -> Result<Result<MigrationRun, UpgradeFailure>> {
-        let branch = self.states.read_current().await?.get_log(&target.path)?.branch.clone();
         let plan = Arc::clone(plan);
         let compute = move |storage: &Storage| {
-            let head = storage.history.get_head(&branch)?;
             let context = &storage.history.create_limited_context();
             let result = match &previous_run {
                 Some(run) => plan.propagate(context, run, &head),

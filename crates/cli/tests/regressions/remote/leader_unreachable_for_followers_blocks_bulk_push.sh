@@ -1,8 +1,6 @@
 #!/usr/bin/env bash
 # A bulk push succeeds if the followers' connections to the leader are silent, while its own connections and those of clients work.
 # Promise: replication.md#what-happens-after-a-failure, a leader that is "cut off, in one or both directions" is replaced without an operator.
-# Cause: heartbeats and small entries use the leader's connections, so it keeps the leadership. Followers fetch chunks over their own
-# connections, so distribute_chunks (server/src/cluster_handle.rs) fails for as long as the fault lasts, and nothing transfers the leadership.
 # CONTROL=1 blocks no connection.
 . "$(dirname "$0")/../common.sh"
 require_idle_machine

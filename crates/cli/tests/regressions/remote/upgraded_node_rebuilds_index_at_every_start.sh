@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
-# A node of f550863 should read its logs once after the upgrade. It does so at every start until its next regular
-# checkpoint (20,000 entries), and once for each branch, also for the entries that the branches share.
-# Cause (fd287477): Database::load rebuilds the index in memory, and nothing requests a checkpoint afterwards.
+# A node of f550863 should read its logs once after the upgrade.
 # The bug needs f550863 as ANABRANCH_RELEASED_BINARY. CONTROL=1 creates the data with the binary under test.
 released_binary=$(realpath -m "${ANABRANCH_RELEASED_BINARY:-absent}")
 . "$(dirname "$0")/../common.sh"

@@ -1,4 +1,4 @@
-# An upgraded node rebuilds its index at every start
+# An upgraded node rebuilt its index at every start
 
 ## Who found it
 
@@ -14,7 +14,7 @@ After the upgrade from f550863, the second start of a node with 21 branches took
 
 ## Fix
 
-None yet. The rebuild stays, because a child can pass to another parent without it.
+A rebuilt index makes a checkpoint due as soon as the node has applied an entry.
 
 ## Attempts that failed
 
@@ -22,8 +22,9 @@ None was made.
 
 ## Cost
 
-None.
+One checkpoint after the upgrade. The first start still reads the entries that branches share once for each branch.
 
 ## Tests
 
-`remote/upgraded_node_rebuilds_index_at_every_start` fails only with f550863 as `ANABRANCH_RELEASED_BINARY`. CI uses d29060c, so it may pass.
+`remote/upgraded_node_writes_checkpoint_of_rebuilt_index`, and `remote/upgraded_node_rebuilds_index_at_every_start` with f550863 as
+`ANABRANCH_RELEASED_BINARY`.

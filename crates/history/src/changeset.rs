@@ -283,7 +283,8 @@ pub struct RowWrite {
     pub guarded_columns: Vec<ColumnId>,
     /// The migrated row that the author had underneath this one, if there was one.
     pub observed_base: Option<ObservedBase>,
-    /// If a key update has brought a row to `key`, its key before the commit, where that is known.
+    /// If a key update has brought a row to `key`, its key before the commit, where that is known. For a
+    /// [`WriteKind::Copy`], the key of the insert.
     pub original_key: Option<Key>,
     /// `None` if the operations of the commit were not recorded.
     pub metadata: Option<WriteMetadata>,

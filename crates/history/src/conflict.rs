@@ -27,7 +27,7 @@ pub enum ConflictKind {
     Migration,
     /// An unseen commit changed something else that a claim read.
     StaleRead,
-    /// Different rows have one content key. Users never see it, because a merge separates them.
+    /// Different rows have one content key. Users see it only if neither can move to another key.
     KeyCollision,
     /// Like `Moved`, but the migration can no longer tell whether or where the row has moved.
     UntracedMove,
@@ -40,7 +40,10 @@ pub enum ConflictKind {
 impl ConflictKind {
     /// Returns whether the writes to one row conflict, so that it has no merged state.
     pub fn is_write_conflict(self) -> bool {
-        matches!(self, Self::Cell | Self::Existence | Self::Moved | Self::UntracedMove)
+        matches!(
+            self,
+            Self::Cell | Self::Existence | Self::KeyCollision | Self::Moved | Self::UntracedMove
+        )
     }
 
     /// Returns the value of `kind` in JSON output.
@@ -55,7 +58,7 @@ impl ConflictKind {
             Self::Claim => "claim",
             Self::Migration => "migration",
             Self::StaleRead => "stale_read",
-            Self::KeyCollision => "key_collision",
+            Self::KeyCollision => "existence",
             Self::Undone => "undone",
         }
     }

@@ -59,7 +59,7 @@ pub use log::{PARALLEL_ENTRY_COUNT, map_entries};
 pub(crate) use merge::add_difference;
 pub use merge::{
     Conflicted, MAX_CONFLICT_COUNT, MergeOutcome, MergeRequest, Merged, PreparedMerge,
-    SeparationOptions, Upgrade, compute_copy_identity, merge_rows, run_both,
+    SeparationOptions, Upgrade, merge_rows, run_both,
 };
 pub use omitted_write::OmittedWrite;
 pub use operation::{INEXACT_OPERATION_INDEX, MAX_LINKED_COUNT, Operation};
@@ -68,6 +68,7 @@ pub use record::{BULK_ROW_COUNT, WRITE_OVERHEAD};
 pub use resolution::{
     ConflictOrigin, ConflictedMerge, Resolution, ResolvingWrites, Side, Version2Resolution,
 };
+pub use resolve::compute_copy_identity;
 pub use stamp::Ancestors;
 pub use target::{WriteId, WriteTarget};
 pub use timeline::{

@@ -17,6 +17,13 @@ pub const MAX_LINKED_COUNT: usize = 1_000_000;
 /// The operation index of linked writes whose operations are not told apart.
 pub const INEXACT_OPERATION_INDEX: u32 = u32::MAX;
 
+/// Set in the index of an operation that moves an insert to another content key, or discards such a move.
+pub(crate) const AUTOMATIC_OPERATION_FLAG: u32 = 1 << 31;
+
+pub(crate) fn is_automatic_operation(index: u32) -> bool {
+    index & AUTOMATIC_OPERATION_FLAG != 0 && index != INEXACT_OPERATION_INDEX
+}
+
 /// Two or more writes or amendments of one commit that can only be discarded together.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Operation {
@@ -24,6 +31,8 @@ pub struct Operation {
     pub targets: Vec<WriteTarget>,
     /// If false, the targets include every write that may belong with one of them.
     pub is_recorded: bool,
+    /// Whether a merge made it without a user's choice, to separate rows that have one content key.
+    pub is_automatic: bool,
 }
 
 impl History {
@@ -33,7 +42,10 @@ impl History {
         branch: &Branch,
         commit: &CommitContent,
     ) -> Result<Vec<Operation>> {
-        self.list_changeset_operations(branch, commit.list_affected_changesets())
+        match unrecorded::infer_moves(commit) {
+            Some(moves) => Ok(moves),
+            None => self.list_changeset_operations(branch, commit.list_affected_changesets()),
+        }
     }
 
     fn list_changeset_operations<'a>(
@@ -72,8 +84,11 @@ impl History {
                 }
             }
         }
-        let create_operation =
-            |(index, targets)| Operation { targets, is_recorded: index != INEXACT_OPERATION_INDEX };
+        let create_operation = |(index, targets)| Operation {
+            targets,
+            is_recorded: index != INEXACT_OPERATION_INDEX,
+            is_automatic: is_automatic_operation(index),
+        };
         let mut operations = Vec::from_iter(recorded.into_iter().map(create_operation));
         for (version, tables) in by_version {
             let schema = self.get_schema(branch, version)?;

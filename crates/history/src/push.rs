@@ -205,13 +205,14 @@ impl History {
         let commits =
             pushes.iter().flat_map(|push| push.commits.iter().map(|c| (c.clone(), push.token_id)));
         let (commits, token_ids): (Vec<_>, Vec<_>) = commits.unzip();
+        let separation = SeparationOptions::for_remote(branch, is_expensive);
         let request = MergeRequest {
             commits: &commits,
             token_ids: &token_ids,
             staged,
             prepared: pushes.first().and_then(|push| push.prepared.as_ref()),
             time,
-            separation: Some(&SeparationOptions::for_remote(branch, is_expensive)),
+            separation: (!self.uses_guard()).then_some(&separation),
             claim_guard: pushes.first().and_then(|push| push.claim_guard.as_ref()),
             checks_late_commits: true,
             ..MergeRequest::default()

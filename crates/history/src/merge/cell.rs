@@ -63,6 +63,11 @@ impl DecodedWrite {
         self.write.kind.is_key_update()
     }
 
+    /// Returns the key from which a key change has brought the row, if that is known.
+    pub fn get_former_key(&self) -> Option<&anabranch_table::Key> {
+        self.write.original_key.as_ref().filter(|_| self.is_key_change())
+    }
+
     /// Returns whether the row that had this key was deleted or has got another key.
     pub fn is_row_removal(&self) -> bool {
         self.is_counted_delete()

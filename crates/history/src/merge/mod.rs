@@ -63,13 +63,13 @@ use self::rewound::RewoundRows;
 use self::row::RowMerger;
 use self::separation::Collisions;
 pub use self::separation::SeparationOptions;
-pub use self::separation::compute_copy_identity;
 pub(crate) use self::three_way::merge_cells;
 pub use self::three_way::merge_rows;
 pub(crate) use self::window::visit_entries;
 use self::write_check::WriteCheck;
 pub(crate) use self::writes::WriteReader;
 use crate::base_view::LineageView;
+pub(crate) use crate::compute_copy_identity;
 use crate::effect::{BaseEffect, VersionEffect};
 use crate::stamp::find_heads;
 use crate::timeline::{

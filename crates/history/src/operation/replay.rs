@@ -45,7 +45,7 @@ impl History {
             }
         }
         let mut is_inexact = false;
-        for Operation { targets, is_recorded } in
+        for Operation { targets, is_recorded, .. } in
             self.list_changeset_operations(branch, [changeset].into_iter())?
         {
             is_inexact |= !is_recorded;

@@ -3,7 +3,7 @@
 //! If a foreign key has an action, and the commit has both a possible cause and a possible result of
 //! it, then all of those belong to one operation. So do all key changes of one table.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anabranch_table::{ColumnId, ForeignKey, ForeignKeyAction, RowId, Schema, TableId};
 use anabranch_tree::NodeStore;
@@ -11,7 +11,10 @@ use itertools::Itertools;
 
 use super::{DisjointSets, Operation};
 use crate::history::get_table;
-use crate::{Result, RowDelta, RowWrite, TableWrites, WriteKind, WriteTarget};
+use crate::{
+    Amendment, CommitContent, Result, RowDelta, RowWrite, TableWrites, WriteKind, WriteTarget,
+    compute_copy_identity,
+};
 
 /// The writes to one table that the rule does not tell apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,11 +78,44 @@ pub(super) fn infer_operations(
         if is_linked[element] || class == WriteClass::KeyChange {
             // Two keys that no action connects to other writes are those of one key change.
             let is_recorded = !is_linked[element] && targets.len() == 2;
-            let empty = Operation { targets: Vec::new(), is_recorded };
+            let empty = Operation { targets: Vec::new(), is_recorded, is_automatic: false };
             operations.entry(sets.find_root(element)).or_insert(empty).targets.extend(targets);
         }
     }
     Ok(operations.into_values().collect())
+}
+
+/// If an earlier release made `commit` to move inserts to other content keys, returns those moves.
+pub(super) fn infer_moves(commit: &CommitContent) -> Option<Vec<Operation>> {
+    let mut copies = HashMap::new();
+    for changeset in &commit.changesets {
+        for (row, write) in changeset.list_row_writes() {
+            let (WriteKind::Copy(identity), None) = (write.kind, &write.metadata) else {
+                return None;
+            };
+            copies.insert(identity, WriteTarget::from_key(changeset.version, row));
+        }
+    }
+    if copies.is_empty() {
+        return None;
+    }
+    let mut moves = BTreeMap::<WriteTarget, Vec<WriteTarget>>::new();
+    for Amendment { target, writes, .. } in &commit.amendments {
+        for (row, write) in writes.list_row_writes() {
+            let identity = match write.kind {
+                WriteKind::Copy(identity) => identity,
+                _ => compute_copy_identity(&row, *target),
+            };
+            let key = WriteTarget::from_key(writes.version, row);
+            let parts = write.list_amendable_parts().into_iter().map(|it| key.with_column(it));
+            moves.entry(key.clone()).or_default().extend(parts.chain(copies.remove(&identity)));
+        }
+    }
+    let create_operation = |targets: Vec<_>| {
+        let targets = targets.into_iter().sorted().dedup().collect();
+        Operation { targets, is_recorded: true, is_automatic: true }
+    };
+    Some(moves.into_values().map(create_operation).filter(|it| it.targets.len() > 1).collect())
 }
 
 /// Returns the class and [`WriteTarget::column`] of each part of `write`. A plain insert has none.

@@ -1,32 +1,329 @@
 //! Moves one of two inserts that have taken the same content key to the next unused ordinal.
+//!
+//! The merge cannot do that, because its result depends only on the set of commits, and no such function
+//! leaves the keys of acknowledged rows alone. So a resolution retracts the insert and adds a
+//! [`WriteKind::Copy`]. A move never discards a user's write: it yields to whatever conflicts with it.
 
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use anabranch_base::encode;
+use anabranch_table::{
+    DuplicateRule, Key, KeyDeriver, MergeRule, Row, RowId, SchemaVersion, Snapshot, TableSchema,
+    Value, add_ordinal, encode_content_key, find_free_ordinal, list_ordinal_rows,
+};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use super::restore::{Restore, RestoredWrite};
+use super::sides::Sides;
 use super::{ConflictedMerge, Resolution, Side};
-use crate::{CommitContent, Conflict, Result};
+use crate::base_view::BaseView;
+use crate::history::get_table;
+use crate::merge::DecodedWrite;
+use crate::operation::AUTOMATIC_OPERATION_FLAG;
+use crate::{
+    AmendmentKind, Changeset, CommitId, Conflict, ConflictKind, ObservedBase, Result, RowDelta,
+    RowWrite, WriteKind, WriteMetadata, WriteTarget,
+};
 
 /// The inserts that a resolution has moved.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Moves {}
+pub(super) struct Moves {
+    /// By the former key, in the order in which they were made.
+    moves: BTreeMap<WriteTarget, Vec<Move>>,
+    /// The inserts whose moves have caused a conflict.
+    fixed_inserts: BTreeSet<(WriteTarget, CommitId)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Move {
+    insert: CommitId,
+    retraction: RestoredWrite,
+    /// `None` if the table stores equal rows once, and has this one under another key.
+    copy: Option<RowWrite>,
+}
 
 impl Moves {
     pub fn is_empty(&self) -> bool {
-        true
+        self.moves.is_empty()
     }
 
-    /// Adds the retractions and the copies of the moved inserts to `content`.
-    pub fn add_to_content(&self, _content: &mut CommitContent) {}
+    /// Adds the retractions of the moved inserts to `restores`, and returns their copies. An insert that
+    /// `restores` discard does not move. The indexes of new operations start at `first_index`.
+    pub fn add_to_restores(
+        &self,
+        restores: &mut BTreeMap<WriteTarget, Restore>,
+        first_index: u32,
+    ) -> Vec<Changeset> {
+        let mut copies = BTreeMap::<SchemaVersion, BTreeMap<RowId, RowWrite>>::new();
+        for (index, (key, moves)) in (first_index..).zip(&self.moves) {
+            let restore = restores.entry(key.clone()).or_default();
+            let index = *restore.operation_index.get_or_insert(index | AUTOMATIC_OPERATION_FLAG);
+            for Move { retraction, copy, .. } in moves {
+                if restore.add_retraction(retraction)
+                    && let Some(mut copy) = copy.clone()
+                {
+                    copy.metadata.get_or_insert_default().operation_indexes = vec![(None, index)];
+                    let row = RowId { table: key.row.table, key: copy.key.clone() };
+                    copies.entry(key.version).or_default().insert(row, copy);
+                }
+            }
+        }
+        copies.iter().map(|(version, rows)| Changeset::from_rows(*version, rows)).collect()
+    }
+
+    /// Returns the new key of each move, with the former one.
+    fn list_copies(&self) -> impl Iterator<Item = (WriteTarget, &WriteTarget)> {
+        self.moves.iter().flat_map(|(former, moves)| {
+            moves.iter().filter_map(|it| it.copy.as_ref()).map(move |copy| {
+                let row = RowId { table: former.row.table, key: copy.key.clone() };
+                (WriteTarget::from_key(former.version, row), former)
+            })
+        })
+    }
+
+    /// Cancels a move from or to a key that one of `conflicts` names, and returns whether there was one.
+    /// This finds the inserts that have children, or that a newer version has written.
+    fn cancel_conflicting(&mut self, conflicts: &[Conflict]) -> bool {
+        let copies: HashMap<_, _> = self.list_copies().collect();
+        let causes = conflicts.iter().flat_map(|conflict| {
+            // Three inserts of one key need two moves.
+            let is_pending = conflict.kind == ConflictKind::KeyCollision;
+            conflict.causes.iter().skip(usize::from(is_pending))
+        });
+        let keys = causes.map(|cause| copies.get(cause).copied().unwrap_or(cause));
+        let keys = keys.filter(|key| self.moves.contains_key(key)).unique().cloned().collect_vec();
+        for key in &keys {
+            let moves = self.moves.entry(key.clone()).or_default();
+            self.fixed_inserts.extend(moves.pop().map(|it| (key.clone(), it.insert)));
+        }
+        self.moves.retain(|_, moves| !moves.is_empty());
+        !keys.is_empty()
+    }
+}
+
+/// Returns the identity of every copy of the row that the commit `insert` inserted as `row`.
+pub fn compute_copy_identity(row: &RowId, insert: CommitId) -> [u8; 16] {
+    ObservedBase::compute_digest(&encode(&(row, insert)))
+}
+
+impl DecodedWrite {
+    /// Returns the identity of the copies of this insert, whose key is that of `row`.
+    pub(crate) fn get_copy_identity(&self, row: &RowId) -> [u8; 16] {
+        match self.write.kind {
+            WriteKind::Copy(identity) => identity,
+            _ => compute_copy_identity(row, self.stamp.id),
+        }
+    }
 }
 
 impl Resolution {
-    /// Resolves those of `conflicts` in which an insert can move to another content key, and returns
-    /// whether there are any. If the insert of either side can move, that of `moved_side` does.
+    /// Resolves those of `conflicts` in which an insert can move to another content key, or in which a
+    /// move can be discarded, and returns whether there are any. If the insert of either side can move,
+    /// that of `moved_side` does.
     pub fn renumber_inserts(
         &mut self,
-        _merge: &ConflictedMerge,
-        _conflicts: &[Conflict],
-        _moved_side: Side,
+        merge: &ConflictedMerge,
+        conflicts: &[Conflict],
+        moved_side: Side,
     ) -> Result<bool> {
-        Ok(false)
+        let mut keys = Vec::new();
+        for conflict in conflicts {
+            for key in conflict.causes.iter().filter(|cause| cause.column.is_none()) {
+                let schema = merge.history.get_schema(merge.merged, key.version)?;
+                if get_table(&schema, key.row.table)?.content_key.is_some() {
+                    let is_collision = conflict.kind == ConflictKind::KeyCollision;
+                    keys.push((key, is_collision && *key == conflict.causes[0]));
+                }
+            }
+        }
+        if keys.is_empty() {
+            return Ok(false);
+        }
+        if self.moves.cancel_conflicting(conflicts) {
+            return Ok(true);
+        }
+        Sides::run(merge, |sides| {
+            keys.retain(|(key, _)| sides.is_amendable(key.version));
+            let mut is_changed = false;
+            for (key, _) in keys.iter().filter(|(_, is_collision)| !is_collision).unique() {
+                is_changed |= self.discard_move(sides, moved_side, key)?
+                    || self.discard_move(sides, moved_side.to_opposite(), key)?;
+            }
+            let collisions = keys.iter().filter(|it| it.1 && !is_changed).map(|it| it.0);
+            let collisions = collisions.collect_vec();
+            let Some(first) = collisions.first() else { return Ok(is_changed) };
+            let mut mover = InsertMover {
+                sides,
+                rows: merge.history.get_head_at(merge.merged, first.version)?,
+                new_keys: self.moves.list_copies().map(|(key, _)| key).collect(),
+                next_ordinals: HashMap::new(),
+            };
+            for key in collisions {
+                if let Some(found) = mover.find_move(&self.moves, key, moved_side)? {
+                    self.moves.moves.entry(key.clone()).or_default().push(found);
+                    is_changed = true;
+                }
+            }
+            Ok(is_changed)
+        })
     }
+
+    /// Discards what `loser` has done to `key`, and returns true, if no user has asked for any of it.
+    fn discard_move(&mut self, sides: &Sides, loser: Side, key: &WriteTarget) -> Result<bool> {
+        let mut targets = self.collect_operation(sides, loser, key)?.targets;
+        let mut kept_copies = Vec::new();
+        for target in targets.keys() {
+            let history = sides.read_target(target)?;
+            if self.restores.contains_key(target) || self.moves.moves.contains_key(target) {
+                return Ok(false);
+            }
+            for stamp in self.list_losing(sides, loser, target, &history) {
+                if !sides.find_operation(stamp, target)?.is_some_and(|it| it.is_automatic) {
+                    return Ok(false);
+                }
+            }
+            let writes = sides.read_key(target.version, &target.row)?;
+            let is_losing = |it: &&DecodedWrite| sides.find_side(&it.stamp) == Some(loser);
+            if history.list_writes().filter(is_losing).any(|it| is_used(&writes.writes, it)) {
+                return Ok(false);
+            }
+            // A concurrent merge that keeps the discarded copy instead must conflict with this one.
+            for insert in history.list_writes().filter(|it| history.find_amended(it).is_some()) {
+                let (identity, position) =
+                    (insert.get_copy_identity(&target.row), sides.first_position);
+                let copies =
+                    sides.writes.reader.list_copies(target.version, &identity, position)?;
+                let copies = copies.into_iter().map(|(_, row)| row);
+                kept_copies.extend(copies.map(|row| WriteTarget::from_key(target.version, row)));
+            }
+        }
+        if targets.is_empty() {
+            return Ok(false);
+        }
+        for copy in kept_copies.into_iter().filter(|copy| !self.restores.contains_key(copy)) {
+            targets.entry(copy).or_default();
+        }
+        self.discard_automatically(sides, loser, targets).map(|()| true)
+    }
+}
+
+/// Returns whether another of `writes`, which are to one key, has updated or deleted the row of `insert`.
+fn is_used(writes: &[DecodedWrite], insert: &DecodedWrite) -> bool {
+    writes.iter().any(|write| {
+        write.stamp.descends_from(&insert.stamp) && (write.is_update() || write.is_row_removal())
+    })
+}
+
+/// Chooses the moves of one round.
+struct InsertMover<'a> {
+    sides: &'a Sides<'a>,
+    /// The merged rows at the version of the collisions.
+    rows: Snapshot,
+    /// The keys that the moves so far take.
+    new_keys: BTreeSet<WriteTarget>,
+    /// For each table and content that has moved, an ordinal below which none is free.
+    next_ordinals: HashMap<RowId, u64>,
+}
+
+impl InsertMover<'_> {
+    /// Returns the move of one of the newest inserts of `key`, unless none can move.
+    fn find_move(
+        &mut self,
+        earlier: &Moves,
+        key: &WriteTarget,
+        moved_side: Side,
+    ) -> Result<Option<Move>> {
+        let (sides, schema) = (self.sides, self.rows.schema.clone());
+        let (history, writes) = (sides.read_target(key)?, sides.read_key(key.version, &key.row)?);
+        let mut inserts = history.list_newest(|_| true);
+        inserts.retain(|insert| {
+            matches!(insert.write.delta, RowDelta::Insert(_))
+                && !insert.write.kind.is_resolution()
+                && !insert.is_key_change()
+                && !sides.is_resolving(&insert.stamp)
+                && !is_used(&writes.writes, insert)
+                && !earlier.fixed_inserts.contains(&(key.clone(), insert.stamp.id))
+                && !earlier
+                    .moves
+                    .get(key)
+                    .into_iter()
+                    .flatten()
+                    .any(|it| it.insert == insert.stamp.id)
+        });
+        inserts.sort_by_key(|insert| sides.find_side(&insert.stamp) != Some(moved_side));
+        let table = get_table(&schema, key.row.table)?;
+        for insert in inserts {
+            let Some((row, content_key)) =
+                insert.get_inserted_row().zip(table.content_key.as_ref())
+            else {
+                continue;
+            };
+            let mut deriver = KeyDeriver::new(table, content_key);
+            let first_uuid = deriver.derive_uuid(row, 0);
+            let mut holders = Vec::new();
+            if content_key.on_duplicate != DuplicateRule::Keep {
+                let (nodes, tree) =
+                    (sides.merge.history.get_nodes(), self.rows.get_rows_tree(table.id));
+                holders = list_ordinal_rows(nodes, table, &tree, first_uuid)?;
+                holders.retain(|(other, row)| {
+                    *other != key.row.key && deriver.derive_uuid(row, 0) == first_uuid
+                });
+            }
+            let copy = match holders.first() {
+                None => Some(self.create_copy(table, key, insert, first_uuid)?),
+                Some((_, holder)) if adds_nothing(table, holder, row) => None,
+                Some(_) => continue,
+            };
+            let retraction = RestoredWrite::new(insert, key, AmendmentKind::Retract);
+            return Ok(Some(Move { insert: insert.stamp.id, retraction, copy }));
+        }
+        Ok(None)
+    }
+
+    /// Returns the copy of `insert`, which is to `former`, at a free ordinal of `first_uuid`.
+    fn create_copy(
+        &mut self,
+        table: &TableSchema,
+        former: &WriteTarget,
+        insert: &DecodedWrite,
+        first_uuid: [u8; 16],
+    ) -> Result<RowWrite> {
+        let ConflictedMerge { history, merged, .. } = *self.sides.merge;
+        let base = BaseView::new(history, merged, former.version, table)?;
+        let get_row = |key: Key| RowId { table: table.id, key };
+        let next =
+            self.next_ordinals.entry(get_row(encode_content_key(first_uuid, 0))).or_default();
+        let (ordinal, row) = loop {
+            let tree = self.rows.get_rows_tree(table.id);
+            let ordinal = find_free_ordinal(history.get_nodes(), &tree, first_uuid, *next)?;
+            let row = get_row(encode_content_key(first_uuid, ordinal));
+            *next = ordinal + 1;
+            // The merged rows can lack a key because it has a conflict.
+            if base.get_row(&row.key)?.is_none()
+                && self.sides.read_key(former.version, &row)?.writes.is_empty()
+                && self.new_keys.insert(WriteTarget::from_key(former.version, row.clone()))
+            {
+                break (ordinal, row);
+            }
+        };
+        let mut cells = insert.get_inserted_row().cloned().unwrap_or_default();
+        if let Some(index) = table.get_content_key_index() {
+            cells[index] = Value::Uuid(add_ordinal(first_uuid, ordinal));
+        }
+        Ok(RowWrite {
+            kind: WriteKind::Copy(insert.get_copy_identity(&former.row)),
+            original_key: Some(former.row.key.clone()),
+            metadata: Some(WriteMetadata { lacks_parents: true, ..WriteMetadata::default() }),
+            ..RowWrite::from_delta(row.key, RowDelta::Insert(table.encode_row(&cells)))
+        })
+    }
+}
+
+/// Returns whether merging an insert of `row` into `holder`, which has its content, would change nothing.
+fn adds_nothing(table: &TableSchema, holder: &Row, row: &Row) -> bool {
+    table.columns.iter().enumerate().all(|(index, column)| {
+        table.is_content_key(index)
+            || (holder[index] == row[index] && column.merge_rule != Some(MergeRule::Sum))
+    })
 }

@@ -19,6 +19,7 @@ mod rounds;
 mod sides;
 mod trials;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anabranch_table::{Row, RowId, SchemaVersion};
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::choice::ConflictOrigin;
 use self::duplicates::Moves;
+pub use self::duplicates::compute_copy_identity;
 use self::restore::{Restore, list_amendments};
 pub use self::rounds::{ResolveOptions, ResolvedMerge};
 use crate::{
@@ -172,12 +174,15 @@ impl Resolution {
 
     /// Returns `header` with this resolution as its content. Its parents must cover both sides.
     pub fn to_commit_content(&self, header: CommitContent) -> CommitContent {
-        let mut content = CommitContent {
-            amendments: list_amendments(&self.restores),
+        let (mut restores, mut changesets) = (Cow::Borrowed(&self.restores), Vec::new());
+        if !self.moves.is_empty() {
+            changesets = self.moves.add_to_restores(restores.to_mut(), self.operation_count);
+        }
+        CommitContent {
+            changesets,
+            amendments: list_amendments(&restores),
             accepted_consequences: self.accepted_consequences.iter().cloned().collect(),
             ..header
-        };
-        self.moves.add_to_content(&mut content);
-        content
+        }
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::sides::Sides;
 use super::{Resolution, Side, WriteReport};
 use crate::merge::{AmendedWrite, DecodedWrite, TargetHistory, WriteStatus};
+use crate::operation::{AUTOMATIC_OPERATION_FLAG, is_automatic_operation};
 use crate::stamp::{Stamp, find_heads};
 use crate::{
     Amendment, AmendmentKind, Changeset, CommitId, HistoryError, Result, RowDelta, RowWrite,
@@ -58,8 +59,16 @@ impl Restore {
         self.discarded_commits.binary_search(&stamp.id).is_ok()
     }
 
+    /// Adds `retraction`, and returns true, unless this restore retracts that write anyway.
+    pub fn add_retraction(&mut self, retraction: &RestoredWrite) -> bool {
+        let earlier = self.writes.extract_if(.., |it| it.commit == retraction.commit).last();
+        self.writes.push(retraction.clone());
+        earlier.is_none_or(|it| it.amendment != AmendmentKind::Retract)
+    }
+
     pub fn add_to_report(&self, target: &WriteTarget, report: &mut WriteReport) {
-        for write in self.writes.iter().filter(|write| write.is_contested) {
+        let is_chosen = !self.operation_index.is_some_and(is_automatic_operation);
+        for write in self.writes.iter().filter(|write| write.is_contested && is_chosen) {
             let ids = match write.amendment {
                 AmendmentKind::Retract => &mut report.discarded,
                 AmendmentKind::Restore | AmendmentKind::Confirm => &mut report.kept,
@@ -259,6 +268,28 @@ impl Resolution {
             restore.operation_index = operation_index;
             restore.amend_writes(sides, &target, &history);
         }
+        Ok(())
+    }
+
+    /// Like [`Self::discard_operation`], without a user's choice. A target without commits is confirmed.
+    pub(super) fn discard_automatically(
+        &mut self,
+        sides: &Sides,
+        loser: Side,
+        targets: BTreeMap<WriteTarget, Vec<CommitId>>,
+    ) -> Result<()> {
+        for (target, mut discarded_commits) in targets {
+            discarded_commits.sort_unstable();
+            let mut restore = Restore {
+                loser: (!discarded_commits.is_empty()).then_some(loser),
+                discarded_commits,
+                operation_index: Some(self.operation_count | AUTOMATIC_OPERATION_FLAG),
+                ..Restore::default()
+            };
+            restore.amend_writes(sides, &target, &sides.read_target(&target)?);
+            self.restores.insert(target, restore);
+        }
+        self.operation_count += 1;
         Ok(())
     }
 

@@ -75,7 +75,7 @@ fn format_writes(database: &Database, sql: &str) -> String {
 fn format_operations(database: &Database, sql: &str) -> String {
     let (commit, rows) =
         (database.commit(sql), database.history.get_head(&database.branch).unwrap());
-    let format_operation = |Operation { targets, is_recorded }| {
+    let format_operation = |Operation { targets, is_recorded, .. }| {
         let mut names = targets.iter().map(|target| {
             let table = rows.schema.get_table(target.row.table).unwrap();
             let columns = table.get_column_names(target.column.as_slice());

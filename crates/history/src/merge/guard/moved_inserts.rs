@@ -3,12 +3,35 @@
 //! A move retracts the insert and adds a [`WriteKind::Copy`]. Two retractions count once, so the status
 //! of the insert does not show that it has moved twice, or that a revert has missed its copy.
 
-use anabranch_table::RowId;
+use anabranch_table::{RowId, TableSchema};
 
 use super::key_check::KeyCheck;
 use super::violation::{Rule, Violation, Witness};
+use crate::merge::cell::DecodedWrite;
+use crate::merge::row::RowMerger;
 use crate::stamp::Stamp;
-use crate::{Result, WriteKind, compute_copy_identity};
+use crate::{Result, WriteKind};
+
+impl RowMerger<'_> {
+    /// Returns the insert that `write` is a copy of, or else `write`. Its author chose the row's parents.
+    pub(super) fn find_moved_insert(
+        &self,
+        table: &TableSchema,
+        write: DecodedWrite,
+    ) -> Result<DecodedWrite> {
+        let (WriteKind::Copy(identity), Some(key)) = (write.write.kind, &write.write.original_key)
+        else {
+            return Ok(write);
+        };
+        let (row, position) = (RowId { table: table.id, key: key.clone() }, write.stamp.position);
+        let history = self.get_writes().read_key(self.version, &row, position)?;
+        let mut inserts = history.writes.iter().filter(|it| it.stamp.position < position);
+        match inserts.rfind(|insert| insert.get_copy_identity(&row) == identity) {
+            Some(insert) => self.find_moved_insert(table, insert.clone()),
+            None => Ok(write),
+        }
+    }
+}
 
 impl KeyCheck<'_> {
     /// Rule 6: a move conflicts with each concurrent amendment of its insert.
@@ -21,10 +44,7 @@ impl KeyCheck<'_> {
             if retractions.len() < 2 {
                 continue;
             }
-            let identity = match insert.write.write.kind {
-                WriteKind::Copy(identity) => identity,
-                _ => compute_copy_identity(&self.key.row, amended.target.id),
-            };
+            let identity = insert.write.get_copy_identity(&self.key.row);
             let position = amended.target.position + 1;
             let copies = self.rows.reader.list_copies(self.key.version, &identity, position)?;
             for (stamp, _) in

@@ -103,7 +103,7 @@ impl<'a> PathReader<'a> {
             writes.retain(|write| !write.is_provisional());
             let heads = find_heads(writes.iter().copied(), |write| &write.stamp);
             if let Some((head, key)) =
-                heads.iter().find_map(|it| Some((it, it.write.original_key.clone()?)))
+                heads.iter().find_map(|it| Some((it, it.get_former_key()?.clone())))
             {
                 (target.row.key, key_change) = (key, Some(head.stamp.clone()));
                 continue;
@@ -253,7 +253,7 @@ impl<'a> PathReader<'a> {
                     return Ok(!self.has_omitted_write(&cells, view)?
                         && self.has_unchanged_source(&cells, view)?);
                 }
-                [head] if let Some(original_key) = &head.write.original_key => {
+                [head] if let Some(original_key) = head.get_former_key() => {
                     (cells.row.key, key_change) = (original_key.clone(), Some(head.clone()));
                 }
                 _ => return Ok(false),

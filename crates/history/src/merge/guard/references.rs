@@ -444,7 +444,8 @@ impl ReferenceCheck<'_> {
             })
         };
         let heads = find_heads(writes.into_iter(), |write| &write.stamp).into_iter();
-        Ok(heads.filter(|write| !write.is_delete()).filter(has_values).cloned().collect())
+        let heads = heads.filter(|write| !write.is_delete()).filter(has_values).cloned();
+        heads.map(|write| paths.rows.find_moved_insert(self.child, write)).collect()
     }
 
     /// If `author` meant another parent, returns the writes that differ in its view of the two rows.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anabranch_table::{RowId, TableSchema};
 
-use super::compute_copy_identity;
+use crate::compute_copy_identity;
 use crate::history::get_table;
 use crate::merge::amended::{AmendedWrite, list_amended_writes};
 use crate::merge::cell::DecodedWrite;

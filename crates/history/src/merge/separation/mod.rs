@@ -8,15 +8,15 @@ mod collision;
 mod copies;
 mod planner;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
 pub(super) use self::collision::Collisions;
-pub use self::planner::compute_copy_identity;
 pub(super) use self::planner::plan_moves;
 use super::row::RowMerger;
+use crate::resolve::{ResolveOptions, Side};
 use crate::stamp::find_heads;
 use crate::{
     Amendment, AmendmentKind, Branch, Changeset, Commit, CommitContent, CommitId, CommitKind,
@@ -94,6 +94,9 @@ impl History {
         timeline: &dyn Timeline,
         request: MergeRequest,
     ) -> Result<(MergeOutcome, Vec<Commit>)> {
+        if self.uses_guard() {
+            return self.merge_and_renumber(branch, timeline, request);
+        }
         let (mut outcome, mut added) = (self.merge(branch, timeline, request)?, Vec::new());
         // A round either removes surplus copies or moves rows, and it covers one version.
         while let MergeOutcome::Conflicted(conflicted) = &mut outcome
@@ -112,6 +115,50 @@ impl History {
                 self.merge(branch, timeline, MergeRequest { commits: &commits, ..request })?;
         }
         Ok((outcome, added))
+    }
+
+    fn merge_and_renumber(
+        &self,
+        branch: &Branch,
+        timeline: &dyn Timeline,
+        request: MergeRequest,
+    ) -> Result<(MergeOutcome, Vec<Commit>)> {
+        let Some(options) = request.separation else {
+            return Ok((self.merge(branch, timeline, request)?, Vec::new()));
+        };
+        let named = request.commits.iter().flat_map(|commit| &commit.parents).map(Parent::get_id);
+        let named: HashSet<_> = named.collect();
+        let tips = request.commits.iter().filter(|commit| !named.contains(&commit.id()));
+        // A commit below the clone's unpublished migrations must be pushable before them.
+        let mut versions = vec![(branch.get_version(), branch.get_chain_hash())];
+        versions
+            .extend(request.commits.iter().map(|it| (it.get_required_version(), it.chain_hash)));
+        let (schema_version, chain_hash) =
+            versions.into_iter().rev().max_by_key(|it| it.0).unwrap_or_default();
+        let header = CommitContent {
+            kind: options.kind,
+            parents: options
+                .branch_parents
+                .iter()
+                .copied()
+                .chain(tips.map(Commit::to_parent))
+                .collect(),
+            schema_version,
+            chain_hash,
+            author: AUTHOR.to_owned(),
+            time: request.commits.iter().map(|commit| commit.time).max().unwrap_or(0),
+            message: MESSAGE.to_owned(),
+            ..CommitContent::default()
+        };
+        let incoming_side = if options.keeps_incoming_keys { Side::Theirs } else { Side::Ours };
+        let options = ResolveOptions {
+            header: &header,
+            incoming_side,
+            incoming_branch: None,
+            is_unattended: true,
+        };
+        let resolved = self.resolve_conflicts(branch, timeline, request, &options, |_| None)?;
+        Ok((resolved.outcome, Vec::from_iter(resolved.commit)))
     }
 }
 

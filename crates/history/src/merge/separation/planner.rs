@@ -21,8 +21,8 @@ use crate::merge::counter::merge_counter;
 use crate::merge::row::RowMerger;
 use crate::stamp::{Stamp, find_heads};
 use crate::{
-    AmendmentKind, CommitId, CommitKind, Conflict, ConflictKind, Entry, ObservedBase, Result,
-    RowDelta, RowWrite, WriteKind,
+    AmendmentKind, CommitKind, Conflict, ConflictKind, Entry, ObservedBase, Result, RowDelta,
+    RowWrite, WriteKind, compute_copy_identity,
 };
 
 const REFERENCED_REASON: &str = "was inserted on both sides and then edited, and neither row can \
@@ -75,11 +75,6 @@ pub(crate) fn plan_moves(
         }
     }
     Ok((moves, conflicts))
-}
-
-/// Returns the identity of every copy of the row that the commit `insert` inserted as `row`.
-pub fn compute_copy_identity(row: &RowId, insert: CommitId) -> [u8; 16] {
-    ObservedBase::compute_digest(&encode(&(row, insert)))
 }
 
 struct TablePlanner<'a> {

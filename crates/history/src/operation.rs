@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use anabranch_table::{RowId, SchemaVersion, TableId};
 
+pub(crate) use self::replay::link_possible_actions;
 use crate::{Branch, Changeset, CommitContent, History, Result, TableWrites, WriteTarget};
 
 /// By default, a commit that links more keys and cells than this does not tell its operations apart.
@@ -92,7 +93,12 @@ impl History {
         let mut operations = Vec::from_iter(recorded.into_iter().map(create_operation));
         for (version, tables) in by_version {
             let schema = self.get_schema(branch, version)?;
-            operations.extend(unrecorded::infer_operations(self.get_nodes(), &schema, &tables)?);
+            operations.extend(unrecorded::infer_operations(
+                self.get_nodes(),
+                &schema,
+                &tables,
+                false,
+            )?);
         }
         operations.retain_mut(|Operation { targets, .. }| {
             targets.sort();

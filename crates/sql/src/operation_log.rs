@@ -47,8 +47,10 @@ pub struct OperationLog {
     sources: LayeredTree,
     /// Each key is an encoded pair of [`LinkedCells`] that belong to one operation.
     links: LayeredTree,
-    /// Whether the links include those of an earlier release, which can connect unrelated writes.
+    /// Whether the links are incomplete or connect unrelated writes, as those of an earlier release do.
     pub is_inexact: bool,
+    /// The tables in which any changed key without an entry has [`RowSource::Unknown`].
+    pub unknown_tables: BTreeSet<TableId>,
 }
 
 impl OperationLog {
@@ -135,6 +137,7 @@ impl OperationLog {
 impl PartialEq for OperationLog {
     fn eq(&self, other: &Self) -> bool {
         (&self.released_tables, self.is_inexact) == (&other.released_tables, other.is_inexact)
+            && self.unknown_tables == other.unknown_tables
             && self.sources.is_identical(&other.sources)
             && self.links.is_identical(&other.links)
     }
@@ -149,10 +152,10 @@ impl VisitTrees for OperationLog {
 /// Adds entries to an [`OperationLog`].
 pub struct OperationRecorder<'a> {
     nodes: &'a NodeStore,
-    released_tables: BTreeSet<TableId>,
+    /// It lacks the new entries of the trees.
+    log: OperationLog,
     sources: BufferedTree<'a>,
     links: BufferedTree<'a>,
-    is_inexact: bool,
 }
 
 impl<'a> OperationRecorder<'a> {
@@ -160,10 +163,9 @@ impl<'a> OperationRecorder<'a> {
     pub fn new(nodes: &'a NodeStore, log: &OperationLog) -> Self {
         Self {
             nodes,
-            released_tables: log.released_tables.clone(),
+            log: log.clone(),
             sources: BufferedTree::new(nodes, log.sources.clone()),
             links: BufferedTree::new(nodes, log.links.clone()),
-            is_inexact: log.is_inexact,
         }
     }
 
@@ -175,12 +177,12 @@ impl<'a> OperationRecorder<'a> {
 
     /// Records that a row of `table` releases its key or a referenced value.
     pub fn record_release(&mut self, table: TableId) {
-        self.released_tables.insert(table);
+        self.log.released_tables.insert(table);
     }
 
     /// Records that a new row takes `key` in `table`. `start` has the rows at the start.
     pub fn record_insert(&mut self, table: TableId, key: &Key, start: &Snapshot) -> Result<()> {
-        if !self.released_tables.contains(&table) {
+        if !self.log.released_tables.contains(&table) {
             return Ok(());
         }
         let row = RowId { table, key: key.clone() };
@@ -192,6 +194,7 @@ impl<'a> OperationRecorder<'a> {
     /// Records that a row from `source` takes the key of `row`.
     pub fn record_source(&mut self, row: &RowId, source: &RowSource) -> Result<()> {
         self.record_release(row.table);
+        self.log.is_inexact |= *source == RowSource::Unknown;
         Ok(self.sources.insert(encode(row).into(), encode(source).into())?)
     }
 
@@ -223,8 +226,9 @@ impl<'a> OperationRecorder<'a> {
                 self.record_link(&cause, &action)?;
             }
         }
-        self.released_tables.extend(&later.released_tables);
-        self.is_inexact |= later.is_inexact;
+        self.log.released_tables.extend(&later.released_tables);
+        self.log.unknown_tables.extend(&later.unknown_tables);
+        self.log.is_inexact |= later.is_inexact;
         Ok(())
     }
 
@@ -235,9 +239,7 @@ impl<'a> OperationRecorder<'a> {
 
     /// Returns the log.
     pub fn finish(mut self) -> Result<OperationLog> {
-        let (sources, links) = (self.sources.flush()?, self.links.flush()?);
-        let Self { released_tables, is_inexact, .. } = self;
-        Ok(OperationLog { released_tables, sources, links, is_inexact })
+        Ok(OperationLog { sources: self.sources.flush()?, links: self.links.flush()?, ..self.log })
     }
 }
 

@@ -11,7 +11,7 @@ use anabranch_table::{
 use anabranch_tree::NodeStore;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{OperationLog, RecentDeletes, SqlError};
+use crate::{OperationLog, OperationRecorder, RecentDeletes, RowSource, SqlError};
 
 /// The number of row entries above which a table's reads are kept for the table as a whole.
 const MAX_LOGGED_ROW_COUNT: usize = 4096;
@@ -201,6 +201,41 @@ impl ReadLog {
     pub fn deserialize_version_2<'de, D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
         let (tables, origins, equal_rows, equal_key_size) = Deserialize::deserialize(input)?;
         Ok(Self { tables, origins, equal_rows, equal_key_size, ..Self::default() })
+    }
+
+    /// Derives [`Self::operations`] from the pseudocolumns with which an earlier release has logged its
+    /// edits of `tables`.
+    pub fn convert_pseudocolumns(
+        &mut self,
+        nodes: &NodeStore,
+        tables: impl Iterator<Item = TableId>,
+    ) -> Result<(), SqlError> {
+        let mut recorder = OperationRecorder::new(nodes, &OperationLog::default());
+        tables.for_each(|table| recorder.record_release(table));
+        let is_key_change = |read: &ReadColumns| {
+            read.has_former_key() || read.assignment.contains(&ReadColumns::LEGACY_FORMER_KEY)
+        };
+        for row in self.list_rows().chain(self.equal_rows.iter().cloned()) {
+            let read = self.get_read_columns(&row);
+            if is_key_change(&read) {
+                recorder.record_source(&row, &RowSource::Unknown)?;
+            } else if read.assignment.contains(&ReadColumns::DELETED_PARENT)
+                && read.has_unequal_insert()
+            {
+                recorder.record_source(&row, &RowSource::Inserted)?;
+            }
+        }
+        for (row, origin) in &self.origins {
+            match origin {
+                RowOrigin::Key(key) => recorder.record_source(row, &RowSource::Key(key.clone()))?,
+                RowOrigin::Inserted => recorder.record_source(row, &RowSource::Inserted)?,
+            }
+        }
+        self.operations = recorder.finish()?;
+        self.operations.is_inexact = true;
+        let unknown = self.tables.iter().filter(|(_, log)| is_key_change(&log.all_rows));
+        self.operations.unknown_tables = unknown.map(|(table, _)| *table).collect();
+        Ok(())
     }
 
     /// Records that an update takes `row` from its key, and returns its origin.

@@ -42,6 +42,9 @@ pub(crate) struct WorkingSet {
     pub local_bases: BTreeMap<[ChainHash; 2], LocalTables>,
     /// The removed commits whose writes are in `tables`, and the ID of those edits themselves.
     pub replaced_commits: Vec<ReplacedCommit>,
+    /// Whether an earlier release wrote `reads`, and [`Workspace::load`] has yet to convert it.
+    #[serde(skip)]
+    has_pseudocolumns: bool,
 }
 
 /// The trees of the non-empty local tables of one schema.
@@ -74,20 +77,15 @@ impl Record for WorkingSet {
         #[derive(Deserialize)]
         struct MarkedReads(#[serde(deserialize_with = "ReadLog::deserialize_version_2")] ReadLog);
 
+        let older = Self { has_pseudocolumns: true, ..Self::default() };
         if version == 2 {
             let (stashed, tables, MarkedReads(reads), local_tables, local_bases, replaced_commits) =
                 decode(Self::NAME, body)?;
-            return Ok(Self {
-                stashed,
-                tables,
-                reads,
-                local_tables,
-                local_bases,
-                replaced_commits,
-            });
+            let older = Self { replaced_commits, ..older };
+            return Ok(Self { stashed, tables, reads, local_tables, local_bases, ..older });
         }
         let (stashed, tables, Reads(reads), local_tables, local_bases) = decode(Self::NAME, body)?;
-        Ok(Self { stashed, tables, reads, local_tables, local_bases, ..Self::default() })
+        Ok(Self { stashed, tables, reads, local_tables, local_bases, ..older })
     }
 }
 
@@ -121,6 +119,9 @@ impl Workspace {
         let working_set = state.working_set.map(|hash| nodes.get_object(&hash)).transpose()?;
         let mut working_set: WorkingSet = working_set.unwrap_or_default();
         working_set.derive_edits_id(&state);
+        if std::mem::take(&mut working_set.has_pseudocolumns) && !working_set.tables.is_empty() {
+            working_set.reads.convert_pseudocolumns(nodes, working_set.tables.keys().copied())?;
+        }
         let mut workspace = Self {
             stores,
             state,

@@ -1,9 +1,13 @@
 //! Turns writes back into an operation log, for a commit that becomes uncommitted edits.
 
+use std::collections::BTreeMap;
+
 use anabranch_sql::{LinkedCells, OperationLog, OperationRecorder, RowSource};
 use anabranch_table::{RowId, Schema};
+use anabranch_tree::NodeStore;
 
 use super::Operation;
+use super::unrecorded::infer_operations;
 use crate::history::get_table;
 use crate::{
     Branch, Changeset, History, INEXACT_OPERATION_INDEX, Result, RowDelta, RowWrite, TableWrites,
@@ -44,39 +48,51 @@ impl History {
                 }
             }
         }
-        let mut is_inexact = false;
-        for Operation { targets, is_recorded, .. } in
-            self.list_changeset_operations(branch, [changeset].into_iter())?
-        {
-            is_inexact |= !is_recorded;
-            let mut first = None;
-            for target in targets {
-                // A moved row is linked under its former key.
-                if !self.is_insert(&schema, changeset, &target)? {
-                    let cells =
-                        LinkedCells { row: target.row, columns: Vec::from_iter(target.column) };
-                    recorder.record_link(first.get_or_insert_with(|| cells.clone()), &cells)?;
-                }
-            }
-        }
+        let operations = self.list_changeset_operations(branch, [changeset].into_iter())?;
+        record_links(nodes, &schema, changeset, &operations, &mut recorder)?;
         let mut later = recorder.finish()?;
-        later.is_inexact = is_inexact;
+        later.is_inexact |= operations.iter().any(|operation| !operation.is_recorded);
         Ok(log.append_complete_log(nodes, &later)?)
     }
+}
 
-    fn is_insert(
-        &self,
-        schema: &Schema,
-        changeset: &Changeset,
-        target: &WriteTarget,
-    ) -> Result<bool> {
-        let RowId { table, key } = &target.row;
-        let Some((_, writes)) = changeset.tables.iter().find(|(id, _)| id == table) else {
-            return Ok(false);
-        };
-        let delta = writes.find_delta(self.get_nodes(), get_table(schema, *table)?, key)?;
-        Ok(matches!(delta, Some(RowDelta::Insert(_))))
+/// Links the writes of `changeset` that a foreign key action can connect. `log` has led to `changeset`.
+pub(crate) fn link_possible_actions(
+    history: &History,
+    schema: &Schema,
+    changeset: &Changeset,
+    log: &mut OperationLog,
+) -> Result<()> {
+    let (nodes, tables) = (history.get_nodes(), Vec::from_iter(&changeset.tables));
+    let mut recorder = OperationRecorder::new(nodes, log);
+    let operations = infer_operations(nodes, schema, &tables, true)?;
+    record_links(nodes, schema, changeset, &operations, &mut recorder)?;
+    *log = recorder.finish()?;
+    Ok(())
+}
+
+/// Links the writes of each of `operations`, which are those of `changeset`.
+fn record_links(
+    nodes: &NodeStore,
+    schema: &Schema,
+    changeset: &Changeset,
+    operations: &[Operation],
+    recorder: &mut OperationRecorder,
+) -> Result<()> {
+    let tables = BTreeMap::from_iter(changeset.tables.iter().map(|(id, writes)| (id, writes)));
+    for operation in operations {
+        let mut first = None;
+        for WriteTarget { row, column, .. } in &operation.targets {
+            let delta =
+                tables[&row.table].find_delta(nodes, get_table(schema, row.table)?, &row.key)?;
+            // A moved row is linked under its former key.
+            if !matches!(delta, Some(RowDelta::Insert(_))) {
+                let cells = LinkedCells { row: row.clone(), columns: Vec::from_iter(*column) };
+                recorder.record_link(first.get_or_insert_with(|| cells.clone()), &cells)?;
+            }
+        }
     }
+    Ok(())
 }
 
 /// Returns the log's entry for the key of `write`. An insert needs one only if `is_released`.
@@ -85,7 +101,7 @@ fn find_source(write: &RowWrite, is_released: bool) -> Option<RowSource> {
     let is_exact =
         metadata.is_some_and(|it| it.get_operation_index(None) != Some(INEXACT_OPERATION_INDEX));
     match (&write.original_key, &write.delta) {
-        (Some(key), _) => Some(RowSource::Key(key.clone())),
+        (Some(key), _) if write.kind.is_key_update() => Some(RowSource::Key(key.clone())),
         _ if write.kind.is_key_update() && !is_exact => Some(RowSource::Unknown),
         (_, RowDelta::Insert(_)) => is_released.then_some(RowSource::Inserted),
         (_, RowDelta::Update(_)) => {

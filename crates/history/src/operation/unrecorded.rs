@@ -26,11 +26,12 @@ enum WriteClass {
     Update(ColumnId),
 }
 
-/// Returns the operations of those writes among `tables` that have no metadata.
+/// Returns the operations of the writes among `tables`, by default only of those without metadata.
 pub(super) fn infer_operations(
     nodes: &NodeStore,
     schema: &Schema,
     tables: &[&(TableId, TableWrites)],
+    includes_recorded: bool,
 ) -> Result<Vec<Operation>> {
     let mut sets = DisjointSets::default();
     let mut classes: BTreeMap<(TableId, WriteClass), (usize, Vec<WriteTarget>)> = BTreeMap::new();
@@ -40,11 +41,14 @@ pub(super) fn infer_operations(
         let related = Vec::from_iter(
             table.foreign_keys.iter().flat_map(|key| &key.columns).chain(referenced),
         );
-        if matches!(writes, TableWrites::Bulk(it) if it.metadata.is_some() || it.before.is_empty())
+        if matches!(writes, TableWrites::Bulk(it) if  (it.metadata.is_some() && !includes_recorded) || it.before.is_empty())
         {
             continue;
         }
-        for write in writes.list_writes(nodes, table).filter_ok(|write| write.metadata.is_none()) {
+        for write in writes
+            .list_writes(nodes, table)
+            .filter_ok(|it| includes_recorded || it.metadata.is_none())
+        {
             let write = write?;
             for (class, column) in classify_write(&write) {
                 if !matches!(class, WriteClass::Update(column) if !related.contains(&&column)) {
@@ -124,6 +128,7 @@ fn classify_write(write: &RowWrite) -> Vec<(WriteClass, Option<ColumnId>)> {
         _ if write.kind.is_key_update() => vec![(WriteClass::KeyChange, None)],
         RowDelta::Insert(_) => Vec::new(),
         RowDelta::Delete(_) => vec![(WriteClass::Delete, None)],
+        _ if write.kind == WriteKind::Reinsert => vec![(WriteClass::Delete, None)],
         RowDelta::Update(cells) => {
             let get_class = |column| match write.kind {
                 WriteKind::Replacement => WriteClass::Replacement,

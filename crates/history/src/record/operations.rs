@@ -31,6 +31,11 @@ pub(super) fn compute_metadata(
         linked_writes: (!log.is_inexact).then(LinkedWrites::default),
         max_linked_count: history.max_linked_count,
     };
+    for &table in &log.unknown_tables {
+        for difference in start.get_rows_tree(table).diff(nodes, &end.get_rows_tree(table)) {
+            builder.add_source(&RowId { table, key: Key(difference?.key) }, RowSource::Unknown)?;
+        }
+    }
     for entry in log.list_sources(nodes) {
         let (row, source) = entry?;
         builder.add_source(&row, source)?;

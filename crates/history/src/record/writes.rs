@@ -13,6 +13,7 @@ use super::operations::compute_metadata;
 use super::{ListBudget, list_row_changes, record_bulk_write};
 use crate::base_view::BaseView;
 use crate::history::get_table;
+use crate::operation::link_possible_actions;
 use crate::{
     Branch, BulkRowMetadata, BulkWrite, Changeset, History, ObservedParent, Result, RowDelta,
     RowWrite, TableWrites, WriteKind,
@@ -20,6 +21,22 @@ use crate::{
 
 /// Implements [`History::record_changeset`].
 pub(super) fn record_changeset(
+    history: &History,
+    branch: &Branch,
+    edited: &Snapshot,
+    reads: &ReadLog,
+) -> Result<Option<Changeset>> {
+    match record_writes(history, branch, edited, reads)? {
+        Some(changeset) if reads.operations.is_inexact => {
+            let mut reads = reads.clone();
+            link_possible_actions(history, &edited.schema, &changeset, &mut reads.operations)?;
+            record_writes(history, branch, edited, &reads)
+        }
+        changeset => Ok(changeset),
+    }
+}
+
+fn record_writes(
     history: &History,
     branch: &Branch,
     edited: &Snapshot,

@@ -11,7 +11,6 @@ pub(crate) mod compaction;
 mod dependents;
 mod duplicates;
 mod flatten;
-mod operations;
 mod recovery;
 mod restore;
 mod revert;

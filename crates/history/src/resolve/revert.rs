@@ -10,7 +10,6 @@ use anabranch_table::{Key, RowChange, RowId, SchemaVersion, TableSchema};
 use anabranch_tree::{Edit, persist_trees};
 
 use super::WriteReport;
-use super::operations::list_targets;
 use crate::changeset::{edit_rows, read_row};
 use crate::history::get_table;
 use crate::merge::{DecodedWrite, WriteReader, compute_copy_identity, visit_entries};
@@ -195,7 +194,7 @@ impl Reverter<'_> {
         let row = RowId { table: table.id, key: write.key.clone() };
         let key = self.writes.read_key(version, &row, commit.position)?;
         let mut columns = Vec::new();
-        for target in list_targets(version, table.id, &write) {
+        for target in write.list_targets(version, table.id) {
             let history = key.select_target(table, target.column);
             let Some(original) = history.list_writes().find(|it| it.stamp == *commit) else {
                 continue;

@@ -10,12 +10,11 @@ use std::sync::Arc;
 use anabranch_table::{RowId, SchemaVersion};
 use itertools::Itertools;
 
-use super::operations::{Operation, list_operations};
 use super::{ConflictedMerge, Side};
 use crate::history::get_table;
 use crate::merge::{KeyHistory, TargetHistory, WriteReader, index_commits, visit_entries};
 use crate::stamp::{Stamp, find_heads};
-use crate::{Commit, CommitId, Entry, Result, WriteTarget};
+use crate::{Commit, CommitId, Entry, Operation, Result, WriteTarget};
 
 /// The cache of key histories is cleared when it has this many.
 const MAX_CACHED_KEY_COUNT: usize = 4096;
@@ -143,7 +142,7 @@ impl Sides<'_> {
             return Ok(index.get(target).cloned());
         }
         let commit = self.read_commit(stamp)?;
-        let listed = list_operations(self.merge.history, self.merge.merged, &commit)?;
+        let listed = self.merge.history.list_operations(self.merge.merged, &commit)?;
         let index = operations.entry(stamp.id).or_default();
         for operation in listed.into_iter().map(Arc::new) {
             index.extend(operation.targets.iter().map(|it| (it.clone(), operation.clone())));

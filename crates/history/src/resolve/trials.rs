@@ -13,7 +13,6 @@ use itertools::Itertools;
 
 use super::causes::list_named_columns;
 use super::choice::{Choice, Decision};
-use super::operations::{list_row_writes, list_targets};
 use super::restore::Discard;
 use super::{ConflictedMerge, Resolution, Side};
 use crate::history::get_table;
@@ -114,8 +113,8 @@ impl Choice<'_> {
                 let schema = history.get_schema(self.sides.merge.merged, changeset.version)?;
                 for (table, writes) in &changeset.tables {
                     let table = get_table(&schema, *table)?;
-                    for write in list_row_writes(history.get_nodes(), table, writes) {
-                        targets.extend(list_targets(changeset.version, table.id, &write?));
+                    for write in writes.list_writes(history.get_nodes(), table) {
+                        targets.extend(write?.list_targets(changeset.version, table.id));
                     }
                 }
             }

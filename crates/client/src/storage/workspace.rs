@@ -44,7 +44,7 @@ pub(crate) struct WorkingSet {
     pub replaced_commits: Vec<ReplacedCommit>,
     /// Whether an earlier release wrote `reads`, and [`Workspace::load`] has yet to convert it.
     #[serde(skip)]
-    has_pseudocolumns: bool,
+    pub has_pseudocolumns: bool,
 }
 
 /// The trees of the non-empty local tables of one schema.

@@ -75,6 +75,11 @@ impl DecodedWrite {
             || (!self.is_update() && matches!(self.write.delta, RowDelta::Update(_)))
     }
 
+    /// Returns whether the write creates a row under a key that was free for its author.
+    pub fn is_plain_insert(&self) -> bool {
+        matches!(self.write.delta, RowDelta::Insert(_)) && !self.is_key_change()
+    }
+
     /// Returns whether the author had a migrated row underneath the key.
     pub fn has_base_row(&self) -> bool {
         self.write.observed_base.is_some()

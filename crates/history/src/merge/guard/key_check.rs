@@ -149,7 +149,8 @@ impl<'a> KeyCheck<'a> {
             && !first.write.is_key_change()
             && !second.write.is_key_change()
             && first.write.has_base_row() == second.write.has_base_row()
-            && has_same_predecessors())
+            && has_same_predecessors()
+            && (first.write.is_delete() || self.have_same_parents([first.write, second.write])?))
     }
 
     /// Returns whether `insert` may become one row with an equal insert.

@@ -8,6 +8,7 @@
 #![allow(dead_code, reason = "the rules that use these lookups are not complete")]
 
 mod affected_keys;
+mod equal_parents;
 mod key_check;
 mod moved_inserts;
 mod older_versions;

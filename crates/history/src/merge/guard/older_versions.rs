@@ -321,7 +321,8 @@ impl<'a> KeyCheck<'a> {
                 has_insert = true;
                 can_join &= older.key.row.table == self.table.id
                     && !insert.write.is_key_change()
-                    && !write.get_stamp().includes(insert.get_stamp());
+                    && !write.get_stamp().includes(insert.get_stamp())
+                    && self.has_same_parents(write.write, insert.get_stamp())?;
             }
             let lacks_rule = |update: &TargetWrite| {
                 let column = older.find_column(update).and_then(|id| self.table.get_column(id));
@@ -375,9 +376,7 @@ impl<'a> KeyCheck<'a> {
             return Ok(());
         }
         // A count or a converted reference follows other rows, whose writes a delete does not lose.
-        let follows_other_rows = inputs.is_empty()
-            && !base_path.is_empty()
-            && !self.rows.get_lineage().has_retired_lineage(&self.key.row)?;
+        let follows_other_rows = inputs.is_empty() && self.has_known_source(base_path)?;
         let has_unseen_value = self.table.columns.iter().enumerate().any(|(index, column)| {
             let at = ColumnReference { column, index };
             let is_derived = column.merge_rule == Some(MergeRule::Sum)
@@ -401,6 +400,19 @@ impl<'a> KeyCheck<'a> {
             self.report(Violation { depends_on_base: true, ..violation })?;
         }
         Ok(())
+    }
+
+    /// Returns whether the base row is a copy of the rows on `base_path`, and so has no other writes.
+    fn has_known_source(&self, base_path: &[OlderKey]) -> Result<bool> {
+        let RowMerger { history, branch, .. } = *self.rows;
+        let mut is_known =
+            !base_path.is_empty() && !self.rows.get_lineage().has_retired_lineage(&self.key.row)?;
+        for OlderKey { key, .. } in base_path.iter().filter(|it| it.key.version.0 > 1) {
+            let lineage_map = &history.get_record(branch, key.version)?.lineage_map;
+            is_known &= lineage_map.is_identity(key.row.table)
+                || lineage_map.has_only_copied_rows(key.row.table);
+        }
+        Ok(is_known)
     }
 
     /// Returns whether `removal` removes the base row, and not a row that has taken its key.

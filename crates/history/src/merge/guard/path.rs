@@ -35,6 +35,8 @@ pub(super) struct PathWrite {
     pub amended: Option<AmendedWrite>,
     /// Whether the commit may have given children another parent without writing their references.
     pub has_unlisted_children: bool,
+    /// Whether the write creates a row under a free key.
+    pub is_plain_insert: bool,
 }
 
 impl PathWrite {
@@ -311,6 +313,7 @@ impl<'a> PathReader<'a> {
                 amended: target.find_amended(write).map(|it| it.select_amendments(|_| true)),
                 has_unlisted_children: write.write.metadata.is_none()
                     || write.write.kind.is_resolution(),
+                is_plain_insert: write.is_plain_insert(),
             }));
         }
         writes.extend(self.list_source_writes(cells)?);

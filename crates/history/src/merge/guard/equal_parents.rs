@@ -1,0 +1,78 @@
+//! Decides whether the references of two inserts with equal values mean the same parents.
+//!
+//! Rule 5 checks only the newest write of a reference, so it misses an insert whose cell an update of
+//! the other insert has superseded.
+
+use anabranch_table::{ForeignKey, Key, RowId, TableSchema};
+
+use super::key_check::KeyCheck;
+use super::path::{Cells, PathReader};
+use super::retired_sources::RetiredSources;
+use crate::Result;
+use crate::merge::cell::DecodedWrite;
+use crate::stamp::Stamp;
+
+impl KeyCheck<'_> {
+    /// Returns whether each reference of two inserts of this version means one row.
+    pub(super) fn have_same_parents(&self, [first, second]: [&DecodedWrite; 2]) -> Result<bool> {
+        let list_keys = |insert: &DecodedWrite| {
+            let metadata = insert.write.metadata.as_ref().filter(|it| !it.lacks_parents)?;
+            let keys = metadata
+                .parents
+                .iter()
+                .filter_map(|it| Some((it.foreign_key_index, it.key.clone()?)));
+            Some(Vec::from_iter(keys))
+        };
+        Ok(list_keys(first).zip(list_keys(second)).is_none_or(|(left, right)| left == right)
+            && self.has_same_parents(first, &second.stamp)?)
+    }
+
+    /// Returns whether the parents of `insert` are those that the commit `other` had under their keys.
+    pub(super) fn has_same_parents(&self, insert: &DecodedWrite, other: &Stamp) -> Result<bool> {
+        let (rows, version) = (self.rows, self.key.version);
+        let schema = rows.history.get_schema(rows.branch, version)?;
+        let first_position = insert.stamp.ancestors.get_prefix().min(other.ancestors.get_prefix());
+        let paths =
+            PathReader { rows, retired_sources: &RetiredSources::default(), first_position };
+        for (index, foreign_key) in self.table.foreign_keys.iter().enumerate() {
+            let Some(parent) = schema.get_table(foreign_key.parent_table) else { continue };
+            let Some(key) = self.find_parent_key(insert, index, foreign_key, parent) else {
+                continue;
+            };
+            let (row, columns) =
+                (RowId { table: parent.id, key }, foreign_key.parent_columns.clone());
+            let writes = paths.list_writes(&Cells { version, row, columns })?;
+            // Each author may have had its own one of two equal inserts of the parent.
+            let is_different = writes.iter().any(|write| {
+                write.is_effective(&|it| insert.stamp.includes(it))
+                    != write.is_effective(&|it| other.includes(it))
+                    && !(write.is_plain_insert && write.is_effective(&|_| true))
+            });
+            if is_different {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns the primary key of the row to which `insert` refers, unless it is NULL or not recorded.
+    fn find_parent_key(
+        &self,
+        insert: &DecodedWrite,
+        index: usize,
+        foreign_key: &ForeignKey,
+        parent: &TableSchema,
+    ) -> Option<Key> {
+        let mut observed = insert.write.metadata.iter().flat_map(|it| &it.parents);
+        let observed = observed.find(|it| it.foreign_key_index as usize == index);
+        let find_value = |column| {
+            let index = foreign_key.parent_columns.iter().position(|it| it == column)?;
+            let index = self.table.get_column_index(foreign_key.columns[index])?;
+            Some(insert.get_inserted_row()?[index].clone()).filter(|value| !value.is_null())
+        };
+        observed.and_then(|it| it.key.clone()).or_else(|| {
+            let values: Option<Vec<_>> = parent.primary_key.iter().map(find_value).collect();
+            Some(Key::from_values(&values?))
+        })
+    }
+}

@@ -199,7 +199,16 @@ impl Resolution {
             };
             let singles = history.list_writes().filter(is_single);
             let singles: HashSet<_> = singles.map(|write| write.stamp.position).collect();
-            for stamp in losing.iter().filter(|stamp| !singles.contains(&stamp.position)) {
+            // A resolution of format version 3 does not tell which of its amendments belong together,
+            // but the commits of the amended writes do.
+            let has_lost = |(stamp, kind): &(Stamp, _)| {
+                *kind != AmendmentKind::Confirm
+                    && losing.binary_search_by_key(&stamp.position, |it| it.position).is_ok()
+            };
+            let amended =
+                history.list_amended().filter(|it| it.get_amendments().iter().any(has_lost));
+            let stamps = losing.iter().copied().chain(amended.map(|it| &it.target));
+            for stamp in stamps.filter(|stamp| !singles.contains(&stamp.position)) {
                 if let Some(operation) = sides.find_operation(stamp, &target)?
                     && visited.insert((stamp.id, operation.targets[0].clone()))
                 {

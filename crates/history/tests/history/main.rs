@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod branch_cost;
+mod choices;
 mod cost;
 mod deltas;
 mod fixture;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use anabranch_table::{ColumnId, RowId, SchemaVersion, Snapshot};
+use anabranch_table::{ColumnId, ForeignKeyAction, RowId, SchemaVersion, Snapshot};
 use itertools::Itertools;
 
 use super::choice::Choice;
@@ -20,6 +20,8 @@ pub(super) struct Causes {
     pub losing: Vec<WriteTarget>,
     /// All of them, whichever side has written them.
     pub targets: Vec<WriteTarget>,
+    /// If `losing` has taken a parent from its children, the `ON DELETE` action of their foreign key.
+    pub parent_action: Option<ForeignKeyAction>,
 }
 
 impl Choice<'_> {
@@ -52,7 +54,7 @@ impl Choice<'_> {
                 is_column_decided = true;
             }
         }
-        Ok(Causes { losing, targets: conflict.causes.clone() })
+        Ok(Causes { losing, targets: conflict.causes.clone(), parent_action: None })
     }
 
     /// One row keeps the value: a row that the losing side has not given it, or else the one that it
@@ -114,6 +116,8 @@ impl Choice<'_> {
         }
         if causes.losing.len() < children.len() && !parent_causes.losing.is_empty() {
             causes.losing = parent_causes.losing;
+            let key = table.foreign_keys.iter().find(|key| key.columns == columns);
+            causes.parent_action = key.map(|key| key.on_delete);
         }
         causes.targets.extend(parent_causes.targets);
         Ok(causes)

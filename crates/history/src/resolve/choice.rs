@@ -6,12 +6,13 @@
 
 use std::collections::HashSet;
 
-use anabranch_table::Snapshot;
+use anabranch_table::{ForeignKeyAction, Snapshot};
 
 use super::causes::Causes;
 use super::restore::Discard;
 use super::sides::Sides;
 use super::{ConflictedMerge, Resolution, Side};
+use crate::stamp::Stamp;
 use crate::{Conflict, ConflictKind, Result, WriteTarget};
 
 /// How a conflict relates to the resolution so far.
@@ -41,6 +42,8 @@ pub(super) struct Decision {
     pub discards: Vec<Discard>,
     /// The keys and cells that the conflict names.
     pub targets: Vec<WriteTarget>,
+    /// See [`Causes::parent_action`].
+    pub parent_action: Option<ForeignKeyAction>,
     /// Whether a late write stands, with what a migration then does to other rows.
     pub accepts_consequences: bool,
     /// Whether the cause must be sought among all writes of the losing side.
@@ -48,10 +51,11 @@ pub(super) struct Decision {
 }
 
 impl From<Causes> for Decision {
-    fn from(Causes { losing, targets }: Causes) -> Self {
+    fn from(Causes { losing, targets, parent_action }: Causes) -> Self {
         Self {
             discards: losing.into_iter().map(Discard::from).collect(),
             targets,
+            parent_action,
             ..Self::default()
         }
     }
@@ -112,8 +116,10 @@ impl Resolution {
             let choice = Choice { sides, resolution: self, winner };
             let mut decided =
                 Vec::from_iter(conflicts.iter().zip(choice.list_decisions(conflicts, &rows)?));
+            let is_decidable =
+                |origin| winner == Side::Theirs || origin != ConflictOrigin::SideEffect;
             if is_unattended && winner == Side::Ours {
-                choice.retain_origins(&mut decided, |it| it != ConflictOrigin::SideEffect)?;
+                choice.retain_origins(&mut decided, is_decidable)?;
             }
             if decided.iter().all(|(_, it)| it.discards.is_empty() && !it.accepts_consequences) {
                 choice.search_all_writes(&mut decided)?;
@@ -125,8 +131,10 @@ impl Resolution {
                 .iter()
                 .any(|it| matches!(it.0.kind, ConflictKind::ForeignKey | ConflictKind::Unique))
             {
-                let follows_side_effects = is_unattended && winner == Side::Theirs;
-                next.discard_dependents(sides, winner, rows, discarded, follows_side_effects)?;
+                let is_followed = |origin| {
+                    origin == ConflictOrigin::Dependency || (is_unattended && is_decidable(origin))
+                };
+                next.discard_dependents(sides, winner, rows, discarded, is_followed)?;
             }
             Ok(())
         })?;
@@ -231,11 +239,24 @@ impl Choice<'_> {
             }
             let history = sides.read_target(&discard.target)?;
             let losing = resolution.list_losing(sides, self.get_loser(), &discard.target, &history);
+            // The removal of a parent is a decision of its own, unless its commit removed the child too.
+            let needs_write = |it: &Stamp, other: &Stamp| match decision.parent_action {
+                Some(_) => it.id == other.id,
+                None => it.includes(other),
+            };
             is_dependent |=
-                losing.iter().any(|it| discarded.iter().any(|other| it.includes(other)));
+                losing.iter().any(|it| discarded.iter().any(|other| needs_write(it, other)));
         }
         if discarded.is_empty() {
             return Ok(ConflictOrigin::Sides);
+        }
+        match decision.parent_action.filter(|_| !is_dependent) {
+            // That removal would have left the child in its table.
+            Some(ForeignKeyAction::SetNull | ForeignKeyAction::SetDefault) => {
+                return Ok(ConflictOrigin::SideEffect);
+            }
+            Some(_) => return Ok(ConflictOrigin::Sides),
+            None => {}
         }
         for target in decision.targets.iter().filter(|it| sides.is_amendable(it.version)) {
             has_winning_write |=

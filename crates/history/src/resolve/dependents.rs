@@ -13,20 +13,20 @@ use super::choice::{Choice, ConflictOrigin, Decision};
 use super::sides::Sides;
 use super::{Resolution, Side};
 use crate::history::get_table;
-use crate::{Conflict, Result, WriteTarget};
+use crate::{Conflict, Result, RowDelta, WriteTarget};
 
 type TableChanges = (TableId, Vec<RowChange>);
 
 impl Resolution {
     /// Decides the violations that `rows` have without the losing writes of `discarded`, until there are
-    /// none, or until the rows cannot be derived without a merge.
+    /// none whose origin `is_followed` accepts, or until the rows cannot be derived without a merge.
     pub(super) fn discard_dependents(
         &mut self,
         sides: &Sides,
         winner: Side,
         mut rows: Snapshot,
         mut discarded: Vec<WriteTarget>,
-        follows_side_effects: bool,
+        is_followed: impl Fn(ConflictOrigin) -> bool,
     ) -> Result<()> {
         let (nodes, version) = (sides.merge.history.get_nodes(), rows.schema.version);
         while !discarded.is_empty() {
@@ -42,10 +42,7 @@ impl Resolution {
                 |conflict| Ok((conflict, Decision::from(choice.find_causes(conflict, &rows)?)));
             let mut decided = conflicts.iter().map(decide).collect::<Result<Vec<_>>>()?;
             decided.retain(|(_, decision)| !decision.discards.is_empty());
-            if !follows_side_effects {
-                choice
-                    .retain_origins(&mut decided, |origin| origin == ConflictOrigin::Dependency)?;
-            }
+            choice.retain_origins(&mut decided, &is_followed)?;
             discarded = self.apply_decisions(sides, winner, &decided)?;
         }
         Ok(())
@@ -101,7 +98,7 @@ impl Choice<'_> {
         let table = get_table(&rows.schema, target.row.table)?;
         Ok(match (target.column, row) {
             // The cells of a reused key may since have been written for the other row.
-            (None, _) if first.is_update() => None,
+            (None, _) if matches!(first.write.delta, RowDelta::Update(_)) => None,
             (None, _) => Some(first.get_deleted_row().cloned()),
             (Some(_), None) => Some(None),
             (Some(column), Some(mut row)) => {

@@ -47,7 +47,7 @@ impl RestoredWrite {
             Some(cell) => RowDelta::Update(vec![cell.clone()]),
             None => write.write.delta.clone(),
         };
-        let is_reusing_key = target.column.is_none() && write.is_update();
+        let is_reusing_key = target.column.is_none() && matches!(delta, RowDelta::Update(_));
         let inserted_row = write.write.get_inserted_bytes();
         let key_reuse = is_reusing_key.then(|| Box::new((write.write.kind, inserted_row.cloned())));
         Self { commit: write.stamp.id, amendment, is_contested: true, delta, key_reuse }

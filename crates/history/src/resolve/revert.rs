@@ -26,10 +26,14 @@ impl Commit {
     /// other resolution is refused because its conflicts return.
     pub fn is_resolution(&self) -> bool {
         let mut writes = self.changesets.iter().flat_map(Changeset::list_row_writes);
-        self.amendments.iter().any(|amendment| amendment.kind == AmendmentKind::Confirm)
+        self.has_confirmation()
             || !self.accepted_consequences.is_empty()
             || writes
                 .any(|(_, it)| it.kind.is_resolution() || matches!(it.kind, WriteKind::Copy(_)))
+    }
+
+    fn has_confirmation(&self) -> bool {
+        self.amendments.iter().any(|amendment| amendment.kind == AmendmentKind::Confirm)
     }
 }
 
@@ -47,17 +51,19 @@ impl History {
             let message = "it resolves a conflict, which would return".to_owned();
             return Ok(Err(create_conflict(commit.schema_version, None, message)));
         }
+        // A pull can have resolved a conflict of the stashed changes. That resolution stays.
+        let parts =
+            Vec::from_iter(parts.iter().filter(|it| !it.has_confirmation() && !it.moves_rows()));
         let reader = TimelineReader::new(self, branch, timeline);
         let mut reverter = Reverter {
             writes: WriteReader { history: self, branch, reader: &reader },
-            part_ids: parts.iter().map(Commit::id).collect(),
+            part_ids: parts.iter().map(|part| part.id()).collect(),
             copies: Vec::new(),
             skipped: Vec::new(),
             conflict: None,
         };
         let mut amendments = Vec::new();
-        // A stashed move of another commit's row is not a write of this one.
-        for part in parts.iter().filter(|part| !part.moves_rows()) {
+        for part in parts {
             let Some(stamp) = reader.find_commit_near(&part.id(), u64::MAX)? else { continue };
             for mut amendment in invert_commit(part) {
                 if part.id() == amendment.target || !reverter.part_ids.contains(&amendment.target) {
@@ -113,6 +119,16 @@ struct RevertedWrites<'a> {
     table: &'a TableSchema,
 }
 
+impl RevertedWrites<'_> {
+    /// Returns a position below which no commit has overwritten or amended these writes.
+    fn get_first_position(&self) -> u64 {
+        match self.part == self.target {
+            true => self.target.position,
+            false => self.target.position.min(self.part.ancestors.get_prefix()),
+        }
+    }
+}
+
 impl Reverter<'_> {
     /// Removes the writes from `amendment` whose status is no longer the one that `part` gave them.
     fn remove_ineffective_writes(&mut self, part: &Stamp, amendment: &mut Amendment) -> Result<()> {
@@ -146,9 +162,9 @@ impl Reverter<'_> {
     fn edit_bulk_write(&mut self, reverted: &RevertedWrites, bulk: &mut BulkWrite) -> Result<()> {
         let (nodes, table) = (self.writes.reader.nodes, reverted.table);
         let mut others = Vec::new();
-        visit_entries(nodes, self.writes.branch, reverted.target.position, |entry| {
+        visit_entries(nodes, self.writes.branch, reverted.get_first_position(), |entry| {
             for (stamp, commit) in entry.list_stamped_commits() {
-                if stamp.descends_from(reverted.target) && stamp.id != reverted.part.id {
+                if !reverted.target.includes(&stamp) && stamp.id != reverted.part.id {
                     let changesets = commit.list_affected_changesets();
                     let tables = changesets
                         .filter(|it| it.version == reverted.version)
@@ -192,7 +208,7 @@ impl Reverter<'_> {
     ) -> Result<Option<RowWrite>> {
         let RevertedWrites { part, target: commit, kind, version, table } = *reverted;
         let row = RowId { table: table.id, key: write.key.clone() };
-        let key = self.writes.read_key(version, &row, commit.position)?;
+        let key = self.writes.read_key(version, &row, reverted.get_first_position())?;
         let mut columns = Vec::new();
         for target in write.list_targets(version, table.id) {
             let history = key.select_target(table, target.column);
@@ -216,9 +232,21 @@ impl Reverter<'_> {
                 continue;
             }
             let column = target.column.and_then(|id| table.get_column(id));
-            let is_later = |it: &&DecodedWrite| it.stamp.descends_from(part) && !is_part(&it.stamp);
+            // An amendment decides all writes of its target, so any change since then overwrites it.
+            let is_later = |write: &&DecodedWrite| {
+                let is_effective = history.is_effective(write, |_| true);
+                match part == commit {
+                    true => {
+                        is_effective && write.stamp.descends_from(part) && !is_part(&write.stamp)
+                    }
+                    false => {
+                        is_effective
+                            != history.is_effective(write, |it| part.includes(it) || is_part(it))
+                    }
+                }
+            };
             if column.is_none_or(|column| column.merge_rule.is_none())
-                && let Some(later) = history.list_effective(|_| true).into_iter().rfind(is_later)
+                && let Some(later) = history.list_writes().rfind(is_later)
             {
                 let subject = column.map_or("the key", |column| &column.name);
                 let message = format!(

@@ -183,13 +183,15 @@ impl Trace<'_> {
         source: &RowId,
     ) -> Result<bool> {
         let (reader, prefix) = (self.rows.reader, self.head.stamp.ancestors.get_prefix());
+        if !self.lacks_run(version) || self.find_key_inputs(version, row, source)?.is_some() {
+            return Ok(false);
+        }
         let upgrade_position = self.rows.branch.get_first_position(version);
-        Ok(self.is_base_changed
-            && self.lacks_run(version)
-            && self.find_key_inputs(version, row, source)?.is_none()
+        Ok((self.is_base_changed
             && (prefix < upgrade_position
                 || reader.has_unlisted_relocations(version, prefix)?
                 || reader.has_grafts(upgrade_position)?))
+            || self.rows.may_have_moved_parent(self.head, version, source)?)
     }
 
     fn list_differences(

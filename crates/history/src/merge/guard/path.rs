@@ -15,7 +15,7 @@ use crate::merge::amended::{AmendedWrite, WriteStatus};
 use crate::merge::cell::DecodedWrite;
 use crate::merge::row::RowMerger;
 use crate::stamp::{Stamp, find_heads};
-use crate::{Origin, Result, WriteTarget};
+use crate::{Origin, Result, RowDelta, WriteTarget};
 
 /// Accepts the commits that an author had.
 pub(super) type View<'a> = &'a dyn Fn(&Stamp) -> bool;
@@ -113,7 +113,7 @@ impl<'a> PathReader<'a> {
             let departure = history.list_writes().find(|it| Some(&it.stamp) == key_change.as_ref());
             let inserts = heads.iter().filter(|head| !head.is_delete());
             let is_replacing = |it: &&DecodedWrite| {
-                it.is_delete() || it.is_update() || it.write.kind.is_resolution()
+                it.is_delete() || it.is_row_removal() || it.write.kind.is_resolution()
             };
             return Ok(RowStart {
                 inserts: inserts.map(|head| head.stamp.position).collect(),
@@ -352,13 +352,18 @@ fn has_equal_cells(
     arrival: &DecodedWrite,
     columns: &[ColumnId],
 ) -> bool {
-    let decode_row = |write: &DecodedWrite| {
-        table.decode_row(&write.write.key, write.write.get_inserted_bytes()?).ok()
+    let Some((before, after)) = departure
+        .get_deleted_row()
+        .or(departure.get_inserted_row())
+        .zip(arrival.get_inserted_row())
+    else {
+        return false;
     };
-    let before = departure.get_deleted_row().cloned().or_else(|| decode_row(departure));
-    let Some((before, after)) = before.zip(decode_row(arrival)) else { return false };
+    // If another row has taken the key, the delta has the cells in which the two differ.
+    let changes =
+        if let RowDelta::Update(cells) = &departure.write.delta { &cells[..] } else { &[] };
     table.get_column_indexes(columns).all(|index| {
-        let change = departure.find_cell_change(table.columns[index].id);
+        let change = changes.iter().find(|cell| cell.column == table.columns[index].id);
         *change.map_or(&before[index], |cell| &cell.before) == after[index]
     })
 }

@@ -1,6 +1,6 @@
 //! What the lineage of the merged branch tells about the sources of a base row.
 
-use anabranch_table::{ColumnId, RowId, SchemaVersion, TableId};
+use anabranch_table::{ColumnId, Key, RowId, SchemaVersion, TableId};
 use itertools::Itertools;
 
 use super::path::{Cells, PathReader};
@@ -62,6 +62,53 @@ impl RowMerger<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Returns whether `source`, an origin of `write`, is keyed by a parent to which the migration to
+    /// `version` may give another key than the author had.
+    pub(in crate::merge) fn may_have_moved_parent(
+        &self,
+        write: &DecodedWrite,
+        version: SchemaVersion,
+        source: &RowId,
+    ) -> Result<bool> {
+        let Self { history, branch, .. } = *self;
+        let (record, previous) = (
+            history.get_record(branch, version)?,
+            history.get_schema(branch, SchemaVersion(version.0 - 1))?,
+        );
+        let (table, retired_sources) =
+            (get_table(&previous, source.table)?, &RetiredSources::default());
+        let (values, paths) = (
+            table.decode_key(&source.key)?,
+            PathReader::for_author(self, retired_sources, &write.stamp),
+        );
+        for foreign_key in &table.foreign_keys {
+            let find_value = |column: &ColumnId| {
+                let index = foreign_key.parent_columns.iter().position(|it| it == column)?;
+                Some(
+                    &values[table
+                        .primary_key
+                        .iter()
+                        .position(|it| *it == foreign_key.columns[index])?],
+                )
+            };
+            let parent = get_table(&previous, foreign_key.parent_table)?;
+            let key: Option<Vec<_>> = parent.primary_key.iter().map(find_value).collect();
+            let is_rekeyed = record.schema.get_table(parent.id).is_some()
+                && !record.lineage_map.is_identity(parent.id);
+            let Some(key) = key.filter(|_| is_rekeyed && paths.may_lack_older_writes()) else {
+                continue;
+            };
+            let columns = self.list_input_columns(version, [parent.id; 2], &[])?;
+            let row = RowId { table: parent.id, key: Key::from_values(key) };
+            if !paths.is_unchanged(Cells { version: previous.version, row, columns }, &|it| {
+                write.stamp.includes(it)
+            })? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether the base row `row` is the one that the author of `write` had under that key.

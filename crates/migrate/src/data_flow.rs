@@ -146,6 +146,20 @@ impl<'a> DataFlow<'a> {
         producers.any(|it| it.origin == Origin::Whole && !it.references.is_empty())
     }
 
+    /// Returns whether an `INSERT` copies rows by a ranking that can depend on the input `table`, and
+    /// the lineage does not trace those copies.
+    pub fn has_ranked_copies(self, table: TableId) -> bool {
+        let mut tables = BTreeSet::from([table]);
+        self.add_dependent_tables(&mut tables);
+        self.list_writing_steps().filter(|step| step.is_insert()).any(|step| {
+            step.list_producers().iter().any(|producer| {
+                producer.is_ranking()
+                    && producer.references.iter().any(|it| tables.contains(&it.table))
+                    && !RowIdentity::new(step, producer).tables.is_empty()
+            })
+        })
+    }
+
     /// Returns whether an `INSERT` adds rows to `table` that have no source in the lineage.
     pub fn has_sourceless_insert(self, table: TableId) -> bool {
         let steps = self.list_writing_steps().filter(|it| it.is_insert() && it.table.id == table);

@@ -70,12 +70,13 @@ impl Passage<'_> {
     /// Returns the rows of the output that an `INSERT` makes of some of `sources` and of no other
     /// rows, where the lineage does not record that. Each comes with those sources.
     /// With `old`, the rows that a changed lookup or rank makes of other rows have unknown sources.
-    /// With `includes_possible` too, so have those for which that cannot be ruled out.
+    /// With `replaced_rows` too, the input rows whose keys have passed to other rows, so have the ranked
+    /// copies that may have another source, even if their cells are equal.
     pub fn find_untraced_copies(
         &self,
         sources: &[RowId],
         old: Option<&Passage>,
-        includes_possible: bool,
+        replaced_rows: Option<&BTreeSet<RowId>>,
     ) -> Result<BTreeMap<RowId, SourceSets>> {
         let mut tables = self.run.input.clone();
         let mut old = old.map(|old| (old.run.input.clone(), &old.run.steps));
@@ -98,7 +99,13 @@ impl Passage<'_> {
                         let mut rows =
                             executor.list_rows_with_other_source(producer, state, old)?;
                         rows.extend(executor.list_reselected_rows(producer, state, old_tables)?);
-                        if includes_possible {
+                        if let Some(replaced_rows) = replaced_rows {
+                            rows.extend(executor.list_equal_reranked_rows(
+                                producer,
+                                state,
+                                old,
+                                replaced_rows,
+                            )?);
                             rows.extend(
                                 executor
                                     .list_possibly_reranked_rows(producer, state, old_tables)?,

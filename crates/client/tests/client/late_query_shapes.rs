@@ -355,6 +355,34 @@ fn rename_that_gives_the_second_rank_to_another_row_conflicts() {
 }
 
 #[test]
+fn ranked_copy_that_passes_to_a_row_with_equal_cells_conflicts() {
+    let rows = "INSERT INTO users VALUES (5, 'a', 'Ann', 1, 4), (6, 'b', 'Ann', 1, 4)";
+    for (late, outcome) in [
+        ("UPDATE users SET login = 'c' WHERE id = 5", " => conflict"),
+        ("INSERT INTO users VALUES (7, '', 'Ann', 1, 4)", " => conflict"),
+        (
+            "DELETE FROM users WHERE id = 6 \n b commit INSERT INTO users VALUES (6, 'b', 'Ann', 1, 9)",
+            " => conflict",
+        ),
+        ("UPDATE users SET login = 'c' WHERE id = 6", ""),
+        ("INSERT INTO users VALUES (7, 'c', 'Ann', 1, 4)", ""),
+        ("DELETE FROM users WHERE id = 5; INSERT INTO users VALUES (7, '', 'Bob', 1, 4)", ""),
+    ] {
+        let script = format!(
+            "a publish CREATE TABLE deputies (team INTEGER PRIMARY KEY, name TEXT, phone TEXT); \
+                INSERT INTO deputies (team, name) SELECT team, name FROM (SELECT *, row_number() \
+                OVER (PARTITION BY team ORDER BY login, id) AS n FROM users) WHERE n = 2
+            a push UPDATE deputies SET phone = '1'
+            b commit {late}
+            b migrate
+            b sync{outcome}
+            remote SELECT name, phone FROM deputies => Ann|1"
+        );
+        run_scenario(SCHEMA, rows, &script);
+    }
+}
+
+#[test]
 fn change_of_a_ranking_without_source_keys_conflicts_if_the_copy_changes() {
     let ranked = "(SELECT *, row_number() OVER (PARTITION BY team ORDER BY name DESC, id) AS n \
                   FROM users) WHERE n = 2";

@@ -28,7 +28,7 @@ const CHEAP_TRIAL_ROW_COUNT: u64 = 1 << 14;
 const TRIAL_ROW_COUNT: u64 = 1 << 20;
 
 /// The number of updated rows whose former selecting cells one evaluation restores.
-const RESTORED_ROW_COUNT: usize = 1 << 16;
+pub(super) const RESTORED_ROW_COUNT: usize = 1 << 16;
 
 /// The alternative sets of sources that yield a row. Without any, its sources are unknown.
 pub type SourceSets = BTreeSet<BTreeSet<RowId>>;
@@ -125,42 +125,6 @@ impl StepExecutor<'_> {
             rows.extend(self.list_reranked_rows(producer, state, &identity, table, &old_input)?);
         }
         Ok(rows)
-    }
-
-    /// Returns the rows whose [ranked cells](RowIdentity::ranked_cells) differ without the inserts, the
-    /// deletes and the updates of selecting columns since `old_tables`. They may have other sources.
-    pub fn list_possibly_reranked_rows(
-        &self,
-        producer: &Producer,
-        state: &StepState,
-        old_tables: &CanonicalTables,
-    ) -> Result<Vec<RowId>> {
-        let identity = RowIdentity::new(self.step, producer);
-        if identity.tables.is_empty() || identity.ranked_cells.is_empty() {
-            return Ok(Vec::new());
-        }
-        let old_input = Snapshot::from_canonical(self.step.input_schema.clone(), old_tables);
-        let (mut input, mut tables) = (self.input.clone(), self.tables.clone());
-        for (id, references) in producer.references.iter().into_group_map_by(|it| it.table) {
-            let table = self.input.schema.require_table(id)?;
-            let columns =
-                references.iter().flat_map(|it| &it.selecting_columns).copied().collect_vec();
-            let undo_change = |change: RowChange| match change.before.is_some()
-                && change.after.is_some()
-            {
-                true => restore_cells(table, &change, &columns),
-                false => {
-                    Some(RowChange { key: change.key, before: change.after, after: change.before })
-                }
-            };
-            let changes =
-                old_input.diff_table(self.nodes, table, &self.input).filter_map_ok(undo_change);
-            for batch in &changes.chunks(RESTORED_ROW_COUNT) {
-                input.apply_changes(self.nodes, &[(id, batch.collect::<Result<Vec<_>, _>>()?)])?;
-                tables.insert(id, input.get_table_trees(id).compact(self.nodes)?);
-            }
-        }
-        self.list_differing_rows(producer, state, &tables, &identity.ranked_cells)
     }
 
     /// Returns the rows that differ between `old_state` and `state`, and that `producer` copies from
@@ -294,7 +258,7 @@ impl StepExecutor<'_> {
 
     /// Returns the rows that `state` stores and that `producer` yields from `tables` with other cells
     /// at `indexes`.
-    fn list_differing_rows(
+    pub(super) fn list_differing_rows(
         &self,
         producer: &Producer,
         state: &StepState,
@@ -544,7 +508,7 @@ impl Trials<'_> {
 }
 
 /// Passes the valid rows of `origins`, or of all origins, to `sink`.
-fn evaluate_rows(
+pub(super) fn evaluate_rows(
     mut evaluator: Evaluator,
     origins: Option<&BTreeSet<Key>>,
     sink: Sink<'_>,
@@ -558,7 +522,7 @@ fn evaluate_rows(
 }
 
 /// Returns the change that undoes `update` in `columns`, if it changed any of them.
-fn restore_cells(
+pub(super) fn restore_cells(
     table: &TableSchema,
     update: &RowChange,
     columns: &[ColumnId],

@@ -13,6 +13,7 @@ mod group;
 mod indexes;
 mod key_map;
 mod passage;
+mod rankings;
 mod regroup;
 mod resource_usage;
 mod rewrite;

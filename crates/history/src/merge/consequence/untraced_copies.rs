@@ -37,15 +37,30 @@ impl ConsequenceCheck<'_> {
         let (plan, previous) = (history.get_plan(after, version)?, SchemaVersion(version.0 - 1));
         let (context, data_flow) = (history.get_context(), plan.get_data_flow());
         let (selecting, mut differences) = (data_flow.list_selecting_columns(), Vec::new());
-        let mut has_changed_copies = false;
+        let (mut has_changed_copies, mut has_changed_ranking) = (false, false);
+        let mut replaced_rows = BTreeSet::new();
         for table in plan.previous_schema().tables.values() {
+            let old_rows = before.get_state(previous)?.get_head_tree(table.id);
+            let rows = after.get_state(previous)?.get_head_tree(table.id);
+            let columns = table.columns.iter().map(|column| column.id);
+            let columns = columns.filter(|&it| selecting.contains(&(table.id, it))).collect_vec();
+            // A ranking can give a copy to another row without changing its cells.
+            if includes_possible && data_flow.has_ranked_copies(table.id) {
+                for change in diff_rows(history.get_nodes(), table, &old_rows, &rows) {
+                    let change = change?;
+                    let (is_update, row) = (
+                        change.before.is_some() && change.after.is_some(),
+                        RowId { table: table.id, key: change.key.clone() },
+                    );
+                    has_changed_ranking |= !is_update || change.affects_columns(table, &columns);
+                    if is_update && is_replaced(&row)? {
+                        replaced_rows.insert(row);
+                        has_changed_ranking = true;
+                    }
+                }
+            }
             if self.has_changed_base_rows(data_flow.list_untraced_targets(table.id))? {
                 has_changed_copies = true;
-                let old_rows = before.get_state(previous)?.get_head_tree(table.id);
-                let rows = after.get_state(previous)?.get_head_tree(table.id);
-                let columns = table.columns.iter().map(|column| column.id);
-                let columns =
-                    columns.filter(|&it| selecting.contains(&(table.id, it))).collect_vec();
                 let is_replaced = &is_replaced;
                 let changes = diff_rows(history.get_nodes(), table, &old_rows, &rows);
                 differences.push(changes.map(move |change| -> Result<_> {
@@ -59,16 +74,19 @@ impl ConsequenceCheck<'_> {
         let (old_passage, passage) =
             (plan.get_passage(context, old_run)?, plan.get_passage(context, run)?);
         let mut changed_rows = differences.into_iter().flatten().flatten_ok();
-        let mut lookups = has_changed_copies.then_some(&old_passage);
+        let mut lookups = (has_changed_copies || has_changed_ranking).then_some(&old_passage);
         loop {
             let sources: Vec<_> = changed_rows.by_ref().take(BATCH_ROW_COUNT).try_collect()?;
             if sources.is_empty() && lookups.is_none() {
                 return Ok(());
             }
             let mut copies = BTreeMap::<_, [Option<SourceSets>; 2]>::new();
-            let old_copies = old_passage.find_untraced_copies(&sources, None, false)?;
-            let new_copies =
-                passage.find_untraced_copies(&sources, lookups.take(), includes_possible)?;
+            let old_copies = old_passage.find_untraced_copies(&sources, None, None)?;
+            let new_copies = passage.find_untraced_copies(
+                &sources,
+                lookups.take(),
+                includes_possible.then_some(&replaced_rows),
+            )?;
             for (index, found) in [old_copies, new_copies].into_iter().enumerate() {
                 for (row, sets) in found {
                     copies.entry(row).or_default()[index] = Some(sets);
@@ -77,7 +95,9 @@ impl ConsequenceCheck<'_> {
             for (row, [old_sources, new_sources]) in copies {
                 let old_cells = history.get_base_row(before, version, &row)?;
                 let cells = history.get_base_row(after, version, &row)?;
-                if old_cells.is_some() && old_cells != cells {
+                let is_reranked =
+                    has_changed_ranking && new_sources.as_ref().is_some_and(|sets| sets.is_empty());
+                if old_cells.is_some() && (old_cells != cells || is_reranked) {
                     let is_removed = cells.is_none();
                     visit(UntracedCopy { row, is_removed, old_sources, new_sources })?;
                 }

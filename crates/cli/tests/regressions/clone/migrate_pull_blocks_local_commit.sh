@@ -3,7 +3,7 @@
 script_directory=$(realpath "$(dirname "$0")")
 . "$(dirname "$0")/../common.sh"
 require_idle_machine
-require_programs python3
+require_programs python3 strace
 create_database "CREATE TABLE t (id INTEGER PRIMARY KEY)" "" a
 # With CONTROL=1 the waiting command is `pull`.
 command=$([ -n "${CONTROL:-}" ] && echo pull || echo migrate)
@@ -18,7 +18,7 @@ for budget in {0..7}; do
   echo $budget >request_budget
   "$binary" -C "b$budget" $command --retry-timeout 5s &>/dev/null &
   wait_until 3 test -e request_delayed || break
-  assert_ratio "ms for a commit during request $((budget + 1)) / 1000" "$(measure_wall_ms commit_sql "b$budget" "INSERT INTO t VALUES (1)")" 1000 3
+  assert_one_of "$(try_without_waiting "b$budget" sql "INSERT INTO t VALUES (1)" --commit edit)" ok
   rm request_budget
   wait $!
 done

@@ -48,26 +48,20 @@ impl TestCluster {
 
     /// Like [`TestCluster::start_for_failover`], with `node_count` voters and `limits`.
     pub fn start_for_failover_with(node_count: usize, limits: Limits) -> Self {
-        let directory = tempfile::tempdir().expect("cannot create a temporary directory");
-        Self::initialize(directory, node_count, InitOptions { limits, ..InitOptions::default() })
+        Self::initialize(node_count, InitOptions { limits, ..InitOptions::default() })
     }
 
     /// Like [`TestCluster::start`], with TLS if `uses_tls`, and with `limits`.
     pub fn start_with(node_count: usize, uses_tls: bool, limits: Limits) -> Self {
-        let directory = tempfile::tempdir().expect("cannot create a temporary directory");
-        Self::start_in(directory, node_count, uses_tls, limits)
-    }
-
-    /// Like [`TestCluster::start_with`], with the files of the nodes in `directory`.
-    pub fn start_in(directory: TempDir, node_count: usize, uses_tls: bool, limits: Limits) -> Self {
         // A sole voter holds no election, and long timeouts would only delay its restarts.
         let timeouts = if node_count == 1 { Timeouts::default() } else { LONG_TIMEOUTS };
         let options =
             InitOptions { is_tls_forced: uses_tls, limits, timeouts, ..InitOptions::default() };
-        Self::initialize(directory, node_count, options)
+        Self::initialize(node_count, options)
     }
 
-    fn initialize(directory: TempDir, node_count: usize, options: InitOptions) -> Self {
+    fn initialize(node_count: usize, options: InitOptions) -> Self {
+        let directory = create_test_directory();
         let options = InitOptions { addresses: create_addresses(node_count), ..options };
         let report = initialize_cluster(directory.path(), &options).expect("cannot initialize");
         let mut cluster = Self { nodes: Vec::new(), report, directory };
@@ -183,6 +177,17 @@ impl Drop for TestCluster {
         });
         self.report.nodes.iter().for_each(|node| _ = std::fs::remove_file(&node.witness_file));
     }
+}
+
+/// Creates a temporary directory, in memory if `/dev/shm` has ample space. The tests start
+/// thousands of remotes, whose syncs can saturate a disk until requests time out.
+pub fn create_test_directory() -> TempDir {
+    const MEMORY_DIRECTORY: &str = "/dev/shm";
+    const MIN_AVAILABLE_BYTES: u64 = 8 << 30;
+    let has_space = rustix::fs::statvfs(MEMORY_DIRECTORY)
+        .is_ok_and(|status| status.f_bavail * status.f_frsize >= MIN_AVAILABLE_BYTES);
+    let directory = has_space.then(|| tempfile::tempdir_in(MEMORY_DIRECTORY).ok()).flatten();
+    directory.unwrap_or_else(|| tempfile::tempdir().expect("cannot create a temporary directory"))
 }
 
 fn create_limits() -> Limits {

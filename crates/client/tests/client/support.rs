@@ -10,7 +10,7 @@ use anabranch_client::{
     SchemaVersion, ScriptOptions, ScriptReport, SyncReport, UpgradeMode,
 };
 use anabranch_server::Limits;
-use anabranch_server::testing::{LONG_SILENCE_TIMEOUT, TestCluster};
+use anabranch_server::testing::{LONG_SILENCE_TIMEOUT, TestCluster, create_test_directory};
 use tempfile::TempDir;
 
 /// Version 2 rekeys events and version 3 backfills a count.
@@ -63,20 +63,9 @@ pub fn create_migrations(texts: &[&str]) -> Vec<MigrationFile> {
     (1..).zip(texts).map(create_file).collect()
 }
 
-/// Creates a temporary directory, in memory if `/dev/shm` has ample space. These tests start
-/// thousands of remotes, whose syncs can saturate a disk until requests time out.
-fn create_test_directory() -> TempDir {
-    const MEMORY_DIRECTORY: &str = "/dev/shm";
-    const MIN_AVAILABLE_BYTES: u64 = 8 << 30;
-    let has_space = rustix::fs::statvfs(MEMORY_DIRECTORY)
-        .is_ok_and(|status| status.f_bavail * status.f_frsize >= MIN_AVAILABLE_BYTES);
-    let directory = has_space.then(|| tempfile::tempdir_in(MEMORY_DIRECTORY).ok()).flatten();
-    directory.unwrap_or_else(|| tempfile::tempdir().unwrap())
-}
-
 /// Starts one node with `limits`.
 pub fn start_node(limits: Limits) -> TestCluster {
-    TestCluster::start_in(create_test_directory(), 1, false, limits)
+    TestCluster::start_with(1, false, limits)
 }
 
 fn start_default_node() -> TestCluster {

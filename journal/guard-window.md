@@ -62,7 +62,8 @@ version's delete of that row, and lose the write that it has just made.
 - The first version joined equal inserts without comparing their parents, on the guess that rule 5 would catch them. It
   checks only the newest write of a reference, so an update of one insert passed to the child of another parent.
 - The exception for sums took a path of one key as proof that the row was a copy. A `GROUP BY` row behind a second
-  migration has such a path too (hostile seed 496).
+  migration has such a path too (hostile seed 496). Asking the lineage did not help, because it calls a table unchanged
+  if a migration only inserts rows without a source. The rule now looks the source up in the older rows.
 - A late change of a backfilled count was added to a row that had been deleted and inserted again. 0.2.0 does that too.
 - The rules are not invariant under an unrelated migration. 104 of 1,000 histories of
   [that test](../crates/history/tests/history/unrelated_migration.rs) differed. In all of them both sides had inserted or

@@ -372,20 +372,24 @@ impl<'a> KeyCheck<'a> {
                 }
             }
         }
-        if removals.iter().any(has_digest) {
+        if removals.is_empty() || removals.iter().any(has_digest) {
             return Ok(());
         }
+        let (derived, other): (Vec<_>, Vec<_>) = (self.table.columns.iter().enumerate())
+            .filter(|&(index, column)| {
+                let seen = |it: &TargetWrite| {
+                    it.write.get_observed_value(ColumnReference { column, index }).cloned()
+                };
+                removals.iter().all(|it| seen(it).is_some_and(|value| value != base_row[index]))
+            })
+            .partition(|(_, column)| {
+                column.merge_rule == Some(MergeRule::Sum)
+                    || self.table.foreign_keys.iter().any(|key| key.columns.contains(&column.id))
+            });
         // A count or a converted reference follows other rows, whose writes a delete does not lose.
-        let follows_other_rows = inputs.is_empty() && self.has_known_source(base_path)?;
-        let has_unseen_value = self.table.columns.iter().enumerate().any(|(index, column)| {
-            let at = ColumnReference { column, index };
-            let is_derived = column.merge_rule == Some(MergeRule::Sum)
-                || self.table.foreign_keys.iter().any(|key| key.columns.contains(&column.id));
-            let is_seen = |it: &TargetWrite| {
-                it.write.get_observed_value(at).is_none_or(|value| *value == base_row[index])
-            };
-            !((follows_other_rows && is_derived) || removals.iter().any(is_seen))
-        });
+        let has_unseen_value = !other.is_empty()
+            || !(derived.is_empty()
+                || (inputs.is_empty() && self.has_inserted_source(base_path)?));
         let mut violating = Vec::from_iter(
             removals.iter().filter(|_| has_unseen_value).map(|it| (Rule::Delete, *it)),
         );
@@ -402,17 +406,21 @@ impl<'a> KeyCheck<'a> {
         Ok(())
     }
 
-    /// Returns whether the base row is a copy of the rows on `base_path`, and so has no other writes.
-    fn has_known_source(&self, base_path: &[OlderKey]) -> Result<bool> {
-        let RowMerger { history, branch, .. } = *self.rows;
-        let mut is_known =
-            !base_path.is_empty() && !self.rows.get_lineage().has_retired_lineage(&self.key.row)?;
-        for OlderKey { key, .. } in base_path.iter().filter(|it| it.key.version.0 > 1) {
-            let lineage_map = &history.get_record(branch, key.version)?.lineage_map;
-            is_known &= lineage_map.is_identity(key.row.table)
-                || lineage_map.has_only_copied_rows(key.row.table);
+    /// Returns whether `base_path` leads to inserted rows, and not to one that a migration has produced.
+    fn has_inserted_source(&self, base_path: &[OlderKey]) -> Result<bool> {
+        let (branch, nodes) = (self.rows.branch, self.rows.reader.nodes);
+        let oldest_version = base_path.iter().map(|older| older.key.version).min();
+        for OlderKey { key: WriteTarget { version, row, .. }, .. } in base_path {
+            branch.require_held_unless_retired(*version)?;
+            let Some(state) = branch.versions.get(version) else { return Ok(false) };
+            if !state.get_head_tree(row.table).contains_key(nodes, &row.key)?
+                || (Some(*version) == oldest_version
+                    && state.get_base_tree(row.table).contains_key(nodes, &row.key)?)
+            {
+                return Ok(false);
+            }
         }
-        Ok(is_known)
+        Ok(oldest_version.is_some())
     }
 
     /// Returns whether `removal` removes the base row, and not a row that has taken its key.

@@ -13,6 +13,7 @@ use super::choice::{Choice, ConflictOrigin, Decision};
 use super::sides::Sides;
 use super::{Resolution, Side};
 use crate::history::get_table;
+use crate::merge::DecodedWrite;
 use crate::{Conflict, Result, RowDelta, WriteTarget};
 
 type TableChanges = (TableId, Vec<RowChange>);
@@ -77,7 +78,7 @@ impl Choice<'_> {
     }
 
     /// Returns `row` as it was before the losing writes of `target`. Returns `None` unless those are at
-    /// the version of `rows`, and no other commit has written or amended `target` since the sides parted.
+    /// the version of `rows`, and the first of them descends from all other writes, none of which is amended.
     fn undo_writes(
         &self,
         rows: &Snapshot,
@@ -88,13 +89,16 @@ impl Choice<'_> {
         let mut amendments = history.list_amended().flat_map(|it| it.get_amendments());
         if target.version != rows.schema.version
             || history.is_sum()
-            || !sides.list_exclusive(self.winner, &history).is_empty()
-            || amendments.any(|(stamp, _)| sides.find_side(stamp).is_some())
+            || amendments.any(|(stamp, _)| !sides.is_resolving(stamp))
         {
             return Ok(None);
         }
-        let mut losing = history.list_writes().filter(|it| sides.find_side(&it.stamp).is_some());
-        let Some(first) = losing.next() else { return Ok(None) };
+        let (losing, others): (Vec<_>, Vec<_>) = history
+            .list_writes()
+            .partition(|it| sides.find_side(&it.stamp) == Some(self.get_loser()));
+        let has_others =
+            |first: &&&DecodedWrite| others.iter().all(|it| first.stamp.descends_from(&it.stamp));
+        let Some(first) = losing.first().filter(has_others) else { return Ok(None) };
         let table = get_table(&rows.schema, target.row.table)?;
         Ok(match (target.column, row) {
             // The cells of a reused key may since have been written for the other row.

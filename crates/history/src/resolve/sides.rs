@@ -29,6 +29,8 @@ pub(super) struct Sides<'a> {
     pub incoming: &'a Entry,
     /// The commits of the incoming side that have no descendant on that side.
     incoming_tips: Vec<Stamp>,
+    /// The incoming side has pulled the commits below this position, perhaps after its own last one.
+    pulled_position: u64,
     /// The resolving commit, and the parts in which it is pushed.
     resolving_ids: BTreeSet<CommitId>,
     /// Both sides have every commit below this position.
@@ -63,6 +65,7 @@ impl Sides<'_> {
             writes: WriteReader { history, branch: merge.merged, reader: &reader },
             incoming: &incoming,
             incoming_tips,
+            pulled_position: find_pulled_position(merge)?,
             resolving_ids,
             first_position: prefix.unwrap_or(u64::MAX).min(branch.end_position),
             keys: RefCell::default(),
@@ -84,7 +87,8 @@ impl Sides<'_> {
     pub fn find_side(&self, stamp: &Stamp) -> Option<Side> {
         let incoming_side = self.merge.incoming_side;
         if stamp.position < self.merge.branch.end_position {
-            let is_common = self.incoming_tips.iter().any(|tip| tip.descends_from(stamp));
+            let is_common = stamp.position < self.pulled_position
+                || self.incoming_tips.iter().any(|tip| tip.descends_from(stamp));
             return (!is_common).then_some(incoming_side.to_opposite());
         }
         let side = if self.is_part(stamp) { Side::Ours } else { incoming_side };
@@ -175,4 +179,22 @@ impl Sides<'_> {
         commits.sort_by_key(|(stamp, _)| std::cmp::Reverse(stamp.position));
         Ok(commits)
     }
+}
+
+/// Returns the position after the last entry that the logs of both sides have, as far as they hold it.
+fn find_pulled_position(merge: &ConflictedMerge) -> Result<u64> {
+    let Some(incoming) = merge.incoming_branch else { return Ok(0) };
+    let (nodes, branch) = (merge.history.get_nodes(), merge.branch);
+    let first_index =
+        branch.find_first_held_index(nodes)?.max(incoming.find_first_held_index(nodes)?);
+    let (mut low, mut high, mut position) =
+        (first_index - 1, branch.tip.index.min(incoming.tip.index) + 1, 0);
+    while low < high {
+        let index = low.midpoint(high);
+        match (branch.find_entry_end(nodes, index)?, incoming.find_entry_end(nodes, index)?) {
+            (Some(end), Some(other)) if end == other => (low, position) = (index + 1, end.1),
+            _ => high = index,
+        }
+    }
+    Ok(position)
 }

@@ -165,6 +165,20 @@ fn choice_is_refused_if_an_earlier_one_gave_its_key_to_the_other_side() {
     assert!(matches!(result, Err(HistoryError::RefusedChoice(_))));
 }
 
+#[test]
+fn write_that_our_side_has_pulled_after_its_last_commit_does_not_lose() {
+    let base = create_database(CELLS, "INSERT INTO t VALUES (1, 'first', '', '')");
+    let pulled = base.execute("INSERT INTO t VALUES (2, 'second', '', '')");
+    let theirs = pulled.execute("UPDATE t SET id = id + 1");
+    let mut divergence = Divergence::new(&base, &["UPDATE t SET b = 'ours'"], theirs);
+    divergence.ours = pulled.merge(divergence.commits[0].clone());
+    let resolved = divergence.resolve(Side::Ours);
+    assert_eq!(
+        resolved.query("SELECT id, a, b FROM t ORDER BY id"),
+        "1 'first' 'ours', 2 'second' ''"
+    );
+}
+
 /// Asserts that the conflicts do not grow with the length of a chain, and the records only in proportion.
 #[track_caller]
 fn assert_linear_work(winner: Side, create_divergence: impl Fn(usize) -> Divergence) {

@@ -69,7 +69,7 @@ impl World {
         let options = ResolveOptions {
             header: &header,
             incoming_side: merge.incoming_side,
-            incoming_branch: (!is_sync).then_some(&merge.incoming.head),
+            incoming_branch: Some(&merge.incoming.head),
             is_unattended: is_sync && policy == Some(Policy::Side(Side::Theirs)),
         };
         let mut random = StdRng::seed_from_u64(nonce as u64);
